@@ -41,6 +41,8 @@ Each with how it was found, and the test that now holds it.
 - **A Linux machine's boot took 14 to 20 s among busy guests,** which is too late for a failover. They now give way; [linux-guests.md](decisions/linux-guests.md#booting) has the figures, and what is left. In `crates/vm/qemu`, `a_busy_process_gives_way_and_an_idle_one_does_not`.
 - **A test of the second claim hung once, and could pass without checking anything.** The fault was in the test. It stopped the host before the guest's writer had made its file on the volume, so the count of lines was empty. The shell's `[ 1 -gt ]` then fails for ever, and `[ -gt ]` is true. In 24 runs with diagnostics, eight at a time, the file was missing every time: 9 passed on two empty counts, and in the 15 that stuck the writer was alive and had written and synced about 50 lines. The test now waits for the first line before it stops the host, demands two more after the claim, and looks for the synced one on another host after a loss of power. It passed 24 runs of 24. With a volume's `sync` made to hang after the claim, it failed 3 of 3, where the old test passed 2 of 6; with that `sync` made to save nothing, it failed 4 of 4. e2e `linux::trouble::a_guest_carries_on_after_its_host_was_stopped_past_its_lease`.
 - **Over HTTPS, pipelined requests could reach the guest however late.** A host that was stopped for 12 s served 120 of 200 that had lain in its kernel. TLS read ahead until the socket was empty, and the host took that to mean that HTTP had parsed everything. Found by [trying every way for a request to wait](runs/wrong-digests.md#the-hosts-own-dating). TLS now reads only when it has nothing to give. `https::pipelined_requests_that_lay_in_a_stopped_hosts_kernel_never_reach_the_guest`.
+- **A host near a limit on its memory admitted Linux guests until its wakes hung.** It counted the page cache that its guests had mapped as available. Found by e2e `linux::shortage`; see [admission.md](decisions/admission.md#at-a-real-limit-on-memory).
+- **A drain could move a guest that had been busy to a host that could not resume it,** although others could. Found by reading. `a_guest_that_could_not_be_saved_at_first_is_not_drained_to_an_unlike_host`, in `testing/sim`.
 
 ## Found by the simulator
 

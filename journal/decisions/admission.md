@@ -71,9 +71,12 @@ is using CPU, which is read five times a second, and only for a wake that is tak
 | --- | --- | --- | --- | --- |
 | Every guest paused; 25, 35 and 70 offered | 24.8 | 31.4 | 33.2 | 0.4 and 8 ms |
 | `--paused-mib=5000`; 12, 16 and 32 offered | 12.4 | 15.3 | 21.0 | 0.5 and 466 ms |
+| The same again; 20, 24 and 44 offered | 15.9 | 17.3 | 20.7 | 0.5 and 20 ms |
+| Every guest paused; 30, 45 and 60 offered, with three loops spinning on its cores for the last two | 19.1 | 17.6 | 21.0 | 0.4 and 7 ms |
 
 The second row refused 12 of 133 wakes in its first stage, just after the set-up and well below capacity.
-We did not find out why.
+We did not find out why. In the last row a wake cost half as much CPU again even before the loops began,
+since the computer was busier.
 
 ## At a real limit on memory
 
@@ -82,13 +85,14 @@ It demands that both paused guests were evicted by then, that every machine stil
 the kernel killed nothing. No such group could be made on the computer at hand, so it ran on
 [an emulated one](kvm.md), under KVM.
 
-It failed its first five runs, at limits of 512 and 352 MiB. The kernel killed nothing, but the host went
+It failed four of its first five runs, at limits of 512 and 352 MiB. The kernel killed nothing, but the host went
 on admitting guests until a wake or a command hung for 9 s, with up to 130,000 pages read again for one wake. The host had counted
 all page cache as available, and the pages that a guest has only read are page cache. Mapped pages now
 count as used. With that and 416 MiB, three runs passed, and the emulator stopped in the fourth. The limit
 changed too, so this does not show how much the fix did. Those runs still read up to 50,000 pages again for a wake,
 since one start passes some 90 MiB through the page cache, and a reserve of a sixteenth was only 26 MiB.
 The test now has a limit of 2 GiB, and so a reserve of 128 MiB, and takes most of the rest beforehand.
+It has passed all four of its runs since.
 
 ## What is left
 

@@ -23,8 +23,8 @@ One was kept, since an earlier trial by hand had lost one run of four with two.
 
 ## Why it is not a default stage
 
-With the slow clock, `linux::kvm` passed all of its 9 runs. They took from 2.5 to 8 minutes, with the load
-outside. But of 12 runs of `linux::shortage` on the same emulated computer, one stopped dead.
+With the slow clock, `linux::kvm` passed all of its 10 runs. They took from 2.5 to 8 minutes, with the load
+outside. But of 13 runs of `linux::shortage` on the same emulated computer, one stopped dead.
 
 In the run that hung, the emulator's processor thread was not scheduled once in five seconds, so the
 emulated kernel was getting no timer interrupts at all. No fault of Roost's can cause that, and its cause was

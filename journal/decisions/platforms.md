@@ -29,6 +29,10 @@ its image's snapshot saves only a boot, and otherwise every new machine would cr
 are like the image's builder. A guest that has booted and never been saved has no platform in its
 row, so its owner supplies its own when it drains.
 
+The first version only ordered the hosts. But a drain offers a machine to each host in turn, and an offer
+also fails while the guest is busy. So a guest that was busy for 10 to 30 s used up the like hosts' turns,
+and left for an unlike one. A drain now leaves unlike hosts out while any like host seems to have a slot.
+
 ## What is left
 
 - It is a preference. When no like host has a free slot the machine boots elsewhere, and does not wait.

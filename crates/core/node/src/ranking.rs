@@ -38,6 +38,19 @@ impl Ranking<'_> {
         roomy().filter(move |member| fit(member) == Fit::BEST).chain(worse.flatten())
     }
 
+    /// The takers to offer a living host's machine to. An offer may fail only because the guest is
+    /// busy, so none that would lose its memory is among them while another would not.
+    pub fn takers_of_a_move(self, name: &Name) -> Vec<Member> {
+        let (settings, platform) = self.describe(name);
+        let loses_memory =
+            |it: &Member| Fit::of(settings.memory_mib, platform, &it.summary).loses_memory;
+        let mut takers = Vec::from_iter(self.takers(name));
+        if !takers.iter().all(loses_memory) {
+            takers.retain(|taker| !loses_memory(taker));
+        }
+        takers
+    }
+
     /// The hosts that could run the machine `name` if they had room, best first.
     pub fn eligible(self, name: &Name) -> impl Iterator<Item = Member> {
         self.eligible_with(name, self.describe(name).0.needs())

@@ -56,6 +56,24 @@ fn forks_moves_and_failovers_go_to_the_hosts_that_can_resume_the_memory() {
 }
 
 #[test]
+fn a_guest_that_could_not_be_saved_at_first_is_not_drained_to_an_unlike_host() {
+    for busy_s in [10, 20, 30] {
+        scenario(hosts(6), async |world| {
+            let (old, names) = mid_upgrade(world).await;
+            let name = &owned_by(world, &names, &old[0])[0];
+            count(world, name).await.expect("all is well");
+            world.guests().iter().for_each(|guest| guest.run_short(u64::MAX));
+            world.drain(&old[0], true).await;
+            world.executor.sleep(seconds(busy_s)).await;
+            assert!(is_on(world, name, &old[0]));
+            world.guests().iter().for_each(|guest| guest.run_short(0));
+            world.executor.sleep(seconds(30)).await;
+            assert_eq!(owned_by_any(world, &names, &old[1..]), names);
+        });
+    }
+}
+
+#[test]
 fn the_balancer_moves_no_machine_to_a_host_that_cannot_resume_its_memory() {
     scenario(hosts(3), async |world| {
         let (_, names) = mid_upgrade(world).await;

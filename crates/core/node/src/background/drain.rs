@@ -33,8 +33,7 @@ pub(super) async fn offer_all(
     owned.retain(|(name, ..)| local.ranking().takers(name).next().is_some());
     owned.sort_by_key(|(_, _, is_awake)| *is_awake);
     let hand_on = |(name, ..): (Name, _, _)| async move {
-        let takers: Vec<_> = local.ranking().takers(&name).collect();
-        for taker in takers {
+        for taker in local.ranking().takers_of_a_move(&name) {
             if !local.machines.is_draining() || !local.machines.owns(&name) {
                 break;
             }
