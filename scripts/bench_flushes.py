@@ -165,9 +165,28 @@ def prepare_server(fleet):
     return measure
 
 
+def prepare_boots(fleet):
+    """Not a flush, but what follows a crash that one could not help with."""
+    fleet.run("image", "build", "base")
+    fleet.run("volume", "create", "data", "--size-mib=256")
+    fleet.run("create", "vole", "--image=base", "--idle-timeout-ms=0", "--volume=data")
+
+    def boot():
+        began = time.monotonic()
+        patiently(lambda: fleet.run("wake", "vole"))
+        woken = time.monotonic()
+        fleet.run("exec", "vole", "--", "python3", "-c", "import http.server")
+        times = round(1000 * (woken - began)), round(1000 * (time.monotonic() - began))
+        fleet.run("reboot", "vole")
+        return times
+
+    names = "ms to boot", "ms until Python has started too"
+    return lambda: dict(zip(names, map(str, zip(*(boot() for _ in range(7))))))
+
+
 with tempfile.TemporaryDirectory(dir=os.path.dirname(DOWNLOADS)) as folder, contextlib.ExitStack() as running:
     os.chdir(folder)
-    kinds = {"compile": prepare_compile, "server": prepare_server}
+    kinds = {"compile": prepare_compile, "server": prepare_server, "boots": prepare_boots}
     cases = [(kind, roost) for kind in os.environ.get("KINDS", "compile server").split() for roost in BINARIES]
     fleets = [Fleet(running, roost, 12000 + 10 * number) for number, (_, roost) in enumerate(cases)]
     with concurrent.futures.ThreadPoolExecutor(len(cases)) as pool:

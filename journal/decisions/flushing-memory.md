@@ -39,6 +39,68 @@ it has memory is left alone for a minute. The root disk goes alone at 30 s, whic
 Four threads share that. A guest with over 256 MiB of such pages is rid of them after a flush, as a
 frozen one is, so that the next pause reads only what has been written since.
 
+## Measured, against the disk alone
+
+`scripts/bench-flushes 130 OTHER` runs both builds at the same time, on eight cores that nothing else
+used, with emulated guests of 256 MiB and S3's delays. The disk alone is the design that `201ecbf`
+replaced, as it stood on `50f4001`. Each cell has two runs of 130 s. Every answer was checked.
+
+| | The disk alone | **With memory** |
+| --- | --- | --- |
+| **gcc, without a break:** ms for each file | 3,614, 3,618 | 3,620, 3,605 |
+| Its pauses, and the mean ms of one | none | 5 of 61, 5 of 66 |
+| MiB uploaded | 0.2, 0.2 | 51, 51 |
+| The host's CPU, s | 1.5, 3.6 | 2.4, 4.1 |
+| **Python with a heap of 100 MiB, 20 requests a second:** p50, ms | 5.2, 5.1 | 4.9, 4.9 |
+| p99, ms | 17.3, 19.4 | 13.9, 17.0 |
+| p99.9, ms | 1,011, 70 | 185, 232 |
+| Its pauses, and the mean ms of one | none | 5 of 38, 5 of 35 |
+| MiB uploaded, with the heap's first 100 | 0.1, 0.1 | 181, 181 |
+| The host's CPU, s | 2.7, 2.6 | 4.4, 4.4 |
+| From `kill -9` of its host to an answer, s | 5.0, 5.2, after a boot | 1.1, 1.1, resumed |
+| Requests whose effect was lost, of 2,601 | all, all | 268, 318 |
+
+The pauses are a quarter of a percent of the time, so neither the compile nor p99 shows them. p99.9 is
+the third slowest request, and is too noisy to judge by. An earlier run with memory, on a computer
+with a load average of 60, had a p99 of 54 ms and a p99.9 of 525. **The real price is in the bucket:**
+0.4 to 0.6 MiB a second for each machine that is busy, and a write every 30 s even for one that is
+only kept awake. Under KVM a compile would change memory many times faster, and that was not measured.
+
+## What went wrong
+
+- A flush that a client asked for dropped what it had copied if that was over its limit, and counted
+  it as staged. So a guest with 280 MiB of changes was never saved for as long as it was flushed often.
+  The test with a large heap hung on this. Such a flush now queues the staged pages behind the disk.
+- A test expected a boot after a flush and a crash. It now reboots the machine, to see the disk alone.
+
+## Boots that are still needed
+
+A machine whose volume has changed must boot. Until the kernel looks for its disks, a boot is the same
+for every machine of one kernel and one kind of hardware.
+
+| Where to keep a snapshot of that | Outcome |
+| --- | --- |
+| In the image, beside the kernel | Not built. It would serve one size of machine and one platform, and take tens of MiB of every root disk. It would help a host's first boot, which the other does not. |
+| **In the host's memory, from its own first boot** | Chosen. It serves any size, changes no stored format, and can always be resumed where it is. |
+
+The RAM disk waits for a line on the console before it loads the disks' driver, so one snapshot serves
+disks of any size. Init now gets its seed, its clock and its name before it runs any program. Otherwise
+two volumes could be made with one UUID. `/etc/rc.local` used to start before the name was set.
+
+`KINDS=boots scripts/bench-flushes 0 OTHER` boots a machine with a volume seven times. The two builds ran
+side by side, once on eight cores of their own and once among other programs, at a load average of 90.
+The older is the first build that flushed memory. It also lacks some later work on faults, so the fairer
+yardstick may be the newer one's own first boot, although that also formats the volume and reads the bucket.
+
+| Seconds | From the kernel | **From the snapshot** | The boot that takes the snapshot |
+| --- | --- | --- | --- |
+| Own cores: until `wake` answers | 3.5 to 4.9 | 1.6 to 2.0 | 4.8, against 7.4 |
+| Until Python has started too | 5.9 to 7.1 | 4.3 to 4.7 | 7.3, against 9.9 |
+| Shared cores: until `wake` answers | 4.2 to 7.4 | 1.7 to 3.9 | 7.0, against 10.5 |
+| Until Python has started too | 7.6 to 13.8 | 4.5 to 8.2 | 9.4, against 14.7 |
+
+What is left is mostly the machine's own programs, under emulation.
+
 ## The service
 
 It is in the machine's profile, which only its owner and its log hold. In the settings it would have been
@@ -47,3 +109,15 @@ would have needed a wake to set it, and a flush to keep it. The host tells init 
 with the guest what it has told it, so an ordinary wake sends nothing.
 
 Init supervises it, and not the agent, because an agent that is restarted forgets its commands.
+
+## In the trials
+
+The checker used to excuse every boot of a Linux machine, and its clients made no checkpoints or forks.
+It now demands what `linux-crash` promises, unless a fault may have hindered the flush.
+
+## What is not done
+
+- Nothing here has been measured under KVM, nor with a guest of more than 512 MiB.
+- A flush asks admission control for no permit, though its capture costs as much as a sleep's.
+- Memory that is late does not stop a machine's answers, as a late root disk does.
+- A machine has one service, and the API does not say whether that is running.

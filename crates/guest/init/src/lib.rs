@@ -55,18 +55,21 @@ pub fn main_if_init() {
 
 fn run() -> anyhow::Result<std::convert::Infallible> {
     setup::system()?;
-    oom::watch(cgroups::set_up().context("cannot make the cgroups")?)?;
     // Init takes both ports before any other program runs, and never gives them up. So no process
     // can answer in the agent's place, and the host's connections wait while the agent is
     // restarted.
     let calls = server::listen().context("cannot listen for the host")?;
     let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, Settings::AGENT_PORT))?;
     rustix::net::listen(&listener, AGENT_BACKLOG)?;
+    // The kernel may be a copy of other machines', with their randomness and an old clock.
+    let refresher = server::await_refresh(&calls).context("cannot be refreshed")?;
+    setup::disks();
+    oom::watch(cgroups::set_up().context("cannot make the cgroups")?)?;
     // The script starts before the agent, so that the two never make cgroups for commands at once.
     run_start_script();
     let mut agent = start_agent(&listener)?;
     let service = Supervisor::start().context("cannot supervise a service")?;
-    server::serve(calls, service.clone()).context("cannot answer the host")?;
+    server::serve(calls, refresher, service.clone()).context("cannot answer the host")?;
     loop {
         // Every orphan in the machine is reaped here.
         if service.reap_a_child() == Some(agent) {

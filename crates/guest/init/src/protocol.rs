@@ -19,6 +19,11 @@ pub const PORT: u16 = 1023;
 pub const MTU: usize = 32_000;
 /// The number of the reply that init sends unasked, once it has booted. Its value is a level.
 pub const BOOTED: u32 = 0;
+/// The number of the reply that init sends unasked before that. It then runs no program until it has
+/// had a [`Call::Refresh`].
+pub const LISTENING: u32 = u32::MAX;
+/// What the initial RAM disk prints before the kernel has seen a disk. It then waits for a line.
+pub const KERNEL_STARTED: &str = "roost: the kernel has started";
 /// The level from which init knows [`Call::Park`]. An image keeps the init that it was made with.
 pub const PARKS: u64 = 2;
 

@@ -10,7 +10,7 @@ use roost_types::codec::Format;
 use rustix::fs::{FlockOperation, flock};
 use rustix::time::{ClockId, Timespec};
 
-use crate::protocol::{BOOTED, Call, GUEST, HOST, PARKS, PORT, Refresh, Reply, Request};
+use crate::protocol::{BOOTED, Call, GUEST, HOST, LISTENING, PARKS, PORT, Refresh, Reply, Request};
 use crate::service::Supervisor;
 use crate::setup::AWAKE_LOCK;
 use crate::tuning::MAX_CALL_BYTES;
@@ -24,9 +24,28 @@ pub fn listen() -> io::Result<UdpSocket> {
     Ok(socket)
 }
 
+/// Asks the host for a first refresh, and applies it.
+pub fn await_refresh(socket: &UdpSocket) -> io::Result<Refresher> {
+    let mut refresher = Refresher { random: File::open("/dev/urandom")?, known_name: None };
+    reply(socket, LISTENING, 1);
+    loop {
+        if let Some(Request { number, call: Call::Refresh(refresh) }) = receive(socket) {
+            refresher.apply(refresh)?;
+            reply(socket, number, 1);
+            return Ok(refresher);
+        }
+    }
+}
+
+fn receive(socket: &UdpSocket) -> Option<Request> {
+    let mut datagram = [0; MAX_CALL_BYTES];
+    let length = socket.recv(&mut datagram).ok()?;
+    Request::decode(&datagram[..length]).ok()
+}
+
 /// Starts to answer, and tells the host that the guest has booted.
-pub fn serve(socket: UdpSocket, service: Supervisor) -> io::Result<()> {
-    let (random, awake) = (File::open("/dev/urandom")?, File::open(AWAKE_LOCK)?);
+pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -> io::Result<()> {
+    let awake = File::open(AWAKE_LOCK)?;
 
     // A sync may take long, and must not hold up the refresh after a sleep that cut it short.
     let (syncs, wanted) = mpsc::sync_channel(1);
@@ -41,18 +60,14 @@ pub fn serve(socket: UdpSocket, service: Supervisor) -> io::Result<()> {
     // A page that had to be read from the disk would let others run before the reseeding.
     sys::keep_resident()?;
     let page_table = File::open("/proc/self/pagemap")?;
-    let mut refresher = Refresher { random, known_name: None };
     std::thread::Builder::new().spawn(move || {
         // Init offers to park only if it can keep every other task from running.
         let holders = parking::claim_processors();
         reply(&socket, BOOTED, if holders.is_ok() { PARKS } else { 1 });
         let holders = holders.unwrap_or_default();
-        let (mut datagram, mut last_nonce) = ([0; MAX_CALL_BYTES], None);
+        let mut last_nonce = None;
         loop {
-            let Ok(length) = socket.recv(&mut datagram) else { continue };
-            let Ok(Request { number, call }) = Request::decode(&datagram[..length]) else {
-                continue;
-            };
+            let Some(Request { number, call }) = receive(&socket) else { continue };
             match call {
                 Call::Refresh(it) => reply(&socket, number, refresher.apply(it).is_ok().into()),
                 Call::Sync => drop(syncs.try_send(number)),
@@ -75,7 +90,7 @@ pub fn serve(socket: UdpSocket, service: Supervisor) -> io::Result<()> {
     Ok(())
 }
 
-struct Refresher {
+pub struct Refresher {
     random: File,
     known_name: Option<Name>,
 }

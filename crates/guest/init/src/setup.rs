@@ -77,13 +77,15 @@ pub fn system() -> anyhow::Result<()> {
     sys::add_default_route(HOST).context("cannot add a route")?;
     fs::create_dir("/run/roost")?;
     File::create(AWAKE_LOCK)?.set_permissions(Permissions::from_mode(0o666))?;
-    write_hosts("localhost")?;
+    Ok(write_hosts("localhost")?)
+}
 
+/// Makes the root filesystem and the volume ready.
+pub fn disks() {
     // A machine whose disk is full or damaged must still boot, so that it can be put right.
     for step in [grow_root, prepare_image, volume::format_and_mount] {
         step().unwrap_or_else(|error| eprintln!("roost-init: {error:#}"));
     }
-    Ok(())
 }
 
 /// Writes the hosts file. It is kept in memory, so that naming a new machine writes nothing to its

@@ -60,7 +60,7 @@ pub struct Launch {
     pub name: Name,
     /// Its settings, with the shape that this guest is to have.
     pub settings: Settings,
-    /// Its memory. The driver reads it at any time, and writes it only in a capture and in
+    /// Its memory. The driver reads it at any time, and writes it only as it boots, in a capture and in
     /// [`Guest::copy_ahead`].
     pub memory: Space,
     /// Its root disk.

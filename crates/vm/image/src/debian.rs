@@ -6,6 +6,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use roost_init::protocol::KERNEL_STARTED;
 use roost_init::{ARGUMENT, HOME, LOADER};
 use roost_qemu::Boot;
 
@@ -14,15 +15,16 @@ use crate::tools::{Progress, run, tool};
 const SUITE: &str = "bookworm";
 const PACKAGES: &str = "ca-certificates,curl,e2fsprogs,git,less,mount,procps,python3,sudo";
 const BOOT_PACKAGES: &str = "busybox-static,linux-image-cloud-amd64";
-/// What the kernel needs to find its disks and network, in the order that they are loaded.
+/// What the kernel needs to find its disks and network, in the order that they are loaded. A host
+/// may take a snapshot before the last, which finds the disks.
 const MODULES: [&str; 7] = [
     "virtio_ring",
     "virtio",
     "virtio_mmio",
-    "virtio_blk",
     "failover",
     "net_failover",
     "virtio_net",
+    "virtio_blk",
 ];
 const WITHOUT_ROOT: &str =
     "without root, this needs the package uidmap and a range in /etc/subuid and /etc/subgid";
@@ -101,13 +103,17 @@ impl Debian<'_> {
 }
 
 fn first_script() -> String {
-    let modules = MODULES.join(" ");
+    let [early @ .., disks] = MODULES;
+    let modules = early.join(" ");
     format!(
         "#!/busybox sh
 set -e
 for module in {modules}; do /busybox insmod /$module; done
 /busybox mkdir -p /dev /root
 /busybox mount -t devtmpfs dev /dev
+echo '{KERNEL_STARTED}'
+read -r line
+/busybox insmod /{disks}
 /busybox mount -t ext4 -o noatime,noinit_itable /dev/vda /root
 exec /busybox switch_root /root {HOME}/{LOADER} --library-path {HOME} {HOME}/roost {ARGUMENT}
 "

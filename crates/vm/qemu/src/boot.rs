@@ -17,7 +17,7 @@ pub const BOOT_AREA_MIB: u32 = 32;
 pub(crate) const AREA_PAGES: u64 = BOOT_AREA_MIB as u64 * PAGES_PER_MIB;
 /// The first page holds this, which ends in a version; the two lengths; and a first page and a
 /// count for each of the boot's reads. All are 32 bits, little-endian.
-const MAGIC: &[u8; 8] = b"roostbt\x01";
+const MAGIC: &[u8; 8] = b"roostbt\x02";
 const MAX_READS: usize = PAGE_BYTES / 8 - 2;
 /// The longest of those reads (1 MiB).
 const READ_PAGES: u32 = 256;

@@ -15,14 +15,18 @@ use roost_driver::{Driver, Guest, GuestError, Launch};
 use roost_types::{Drivers, PAGES_PER_MIB, Platform};
 use tokio::runtime::Runtime;
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::boot::{self, Boot};
 use crate::jail;
+use crate::kernel_snapshot::{KernelSnapshot, KernelSnapshots, start_kernel};
 use crate::net::Policy;
 use crate::platform::{Accel, Installed, cores};
 use crate::process::{Qemu, VmConfig};
-use crate::tuning::{KVM_TRIAL_TIMEOUT, MAX_WARM_GUESTS, MAX_WARM_PROCESSES, RESUME_TIMEOUT};
+use crate::tuning::{
+    BOOT_TIMEOUT, KVM_TRIAL_TIMEOUT, MAX_WARM_GUESTS, MAX_WARM_PROCESSES, RESUME_TIMEOUT,
+};
 use crate::vm::{DeviceState, ImageId, Vm};
 use crate::warm_pool::WarmPool;
 use crate::warm_up::run_a_command;
@@ -50,6 +54,7 @@ struct Shared {
     policy: Arc<Policy>,
     warm_processes: WarmPool<VmConfig, Qemu>,
     warm_guests: WarmPool<ImageId, Vm>,
+    kernel_snapshots: KernelSnapshots,
 }
 
 impl QemuDriver {
@@ -64,6 +69,7 @@ impl QemuDriver {
             policy,
             warm_processes: WarmPool::new(MAX_WARM_PROCESSES),
             warm_guests: WarmPool::new(MAX_WARM_GUESTS),
+            kernel_snapshots: KernelSnapshots::default(),
         })))
     }
 }
@@ -112,18 +118,49 @@ impl Shared {
         };
         let config = config_of(&launch, under_kvm);
         let read_ahead = boot::read_ahead(launch.disk.clone(), boot.reads.clone());
-        let qemu = Qemu::start(&self.installed, config, Some(boot))
-            .await
-            .map_err(GuestError::unavailable)?;
-        let saved = DeviceState::for_boot(self.installed.platform(under_kvm));
-        let booted =
-            Vm::new(qemu, saved, launch.memory.clone()).assign(launch, &self.policy).boot();
+        let booted = async {
+            let deadline = Instant::now() + BOOT_TIMEOUT;
+            let qemu = self.started_kernel(boot, config, &launch.memory, deadline).await?;
+            let saved = DeviceState::for_boot(self.installed.platform(under_kvm));
+            let vm = Vm::new(qemu, saved, launch.memory.clone());
+            vm.assign(launch, &self.policy).boot(deadline).await
+        };
         let vm = tokio::select! {
             booted = booted => booted?,
             never = read_ahead.then(|()| std::future::pending()) => never,
         };
         self.prestart_process(config);
         Ok(vm)
+    }
+
+    /// A QEMU whose kernel has started. That is from a snapshot, unless this is the first such boot.
+    async fn started_kernel(
+        &self,
+        boot: Boot,
+        config: VmConfig,
+        memory: &Space,
+        deadline: Instant,
+    ) -> Result<Qemu, GuestError> {
+        let start = || async {
+            let qemu = Qemu::start(&self.installed, config, Some(boot.clone())).await;
+            let qemu = qemu.map_err(GuestError::unavailable)?;
+            qemu.boot_step(deadline, start_kernel(&qemu)).await.map(|()| qemu)
+        };
+        let (slot, mut first) = (self.kernel_snapshots.slot(&boot, config), None);
+        let take = async {
+            let qemu = first.insert(start().await?);
+            qemu.boot_step(deadline, KernelSnapshot::take(qemu)).await
+        };
+        let snapshot = slot.get_or_try_init(|| take).await?.clone();
+        match (first, snapshot) {
+            (Some(qemu), _) => Ok(qemu),
+            (None, None) => start().await,
+            (None, Some(snapshot)) => {
+                metrics::counter!("roost_linux_snapshot_boots_total").increment(1);
+                let qemu = self.take_process(config).await.map_err(GuestError::unavailable)?;
+                qemu.boot_step(deadline, snapshot.load(&qemu, memory)).await.map(|()| qemu)
+            }
+        }
     }
 
     async fn resume(

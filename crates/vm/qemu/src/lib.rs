@@ -13,6 +13,7 @@
 mod boot;
 mod driver;
 mod jail;
+mod kernel_snapshot;
 mod memory;
 mod nbd;
 mod net;

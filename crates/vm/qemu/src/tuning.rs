@@ -18,6 +18,10 @@ pub const KVM_TRIAL_TIMEOUT: Duration = Duration::from_secs(2);
 pub const MAX_WARM_PROCESSES: usize = 4;
 /// How many images have a warm guest. Each takes some 60 MiB.
 pub const MAX_WARM_GUESTS: usize = 2;
+/// How many kernels and kinds of hardware have a snapshot to boot from. Each takes some 90 MiB.
+pub const MAX_KERNEL_SNAPSHOTS: usize = 3;
+/// A kernel that has written more memory than this (192 MiB) as it starts gets no snapshot.
+pub const MAX_KERNEL_SNAPSHOT_PAGES: usize = 3 << 14;
 
 const _: () = assert!(is_shorter(RESUME_TIMEOUT, BOOT_TIMEOUT));
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use roost_driver::{Gate, GuestError};
-use roost_init::protocol::{BOOTED, Call, GUEST, PORT, Reply, Request};
+use roost_init::protocol::{BOOTED, Call, GUEST, LISTENING, PORT, Reply, Request};
 use roost_types::codec::Format;
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
@@ -45,6 +45,7 @@ struct Inner {
     shared: Arc<SharedStack>,
     /// The calls to init that wait for a reply.
     calls: Mutex<Vec<(u32, oneshot::Sender<u64>)>>,
+    listening: SetOnce<()>,
     booted: SetOnce<u64>,
     outbound: SetOnce<Egress>,
 }
@@ -121,6 +122,8 @@ impl Network {
         let Ok(Reply { number, value }) = Reply::decode(datagram) else { return };
         if number == BOOTED {
             let _ = self.0.booted.set(value);
+        } else if number == LISTENING {
+            let _ = self.0.listening.set(());
         }
         for (_, caller) in self.0.calls.lock().extract_if(.., |(its, _)| *its == number) {
             let _ = caller.send(value);
@@ -132,6 +135,11 @@ impl Network {
         let _ = self.0.outbound.set(Egress { policy, gate });
     }
 
+    /// Completes when the init of a guest that is booting asks for its first refresh.
+    pub async fn listening(&self) {
+        self.0.listening.wait().await;
+    }
+
     /// Completes when init says that the guest has booted, with init's level.
     pub async fn booted(&self) -> u64 {
         *self.0.booted.wait().await
@@ -140,7 +148,7 @@ impl Network {
     /// Calls init until it replies, which may be never.
     pub async fn call(&self, call: impl Fn() -> Call) -> u64 {
         // Random, so that a reply which was on its way when the guest was saved matches nothing.
-        let number = rand::random_range(BOOTED + 1..u32::MAX);
+        let number = rand::random_range(BOOTED + 1..LISTENING);
         let (sender, mut reply) = oneshot::channel();
         self.0.calls.lock().retain(|(_, caller)| !caller.is_closed());
         self.0.calls.lock().push((number, sender));

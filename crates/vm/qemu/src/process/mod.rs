@@ -10,19 +10,21 @@ use std::os::fd::OwnedFd;
 use std::process::Stdio;
 use std::sync::{Arc, OnceLock};
 
-use roost_driver::{Console, Disk, Launch};
+use roost_driver::{Console, Disk, GuestError, Launch};
+use serde_json::json;
 use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::config::VmConfig;
 use self::qmp::Qmp;
 use crate::boot::{AREA_PAGES, Boot};
 use crate::jail;
-use crate::memory::{FuseFiles, Mapping};
+use crate::memory::{FuseFiles, Mapping, STATE};
 use crate::nbd::Export;
 use crate::net::Network;
 use crate::platform::Installed;
@@ -36,6 +38,8 @@ pub struct Qemu {
     pub network: Network,
     pub lifecycle: Lifecycle,
     pid: u32,
+    /// The host's end of the console, for writing.
+    keyboard: std::os::unix::net::UnixStream,
     disks: [Arc<SetOnce<Arc<dyn Disk>>>; 2],
     _stop_when_dropped: DropGuard,
 }
@@ -55,6 +59,10 @@ pub struct Lifecycle {
 }
 
 impl Lifecycle {
+    pub fn has_printed(&self, text: &str) -> bool {
+        String::from_utf8_lossy(&self.console.read()).contains(text)
+    }
+
     /// Ends the process, and returns the lines that best tell what went wrong with it.
     pub async fn kill_and_diagnose(&self) -> String {
         self.stop.cancel();
@@ -83,6 +91,7 @@ impl Qemu {
     ) -> io::Result<Self> {
         let (qmp, qemus_qmp) = std::os::unix::net::UnixStream::pair()?;
         let (console, qemus_console) = std::os::unix::net::UnixStream::pair()?;
+        let keyboard = console.try_clone()?;
         let (qmp, console) = (register(qmp)?, register(console)?);
         let child = Command::new("/proc/self/exe")
             .arg0(jail::NAME)
@@ -131,6 +140,7 @@ impl Qemu {
                 network,
                 lifecycle,
                 pid,
+                keyboard,
                 disks,
                 _stop_when_dropped,
             })
@@ -141,6 +151,42 @@ impl Qemu {
             }
             started => started,
         }
+    }
+
+    /// The state of a stopped guest's processors and devices.
+    pub async fn save_devices(&self) -> io::Result<Vec<u8>> {
+        self.files.state.lock().clear();
+        // For all its name, this is QEMU's one way to save all but memory.
+        let to = json!({"filename": STATE.path(), "live": false});
+        self.qmp.lock().await.call("xen-save-devices-state", to).await?;
+        Ok(std::mem::take(&mut self.files.state.lock()))
+    }
+
+    /// Begins to load such a state, into a process that has not had a guest.
+    pub async fn load_devices(&self, state: Vec<u8>) -> io::Result<()> {
+        *self.files.state.lock() = state;
+        let from = json!({"uri": format!("file:{}", STATE.path())});
+        self.qmp.lock().await.call("migrate-incoming", from).await.map(drop)
+    }
+
+    /// Types an empty line on the console.
+    pub fn press_enter(&self) -> io::Result<()> {
+        io::Write::write_all(&mut &self.keyboard, b"\n")
+    }
+
+    /// Waits for a step of a boot. If that fails or is late, this ends the process and says why.
+    pub async fn boot_step<T>(
+        &self,
+        deadline: Instant,
+        step: impl Future<Output = io::Result<T>>,
+    ) -> Result<T, GuestError> {
+        let outcome = self.lifecycle.stop.run_until_cancelled(timeout_at(deadline, step)).await;
+        if let Some(Ok(Ok(done))) = outcome {
+            return Ok(done);
+        }
+        let console = self.lifecycle.kill_and_diagnose().await;
+        let why = if console.is_empty() { "its console is empty" } else { &console };
+        Err(GuestError::Unsupported(format!("it did not boot: {why}")))
     }
 
     /// Connects the process to a machine's memory, disks and console.

@@ -29,12 +29,10 @@ pub use self::device_state::{DeviceState, ImageId, as_image};
 use self::parking::Mailbox;
 use self::service::Declaration;
 use crate::boot::Boot;
-use crate::memory::{Ledger, STATE};
+use crate::memory::Ledger;
 use crate::net::Policy;
 use crate::process::Qemu;
-use crate::tuning::{
-    BOOT_TIMEOUT, CLOCK_SLACK, IDLE_CONNECTION_LIMIT, INIT_CALL_TIMEOUT, RESUME_TIMEOUT,
-};
+use crate::tuning::{CLOCK_SLACK, IDLE_CONNECTION_LIMIT, INIT_CALL_TIMEOUT, RESUME_TIMEOUT};
 
 pub struct Vm {
     qemu: Arc<Qemu>,
@@ -83,26 +81,23 @@ impl Vm {
         self
     }
 
-    pub async fn boot(mut self) -> Result<Self, GuestError> {
+    /// Boots a guest whose kernel has started, and is stopped where it waits to find its disks.
+    pub async fn boot(mut self, deadline: tokio::time::Instant) -> Result<Self, GuestError> {
         let booted = async {
-            self.qemu.qmp.lock().await.run().await.ok()?;
-            self.saved.parks = self.qemu.network.booted().await >= PARKS;
-            refresh(&self.qemu, &self.name).await.ok()
+            self.qemu.qmp.lock().await.run().await?;
+            self.qemu.press_enter()?;
+            self.qemu.network.listening().await;
+            refresh(&self.qemu, &self.name).await.map_err(io::Error::other)?;
+            Ok(self.qemu.network.booted().await)
         };
-        let booted =
-            self.qemu.lifecycle.stop.run_until_cancelled(timeout(BOOT_TIMEOUT, booted)).await;
-        if booted != Some(Ok(Some(()))) {
-            let console = self.qemu.lifecycle.kill_and_diagnose().await;
-            let why = if console.is_empty() { "its console is empty" } else { &console };
-            return Err(GuestError::Unsupported(format!("it did not boot: {why}")));
-        }
+        self.saved.parks = self.qemu.boot_step(deadline, booted).await? >= PARKS;
         *self.qemu.files.boot.lock() = Boot::default();
         Ok(self)
     }
 
     /// Loads the saved state, and returns once the guest runs and has been refreshed.
     pub async fn wake(mut self) -> Result<Self, GuestError> {
-        *self.qemu.files.state.lock() = self.saved.devices()?;
+        let devices = self.saved.devices()?;
         let Self { qemu, memory, saved, .. } = &self;
         let set = WorkingSet::load(&memory.working_set(), &saved.history, memory.pages());
         qemu.files.install(&set.plan_unstaged());
@@ -110,8 +105,7 @@ impl Vm {
 
         let deadline = tokio::time::Instant::now() + RESUME_TIMEOUT;
         let loaded = async {
-            let from = json!({"uri": format!("file:{}", STATE.path())});
-            qemu.qmp.lock().await.call("migrate-incoming", from).await?;
+            qemu.load_devices(devices).await?;
             self.run(saved.mailbox).await
         };
         let is_back = match timeout_at(deadline, loaded).await {
@@ -188,24 +182,21 @@ impl Vm {
         mailbox: Option<Mailbox>,
     ) -> Result<Bytes, GuestError> {
         let captured = async {
-            self.qemu.files.state.lock().clear();
-            // For all its name, this is QEMU's one way to save all but memory.
-            let to = json!({"filename": STATE.path(), "live": false});
-            self.qemu.qmp.lock().await.call("xen-save-devices-state", to).await?;
+            let devices = self.qemu.save_devices().await?;
             let (qemu, memory) = (self.qemu.clone(), self.memory.clone());
             let save = move || {
                 ledger.save(&qemu.mapping, &qemu.files, &memory).map(|()| ledger.working_set())
             };
-            tokio::task::spawn_blocking(save).await?
+            Ok((devices, tokio::task::spawn_blocking(save).await??))
         };
-        let used = captured.await.map_err(|error| self.lost(error))?;
+        let (devices, used) = captured.await.map_err(|error| self.lost(error))?;
 
         if mailbox.is_none() {
             metrics::counter!("roost_linux_unparked_captures_total").increment(1);
         }
         let mut saved = self.saved.clone();
         (saved.mailbox, saved.service) = (mailbox, self.service.known());
-        saved.set_devices(&std::mem::take(&mut *self.qemu.files.state.lock()));
+        saved.set_devices(&devices);
         saved.network = self.qemu.network.state();
         let (set, runs);
         (set, saved.surprises) = self.working_set.learn_unstaged(&used, &saved.surprises);

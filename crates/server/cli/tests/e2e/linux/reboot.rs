@@ -58,3 +58,34 @@ async fn what_a_healthy_guest_has_not_synced_is_kept_and_a_full_disk_boots() {
     lab.sh("vole", "echo new 1<>file; echo new | tee /volume/file /dev/shm/file").await;
     reboot_keeps(&lab, "new").await;
 }
+
+#[tokio::test]
+async fn machines_that_boot_from_one_snapshot_have_their_own_disks_clocks_and_randomness() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let mut randoms = std::collections::BTreeSet::new();
+    for (name, mib) in [("one", 32), ("two", 48), ("three", 64)] {
+        client.create_volume(name, mib).await.unwrap();
+        lab.create_linux(name, &format!("--volume {name} --disk-mib {}", 2048 + mib)).await;
+        let began = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        retried(async || client.wake(name).await).await;
+        // The volume's filesystem is made by the first program that init runs.
+        let script = "cat /sys/block/vd[ab]/size /proc/sys/kernel/random/boot_id; \
+            sudo od -An -j1128 -N16 -tx8 /dev/vdb; sudo od -An -j1288 -N4 -tu4 /dev/vdb";
+        let said = lab.sh(name, script).await;
+        let [disk, volume, boot_id, uuid, made] =
+            said.lines().map(str::trim).collect::<Vec<_>>()[..]
+        else {
+            panic!("{said}")
+        };
+        assert_eq!([disk, volume], [2016 + mib, mib].map(|mib| (mib * 2048).to_string()));
+        assert!(randoms.insert(boot_id.to_owned()) && randoms.insert(uuid.to_owned()));
+        assert!(made.parse::<u64>().unwrap() >= began, "{made}, {began}");
+        lab.sh(name, "echo kept >/dev/shm/file").await;
+        client.suspend(name).await.unwrap();
+    }
+    assert!(lab.total("roost_linux_snapshot_boots_total").await >= 2.0);
+    lab.replace_every_host().await;
+    retried(async || lab.client(0).wake("three").await).await;
+    assert_eq!(lab.sh("three", "cat /dev/shm/file").await, "kept");
+}
