@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use super::ethernet::Flow;
 use super::shared_stack::SharedStack;
 use super::stack::Stack;
+use crate::tuning::SYN_RESEND_INTERVAL;
 
 pub struct Connection {
     shared: Arc<SharedStack>,
@@ -23,7 +24,13 @@ pub struct Connection {
 
 impl Connection {
     /// Connects to a port of the guest.
+    ///
+    /// A wake lets all its held requests go at once, and many servers listen with a short queue:
+    /// Python's has five places. Linux drops what does not fit, and TCP would try again after 1, 3
+    /// and 7 s. So a port gets one handshake at a time, of which only the SYN can then be dropped,
+    /// and that is soon sent again.
     pub(super) async fn open(shared: &Arc<SharedStack>, port: u16) -> Result<Self, GuestError> {
+        let _turn = shared.handshakes_on(port).lock_owned().await;
         let handle = shared.change(|stack| match stack.is_closed {
             true => Err(GuestError::Gone),
             false => {
@@ -31,7 +38,13 @@ impl Connection {
             }
         })?;
         let connection = Self { shared: shared.clone(), handle, has_carried_a_request: false };
-        match connection.established().await {
+        let is_established = loop {
+            match tokio::time::timeout(SYN_RESEND_INTERVAL, connection.established()).await {
+                Ok(is_established) => break is_established,
+                Err(_) => shared.change(|stack| stack.resend_syn(handle)),
+            }
+        };
+        match is_established {
             true => Ok(connection),
             false if shared.stack.lock().is_closed => Err(GuestError::Gone),
             false => Err(GuestError::NoSuchPort(port)),

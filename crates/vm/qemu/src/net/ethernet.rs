@@ -108,6 +108,18 @@ impl SendQueue {
         Ok(false)
     }
 
+    /// What has not been written yet.
+    pub fn frames(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Queues a frame that was queued before, unless earlier ones are still waiting.
+    pub fn send_again(&mut self, frame: &[u8]) {
+        if self.0.is_empty() {
+            self.0.extend_from_slice(frame);
+        }
+    }
+
     pub fn send_datagram(&mut self, from: SocketAddrV4, to: SocketAddrV4, payload: &[u8]) {
         self.send_ip(from, to, IpProtocol::Udp, UDP_BYTES + payload.len(), |bytes| {
             let mut udp = UdpPacket::new_unchecked(bytes);

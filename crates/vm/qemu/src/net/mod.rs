@@ -185,3 +185,25 @@ impl Network {
         self.0.shared.change(|stack| stack.reset(state));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The guest answers nothing, as when its server's queue is full.
+    #[tokio::test]
+    async fn a_port_gets_one_handshake_at_a_time_and_its_syn_is_sent_again() {
+        let (network, (ours, mut guests)) = (Network::default(), UnixStream::pair().unwrap());
+        tokio::spawn(network.clone().serve(ours));
+        for port in [8080, 8080, 8080, 9090] {
+            let network = network.clone();
+            tokio::spawn(async move { network.connect(port).await.map(drop) });
+        }
+        let (mut bytes, mut frames) = (BytesMut::new(), Vec::new());
+        while frames.len() < 10 {
+            guests.read_buf(&mut bytes).await.unwrap();
+            frames.extend(std::iter::from_fn(|| ethernet::take_frame(&mut bytes).unwrap()));
+        }
+        assert_eq!(std::collections::BTreeSet::from_iter(frames).len(), 2);
+    }
+}

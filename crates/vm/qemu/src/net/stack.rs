@@ -53,6 +53,8 @@ struct Entry {
     delivery: Option<Delivery>,
     /// Waits for `delivery` to let it write.
     writer: Option<Waker>,
+    /// The frame that opened it, if this side did.
+    syn: Vec<u8>,
 }
 
 impl Default for Stack {
@@ -211,7 +213,21 @@ impl Stack {
         };
         let mut socket = self.new_socket()?;
         socket.connect(self.interface.context(), flow.guest, flow.far).ok()?;
-        Some(self.add(socket, flow))
+        // Once all else has been queued, the next frame can only be this connection's.
+        let now = self.now();
+        self.interface.poll(now, &mut Device(&mut self.queue, None), &mut self.sockets);
+        let (handle, before) = (self.add(socket, flow), self.queue.frames().len());
+        self.interface.poll(now, &mut Device(&mut self.queue, None), &mut self.sockets);
+        self.entry(handle).syn = self.queue.frames()[before..].to_vec();
+        Some(handle)
+    }
+
+    /// Sends a connection's SYN again, without waiting for TCP's timer.
+    pub fn resend_syn(&mut self, handle: SocketHandle) {
+        if self.socket(handle).state() == State::SynSent {
+            let syn = self.entry(handle).syn.clone();
+            self.queue.send_again(&syn);
+        }
     }
 
     /// Makes ready for a connection that the guest is opening, and holds its answer back. The
@@ -239,8 +255,8 @@ impl Stack {
 
     fn add(&mut self, socket: Socket<'static>, flow: Flow) -> SocketHandle {
         let handle = self.sockets.add(socket);
-        let (received_to, released, delivery, writer) = Default::default();
-        self.entries.push(Entry { handle, flow, received_to, released, delivery, writer });
+        let (received_to, released, delivery, writer, syn) = Default::default();
+        self.entries.push(Entry { handle, flow, received_to, released, delivery, writer, syn });
         handle
     }
 
