@@ -188,3 +188,41 @@ It was checked separately from the change. The old test read a file that might n
 either looped for ever or passed without checking anything. The new one keeps the fault and the limits,
 waits for the file first, and also demands that a line synced after the claim survives a power cut.
 It is stricter.
+
+## Flushes of memory, backups, and the tests that changed after `41861f6`
+
+This review was made separately from the changes. It began with every difference in the tests, the checker, the oracle, the load
+generator and the targets of `scripts/scale`, and the code was read afterwards. It covers the changes up to `eaf61e7`.
+
+| Change | Verdict |
+| --- | --- |
+| The replay test plays only datagrams that the host had taken (`2fa07c3`). It had failed 17 times in 120. | The old test was wrong: a datagram that was never taken is no replay. The new one is stricter, with ten or more on each channel. |
+| The trial's checker makes no world that the next reply would rule out (`a1bb086`). A trial had got no verdict. | Right. It only drops worlds, so it can accept no history that it rejected. |
+| The load's checker dates an unanswered request by the kernel's acknowledgement (`8340e65`). | The old rule was wrong, since a client cannot recall what has left it. It is stricter for a request that was acknowledged at once, and looser only for one that was still in the network. If nothing is ever heard it assumes two minutes. The new indexes ask what the old loops did. |
+| The load's retries have a bound of their own (`c562175`). | Harder on the fleet, with twice as many requests in flight. One that finds no place for its retry counts as never served. |
+| A wait that began in the last second before a fault, and outlasted that second, counts as the fault's. | Accepted. It moves to another window, and is never dropped. |
+| In a freeze, a request that wrote no volume and was never served counts as the slowest. A generator that is over 1 s late is a miss. | Stricter. |
+| A comparison with the steady phase passed as "never against never". | **Wrong,** and so was any pass against a steady phase that was never served. Both are misses since `85afe32`. |
+| Runs of Linux machines have no limit on a host's memory, and 6 s for a failover. | They are new runs. The probes' limits are the same. |
+| The test of an unsaved exit signals twice, and the oracle excuses nothing for a host that is leaving (`50f4001`). | The old test held the fault in place. The oracle is stricter. |
+| A frozen guest must end at a second claim, in the model, the oracle and the checker (`6fd7b70`). | Stricter. The old test demanded what the promise now forbids. |
+| The test of a flush reboots its machine after the crash (`201ecbf`). | Needed, or the file could come from saved memory. It still fails when the flush is made to skip its sync. |
+| The test of random bytes draws in several processes, forks too, and retries its request after a restore (`ea1442c`). | As good at its subject, which is not very: with parking taken out, the old and the new each failed 3 runs of 7. The retry is looser, but the interface allows a refusal. Accepted. |
+| The checker holds Linux machines to resuming their memory (`d7523df`). | Stricter. Its one allowance narrows an excuse that was total. `--however-slow` excuses all of `linux-crash`, so a run with it shows nothing of that promise. |
+| A third of the simulator's seeds have flushes that save memory, and its hosts dial one peer at a time. | Both follow the hosts. The oracle is the same. |
+| The fuzzer may get 422 from a `PATCH` (`eaf61e7`). | Right: a disk may not shrink, and no schema can say so. It would now overlook another wrong 422 on that call. |
+| The forged call's version byte, the ports of `roost dev`, a test's clock, the router's names, and a forecast less its constant. | They follow the code, and demand what they did. |
+
+The code was read for lost data, a stale or wrong answer, a second delivery and a way in for a stranger. That covered flushes and staging,
+the ledger of changed pages, the pages that are given back, the volume's one flush, compaction, reads through a peer, export and import,
+resigning, queued thaws, changes of settings, idle HTTP connections and the kernel's snapshot. It found one fault, which is fixed and in
+[bugs.md](bugs.md): a host that was leaving did not wait for a delete that had killed a guest. Two documents said too little, and now say this:
+
+- A machine token can change its machine's settings, `outbound` and `public` among them, and the change outlasts the token. The interface gives it every call on its machines.
+- If memory cannot be flushed and the root disk has not changed, a crash resumes memory that may be older than a minute, or than an acknowledged flush.
+
+These were seen and left:
+
+- The simulator's clients never change a setting or a service, so only scripted tests cover those under faults.
+- Nothing checks that truncating a guest's memory file has dropped QEMU's private pages. Linux does so, and the tests of thaws and flushes would fail on a kernel that did not.
+- Machines that boot from one snapshot of a kernel share its layout in memory, as the machines of one image already do.
