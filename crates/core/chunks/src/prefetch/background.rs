@@ -1,5 +1,6 @@
 //! Prefetching that nobody waits for: what [`Readahead`] plans, and what a commit leaves wanted.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -14,9 +15,9 @@ use super::readahead::{Coverage, Forecast, Readahead};
 use crate::cache::Segment;
 use crate::fetch::Source;
 use crate::map::{MapReader, NodeCache, overlay};
-use crate::pack::{Chunk, Extent};
+use crate::pack::{Chunk, Extent, Place};
 use crate::tuning::{EVICTION_PAUSE, LONG_READ_CHUNKS, MAX_READAHEADS, PARALLEL_BULK_READS};
-use crate::{Chunks, Manifest, PageRun, ReadError};
+use crate::{Chunks, Manifest, PageRun, PageSet, ReadError};
 
 /// One space's background prefetching.
 pub(crate) struct Background {
@@ -97,8 +98,9 @@ impl Background {
             readahead.misses = 0;
         }
         counter!("roost_chunks_background_prefetches_total").increment(1);
-        let env = self.chunks.0.env.clone();
-        self.spawn(manifest.clone(), Target::Space(coverage), move |fetched| async move {
+        let areas = readahead.forecast.iter().flat_map(|it| it.areas.iter().cloned());
+        let (env, first) = (self.chunks.0.env.clone(), areas.flatten().collect());
+        self.spawn(manifest.clone(), Target::Space(coverage, first), move |fetched| async move {
             // What was cached already, such as a fork's parent, has evicted nothing.
             if fetched > unused {
                 permit.shrink_to(fetched * PAGE_BYTES as u64);
@@ -150,7 +152,8 @@ impl Background {
 
 enum Target {
     Pages(Vec<u64>),
-    Space(Coverage),
+    /// The packs that hold the given pages go first.
+    Space(Coverage, PageSet),
     Chunks(Vec<Chunk>),
 }
 
@@ -163,9 +166,11 @@ async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<u64
             let (source, node_cache) =
                 (Source { class: Class::Waiting, ..source }, NodeCache::default());
             let found = MapReader::new(source, &node_cache).find(&pages).await?;
-            source.warm_probationary(found.iter().filter_map(|found| found.chunk).collect()).await
+            source
+                .warm_probationary(found.iter().filter_map(|found| found.chunk).collect(), &[])
+                .await
         }
-        Target::Space(coverage) => source.warm_up_to(coverage).await,
+        Target::Space(coverage, first) => source.warm_up_to(coverage, &first).await,
         Target::Chunks(mut wanted) => {
             let outcome = source.warm(wanted.clone()).await;
             // They came in as probationary, with their neighbours. Looking for them protects them.
@@ -178,14 +183,14 @@ async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<u64
 impl Source<'_> {
     /// Fetches the map's leaves, and then the pages if `coverage` includes them. For the map alone
     /// only the nodes above the leaves are parsed, so that holds little however large the map is.
-    async fn warm_up_to(self, coverage: Coverage) -> Result<u64, ReadError> {
+    async fn warm_up_to(self, coverage: Coverage, first: &PageSet) -> Result<u64, ReadError> {
         let node_cache = NodeCache::default();
         let map = MapReader::new(self, &node_cache);
         let mut leaves = Vec::new();
         for layer in &self.layout.layers {
             leaves.extend(map.leaves(layer).await?);
         }
-        let of_map = self.warm_probationary(leaves).await?;
+        let of_map = self.warm_probationary(leaves, &[]).await?;
         if coverage == Coverage::Map {
             return Ok(of_map);
         }
@@ -193,15 +198,22 @@ impl Source<'_> {
         for layer in &self.layout.layers {
             view = overlay(view, map.entries(layer).await?.0);
         }
+        let needed = view.iter().filter(|(page, _)| first.contains(*page));
+        let needed = Vec::from_iter(needed.filter_map(|(_, chunk)| Some((*chunk)?.place)));
         let is_covered =
             |it: &Chunk| self.layout.pack(it.place).is_ok_and(|it| coverage.includes(it));
         let chunks = view.into_iter().filter_map(|(_, chunk)| chunk).filter(is_covered);
-        Ok(of_map + self.warm_probationary(chunks.collect()).await?)
+        Ok(of_map + self.warm_probationary(chunks.collect(), &needed).await?)
     }
 
     /// Like [`Source::warm`], for many chunks that may never be read: those that are cached do not
-    /// count as used. Returns how many it read.
-    async fn warm_probationary(&self, chunks: Vec<Chunk>) -> Result<u64, ReadError> {
+    /// count as used. The reads that bring most of `first` go first. Returns how many chunks it
+    /// read.
+    async fn warm_probationary(
+        &self,
+        chunks: Vec<Chunk>,
+        first: &[Place],
+    ) -> Result<u64, ReadError> {
         let (cache, count) = (self.chunks.0.cache.clone(), chunks.len());
         let is_background = self.class == Class::Background;
         let plan = move || {
@@ -215,7 +227,9 @@ impl Source<'_> {
             }
             self.warm_extents(&[extent], Segment::Probationary).await
         };
-        let extents = self.chunks.compute(count, plan).await;
+        let mut extents = self.chunks.compute(count, plan).await;
+        extents
+            .sort_by_cached_key(|it| Reverse(first.iter().filter(|at| it.contains(**at)).count()));
         let fetched = extents.iter().map(|extent| u64::from(extent.count)).sum();
         stream::iter(extents).map(Ok).try_for_each_concurrent(PARALLEL_BULK_READS, read).await?;
         Ok(fetched)

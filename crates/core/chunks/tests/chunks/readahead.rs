@@ -15,10 +15,14 @@ const PAGES: u64 = 128 * PAGES_PER_MIB;
 
 /// A full space in the bucket.
 async fn stored() -> (Rig, Manifest) {
+    stored_with(PAGES).await
+}
+
+async fn stored_with(pages: u64) -> (Rig, Manifest) {
     let mut rig = Rig::new();
     let host = rig.host();
-    let space = Space::open(&host, Manifest::default(), PAGES);
-    fill(&space, 0..PAGES, 1);
+    let space = Space::open(&host, Manifest::default(), pages);
+    fill(&space, 0..pages, 1);
     space.set_working_set(vec![PageRun { first: 0, count: 16 }]);
     let manifest = rig.commit(&host, "vole", &space).await.manifest;
     (rig, manifest)
@@ -119,5 +123,24 @@ fn the_areas_of_a_forecast_come_in_one_go_where_the_whole_space_does_not_fit() {
         space.expect(Forecast { misses: 30, areas });
         let (rounds, _) = cost(&rig, &space, "foretold", &pages).await;
         assert!(rounds <= 3, "{rounds}");
+    });
+}
+
+#[test]
+fn a_whole_space_is_fetched_beginning_with_the_areas_of_its_forecast() {
+    run(async {
+        // It takes more reads than are made at once.
+        let (rig, manifest) = stored_with(2 * PAGES).await;
+        let space = Space::open(&host_of(&rig, 1024), manifest, 2 * PAGES);
+        let (late, early) = (2 * PAGES - 3000, 2 * PAGES - 6000);
+        space.prefetch().await.unwrap();
+        space.expect(Forecast { misses: 30, areas: vec![late..late + 256, 0..256] });
+        let is_cached = |page| space.read_cached(&one(page), &mut [0; PAGE_BYTES]);
+        for _ in 0..100 {
+            if !is_cached(late) {
+                rig.env.sleep(READ_TIME / 2).await;
+            }
+        }
+        assert!(is_cached(late) && !is_cached(early));
     });
 }
