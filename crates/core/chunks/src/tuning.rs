@@ -47,6 +47,9 @@ pub const BULK_GAP_CHUNKS: u32 = READ_CHUNKS / 4;
 pub const PARALLEL_READS: usize = 128;
 /// The same for readahead. With 8, a cold Linux guest overtook the fetch of its memory.
 pub const PARALLEL_BULK_READS: usize = 24;
+/// How much of whole spaces a host has in flight (64 MiB), which is all that a miss can find ahead
+/// of it. That keeps a link of 5 Gbit/s busy.
+pub const MAX_BACKGROUND_CHUNKS: u32 = 8 * LONG_READ_CHUNKS;
 /// How many whole packs one commit or one verification has in memory and in flight.
 pub const PARALLEL_PACKS: usize = 8;
 /// A commit of more than one page in this many of a space is a bulk write, which arrives sooner as

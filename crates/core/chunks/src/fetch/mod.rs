@@ -27,8 +27,8 @@ use crate::hash::{Hash, hash_pages};
 use crate::manifest::Layout;
 use crate::pack::{Chunk, Extent, Pack};
 use crate::tuning::{
-    BACKGROUND_THREADS, BATCH_PAGES, GAP_CHUNKS, NEIGHBOUR_PAGES, PARALLEL_READS, READ_CHUNKS,
-    SMALL_READ_CHUNKS,
+    BACKGROUND_THREADS, BATCH_PAGES, GAP_CHUNKS, MAX_BACKGROUND_CHUNKS, NEIGHBOUR_PAGES,
+    PARALLEL_READS, READ_CHUNKS, SMALL_READ_CHUNKS,
 };
 use crate::{Cache, PackId, Page, ReadError};
 
@@ -46,6 +46,8 @@ pub(crate) struct Inner {
     pub recent_reads: Mutex<RecentReads>,
     hedger: Hedger,
     background_threads: Semaphore,
+    /// How many more chunks the fetches of whole spaces may have in flight.
+    pub background_room: Semaphore,
     reads: Mutex<BTreeMap<PackId, Vec<InFlightRead>>>,
     held_reads: Mutex<HeldReads>,
 }
@@ -109,6 +111,7 @@ impl Chunks {
             bucket,
             cache,
             hedger: Hedger::new(),
+            background_room: Semaphore::new(MAX_BACKGROUND_CHUNKS as usize),
             background_threads: Semaphore::new(BACKGROUND_THREADS),
             reads: Mutex::default(),
             held_reads: Mutex::default(),

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
-use roost_store::{Class, Speculative};
+use roost_store::{Class, Speculative, Work};
 use roost_types::PAGE_BYTES;
 use roost_types::tuning::RETRY_INTERVAL;
 
@@ -220,10 +220,15 @@ impl Source<'_> {
             let absent = chunks.into_iter().filter(|chunk| !cache.holds(chunk.hash));
             Extent::bulk_reads(absent.map(|chunk| chunk.place).collect(), LONG_READ_CHUNKS)
         };
-        let read = |extent| async move {
+        let read = |extent: Extent| async move {
+            let host = &self.chunks.0;
+            let _room = match is_background {
+                true => host.background_room.acquire_many(extent.count).await.ok(),
+                false => None,
+            };
             // Cold wakes come first, since their reads share the link and the cores with these.
-            while is_background && !self.chunks.has_headroom() {
-                self.chunks.0.env.sleep(RETRY_INTERVAL).await;
+            while is_background && host.bucket.limiter().is_queueing(Work::Wake) {
+                host.env.sleep(RETRY_INTERVAL).await;
             }
             self.warm_extents(&[extent], Segment::Probationary).await
         };
