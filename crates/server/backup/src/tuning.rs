@@ -6,7 +6,7 @@ use roost_store::Class;
 pub const CLASS: Class = Class::Waiting;
 /// How many machines, volumes and images are copied at once.
 pub const ITEMS_AT_ONCE: usize = 8;
-/// How many packs of each are in memory and in flight. Most have at most 4 MiB.
+/// How many packs of each are in memory and in flight. Most have at most 8 MiB.
 pub const PACKS_AT_ONCE: usize = 8;
 /// How many times an export reads a log again, because packs were collected before it had copied
 /// them. Each round copies only what was committed during the one before.

@@ -8,6 +8,7 @@
 //! | --- | --- | --- |
 //! | at each sleep | nothing; the pages that were used are saved | `working_set`, `page_list` |
 //! | before a guest runs | that working set, in one round of reads | `wake` |
+//! | as a Linux guest starts | where its last wakes missed, or its whole heap | `readahead` |
 //! | while a guest boots | what its image's first boot read from its disk | `boot` |
 //! | when a guest misses | the pages beside its misses, or the whole map or space | `readahead` |
 //! | after a commit | what the next wake or commit would lack | `background` |
