@@ -149,6 +149,11 @@ impl Rig {
         self.fleet.signal(host, Signal::CONT);
         self.balancer.set(host, HostState::Up);
         self.recorder.fault(FaultKind::Pause, self.names(&[host]), start_us, "SIGSTOP");
+        // A pause alone excuses no loss on a host that has kept its machines.
+        if childless {
+            let hosts = self.names(&[host]);
+            self.recorder.fault(FaultKind::KillGuest, hosts, start_us, "all children");
+        }
         Ok(())
     }
 
