@@ -66,6 +66,12 @@ with a load average of 60, had a p99 of 54 ms and a p99.9 of 525. **The real pri
 0.4 to 0.6 MiB a second for each machine that is busy, and a write every 30 s even for one that is
 only kept awake. Under KVM a compile would change memory many times faster, and that was not measured.
 
+**A heap of 600 MiB** (`HEAP_MIB=600`) was run three times at a load average near 100. It took 11 steps of
+staging, and the root disk went alone once meanwhile. The pause that shed the copies took 0.8 to 1.1 s, and
+later ones under 0.25 s. The machine was resumed 4.0 and 7.1 s after its host was killed. But p99 was 2.0
+and 5.2 s, and the first run ended with a 502 that we did not explain. The guest was near its limit, with a
+p50 of 26 and 34 ms, and no run without flushes was made beside these.
+
 ## What went wrong
 
 - A flush that a client asked for dropped what it had copied if that was over its limit, and counted
@@ -115,9 +121,26 @@ Init supervises it, and not the agent, because an agent that is restarted forget
 The checker used to excuse every boot of a Linux machine, and its clients made no checkpoints or forks.
 It now demands what `linux-crash` promises, unless a fault may have hindered the flush.
 
+These runs had debug builds and fresh seeds, and shared 24 cores with other programs, at load averages
+of 60 to 130. The first six short runs and the first two full ones were before boots had a snapshot.
+
+| Runs | Every promise held | Only `failover` broke | Seconds |
+| --- | --- | --- | --- |
+| 28 short ones, as in CI: 4 Linux machines and their forks, 3 faults | 20 | 8 | 80 to 132, and once 215 |
+| 4 full ones: 8 machines, 12 faults | 2 | 2, one of them after the correction below | 209 to 338 |
+
+`linux-crash` was put to the test 63 times, and held. **`failover` is still missed on a computer that
+busy.** The late machines were all Linux ones, and nearly all had a volume and had to boot. Those that we
+looked at answered 11 to 17 s after their host's death. Seeds 3983376393 and 135542752 are the full runs.
+
+**In the second of those the trial was wrong too.** It charged probes with `back-only-on-crash`. The
+fault `pause-and-kill-children` had killed their guests, and was recorded only as a pause. That excuses
+nothing if the host keeps its machines, as it did here because the bucket was stopped meanwhile. The
+fault now records the kill. With that line added, the same history breaks only `failover`.
+
 ## What is not done
 
-- Nothing here has been measured under KVM, nor with a guest of more than 512 MiB.
+- Nothing here has been measured under KVM, nor with a heap of more than 600 MiB.
 - A flush asks admission control for no permit, though its capture costs as much as a sleep's.
 - Memory that is late does not stop a machine's answers, as a late root disk does.
 - A machine has one service, and the API does not say whether that is running.

@@ -94,7 +94,7 @@ A rescue after a crash usually boots. The guest's thread needs about 1 s to unpa
 **That is not enough on an overloaded host.** With these changes but the second, the trial `linux` with seed
 2793056780 broke `failover` three times again, at a load average of 130 to 150 on 32 cores. The machines
 were taken over within 3 s and answered after 15.5 to 17.1 s. Their first requests were refused after 9 s, as
-promised. A snapshot of the kernel from before it touches a disk would save about 2 s. It was not built.
+promised. A snapshot of the kernel from before it touches a disk would save about 2 s. It was [built later](flushing-memory.md#boots-that-are-still-needed).
 
 **Priority helps when the load is the host's own guests.** We held a host to two cores of a shared 32-core machine, kept six guests
 spinning, and timed a boot and the start of Python:
