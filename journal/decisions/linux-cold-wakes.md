@@ -99,6 +99,10 @@ are means for a cold wake, so forks share their parent's.
 One more run of the first row gave 3279 and 5118, and warm wakes of 1553, while a compiler ran on the
 reserved cores. On `ebe6d54` a machine's later wakes are cold too, so its medians are not of first wakes.
 
+The last build, `e7fb522`, then ran beside `ebe6d54` on busy cores. In `linux-cold-random` its cold wakes
+took 490 and 813 ms against 622 and 2226, with warm ones of 424. With a cache a third of the data they took
+641 and 1206 against 698 and 1619.
+
 - With cores to spare a cold wake is a warm one plus 3 to 5 reads, and its p99 plus 11 to 29. The slowest
   is the first fork of each parent, which fetches the heap for the others.
 - Forks make far fewer than 60 reads. A machine that shares nothing makes 58, and 69 with hedges.
@@ -106,8 +110,9 @@ reserved cores. On `ebe6d54` a machine's later wakes are cold too, so its median
   forks. A dead host's 1,000 such machines would read 175 GiB if their new hosts all had room.
 - **A host that is short of CPU is no better off than before, and its tail can be 1.8 times as long.**
   A heap costs about 0.7 s of CPU to receive, decompress, hash and cache. The forecast should weigh that.
-- The p99 was halved for a small cache, and in one of two runs for random access. It was not for the
-  large heap. No row has a large set that every request reads.
+- The p99 was halved in two of three pairs of runs for random access, and in two of three for a small
+  cache, one of them only because the old build met the worse load. It was not for the large heap.
+  No row has a large set that every request reads.
 
 Probes are as they were. In `cold-wiped-each-second`, on two hosts and reserved cores, p50 was 47.8 and
 46.9 ms against 47.5 twice, and p99 113 and 130 against 116 and 139. Their `cold-jumps-cache-a-third`
