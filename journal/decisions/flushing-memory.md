@@ -70,7 +70,9 @@ only kept awake. Under KVM a compile would change memory many times faster, and 
 staging, and the root disk went alone once meanwhile. The pause that shed the copies took 0.8 to 1.1 s, and
 later ones under 0.25 s. The machine was resumed 4.0 and 7.1 s after its host was killed. But p99 was 2.0
 and 5.2 s, and the first run ended with a 502 that we did not explain. The guest was near its limit, with a
-p50 of 26 and 34 ms, and no run without flushes was made beside these.
+p50 of 26 and 34 ms, and no run without flushes was made beside these. So both designs were then run once
+for 90 s on cores of their own. With memory p99 was 40 ms against 29, and p99.9 was 494 against 40. The two
+pauses took 434 ms together. The failover took 3.7 s, against 10.7 with a boot.
 
 ## What went wrong
 
