@@ -103,15 +103,6 @@ pub(crate) async fn execute(
         }
         Call::Vacancy => Ok(Answer::Vacancy(local.machines.vacancy())),
         Call::ReadPack(read) => Ok(local.host.homes.answer(&read).await),
-        Call::Warm(machine) => {
-            let (name, settings, saved) = *machine;
-            if local.host.parts.chunks.has_headroom() {
-                let spaces =
-                    crate::machine::Spaces::open(&local.machines, &name, &settings, &saved);
-                local.env.spawn(spaces.prefetch());
-            }
-            Ok(Answer::Done)
-        }
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
     }
 }

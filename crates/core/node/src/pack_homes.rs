@@ -25,15 +25,13 @@ pub(crate) struct Homes {
     peers: Peers,
     chunks: Chunks,
     sends: RateLimit,
-    warmed: crate::recent::Recent<Name, ()>,
 }
 
 impl Homes {
     pub fn new(me: HostName, parts: &Parts, gossip: Gossip) -> Arc<Self> {
         let (env, chunks) = (parts.env.clone(), parts.chunks.clone());
         let peers = Peers(parts.network.clone());
-        let warmed = crate::recent::Recent::new(std::time::Duration::from_secs(30));
-        Arc::new(Self { me, env, gossip, peers, chunks, sends: HOME_SENDS.into(), warmed })
+        Arc::new(Self { me, env, gossip, peers, chunks, sends: HOME_SENDS.into() })
     }
 
     /// The source of the chunks of the machine `name`.
@@ -50,21 +48,6 @@ impl Homes {
         };
         let units = |bytes: &Bytes| bytes.len().div_ceil(HOME_SENDS_UNIT_BYTES);
         Answer::Pack(bytes.filter(|it| self.sends.spend_many(units(it), self.env.now())))
-    }
-
-    /// Keeps a machine's working set cached on the host that would take it over, at most 30 s old.
-    pub fn warm_next_owner(&self, name: &Name, machine: &roost_fence::record::Machine) {
-        let now = self.env.now();
-        if self.warmed.get(name, now).is_some() {
-            return;
-        }
-        self.warmed.insert(name.clone(), (), now);
-        let ranking = self.gossip.rank_top(name.as_str(), FIRST_CHOICES);
-        let Some(next) = ranking.iter().find(|it| it.incarnation.host != self.me) else { return };
-        let call =
-            Call::Warm((name.clone(), machine.settings.clone(), machine.saved.usable()).into());
-        let (peers, route) = (self.peers.clone(), Route::to(&next.incarnation));
-        self.env.spawn(async move { drop(peers.call(route, call, now + HOME_PATIENCE).await) });
     }
 
     async fn ask(&self, read: PackRead) -> Option<Bytes> {

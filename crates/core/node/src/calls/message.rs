@@ -35,8 +35,6 @@ pub(crate) enum Call {
     Vacancy,
     /// Asks the home of a shared pack for some of its bytes.
     ReadPack(PackRead),
-    /// Has a machine's next owner bring its working set into the cache.
-    Warm(Box<(Name, roost_types::Settings, roost_fence::record::Snapshot)>),
 }
 
 /// Tells one attempt at a client's call from the others.

@@ -25,7 +25,6 @@ mod table;
 mod takeover;
 mod volume_claim;
 
-pub(crate) use self::disks::Spaces;
 pub use gate::{Permit, Wake};
 pub(crate) use message::Preconditions;
 pub(crate) use table::Machines;

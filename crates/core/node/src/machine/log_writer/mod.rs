@@ -261,9 +261,6 @@ impl WriterTask {
             staged.into_iter().for_each(roost_chunks::Staged::committed);
             self.machines.host.delete_queue.discard(dropped);
             self.publish(writer.last(), is_new_epoch);
-            if let Some(machine) = writer.last().machine() {
-                self.machines.host.homes.warm_next_owner(&self.name, machine);
-            }
             if matches!(edit, Edit::Service(_)) {
                 self.status.updated.notify_one();
             }
