@@ -38,7 +38,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [Scale](runs/scale.md) | A run of 400 hosts with its misses, the S3 bill, and how to repeat it. |
 | [Running 400 hosts](runs/running-400-hosts.md) | The runs before that one, and what broke in each. |
 | [Wrong digests](runs/wrong-digests.md) | Why the checker judged 1,001 answers wrong on 400 hosts, and why a load generator stalled. |
-| [Faults at the peak](runs/faults-at-peak.md) | Three runs of 400 hosts through every fault, with witnesses, and what is still open. |
+| [Faults at the peak](runs/faults-at-peak.md) | Six runs of 400 hosts through every fault, with witnesses, and what is still open. |
 | [Trials](runs/trials.md) | Every fault trial, with its seed and its verdict. |
 | [The soak](runs/soak.md) | Half an hour of churn, to see whether anything grows without end. |
 

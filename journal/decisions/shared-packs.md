@@ -40,3 +40,23 @@ machines soon rewrite what they inherit: of 112 GB that hosts fetched, 0.4 GB ca
 **What it does not do.** A home sends at most 128 MiB a second, and one pack has one home. If 400
 hosts all want 2 MiB of one pack in the same second, most are turned away and read the bucket. So
 "about once" holds for tens of hosts, or for reads that are spread over many packs.
+
+## A warm cache on the next owner, or reading at need
+
+Hashing already names the host that would take a machine over. In `9870243`, which the next commit
+removed, an owner tells that host of a commit at most every 30 s, and it fetches the working set into
+its cache. Both sides ran side by side on one busy computer, with no wrong answer:
+
+    scripts/scale box --guest linux --hosts 4 --computers 4 --machines-per-host 20 --cache-mib 1500 \
+        --phases steady:s=35,lose:s=15:rest=30,lose:s=15:rest=30,lose:s=15:rest=20
+
+| | A lost host's machines, p50 | The slowest | Read from the bucket with no fault |
+| --- | --- | --- | --- |
+| **At need** | 2.6, 1.8, 1.6 s | 5.9, 3.4, 3.8 s | nothing |
+| Kept warm | 2.4, 1.4, 0.6 s | 3.6, 3.7, 3.3 s | 54 MB in 35 s |
+
+Each loss has only 8 to 36 requests, so this is a rough comparison. The warm cache was a little
+quicker, and its one clear gain came while the computer was at its busiest. Most of the wait is the
+lease's term and QEMU's translation, which it does not touch. It costs a second copy of every working
+set, and reads that never stop: at this rate 3.5 GB/s for 180,000 machines. We read at need. Under KVM,
+where a resume is quick, the reads would be a larger share of the wait, and this deserves another try.

@@ -318,3 +318,23 @@ bad run is [memory that had never been touched](overload.md#why-herds-varied). T
 
 Nothing here looks at what the probe does: the policy sees page numbers only. But spares and mapped files belong to the probe's
 driver. A Linux guest gets the allocator, the cheaper commit and its thread, the shared index and the table of descriptors, and its wait is mostly QEMU's.
+
+## Probes became 4 to 6% dearer, and a way to win it back
+
+After the restructuring, probes' wakes cost 2% less CPU than on `ebe6d54`. By `50f4001` they cost 6%
+more, in each of three runs in turn. A profile has the liveness thread at 1.6%, and the rest spread
+thinly over the host's own code, which had gained receipts, the paused tier and the dating of arrivals.
+The kernel's share had not changed.
+
+We tried a release build with `lto = "fat"` and one unit of code generation. Three fleets of three
+hosts ran side by side, three times:
+
+| | CPU for a wake, ms | Warm p50, ms | Warm p99, ms |
+| --- | --- | --- | --- |
+| `ebe6d54` | 9.68, 9.23, 10.36 | 1.51, 1.41, 1.58 | 2.59, 2.77, 2.79 |
+| **`8146fde`** | 10.09, 9.81, 10.73 | 1.53, 1.46, 1.62 | 2.51, 2.65, 3.24 |
+| with whole-program optimization | 9.60, 9.60, 10.29 | 1.48, 1.40, 1.57 | 2.57, 2.41, 2.59 |
+
+That wins it back, but the build took 9 minutes on a busy computer where the usual one takes 3. Nobody
+notices 0.04 ms, and everybody waits for the first build, so we left it out. Whoever wants it can set
+`CARGO_PROFILE_RELEASE_LTO=fat` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.

@@ -1,15 +1,19 @@
 # Faults at the peak, with witnesses
 
-Three runs of [the schedule of faults](../../docs/internals/running-at-scale.md), on 400 hosts with
+Six runs of [the schedule of faults](../../docs/internals/running-at-scale.md), on 400 hosts with
 180,000 probes at 30,000 requests a second. Thirty computers of 8 cores ran the hosts, 18 of 4 cores
 the bucket, and 8 of 8 cores the load. Their network is tunnelled and their processors differ, so
-compare figures only within a run. Each fault ran once in a run.
+compare figures only within a run. Each fault ran once in a run. Runs 5 and 6 had 40 computers for
+the hosts, so some of their gain is the rig's. [They come last](#runs-4-to-6), and say where things
+stand.
 
 | Run | Build | Report |
 | --- | --- | --- |
 | 1 | `3092f7a` | [the whole table](scale/faults-3092f7a.txt) |
 | 2 | `4d0da76`, with the fixes that run 1 led to | [the whole table](scale/faults-4d0da76.txt) |
 | 3 | the same, with `--ride-out-s 55` | [a freeze of 45 s, a cut and a loss](scale/faults-4d0da76-ride-out-55.txt) |
+| 4 | `ab91bc7` | [most of the table, a restart and a freeze of 45 s](scale/faults-ab91bc7.txt) |
+| 5, 6 | `9e2fb79`, the second with `--ride-out-s 55` | [the whole table, and a freeze of 45 s](scale/faults-9e2fb79.txt) |
 
 | Fault | Run 1 | Runs 2 and 3 | Verdict |
 | --- | --- | --- | --- |
@@ -39,7 +43,7 @@ In runs 2 and 3 no living host lost its lease or a guest's state.
   now shared by work, and 15 s after the cut the warm p99 was 1.12 times steady, where it had been 5.4.
 - The checker spent failed requests in the wrong order, which probably explains the 21 verdicts.
 
-## What is open
+## What was open after run 3
 
 1. **The 1,001 verdicts are not cleared.** [The evidence](wrong-digests.md) points to requests that
    waited in the network for over 40 s, and were lawfully served after their client had given up. But
@@ -55,6 +59,51 @@ In runs 2 and 3 no living host lost its lease or a guest's state.
 5. **The report is too quick to say "not calm".** It files a request under the time when it was due, so
    the first refusals of a fault can fall in the phase before. Other phases really did begin in the wake
    of the last: the cut in runs 1 and 2, and the loss of 40 in run 1.
+
+## Runs 4 to 6
+
+Before these, the load learnt [when its requests arrive](../decisions/checking-records.md), its checker
+moved off the sending threads, and its retries got a bound of their own. Until then, a generator with
+16,384 requests being retried sent no new one. No request in these runs was sent a second late.
+
+| Fault | Run 4 | Runs 5 and 6 | Verdict |
+| --- | --- | --- | --- |
+| none: warm p99 | 18.9 ms | 20.0 and 12.5 ms | |
+| wrong answers | none in 21.6 million | none in 31.3 million | met |
+| state lost on a living host | **3 reported**, see below | none | met |
+| frozen for 5 s: warm p99 over steady | | 1.08 | met |
+| frozen for 45 s, ridden out: the same | spoiled | 1.04; 136 MB | met |
+| an even split for 60 s | | all served; refusals' p99 0.4 s | met |
+| one host lost: its machines' p99; others' wakes | 3.0 s; 0.97 | 3.3 s; **1.51** | the second is missed once |
+| 40 lost: the same | 3.4 s; **11.2** | 3.2 s; 1.15 | met |
+| 40 cut off: p99; slowest | 4.3 s; **13.6 s** | 4.3 s; 9.7 s | met |
+| one computer starved: never served; longest refusal | **8,160; 48 s** | none; 9.2 s | met |
+| frozen for 90 s: largest host; warm p99 15 s after | **156 MB; 221 ms** | **155 MB; 7.6 s** | nothing lost; both are missed |
+| all wiped: first answers; 99% served at once from; never served | 10.0 s; **never**; 149,840 | 10.0 s; 18 s; 485 | met |
+| the same: useful bytes; gossip; largest host; warm p99 15 s after | **42%; 219 kB/s; 190 MB; 25 s** | 53%; **107 kB/s; 222 MB; 84 ms** | the last three are missed |
+
+**One computer spoiled the second half of run 4.** From the cut on, it was 85% busy where the others
+were 48%, and after the wipe its network held packets for tens of seconds. Of the three states that
+the report counts as lost on living hosts, two were on hosts of that computer which were killed 45 and
+60 s after their last answer. The third is real. A host there could not get its writes through to the
+bucket, its lease was ended, and others took its machines. A host measures its own slowness by its wait
+for a core, so one whose queue is in the network does not resign in time. That is not mended.
+
+**The long freeze congests one computer's network in most runs.** In run 5 one computer resent 1.3
+million segments, and no other with hosts came near. Clients sent 16 million attempts in those 90 s.
+The fleet as a whole had caught up 12 s after the thaw, but what entered or lived at that computer, a
+fortieth of the load, stayed slow for 40 s. That sets the p99, and accounts for the attempts of over
+10 s: no host held a refusal for that long. It is the very condition of the 1,001 verdicts of run 2,
+and this time there was none.
+
+**After a wipe, memory follows the requests that are held.** Hosts held 184,000 at once, at about 18 kB
+each, while they read 7 GB/s into empty caches. The second design for idle connections took a long
+freeze from 228 to 155 MB, but does nothing for requests that are held. Refusing them instead
+[lost the comparison](../decisions/holding-or-refusing.md). Wakes are slow 15 s later because that
+reading goes on for half a minute, with the hosts 60 to 90% busy. The
+[second design for gossip](../decisions/gossip-floods.md#a-second-try) halved it, and is 7% over.
+
+`scripts/scale box` passed at its default sizes on `50f4001`, twice, on a computer of 8 cores.
 
 ## Checked separately
 

@@ -10,6 +10,9 @@ write, a second delivery or a refusal that had an effect. But the records keep o
 they cannot clear each verdict, and the run's line "wrong answers" stays a miss. Neither Roost nor
 the checker was changed.
 
+Two later runs [had a checker that sees arrivals](faults-at-peak.md#runs-4-to-6). Each met the same kind
+of queue at one computer, and neither had a wrong answer, in 53 million.
+
 Times are UTC. One computer was starved from 08:11:55 to 08:12:55, and the bucket was frozen from
 08:13:45 to 08:15:15.
 
