@@ -192,14 +192,14 @@ It is stricter.
 ## Flushes of memory, backups, and the tests that changed after `41861f6`
 
 This review was made separately from the changes. It began with every difference in the tests, the checker, the oracle, the load
-generator and the targets of `scripts/scale`, and the code was read afterwards. It covers the changes up to `eaf61e7`.
+generator and the targets of `scripts/scale`, and the code was read afterwards. It covers the changes up to `20b8a6f`.
 
 | Change | Verdict |
 | --- | --- |
 | The replay test plays only datagrams that the host had taken (`2fa07c3`). It had failed 17 times in 120. | The old test was wrong: a datagram that was never taken is no replay. The new one is stricter, with ten or more on each channel. |
 | The trial's checker makes no world that the next reply would rule out (`a1bb086`). A trial had got no verdict. | Right. It only drops worlds, so it can accept no history that it rejected. |
 | The load's checker dates an unanswered request by the kernel's acknowledgement (`8340e65`). | The old rule was wrong, since a client cannot recall what has left it. It is stricter for a request that was acknowledged at once, and looser only for one that was still in the network. If nothing is ever heard it assumes two minutes. The new indexes ask what the old loops did. |
-| The load's retries have a bound of their own (`c562175`). | Harder on the fleet, with twice as many requests in flight. One that finds no place for its retry counts as never served. |
+| The load's retries have a bound of their own (`c562175`). | Harder on the fleet, with up to twice as many requests in flight. One that finds no place for its retry counts as never served. |
 | A wait that began in the last second before a fault, and outlasted that second, counts as the fault's. | Accepted. It moves to another window, and is never dropped. |
 | In a freeze, a request that wrote no volume and was never served counts as the slowest. A generator that is over 1 s late is a miss. | Stricter. |
 | A comparison with the steady phase passed as "never against never". | **Wrong,** and so was any pass against a steady phase that was never served. Both are misses since `85afe32`. |
@@ -211,12 +211,18 @@ generator and the targets of `scripts/scale`, and the code was read afterwards. 
 | The checker holds Linux machines to resuming their memory (`d7523df`). | Stricter. Its one allowance narrows an excuse that was total. `--however-slow` excuses all of `linux-crash`, so a run with it shows nothing of that promise. |
 | A third of the simulator's seeds have flushes that save memory, and its hosts dial one peer at a time. | Both follow the hosts. The oracle is the same. |
 | The fuzzer may get 422 from a `PATCH` (`eaf61e7`). | Right: a disk may not shrink, and no schema can say so. It would now overlook another wrong 422 on that call. |
+| The fault that stops a host and kills its children records that kill (`be6149c`), after seed 135542752 failed. | Right. The guests really are killed, so the old record was false. It excuses only that host's machines, as the plain kill does. |
+| CI has a new trial of Linux machines, with `--however-slow` (`d89e6c0`). | It replaces nothing. It cannot fail for `failover`, `answer-in-time`, `all-answer` or `linux-crash`, and only reports them. |
 | The forged call's version byte, the ports of `roost dev`, a test's clock, the router's names, and a forecast less its constant. | They follow the code, and demand what they did. |
 
 The code was read for lost data, a stale or wrong answer, a second delivery and a way in for a stranger. That covered flushes and staging,
 the ledger of changed pages, the pages that are given back, the volume's one flush, compaction, reads through a peer, export and import,
-resigning, queued thaws, changes of settings, idle HTTP connections and the kernel's snapshot. It found one fault, which is fixed and in
-[bugs.md](bugs.md): a host that was leaving did not wait for a delete that had killed a guest. Two documents said too little, and now say this:
+resigning, queued thaws, changes of settings, idle HTTP connections and the kernel's snapshot. It found two faults.
+
+- A host that was leaving did not wait for a delete that had killed a guest. This is fixed, and in [bugs.md](bugs.md).
+- Since `8146fde`, opening a connection to a Linux guest sends whatever its other connections have queued, without a look at their deadlines. So just after a host has been stopped, a request could reach its guest late. This is not fixed.
+
+Two documents said too little, and now say this:
 
 - A machine token can change its machine's settings, `outbound` and `public` among them, and the change outlasts the token. The interface gives it every call on its machines.
 - If memory cannot be flushed and the root disk has not changed, a crash resumes memory that may be older than a minute, or than an acknowledged flush.
