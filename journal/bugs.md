@@ -181,3 +181,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A host that was told to leave could exit while such a delete was waiting for the bucket.** It waited 10 s, since a machine that is being deleted is not counted as owned. The machine then lived on with its older memory, and the host's exit code was 0. Found by a review that was made separately. It now waits as it does for any unsaved machine. `a_host_that_is_leaving_waits_for_a_delete_that_has_killed_a_guest`.
 - **A seed of the simulator did not always replay.** Calls in flight waited on a `watch` channel for their host to be cut off, and tokio wakes such waiters in a random order. They now wait on a `Notify`. `a_seed_replays_exactly_and_no_two_are_alike` failed on seed 11.
 - **A starved host that gossip took for dead was buried in contacts and handshakes,** and took most of a minute to save; see [starved-hosts.md](decisions/starved-hosts.md#what-400-hosts-showed-next). `a_member_that_seems_dead_does_not_hear_from_the_whole_fleet_in_every_round` and `a_peer_that_has_long_seemed_dead_keeps_its_connection`.
+- **A request could reach a Linux guest after its deadline,** if its host was stopped before the guest had acknowledged it, and then opened another connection to that guest before anything else. Opening one sent all that was queued, and did not first end the deliveries whose time was up. Found by a review that was made separately, and never seen in a run. `opening_another_connection_does_not_send_a_request_whose_time_is_up`.

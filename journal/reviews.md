@@ -220,7 +220,7 @@ the ledger of changed pages, the pages that are given back, the volume's one flu
 resigning, queued thaws, changes of settings, idle HTTP connections and the kernel's snapshot. It found two faults.
 
 - A host that was leaving did not wait for a delete that had killed a guest. This is fixed, and in [bugs.md](bugs.md).
-- Since `8146fde`, opening a connection to a Linux guest sends whatever its other connections have queued, without a look at their deadlines. So just after a host has been stopped, a request could reach its guest late. This is not fixed.
+- Since `8146fde`, opening a connection to a Linux guest sends whatever its other connections have queued, without a look at their deadlines. So just after a host has been stopped, a request could reach its guest late. This is fixed too.
 
 Two documents said too little, and now say this:
 

@@ -214,7 +214,9 @@ impl Stack {
         let mut socket = self.new_socket()?;
         socket.connect(self.interface.context(), flow.guest, flow.far).ok()?;
         // Once all else has been queued, the next frame can only be this connection's.
+        // A request whose time is up must not be among that.
         let now = self.now();
+        self.advance_deliveries(now);
         self.interface.poll(now, &mut Device(&mut self.queue, None), &mut self.sockets);
         let (handle, before) = (self.add(socket, flow), self.queue.frames().len());
         self.interface.poll(now, &mut Device(&mut self.queue, None), &mut self.sockets);

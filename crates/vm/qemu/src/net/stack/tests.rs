@@ -180,6 +180,17 @@ fn a_request_that_the_guest_dropped_is_sent_again_only_in_time_and_while_it_is_w
 }
 
 #[test]
+fn opening_another_connection_does_not_send_a_request_whose_time_is_up() {
+    let (mut stack, handle, _) = connected();
+    stack.deliver_within(handle, Duration::from_secs(10), false);
+    assert_eq!(stack.write(handle, b"POST", Waker::noop()), Poll::Ready(Some(4)));
+    // The host is stopped here, and what runs first afterwards opens a connection.
+    stack.began -= Duration::from_secs(20);
+    stack.connect(80).unwrap();
+    assert!(!sends_request_after(&mut stack, 0));
+}
+
+#[test]
 fn a_guest_that_has_a_request_may_take_its_time() {
     let (mut stack, handle, acknowledge) = connected();
     stack.deliver_within(handle, Duration::from_secs(100), false);
