@@ -23,7 +23,15 @@ scripts/wakes 10x --from run1.json run2.json run3.json | scripts/benchmarks-page
 
 `add` writes a new file here and makes the page again. It labels the run with the commit that is
 checked out, unless you give `--build`. The README shows the configurations `10x`,
-`cold-wiped-each-second`, `crash` and `silence`. Record every run that you made, the bad ones too.
+`cold-wiped-each-second`, `crash` and `silence`, and those of Linux. Record every run that you made, the
+bad ones too. Linux's targets compare it with `ebe6d54`, so run the two builds in turn:
+
+```sh
+for run in 1 2 3; do
+    ROOST_SECONDS=60 scripts/wakes --binary ../ebe6d54/target/release/roost linux+linux-only-wakes
+    ROOST_SECONDS=60 scripts/wakes linux+linux-only-wakes+linux-quarter+linux-none+linux-cold qemu-alone
+done | awk 'NR == 1 || !/^row\t/' | scripts/benchmarks-page add --hardware "…"
+```
 
 ## Adding other figures
 
