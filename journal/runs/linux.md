@@ -1,4 +1,47 @@
-# Linux guests against QEMU alone
+# Linux guests
+
+## The reference load, in turn with `ebe6d54`
+
+All guests were emulated, and no answer was wrong. [The benchmarks](../../docs/benchmarks.md) have
+every figure. The runs in turn are in [their record](benchmarks/15-linux.toml), and the others in
+[linux.tsv](linux.tsv). The build is `ca8f602`, on a quiet computer with 32 AMD cores and Linux 6.18.
+**Its first run of three was stopped after 800 s, and gave nothing.** The others took 617 and 637 s.
+
+| | `ebe6d54` | `ca8f602` | Target |
+| --- | --- | --- | --- |
+| Awake p50, ms | 25, 27, 25 | 26, 21 | no worse: met |
+| Awake p99, ms | 121, 150, 128 | 277, 114 | no worse: **missed** once |
+| Wake p50, ms | 490, 513, 479 | 120, 112 | 2 times awake: **missed**, at 4.7 and 5.2 |
+| Wake p99, ms | 1,433, 1,231, 733 | 387, 364 | 3 times awake: 1.4, and **missed** at 3.2 |
+| The same with a quarter of the budget | | 3,741, 6,548 | no worse: **missed** |
+| The same with none | | 5,907, and 123 requests never served | no worse: **missed** |
+| A paused guest, MiB | | 98, 99 | 64: **missed** |
+| CPU for a wake and its sleep, ms | 924, 914, 918 | 308, 394 | a quarter: **missed** |
+| Writes for a sleep | 1.50, 1.73, 1.46 | 1.26, 1.42 | 1.2: **missed** |
+| Bytes written over those changed | 1.22, 1.26, 1.24 | 1.45, 1.44 | 2: met, over 860 sleeps |
+| Bytes stored over live | | 1.28, and 1.44 in the last stage | 2: met, but not seen to level off |
+| A commit of SQLite, in bucket writes | 2.11, 2.34, 2.45 | 1.17, 1.18 | 1.3: met |
+
+**The same row gives very different figures on two computers.** With `linux-4-gib`, a paused QEMU took
+90 MiB here, and a thaw 133 ms. On a busy computer with Intel cores and Linux 7.3, where
+[the paused tier was tuned](../decisions/paused-memory.md), they were 51 MiB and 61 ms. The extra
+memory is mostly mapped file pages, of which there are some 40 MiB here. The kernel is the likelier
+cause, but that was not shown. Neither the number of machines nor the cache explains it: with a cache
+of 16 GiB, `20b8a6f` still thawed in 125 ms.
+
+**The smaller budgets were measured under worse conditions than the baseline.** They were later stages
+of one fleet, after a restart that emptied the host's cache, and the bucket had grown from 5 GiB to 8
+and 10, against a cache of 4. So no restore was warm, and a wake read 66 to 115 MiB on average. The
+baseline had 4 GiB of data and read next to nothing. We had guessed that one wake of each machine would
+refill the cache. These rows show a real collapse, but not what a warm restore costs.
+
+**Eight cores** carried at most 8.5, 10.5 and 10 wakes a second on `ebe6d54`. On the Intel computer,
+with 240 machines, `caf76f1` carried 50, 61 and 52, at 105 to 120 ms of CPU each. That is not a
+comparison in turn, and the first computer would carry fewer. Beyond that rate, requests waited for
+seconds and few were refused. The count of answers a second hides this, since most of them then went to
+guests that had not yet been able to sleep.
+
+## A small guest against QEMU alone
 
 *This was once part of the guide to Linux machines, and is kept as it was. [The benchmarks](../../docs/benchmarks.md) have the latest figures.*
 

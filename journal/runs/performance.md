@@ -205,3 +205,9 @@ xychart-beta
 At 4,200, about twice what the host can serve, it kept 92%, 90% and 85% of its best, and at 5,100 it kept 91%, 87% and 80%. One run in three
 of `876dec5` kept only 75% †. Refusals had a p99 under 5 ms. A refusal is not free, which
 is why throughput sags: see [the journal](../decisions/overload.md#what-to-refuse).
+
+## Probes after the restructuring
+
+[Three runs](benchmarks/13-probes.toml) of `50f4001`, in turn with `ebe6d54`, **missed** the aim of being no
+worse. A warm wake's p50 was 2.34 to 2.40 ms against 2.20 to 2.24, and its CPU 11.0 to 11.3 ms against
+10.4 to 10.7. Cold wakes were level, and so was the p99 after a crash. That after a silence fell by 0.3 s.
