@@ -37,7 +37,8 @@ refill the cache. These rows show a real collapse, but not what a warm restore c
 
 **Eight cores** carried at most 8.5, 10.5 and 10 wakes a second on `ebe6d54`. On the Intel computer,
 with 240 machines, `caf76f1` carried 50, 61 and 52, at 105 to 120 ms of CPU each. That is not a
-comparison in turn, and the first computer would carry fewer. Beyond that rate, requests waited for
+comparison in turn, and the CPU for a wake on the first computer suggests only 20 to 26, short of the
+target of 32. Beyond what the cores carried, requests waited for
 seconds and few were refused. The count of answers a second hides this, since most of them then went to
 guests that had not yet been able to sleep.
 
