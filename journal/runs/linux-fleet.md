@@ -38,5 +38,40 @@ at the best of times. Once they had a backlog, they did not catch up.
 
 A host's own process took about 700 MB, and 1,590 MB during the restart.
 
-A second run, which was to compare two builds, measured nothing: its schedule was given a start that
+Another run, which was to compare two builds, measured nothing: its schedule was given a start that
 had already passed.
+
+## What the handshakes gained
+
+One Python server was suspended, and then sent a burst of requests. `c8bbf98` ran beside the same build
+without the change, three times:
+
+| | Before | After |
+| --- | --- | --- |
+| 40 at once | 13, 14 and 16 failed | none failed; the slowest took 2.5, 2.0 and 1.8 s |
+| 120 at once, and then 40 a second for 8 s | 86, 88 and 88 failed | none failed; the slowest took 7.6, 7.1 and 6.4 s |
+
+The change first [sent late requests](../bugs.md), which a review found.
+
+## The second run, on `20b8a6f`
+
+This had the new handshakes, five servers for the bucket's data, and the schedule's default pace for
+the restart. [The whole report](scale/linux-20b8a6f.txt) has 277,680 right answers and no wrong one.
+No state was lost on a living host, and no machine booted.
+
+| Phase | Result |
+| --- | --- |
+| No fault, for 10 minutes | None was refused. All but 11 of 15,898 wakes were hot: p50 53 ms and p99 369 ms. Awake machines took 25 and 184 ms. |
+| One host lost, three times | Its machines' p99 was **6.2 s, never and 21.5 s**; 783 requests were never served. The others' wakes rose 1.3, **2.8** and **1.8** times. |
+| A rolling restart, one host every 15 s | **6,962 requests were never served.** Six attached commands lost no output, and **two had not ended** when the run did. |
+
+**So the handshakes were not the whole cause, and the fleet's targets for faults are missed.** The slow
+requests that we looked at in the last loss were nearly all for one very popular machine. It resumed in
+0.4 s, and its guest then spent 7 to 10 s on each request for half a minute. Our reading is that an
+emulated guest near its capacity cannot work off the backlog of a failover. A host holds that backlog
+for 9 s instead of refusing it, each request opens a connection and a thread, and clients retry. We have
+not tested that. The restart moved machines 2,898 times and read 123 GB, and five hosts resigned as slow.
+
+Three things remain to try: refusing at once what a backlogged guest cannot reach in time; not moving
+machines back during a rolling restart; and a single host on the same computers, as the yardstick for
+the fleet's wakes.

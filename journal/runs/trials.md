@@ -525,3 +525,28 @@ to 516. All eight held: `mixed` 3009754752, `two-rescuers` 2987078326, `unflushe
 `rolling-restart` 3808585359, `partition` 748854441, `late-writes` 4192570864, `stale-owner` 3581021596
 and `crash-after-ack` 529266642. The three without a safeguard were reported broken, as they must be
 (seeds 362085863, 3567975654 and 3793404081).
+
+## Checked from outside, after flushes began to save memory
+
+A client was written from the brief, the interface and the promises, without sight of the code. It ran
+probes and Linux machines on 4 or 5 hosts, through kills, silent deaths, stops, SIGTERMs with and without
+the bucket, damaged caches, outages, partitions, drains and killed guests. It also checked services,
+SQLite on a volume, forks, exports and imports. It left out WebSockets, tokens, E2B, garbage collection
+and overload.
+
+| Build | Runs | Faults | Calls | The oldest state after a crash |
+| --- | --- | --- | --- | --- |
+| `f81abe2` | 13 | 160 | 130,019 | 32 s |
+| `9e2fb79`, with the change of `8146fde` | 15 | 194 | 161,197 | 24 s |
+| `20b8a6f` | 7 | 100 | 75,349 | 23 s |
+| `c8bbf98` | 14 | 130 | 91,575 | 24 s |
+
+No byte was wrong or lost. **`failover` was missed twice** by Linux machines that had to boot on shared
+cores: 10.1 s on the first build, and 11.5 s on the last (seed 578808). One guest that changed its memory
+fast booted where it might have resumed (615734); it had probably passed the stated bound, but that was
+not confirmed. The client raised two false alarms, which were traced to its own model (964521), and two
+first runs were discarded for bugs in its scripts. In the first runs its silent deaths were noticed as
+ordinary crashes. It did fail when the bucket was rolled back on purpose.
+
+The seeds on `c8bbf98` were 578808, 965624, 449170, 184834, 412879, 243323, 527778 and 536741 for Linux
+machines, and 883264, 19193, 319049, 819401, 579190 and 447893 for probes.
