@@ -42,6 +42,11 @@ class Fleet:
         return [f"{resolve(bucket)}:{BUCKET_PORT}" for bucket in self.buckets]
 
 
+def urls(addresses):
+    """As `roost` takes several in one flag."""
+    return ",".join(f"http://{it}" for it in addresses)
+
+
 def derive_secrets():
     """Puts the fleet's four secrets in the environment, all made from SCALE_SECRET."""
     if not (secret := os.environ.get("SCALE_SECRET")):

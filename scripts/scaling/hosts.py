@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from . import network, processes
-from .fleet import FIRST_PEER_PORT, FIRST_PORT, get
+from .fleet import FIRST_PEER_PORT, FIRST_PORT, get, urls
 from .processes import Program
 from .role import PATIENCE_S, Role, sleep_until
 
@@ -48,7 +48,7 @@ class Hosts(Role):
         if not size.exists():
             room_mib = CACHE_SHARE * shutil.disk_usage(self.scratch).free / len(self.hosts) / 2**20
             size.write_text(str(min(MOST_CACHE_MIB, int(room_mib))))
-        endpoints = ",".join(f"http://{it}" for it in self.fleet.bucket_addresses())
+        endpoints = urls(self.fleet.bucket_addresses())
         return [
             *(binary, "host", "--bucket", "s3://roost", "--bucket-endpoint", endpoints),
             *("--cache-mib", self.args.cache_mib or size.read_text(), *self.args.host_arg),

@@ -17,7 +17,7 @@ import time
 import zlib
 
 from . import attached, processes
-from .fleet import get
+from .fleet import get, urls
 from .processes import Program
 from .role import PATIENCE_S, Role, sleep_until
 
@@ -84,7 +84,7 @@ class Load(Role):
     def build_image(self):
         if len(self.fleet.generators) > 1:
             raise SystemExit("Linux guests take one generator, which also builds their image")
-        endpoints = ",".join(f"http://{it}" for it in self.fleet.bucket_addresses())
+        endpoints = urls(self.fleet.bucket_addresses())
         command = [self.args.binary, "image", "build", IMAGE, "--packages=nodejs", "--memory-mib=1024"]
         subprocess.run([*command, "--bucket=s3://roost", f"--bucket-endpoint={endpoints}"], check=True)
 
@@ -136,8 +136,8 @@ class Load(Role):
         """The outcome is a failure until the command has ended well."""
         name = f"attached-{phase.at}-{number}"
         self.results["attached"].append(outcome := [phase.at, f"{name} has not ended"])
-        urls = ",".join(f"http://{it}" for it in self.fleet.addresses())
-        outcome[1] = attached.follow(self.args.binary, urls, IMAGE, name, phase.end - phase.at)
+        hosts = urls(self.fleet.addresses())
+        outcome[1] = attached.follow(self.args.binary, hosts, IMAGE, name, phase.end - phase.at)
 
     def take_back_the_healthy(self):
         """A host that is about to be lost is healthy too, and must stay out."""
@@ -201,7 +201,7 @@ class Load(Role):
         figures = self.results["seconds"][second]
         if total := total_of(name):
             figures[total] += sum(waits.values())
-        if name in (*CACHED, "none", "generator:late"):
+        if name in ("warm", "none", "generator:late"):
             figures[f"slowest {name}"] = max(figures[f"slowest {name}"], max(waits) // 1000)
         if name.startswith("count:"):
             return
