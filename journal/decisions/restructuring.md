@@ -44,7 +44,7 @@ ingress, routing, admission control, leases and liveness.
 - Creating a machine uses the fence's claim loop. A takeover still has a loop of four lines, because its attempts borrow the
   actor's context mutably. We tried `AsyncFnMut`, and the compiler could not then prove the futures `Send`. A volume's claim has
   a loop too. Both use the fence's limit. (Since `22ea569` both use the fence's loop as well: an attempt at a takeover returns
-  what it has gained, and so needs no mutable borrow. Every claim on a log now goes through `Log::retry_claim`.)
+  what it has gained, and so needs no mutable borrow. Every claim that a host makes now goes through `Log::retry_claim`. `roost import`, which came later, has a loop of its own.)
 - A boot's reads are planned with the other prefetching, a guest's network has no circle of imports, and more old words are gone.
 
 ## The measure
