@@ -1,23 +1,30 @@
 //! From a tar file to an ext4 filesystem with Roost's own programs in it. This needs no privilege.
 
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use anyhow::{Context, ensure};
 use roost_init::{HOME, LOADER};
+use tokio::process::Command;
 
 use crate::tools::{Progress, run, tool};
 
 /// Under `fakeroot`, so that owners and modes reach the filesystem and not this computer.
 const UNPACK_AND_FORMAT: &str = r#"set -e
 tar --extract --numeric-owner --same-permissions --anchored --exclude=.roost --exclude=./.roost \
-    --force-local --file "$1" --directory "$2" || { echo "it is not a whole tar file" >&2; exit 1; }
-mke2fs -q -t ext4 -b 4096 -m 1 -E lazy_itable_init=1,lazy_journal_init=1 -d "$2" "$3" "$4" ||
+    --file /archive --directory /root ||
+    { echo "it is not a whole tar file, or it leads outside itself" >&2; exit 1; }
+mke2fs -q -t ext4 -b 4096 -m 1 -E lazy_itable_init=1,lazy_journal_init=1 -d /root /disk "$1" ||
     { echo "it may need a larger --disk-mib" >&2; exit 1; }
 "#;
 
 /// Makes a filesystem of `size_mib` in a sparse file under `scratch`.
+///
+/// An archive can lead `tar` to read and write outside its directory, by links that change as it
+/// goes. So it is unpacked in a jail, where there is nothing else to reach.
 pub async fn make(
     archive: &Path,
     size_mib: u32,
@@ -25,14 +32,26 @@ pub async fn make(
     progress: &Progress,
 ) -> anyhow::Result<PathBuf> {
     let step = progress.step("Making the root filesystem");
-    let (root, disk) = (scratch.join("root"), scratch.join("disk"));
-    // First, since a hostile archive could lead later writes out of the directory.
+    let unusable = || format!("cannot use {}", archive.display());
+    let workspace = scratch.join("workspace");
+    // No other user may run the archive's setuid programs meanwhile.
+    DirBuilder::new().mode(0o700).create(&workspace)?;
+    let [copy, root, disk] = ["archive", "root", "disk"].map(|name| workspace.join(name));
+    // The archive may be a pipe, or a file that cannot be read without a capability.
+    let source = archive.to_owned();
+    let copying = move || io::copy(&mut File::open(source)?, &mut File::create(copy)?);
+    tokio::task::spawn_blocking(copying).await?.with_context(unusable)?;
+    File::create(&disk)?;
+    // First, since the archive's links could lead later writes out of the directory.
     add_own_programs(&root.join(HOME.trim_start_matches('/'))).await?;
     fs::set_permissions(&root, Permissions::from_mode(0o755))?;
-    let mut command = tool("fakeroot");
-    command.args(["sh", "-c", UNPACK_AND_FORMAT, "sh"]).args([archive, &root, &disk]);
-    let made = run(command.arg(format!("{size_mib}M")), &step).await;
-    made.with_context(|| format!("cannot use {}", archive.display())).map(|()| disk)
+
+    let mut command = Command::from(roost_qemu::jailed("fakeroot", &workspace));
+    // In a user namespace a real `chown` fails in a way that `fakeroot` does not expect.
+    command.env("FAKEROOTDONTTRYCHOWN", "1").env("EXT2FS_NO_MTAB_OK", "1");
+    command.stdin(Stdio::null()).kill_on_drop(true);
+    command.args(["sh", "-c", UNPACK_AND_FORMAT, "sh", &format!("{size_mib}M")]);
+    run(&mut command, &step).await.with_context(unusable).map(|()| disk)
 }
 
 /// Copies this very program and `mke2fs`, with their libraries, so that they run in any image.

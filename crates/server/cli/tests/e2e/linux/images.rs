@@ -122,3 +122,42 @@ async fn what_cannot_become_an_image_gets_a_clear_error_and_leaves_the_name_free
     assert!(import().await.contains("not a whole tar file"));
     assert_eq!(refusal(lab.client(0).call(&get("/v1/images/bad")).await), 404);
 }
+
+/// GNU tar puts off the links that lead outside until the end. By then `way` leads to the folder
+/// `argv[1]`, so `loot` becomes a hard link to a file in it.
+const ADD_STEALING_LINKS: &str = r#"
+import sys, tarfile
+with tarfile.open("root.tar", "a") as tar:
+    for name, kind, target in [
+        ("decoy", tarfile.DIRTYPE, ""),
+        ("decoy/token", tarfile.SYMTYPE, "/nowhere"),
+        ("way", tarfile.SYMTYPE, "decoy"),
+        ("loot", tarfile.LNKTYPE, "way/token"),
+        ("way", tarfile.SYMTYPE, "outside"),
+        ("outside", tarfile.SYMTYPE, sys.argv[1]),
+    ]:
+        member = tarfile.TarInfo(name)
+        member.type, member.linkname, member.mode = kind, target, 0o755
+        tar.addfile(member)
+"#;
+
+#[tokio::test]
+async fn a_hostile_archive_cannot_link_this_computers_files_into_an_image() {
+    let lab = Lab::with_linux(1).await;
+    std::fs::write(lab.dir().join("token"), "the operator's").unwrap();
+    make_tar(&lab, "true").await;
+    let import = |words: &str| {
+        let mut import = lab.image_command(&format!("import {words} --disk-mib 200"));
+        // A hard link cannot leave its filesystem.
+        import.env("TMPDIR", lab.dir());
+        import
+    };
+    let mut gzip = tokio::process::Command::new("gzip");
+    succeeds(gzip.args(["--keep", "root.tar"]).current_dir(lab.dir())).await;
+    succeeds(&mut import("honest root.tar.gz")).await;
+
+    let mut python = tokio::process::Command::new("python3");
+    succeeds(python.args(["-c", ADD_STEALING_LINKS]).arg(lab.dir()).current_dir(lab.dir())).await;
+    let complaint = fails(&mut import("hostile root.tar")).await;
+    assert!(complaint.contains("loot: Cannot hard link"), "{complaint}");
+}

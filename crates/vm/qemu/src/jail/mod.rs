@@ -5,6 +5,8 @@
 //! libraries. Its machine is one FUSE mount and three sockets, whose other ends go to the host.
 //! QEMU then adds its own seccomp filter.
 
+mod tool;
+
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, IoSlice, IoSliceMut};
@@ -20,6 +22,7 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use rustix::process::{self, Gid, Signal, Uid};
 use rustix::thread;
 
+pub use self::tool::jailed;
 use crate::sys;
 
 /// The program name (`argv[0]`) under which a binary is to become the jailer.
@@ -36,6 +39,7 @@ pub const KVM_FD: &str = "{kvm}";
 const SYSTEM: [&str; 5] = ["/usr", "/lib", "/lib64", "/etc/ld.so.cache", "/dev/null"];
 /// The new root is put together on top of a directory that every system has.
 const STAGE: &str = "/tmp";
+const INERT: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 /// Under a host that is root, each QEMU has a user of its own: this plus its process id.
 const FIRST_USER_ID: u32 = 0x7000_0000;
 /// Under any other, it is the one user of a namespace of its own.
@@ -49,16 +53,18 @@ pub struct HostEnds {
     pub network: OwnedFd,
 }
 
-/// Jails this process and becomes QEMU, never to return, if it was started for that.
+/// Jails this process and becomes QEMU or a tool, never to return, if it was started for that.
 ///
 /// A binary that runs Linux guests calls this first in `main`, before any thread exists.
 pub fn main_if_jailer() {
     let mut arguments = std::env::args_os();
-    if arguments.next().is_some_and(|name| name == NAME) {
-        let Err(error) = run(arguments.map(|it| it.to_string_lossy().into_owned()).collect());
-        eprintln!("{NAME}: {error:#}");
-        std::process::exit(1);
-    }
+    let Err(error) = match arguments.next().unwrap_or_default().to_str() {
+        Some(NAME) => run(arguments.map(|it| it.to_string_lossy().into_owned()).collect()),
+        Some(tool::NAME) => tool::run(arguments.collect()),
+        _ => return,
+    };
+    eprintln!("{NAME}: {error:#}");
+    std::process::exit(1);
 }
 
 /// Says why no jail can be made on this host, if that is so.
@@ -82,9 +88,7 @@ fn run(mut arguments: Vec<String>) -> anyhow::Result<Infallible> {
     let kvm = kvm.transpose().context("cannot open /dev/kvm")?;
     kvm.iter().for_each(|kvm| bind(KVM_FD, kvm));
 
-    // The root of a container may have no other users to become.
-    let has_every_user = fs::read_to_string("/proc/self/uid_map")?.trim().ends_with("4294967295");
-    let is_root = process::geteuid().is_root() && has_every_user;
+    let is_root = is_real_root()?;
     let (user, group) = enter_namespaces(is_root).context("cannot make namespaces")?;
     let fuse = change_root(user, group)?;
     let (mut for_host, mut for_qemu) = (vec![OwnedFd::from(fuse)], Vec::new());
@@ -114,6 +118,12 @@ fn run(mut arguments: Vec<String>) -> anyhow::Result<Infallible> {
     Err(Command::new(qemu).args(arguments).exec()).with_context(|| format!("cannot run {qemu}"))
 }
 
+/// The root of a container does not count, since it may have no other users to become.
+fn is_real_root() -> io::Result<bool> {
+    let has_every_user = fs::read_to_string("/proc/self/uid_map")?.trim().ends_with("4294967295");
+    Ok(process::geteuid().is_root() && has_every_user)
+}
+
 /// Returns the user and group that QEMU will have. Neither is root, so `exec` drops all
 /// capabilities.
 fn enter_namespaces(is_root: bool) -> io::Result<(u32, u32)> {
@@ -133,40 +143,49 @@ fn enter_namespaces(is_root: bool) -> io::Result<(u32, u32)> {
 fn change_root(user: u32, group: u32) -> anyhow::Result<File> {
     let fuse = File::options().read(true).write(true).open("/dev/fuse");
     let fuse = fuse.context("cannot open /dev/fuse")?;
-    let inert = MountFlags::NOSUID | MountFlags::NODEV;
-    process::umask(0o022.into());
-    mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
-    mount::mount("jail", STAGE, "tmpfs", inert, c"mode=755")?;
-    for path in SYSTEM.into_iter().filter(|path| Path::new(path).exists()) {
-        share(path).with_context(|| format!("cannot share {path}"))?;
-    }
+    set_stage(&[])?;
     let files = format!("{STAGE}{FILES}");
     fs::create_dir(&files)?;
     let options = format!("fd={},rootmode=40000,user_id={user},group_id={group}", fuse.as_raw_fd());
     let options = std::ffi::CString::new(options)?;
-    mount::mount("roost", &files, "fuse", inert | MountFlags::NOEXEC, options.as_c_str())
+    mount::mount("roost", &files, "fuse", INERT | MountFlags::NOEXEC, options.as_c_str())
         .context("cannot mount FUSE")?;
+    enter_stage()?;
+    Ok(fuse)
+}
 
+/// Begins the new root, with a read-only view of [`SYSTEM`] and of `more`.
+fn set_stage(more: &[&str]) -> anyhow::Result<()> {
+    process::umask(0o022.into());
+    mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+    mount::mount("jail", STAGE, "tmpfs", INERT, c"mode=755")?;
+    for path in SYSTEM.iter().chain(more).filter(|path| Path::new(path).exists()) {
+        share(path).with_context(|| format!("cannot share {path}"))?;
+    }
+    Ok(())
+}
+
+/// Makes the stage the root, and lets go of the old one.
+fn enter_stage() -> anyhow::Result<()> {
     std::env::set_current_dir(STAGE)?;
     process::pivot_root(".", ".").context("cannot change root")?;
     mount::unmount(".", UnmountFlags::DETACH)?;
-    mount::mount_remount("/", inert | MountFlags::BIND | MountFlags::RDONLY, "")?;
-    Ok(fuse)
+    Ok(mount::mount_remount("/", INERT | MountFlags::BIND | MountFlags::RDONLY, "")?)
 }
 
 fn share(path: &str) -> io::Result<()> {
     let inside = format!("{STAGE}{path}");
+    Path::new(&inside).parent().map(fs::create_dir_all).transpose()?;
     if let Ok(target) = fs::read_link(path) {
         return std::os::unix::fs::symlink(target, inside);
     }
-    if Path::new(path).is_dir() {
-        fs::create_dir(&inside)?;
-    } else {
-        Path::new(&inside).parent().map(fs::create_dir_all).transpose()?;
-        File::create(&inside)?;
-    }
+    make_mount_point(Path::new(path), Path::new(&inside))?;
     mount::mount_bind_recursive(path, &inside)?;
     sys::make_read_only(&inside)
+}
+
+fn make_mount_point(source: &Path, at: &Path) -> io::Result<()> {
+    if source.is_dir() { fs::create_dir(at) } else { File::create(at).map(drop) }
 }
 
 fn send(ends: Vec<OwnedFd>) -> io::Result<()> {
