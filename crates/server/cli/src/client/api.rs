@@ -26,6 +26,14 @@ pub struct Api {
     retry_timeout: Duration,
 }
 
+/// What to do after an attempt that may have had effect.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum InDoubt {
+    Repeat,
+    /// Others may have built on that effect since, and a repeat would destroy their work.
+    Stop,
+}
+
 impl Api {
     /// The fleet at `urls` or, with none, that of a running `roost dev`.
     pub fn find(urls: &[String], ca_cert: Option<&Path>, retry_s: u32) -> anyhow::Result<Self> {
@@ -63,9 +71,31 @@ impl Api {
         self.retry_timeout
     }
 
-    /// Makes one call, repeating it while that may help, and gives the answer's JSON.
+    /// Makes one call, and gives the answer's JSON. Unless it is a GET, it is repeated only while
+    /// it is known to have had no effect.
     pub async fn call(
         &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> anyhow::Result<Value> {
+        let in_doubt = if method == Method::GET { InDoubt::Repeat } else { InDoubt::Stop };
+        self.call_with(in_doubt, method, path, body).await
+    }
+
+    /// Like [`Api::call`], for a call that can undo nothing, however often and late it is repeated.
+    pub async fn call_repeatable(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> anyhow::Result<Value> {
+        self.call_with(InDoubt::Repeat, method, path, body).await
+    }
+
+    async fn call_with(
+        &self,
+        in_doubt: InDoubt,
         method: Method,
         path: &str,
         body: Option<Value>,
@@ -81,7 +111,7 @@ impl Api {
                 .header(CONTENT_TYPE, "application/json");
             request.body(full(body.as_ref().map_or_else(String::new, Value::to_string)))
         };
-        let (answer, maybe_done_before) = self.final_answer(request).await?;
+        let (answer, maybe_done_before) = self.final_answer(in_doubt, request).await?;
         let status = answer.status();
         let deleted_before =
             maybe_done_before && method == Method::DELETE && status == StatusCode::NOT_FOUND;
@@ -110,6 +140,7 @@ impl Api {
     /// effect.
     async fn final_answer(
         &self,
+        in_doubt: InDoubt,
         request: impl Fn(&Entrance) -> http::Result<Request<Body>>,
     ) -> anyhow::Result<(Response<Bytes>, bool)> {
         let started = Instant::now();
@@ -136,6 +167,10 @@ impl Api {
                     format!("no answer from {}: {}", host.address, error.root_cause())
                 }
             };
+            ensure!(
+                !maybe_done || in_doubt == InDoubt::Repeat,
+                "{problem}; the call may have had effect, so look before you repeat it"
+            );
             attempts += 1;
             // Where nothing listens at all, the URL is more likely wrong than the fleet busy.
             if attempts >= self.hosts.len() && (!reached || started.elapsed() >= self.retry_timeout)

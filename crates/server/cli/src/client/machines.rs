@@ -129,7 +129,9 @@ pub async fn create(api: &Api, output: Output, create: Create) -> anyhow::Result
     (body["name"], body["image"]) = (json!(create.name), json!(create.image));
     (body["volume"], body["port"]) = (json!(create.volume), json!(create.default_port));
     body["service"] = json!(create.service);
-    output.fields(&api.call(Method::POST, "/v1/machines", Some(without_nulls(body))).await?)
+    output.fields(
+        &api.call_repeatable(Method::POST, "/v1/machines", Some(without_nulls(body))).await?,
+    )
 }
 
 pub async fn update(
@@ -165,7 +167,7 @@ pub async fn logs(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> 
     output.say(&console, format_args!("{}", text.trim_end()))
 }
 
-/// Suspends, wakes, flushes or reboots a machine. `outcome` says what is then true of it.
+/// Suspends, wakes or flushes a machine. `outcome` says what is then true of it.
 pub async fn act(
     api: &Api,
     output: Output,
@@ -173,8 +175,14 @@ pub async fn act(
     action: &str,
     outcome: &str,
 ) -> anyhow::Result<()> {
-    let answer = api.call(Method::POST, &format!("/v1/machines/{name}/{action}"), None).await?;
+    let path = format!("/v1/machines/{name}/{action}");
+    let answer = api.call_repeatable(Method::POST, &path, None).await?;
     output.say(&answer, format_args!("{name} {outcome}"))
+}
+
+pub async fn reboot(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> {
+    let answer = api.call(Method::POST, &format!("/v1/machines/{name}/reboot"), None).await?;
+    output.say(&answer, format_args!("{name} will boot at its next request"))
 }
 
 pub async fn remove(api: &Api, output: Output, names: &[Name]) -> anyhow::Result<()> {
@@ -200,7 +208,7 @@ pub async fn checkpoint(api: &Api, output: Output, command: Checkpoint) -> anyho
     let path = |machine: &Name| format!("/v1/machines/{machine}/checkpoints");
     match command {
         Checkpoint::Create { machine } => {
-            let answer = api.call(Method::POST, &path(&machine), None).await?;
+            let answer = api.call_repeatable(Method::POST, &path(&machine), None).await?;
             output.say(&answer, cell(&answer["id"]))
         }
         Checkpoint::Ls { machine } => {
@@ -228,8 +236,8 @@ pub async fn fork(
     checkpoint: Option<Name>,
 ) -> anyhow::Result<()> {
     let body = without_nulls(json!({"name": name, "checkpoint": checkpoint}));
-    output
-        .fields(&api.call(Method::POST, &format!("/v1/machines/{parent}/fork"), Some(body)).await?)
+    let path = format!("/v1/machines/{parent}/fork");
+    output.fields(&api.call_repeatable(Method::POST, &path, Some(body)).await?)
 }
 
 /// Leaves out what the user left out, so that the defaults are the host's.

@@ -210,9 +210,7 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
         Command::Flush { machine } => {
             machines::act(api, output, &machine, "flush", "has its root disk in the bucket").await
         }
-        Command::Reboot { machine } => {
-            machines::act(api, output, &machine, "reboot", "will boot at its next request").await
-        }
+        Command::Reboot { machine } => machines::reboot(api, output, &machine).await,
         Command::Rm { machines } => machines::remove(api, output, &machines).await,
         Command::Service(command) => machines::service(api, output, command).await,
         Command::Checkpoint(command) => machines::checkpoint(api, output, command).await,

@@ -41,14 +41,14 @@ pub async fn run(api: &Api, output: Output, command: Token) -> anyhow::Result<()
     match command {
         Token::Create { machines, expires_in_s } => {
             let body = json!({"machines": machines, "expires_in_s": expires_in_s});
-            output.fields(&api.call(Method::POST, "/v1/tokens", Some(body)).await?)
+            output.fields(&api.call_repeatable(Method::POST, "/v1/tokens", Some(body)).await?)
         }
         Token::Ls => output.table(&api.list("tokens").await?, "tokens", COLUMNS),
         Token::Show { id } => {
             output.fields(&api.call(Method::GET, &format!("/v1/tokens/{id}"), None).await?)
         }
         Token::Rm { id } => {
-            api.call(Method::DELETE, &format!("/v1/tokens/{id}"), None).await?;
+            api.call_repeatable(Method::DELETE, &format!("/v1/tokens/{id}"), None).await?;
             output.say(&json!({"revoked": id}), format_args!("token {id} is revoked"))
         }
     }

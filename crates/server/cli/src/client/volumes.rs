@@ -40,7 +40,7 @@ pub async fn run(api: &Api, output: Output, command: Volume) -> anyhow::Result<(
     match command {
         Volume::Create { name, size_mib } => {
             let body = json!({"name": name, "size_mib": size_mib});
-            output.fields(&api.call(Method::POST, "/v1/volumes", Some(body)).await?)
+            output.fields(&api.call_repeatable(Method::POST, "/v1/volumes", Some(body)).await?)
         }
         Volume::Ls => output.table(&api.list("volumes").await?, "volumes", COLUMNS),
         Volume::Show { name } => {

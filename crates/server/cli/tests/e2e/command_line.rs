@@ -1,5 +1,12 @@
 //! The commands that call the API.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 use tokio::process::Command;
 
 use crate::harness::processes::{fails, roost, succeeds};
@@ -92,6 +99,60 @@ async fn a_create_whose_answer_is_lost_is_repeated_and_makes_one_machine() {
     let prefix = format!("machines/{}/", made["name"].as_str().unwrap());
     let objects = lab.objects("machines/").await;
     assert!(objects.iter().all(|(key, _)| key.starts_with(&prefix)), "{objects:?}");
+}
+
+/// Stands in for a host that gives `first` to one call, and success to all later ones. Gives its
+/// URL, and the count of calls.
+async fn host_that_first_says(first: &'static str) -> (String, Arc<AtomicUsize>) {
+    const SUCCESS: &str = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\n{}";
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let calls = Arc::new(AtomicUsize::new(0));
+    let counted = calls.clone();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let _ = stream.read(&mut [0; 4096]).await;
+            let answer = if counted.fetch_add(1, SeqCst) == 0 { first } else { SUCCESS };
+            let _ = stream.write_all(answer.as_bytes()).await;
+            let _ = stream.shutdown().await;
+            let _ = stream.read_to_end(&mut Vec::new()).await;
+        }
+    });
+    (url, calls)
+}
+
+#[tokio::test]
+async fn a_call_that_may_have_had_effect_is_repeated_only_if_that_can_undo_nothing() {
+    const LOST: &str = "";
+    const INTERRUPTED: &str =
+        "HTTP/1.1 502 Bad Gateway\r\nroost-error: interrupted\r\nconnection: close\r\n\r\n";
+    const UNAVAILABLE: &str =
+        "HTTP/1.1 503 Unavailable\r\nroost-error: unavailable\r\nconnection: close\r\n\r\n";
+    let scratch = tempfile::tempdir().unwrap();
+    let check = async |words: &str, first, is_repeated| {
+        let (url, calls) = host_that_first_says(first).await;
+        let mut command = roost(scratch.path(), words);
+        command.env("ROOST_URL", url).env("ROOST_TOKEN", "any");
+        if is_repeated {
+            succeeds(&mut command).await;
+        } else {
+            let complaint = fails(&mut command).await;
+            assert!(complaint.contains("may have had effect"), "{words}: {complaint}");
+        }
+        assert_eq!(calls.load(SeqCst), 1 + usize::from(is_repeated), "{words}");
+    };
+    let once = "rm m, restore m c, reboot m, update m --pause true, service set m x, service rm m, \
+                checkpoint rm m c, volume rm v, image rm i, drain h, drain h --undo";
+    let again = "show m, create m, fork m n, checkpoint create m, suspend m, wake m, flush m, \
+                 volume create v, token create m, token rm t";
+    for (commands, is_safe) in [(once, false), (again, true)] {
+        join_all(commands.split(',').map(async |words| {
+            check(words, LOST, is_safe).await;
+            check(words, INTERRUPTED, is_safe).await;
+            check(words, UNAVAILABLE, true).await;
+        }))
+        .await;
+    }
 }
 
 #[tokio::test]
