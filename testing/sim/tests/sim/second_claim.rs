@@ -144,6 +144,24 @@ fn a_host_that_is_told_to_leave_as_it_finds_its_lease_ended_saves_its_guests() {
     });
 }
 
+#[test]
+fn a_leaving_host_whose_last_sleep_is_fenced_says_that_it_lost_the_machine() {
+    scenario(hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (host, others) = owner_and_others(world, name);
+        let away = world.break_bucket(bucket(Some(&host), Symptom::Refused));
+        let node = host.node().expect("it is up");
+        let leaving = host.process.run(async move { node.shut_down().await });
+        let (outcome, ()) = futures::join!(leaving, async {
+            assert!(world.until(seconds(5), || world.guests().is_empty()).await);
+            await_lease_end(world, &host).await;
+            count_at(world, &others[0], name).await.expect("another host takes it");
+            drop(away);
+        });
+        assert_eq!(outcome, Some(Err(roost_node::Unsaved::Taken(1))));
+    });
+}
+
 /// The host can read its own second claim in the bucket before the claim is acknowledged. It once
 /// took that for another host's, and resigned without saving the guest.
 #[test]

@@ -28,6 +28,9 @@ pub enum Unsaved {
     /// The host's lease was ended, and others took so many machines before it had saved them.
     #[error("the unsaved state of {0} machine(s) is lost: other hosts took them over first")]
     Taken(usize),
+    /// So many machines went back to saved state, because a commit of theirs failed for good.
+    #[error("the unsaved state of {0} machine(s) is lost: it could not be committed")]
+    Failed(usize),
 }
 
 /// Hands over every machine that another host will take, and saves the rest.
@@ -45,8 +48,10 @@ pub async fn vacate(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
             .await;
     }
     await_transfers(local).await;
+    let failed = local.machines.unsaved_while_leaving();
     match (local.machines.unsaved().len(), local.machines.taken_while_leaving()) {
         (0, 0) if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),
+        (0, 0) if failed > 0 => Err(Unsaved::Failed(failed)),
         (0, 0) => Ok(()),
         (0, taken) => Err(Unsaved::Taken(taken)),
         (machines, _) => Err(Unsaved::OutOfTime(machines)),

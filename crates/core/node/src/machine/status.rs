@@ -28,6 +28,8 @@ pub(super) struct MachineStatus {
     pub is_epoch_ending: AtomicBool,
     /// Whether a delete has dropped state that was not saved, and its tombstone has yet to land.
     pub is_deleting_unsaved: AtomicBool,
+    /// Whether a sleep was still unsaved when the bucket refused a commit.
+    pub has_fenced_sleep: AtomicBool,
     /// Whether a guest is being started, or is about to be after a move. Its process may exist,
     /// though it has no gate yet.
     pub is_starting: AtomicBool,
@@ -49,6 +51,7 @@ impl MachineStatus {
             commits,
             is_epoch_ending: AtomicBool::new(false),
             is_deleting_unsaved: AtomicBool::new(false),
+            has_fenced_sleep: AtomicBool::new(false),
             is_starting: AtomicBool::new(false),
             is_frozen: AtomicBool::new(false),
             is_uploading: AtomicBool::new(false),

@@ -65,6 +65,8 @@ struct Inner {
     closing: bool,
     /// How many machines with unsaved state other hosts have taken since this one began to leave.
     taken_while_leaving: usize,
+    /// How many machines have gone back since then, because a commit failed for good.
+    unsaved_while_leaving: usize,
 }
 
 /// An actor that is in the table, and has yet to be started.
@@ -306,6 +308,16 @@ impl Machines {
 
     pub fn taken_while_leaving(&self) -> usize {
         self.inner.lock().taken_while_leaving
+    }
+
+    /// Notes that a machine goes back, because a commit has failed for good.
+    pub(super) fn note_unsaved(&self) {
+        let mut inner = self.inner.lock();
+        inner.unsaved_while_leaving += usize::from(inner.leaving);
+    }
+
+    pub fn unsaved_while_leaving(&self) -> usize {
+        self.inner.lock().unsaved_while_leaving
     }
 
     pub fn close(&self) {

@@ -300,3 +300,26 @@ async fn a_full_bucket_is_warned_of_once_with_its_reason_and_so_is_its_recovery(
     lab.spawn(0).unwrap();
     until("a starting host warns", async || logged(&lab, "AccessDenied") > 0).await;
 }
+
+#[tokio::test]
+async fn a_host_whose_machine_goes_back_while_it_leaves_exits_with_a_failure() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make_with_volume("vole", "data").await;
+    client.mark("vole", 1).await;
+    let hold = lab.tap.hold_writes("volumes/", Stage::Request);
+    let write = Request::machine("vole", Method::PUT, "/volume/0").body(vec![1; 4096]);
+    let leave = async {
+        hold.caught_one().await;
+        let mut calls = lab.tap.take_calls("volumes/");
+        calls.retain(|call| call.method == Method::PUT);
+        processes::signal(lab.pid(0).unwrap(), Signal::TERM);
+        until("it leaves", async || logged(&lab, "handing over every machine") > 0).await;
+        put(&lab, &calls.pop().unwrap().key, b"junk where the volume's next entry belongs").await;
+        hold.release().await;
+    };
+    let (written, ()) = tokio::join!(client.call(&write), leave);
+    assert!(written.is_err());
+    assert_eq!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().code(), Some(1));
+    assert_eq!(logged(&lab, "it could not be committed"), 1);
+}

@@ -144,6 +144,24 @@ async fn a_host_that_leaves_a_machine_unsaved_exits_with_a_failure() {
 }
 
 #[tokio::test]
+async fn a_host_outlives_the_signals_of_a_closed_terminal_or_a_reload() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.mark("vole", 1).await;
+    for (count, stray) in [Signal::HUP, Signal::USR1, Signal::USR2].into_iter().enumerate() {
+        signal(lab.pid(0).unwrap(), stray);
+        until("it has had the signal", async || {
+            client.machine("vole").await.expect("the host still answers");
+            let log = fs::read_to_string(lab.log_path(0)).unwrap();
+            log.matches("ignoring a signal").count() > count
+        })
+        .await;
+    }
+    assert_eq!(client.check_mark("vole", 1).await.wake(), Some(Wake::None));
+}
+
+#[tokio::test]
 async fn a_host_does_not_depend_on_whoever_reads_its_log() {
     let lab = Lab::start(1).await;
     let ((endpoint, url), spec, client) = (lab.bucket_location(), lab.spec(), lab.client(0));

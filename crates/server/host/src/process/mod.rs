@@ -218,6 +218,18 @@ struct Signals {
 
 impl Signals {
     fn catch() -> std::io::Result<Self> {
+        // By default these end a process, and a closed terminal or a hook that "reloads" sends them.
+        // They are caught, since programs that the host starts would inherit an ignored signal.
+        for kind in [SignalKind::hangup(), SignalKind::user_defined1(), SignalKind::user_defined2()]
+        {
+            let mut stray = signal(kind)?;
+            tokio::spawn(async move {
+                while stray.recv().await.is_some() {
+                    let signal = kind.as_raw_value();
+                    tracing::info!(signal, "ignoring a signal; SIGTERM stops a host");
+                }
+            });
+        }
         let terminate = signal(SignalKind::terminate())?;
         Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })
     }

@@ -191,6 +191,9 @@ impl WriterTask {
             let outcome = Box::pin(self.commit(&mut writer, &contents, edit, class)).await;
             // A sleep that was not saved must not be shown as one that was.
             self.status.is_epoch_ending.fetch_or(outcome.is_err(), SeqCst);
+            if matches!(outcome, Err(CommitError::Fenced(_))) {
+                self.status.has_fenced_sleep.store(self.status.commits.has_sleeps(), SeqCst);
+            }
             drop((contents, queued));
             self.status.is_uploading.store(false, SeqCst);
             match outcome {

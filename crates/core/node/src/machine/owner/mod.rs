@@ -119,7 +119,10 @@ impl<'a> Owner<'a> {
             tokio::task::coop::consume_budget().await;
             event = self.next_event().await;
         }
-        if self.context.status.gate.lock().is_some() {
+        let status = &self.context.status;
+        // The log writer notes a fenced sleep before it drops it from the queue.
+        let has_sleep = status.commits.has_sleeps() | status.has_fenced_sleep.swap(false, SeqCst);
+        if has_sleep || status.gate.lock().is_some() {
             self.note_taken();
         }
         self.stop_answering().await;

@@ -107,7 +107,7 @@ impl Owner<'_> {
         RouteError::Later(Code::Unavailable.because(why))
     }
 
-    /// Records that the guest is about to be killed, because another host has the machine.
+    /// Records that a guest or its unsaved sleep is lost, because another host has the machine.
     pub(super) fn note_taken(&self) {
         tracing::warn!(machine = %self.context.name, "lost a guest; another host took its machine");
         metrics::counter!("roost_guests_lost_total", "why" => "taken").increment(1);

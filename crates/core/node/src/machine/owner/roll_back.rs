@@ -44,6 +44,11 @@ impl Owner<'_> {
         };
         tracing::warn!(machine = %self.context.name, why, "lost a guest; going back to saved state");
         metrics::counter!("roost_guests_lost_total", "why" => why).increment(1);
+        // A guest whose volume has failed ends, and so looks as if it had crashed.
+        let has_lost_volume = self.spaces.volume.as_ref().is_some_and(|it| it.has_failed());
+        if matches!(loss, Loss::Unsaved) || has_lost_volume {
+            self.context.machines.note_unsaved();
+        }
         let console = &self.context.status.console;
         console.note(format_args!("the guest was lost ({why}); going back to saved state"));
         let has_recovered = keeps_disk && self.keep_disk_and(Edit::RollBack(None)).await.is_ok()
