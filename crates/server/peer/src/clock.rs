@@ -60,20 +60,31 @@ mod tests {
     fn a_late_reading_does_not_spoil_a_good_one() {
         let mut clock = PeerClock::new(ms(500_000), ms(1000));
         clock.observe(ms(500_100), ms(21_100));
-        assert_eq!(clock.translate(ms(31_000)), ms(529_700));
+        assert_eq!(clock.translate(ms(31_000)), ms(528_750));
         clock.observe(ms(530_000), ms(31_000));
-        assert_eq!(clock.translate(ms(32_000)), ms(530_990));
+        assert_eq!(clock.translate(ms(33_400)), ms(532_300));
+    }
+
+    #[test]
+    fn a_deadline_is_not_late_after_an_hour_of_the_fastest_clock_against_the_slowest() {
+        let (ours, theirs) = (|s: u64| ms(s * 1020), |s: u64| ms(s * 980));
+        let mut clock = PeerClock::new(theirs(0), ours(0));
+        (1..=3600).for_each(|s| clock.observe(theirs(s), ours(s)));
+        let translated = clock.translate(ours(3609));
+        assert!(translated <= theirs(3609), "{:?} late", translated - theirs(3609));
     }
 
     proptest! {
         #[test]
         fn a_translated_deadline_is_never_later(
             origin_ms in 0..1u64 << 36,
-            rate_per_mille in 990..=1010u64,
+            (our_rate, their_rate) in (98..=102u64, 98..=102u64),
             readings in prop::collection::vec((0..60_000u64, 0..30_000u64), 1..8),
             deadline_ms in 0..600_000u64,
         ) {
-            let theirs = |ours_ms| ms(origin_ms) + Duration::from_micros(ours_ms * rate_per_mille);
+            let theirs = |ours_ms: u64| {
+                ms(origin_ms) + Duration::from_nanos(ours_ms * 1_000_000 * their_rate / our_rate)
+            };
             let mut clock = PeerClock::new(theirs(0), ms(0));
             let mut now_ms = 0;
             for (pause_ms, delay_ms) in readings {

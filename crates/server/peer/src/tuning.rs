@@ -30,9 +30,11 @@ const _: () = assert!(is_shorter(REQUEST_DEADLINE.saturating_add(RECEIPT_GRACE),
 
 // Peers' clocks.
 
-/// A peer's clock is assumed to lose at most one part in this many against this host's.
-pub const DRIFT_PARTS: u32 = 100;
-/// An idle peer is pinged for its time once a deadline would lose this much to drift: every 90 s.
+/// A peer's clock gains or loses at most one part in this many against this host's. Each runs within
+/// 2% of the true rate, and 102 / 98 is a little under 25 / 24.
+pub const DRIFT_PARTS: u32 = 24;
+const _: () = assert!(102 * DRIFT_PARTS <= 98 * (DRIFT_PARTS + 1));
+/// An idle peer is pinged for its time once a deadline would lose this much to drift: every 22 s.
 pub const MAX_IDLE_DRIFT: Duration = fraction(REQUEST_DEADLINE, 1, 10);
 
 // Dialling.
