@@ -1,5 +1,6 @@
 //! S3, or anything that speaks its protocol, through `object_store`.
 
+mod answers;
 mod transport;
 
 use std::error::Error;
@@ -15,7 +16,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, PutMode, RetryConfig, UpdateVersion};
 
 use crate::{
-    Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, StoreError,
+    Backend, Condition, ETag, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, StoreError,
 };
 
 /// A bucket, or a prefix within one, on an S3 server.
@@ -106,8 +107,10 @@ impl S3Backend {
     }
 
     fn path(&self, key: &str) -> Result<Path, StoreError> {
-        Path::parse(format!("{}{key}", self.prefix))
-            .map_err(|error| StoreError::Unreachable(error.to_string()))
+        let key = format!("{}{key}", self.prefix);
+        // Parsing drops a slash at either end, which would make this the key of another object.
+        let path = Path::parse(&key).ok().filter(|path| path.as_ref() == key);
+        path.ok_or_else(|| StoreError::Unreachable(format!("{key:?} is not a key that Roost uses")))
     }
 }
 
@@ -150,7 +153,7 @@ fn etag(tag: Option<String>) -> Result<ETag, StoreError> {
 #[async_trait]
 impl Backend for S3Backend {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
-        let is_suffix = matches!(part, Part::Suffix(_));
+        let (is_whole, is_suffix) = (part == Part::Whole, matches!(part, Part::Suffix(_)));
         let range = match part {
             Part::Whole => None,
             Part::Range(range) => Some(GetRange::Bounded(range)),
@@ -167,7 +170,13 @@ impl Backend for S3Backend {
             found => found.map_err(sort)?,
         };
         let (etag, size) = (etag(found.meta.e_tag.take())?, found.meta.size);
-        Ok(Object { bytes: found.bytes().await.map_err(sort)?, etag, size })
+        let due_bytes = found.range.end - found.range.start;
+        let bytes = found.bytes().await.map_err(sort)?;
+        answers::check_length(bytes.len() as u64, due_bytes)?;
+        if is_whole {
+            answers::check_whole_object(&bytes, &etag)?;
+        }
+        Ok(Object { bytes, etag, size })
     }
 
     async fn stream(
@@ -182,7 +191,10 @@ impl Backend for S3Backend {
             Err(error) if transport::is_past_the_end(&error) => return Ok(()),
             found => found?,
         };
-        found.into_stream().map_ok(|piece| to.push(piece)).try_collect().await.map_err(sort)
+        let due_bytes = to.bytes() + (found.range.end - found.range.start);
+        let pieces = found.into_stream().map_ok(|piece| to.push(piece));
+        pieces.try_collect::<()>().await.map_err(sort)?;
+        answers::check_length(to.bytes(), due_bytes)
     }
 
     async fn put(
@@ -215,18 +227,21 @@ impl Backend for S3Backend {
         };
         // S3 may send an empty page that is not the last, and our caller could not go on from it.
         loop {
-            let page =
+            let mut page =
                 self.store.list_paginated(Some(&prefix), options.clone()).await.map_err(sort)?;
-            let ours = page.result.objects.iter().filter_map(|object| {
-                let key = object.location.as_ref().strip_prefix(&self.prefix)?;
-                let etag = object.e_tag.clone().map(ETag);
-                Some(Listed { key: key.to_owned(), size: object.size, etag })
-            });
-            let objects: Vec<Listed> = ours.collect();
-            if !objects.is_empty() || page.page_token.is_none() {
-                return Ok(Page { objects, more: page.page_token.is_some() });
+            let listing = page.result.extensions.remove();
+            let answers::Listing { mut objects, token } =
+                listing.ok_or_else(|| answers::unclear("not with a listing"))?;
+            if objects.iter().any(|object| !object.key.starts_with(&prefix)) {
+                return Err(answers::unclear("with the listing of another prefix"));
             }
-            options.page_token = page.page_token;
+            // Consoles and some stores mark a folder with an empty object.
+            objects.retain(|object| object.size > 0 || !object.key.ends_with('/'));
+            objects.iter_mut().for_each(|object| object.key.replace_range(..self.prefix.len(), ""));
+            if !objects.is_empty() || token.is_none() {
+                return Ok(Page { objects, more: token.is_some() });
+            }
+            options.page_token = token;
         }
     }
 

@@ -132,6 +132,8 @@ pub const MIN_IDLE_CONNECTIONS: usize = 4;
 /// The size of a connection's buffer, which it keeps for life, and the most that is read of an
 /// error's body.
 pub const BUFFER_BYTES: usize = 32 << 10;
+/// The most that is read of a listing. A full page of the longest keys, all escaped, has less.
+pub const MAX_DOCUMENT_BYTES: usize = 8 << 20;
 
 // A lease call must learn that it could not connect before it times out and is left in doubt.
 const _: () = assert!(is_shorter(CONNECT_TIMEOUT, SLOW_CALL));

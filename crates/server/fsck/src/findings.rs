@@ -133,6 +133,9 @@ async fn check(
     if key.starts_with("forks/") {
         return Ok(parse_pin(&key).is_none().then(|| foreign(&key)));
     }
+    if key.strip_prefix("registers/").is_none_or(|shard| u8::from_str_radix(shard, 16).is_err()) {
+        return Ok(Some(foreign(&key)));
+    }
     match bucket.get(&key, Part::Whole, class).await {
         Err(StoreError::NotFound) => Ok(None),
         object => Ok(ShardSnapshot::parse(&object?.bytes).is_none().then(|| {

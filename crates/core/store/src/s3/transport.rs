@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, Method, StatusCode};
 use http_body_util::{BodyExt, Limited};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, Client, connect};
@@ -20,10 +20,11 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 
-use super::causes;
+use super::{answers, causes};
 use crate::StoreError;
 use crate::tuning::{
-    BUFFER_BYTES, CONNECT_TIMEOUT, IDLE_TIMEOUT, MAX_IDLE_CONNECTIONS, MIN_IDLE_CONNECTIONS,
+    BUFFER_BYTES, CONNECT_TIMEOUT, IDLE_TIMEOUT, MAX_DOCUMENT_BYTES, MAX_IDLE_CONNECTIONS,
+    MIN_IDLE_CONNECTIONS,
 };
 
 /// The `Date` of the latest successful answer, in milliseconds of Unix time.
@@ -98,12 +99,67 @@ impl Transport {
     }
 }
 
+/// What a call to the bucket asks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Asked {
+    Object,
+    Write,
+    Listing,
+    Deletion,
+}
+
+impl Asked {
+    fn by(request: &HttpRequest) -> Option<Self> {
+        let query = request.uri().query().unwrap_or_default();
+        match *request.method() {
+            Method::GET if query.split('&').any(|it| it == "list-type=2") => Some(Self::Listing),
+            Method::GET => Some(Self::Object),
+            Method::PUT => Some(Self::Write),
+            Method::POST => Some(Self::Deletion),
+            _ => None,
+        }
+    }
+
+    /// Passes on a successful answer only if it is one to such a call.
+    async fn check(self, response: HttpResponse) -> Result<HttpResponse, StoreError> {
+        if self == Self::Object {
+            return match response.status() {
+                StatusCode::OK | StatusCode::PARTIAL_CONTENT => Ok(response),
+                _ => Err(answers::unclear("not with the object")),
+            };
+        }
+        let (mut head, body) = response.into_parts();
+        let body = Limited::new(body, MAX_DOCUMENT_BYTES).collect().await;
+        let mut body = body.map_err(|error| StoreError::Unknown(error.to_string()))?.to_bytes();
+        match self {
+            Self::Object | Self::Write => answers::check_write(&body)?,
+            Self::Deletion => answers::check_deletion(&body)?,
+            // `object_store` fails a whole listing for one odd key, so the listing goes past it.
+            Self::Listing => {
+                head.extensions.insert(answers::parse_listing(&body)?);
+                body = "<ListBucketResult/>".into();
+            }
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
+
 #[async_trait]
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         // Requests for credentials come this way too. Their 404 says nothing about an object.
         let to_bucket = request.headers().contains_key("x-amz-content-sha256");
-        self.send(request).await.map_err(|error| {
+        let asked = Asked::by(&request).filter(|_| to_bucket);
+        let outcome = match (self.send(request).await, asked) {
+            (Ok(response), Some(asked)) => asked.check(response).await,
+            // These say something only about one object.
+            (
+                Err(error @ (StoreError::NotFound | StoreError::Refused)),
+                Some(Asked::Listing | Asked::Deletion),
+            ) => Err(StoreError::Unknown(format!("it gave an answer that does not fit: {error}"))),
+            (outcome, _) => outcome,
+        };
+        outcome.map_err(|error| {
             let error = match error {
                 error if to_bucket => error,
                 error => StoreError::Unreachable(format!(

@@ -4,4 +4,5 @@
 mod conditions;
 mod distant;
 mod limiter;
+mod s3;
 mod stampede;
