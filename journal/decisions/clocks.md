@@ -33,4 +33,4 @@ at most 2 s. While the bucket is away, the steady clock's own error is added.
 - A bucket whose clock jumps ahead ends things early for the whole fleet. The bucket is trusted with everything else too.
 - A store that sends no `Date` leaves each host with its own clock.
 - A Linux guest's clock is still set from its host's.
-- S3 refuses a signature that is 15 minutes out, so a host that is so wrong loses its lease. That destroys nothing that was saved.
+- S3 refuses a signature that is 15 minutes out, so a host that is so wrong [signs with the bucket's time](../bugs/L19b-wrong-clock-spoils-signatures.md).

@@ -1,6 +1,7 @@
 //! S3, or anything that speaks its protocol, through `object_store`.
 
 mod answers;
+mod signing;
 mod transport;
 
 use std::error::Error;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, PutMode, RetryConfig, UpdateVersion};
@@ -56,7 +57,7 @@ impl S3Backend {
     ) -> Result<Self, ConnectError> {
         let builder = AmazonS3Builder::from_env();
         // Left without keys, the client would go asking the network for an instance's role.
-        if builder.get_config_value(&object_store::aws::AmazonS3ConfigKey::AccessKeyId).is_none() {
+        if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
             let why = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
             return Err(ConnectError::Settings(why.into()));
         }
@@ -90,12 +91,15 @@ impl S3Backend {
             }
             // This setting outranks the plain endpoint, so the environment cannot outrank us.
             builder = builder
-                .with_config(object_store::aws::AmazonS3ConfigKey::S3Endpoint, endpoint)
+                .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
                 .with_virtual_hosted_style_request(false);
         }
         let last_date = transport::LastDate::default();
+        let secret = builder.get_config_value(&AmazonS3ConfigKey::SecretAccessKey);
+        let signer = Arc::new(signing::Signer::new(secret.unwrap_or_default()));
+        let connector = transport::Connector { servers, last_date: last_date.clone(), signer };
         let store = builder
-            .with_http_connector(transport::Connector { servers, last_date: last_date.clone() })
+            .with_http_connector(connector)
             .with_bucket_name(bucket)
             // A conditional write that is repeated can be refused because of its own first try.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })

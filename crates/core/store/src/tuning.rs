@@ -125,6 +125,9 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 /// S3 closes a connection after about 20 idle seconds, and a write sent just then has no clear
 /// answer. So the host closes it sooner.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A call is signed with the wall clock while that is within this of the bucket's. S3 allows 15
+/// minutes.
+pub const MAX_SIGNING_SKEW: Duration = Duration::from_secs(60);
 /// How many idle connections a host keeps, over all of the store's servers.
 pub const MAX_IDLE_CONNECTIONS: usize = MAX_CALLS_IN_FLIGHT / 2;
 /// How many it keeps for each server at least, when a test spreads the bucket over many.

@@ -5,7 +5,7 @@
 //! failure is classified here, and travels up as the cause of `object_store`'s error.
 
 use std::sync::{Arc, OnceLock};
-use std::time::UNIX_EPOCH;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use http::{HeaderMap, Method, StatusCode};
@@ -20,6 +20,7 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 
+use super::signing::{Signer, are_far_apart};
 use super::{answers, causes};
 use crate::StoreError;
 use crate::tuning::{
@@ -35,13 +36,15 @@ pub(super) struct Connector {
     /// How many servers this host has a client for.
     pub servers: usize,
     pub last_date: LastDate,
+    pub signer: Arc<Signer>,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
         let idle = (MAX_IDLE_CONNECTIONS / self.servers).max(MIN_IDLE_CONNECTIONS);
         let (plain, last_date) = (pool(tcp(), idle), self.last_date.clone());
-        Ok(HttpClient::new(Transport { plain, secure: OnceLock::new(), last_date }))
+        let (secure, signer) = (OnceLock::new(), self.signer.clone());
+        Ok(HttpClient::new(Transport { plain, secure, last_date, signer }))
     }
 }
 
@@ -53,6 +56,7 @@ struct Transport {
     /// Made at first use, so that a host on a plain endpoint never loads root certificates.
     secure: OnceLock<Result<SecureClient, StoreError>>,
     last_date: LastDate,
+    signer: Arc<Signer>,
 }
 
 fn tcp() -> connect::HttpConnector {
@@ -81,18 +85,45 @@ fn secure_pool() -> Result<SecureClient, StoreError> {
 }
 
 impl Transport {
-    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, StoreError> {
+    async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, StoreError> {
         let sending = if request.uri().scheme_str() == Some("https") {
             self.secure.get_or_init(secure_pool).as_ref().map_err(Clone::clone)?.request(request)
         } else {
             self.plain.request(request)
         };
         let response = sending.await.map_err(|error| classify_failure(&error))?;
+        let cut_short = |error| HttpError::new(HttpErrorKind::Interrupted, error);
+        Ok(response.map(|body| HttpResponseBody::new(body.map_err(cut_short))))
+    }
+
+    /// A call that is denied has had no effect. If its date may be why, it is sent once more with
+    /// the date of the denial, which later calls go by only if that works.
+    async fn exchange_with_right_date(
+        &self,
+        mut request: HttpRequest,
+    ) -> Result<HttpResponse, StoreError> {
+        let (mut signed, mut at) = (self.signer.correct(&mut request), Instant::now());
+        let mut response = self.exchange(request.clone()).await?;
+        if matches!(response.status().as_u16(), 400 | 401 | 403)
+            && let Some(theirs) = date(response.headers())
+            && are_far_apart(theirs, signed)
+            && self.signer.sign(&mut request, theirs).is_some()
+        {
+            (signed, at) = (theirs, Instant::now());
+            response = self.exchange(request).await?;
+        }
+        if matches!(response.status().as_u16(), 200..=299 | 404 | 412) {
+            self.signer.record_accepted(signed, at);
+        }
+        Ok(response)
+    }
+
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, StoreError> {
+        let response = self.exchange_with_right_date(request).await?;
         let status = response.status();
         if status.is_success() {
             *self.last_date.lock() = date_unix_ms(response.headers());
-            let cut_short = |error| HttpError::new(HttpErrorKind::Interrupted, error);
-            return Ok(response.map(|body| HttpResponseBody::new(body.map_err(cut_short))));
+            return Ok(response);
         }
         let body = Limited::new(response.into_body(), BUFFER_BYTES).collect().await;
         Err(classify_response(status, &body.map(|body| body.to_bytes()).unwrap_or_default()))
@@ -172,9 +203,12 @@ impl HttpService for Transport {
     }
 }
 
+fn date(headers: &HeaderMap) -> Option<SystemTime> {
+    httpdate::parse_http_date(headers.get(http::header::DATE)?.to_str().ok()?).ok()
+}
+
 fn date_unix_ms(headers: &HeaderMap) -> Option<u64> {
-    let date = httpdate::parse_http_date(headers.get(http::header::DATE)?.to_str().ok()?).ok()?;
-    Some(date.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+    Some(date(headers)?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 fn classify_failure(error: &legacy::Error) -> StoreError {

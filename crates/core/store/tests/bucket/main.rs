@@ -5,4 +5,5 @@ mod conditions;
 mod distant;
 mod limiter;
 mod s3;
+mod signing;
 mod stampede;
