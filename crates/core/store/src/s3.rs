@@ -1,4 +1,5 @@
 //! S3, or anything that speaks its protocol, through `object_store`.
+#![allow(clippy::disallowed_methods, reason = "the simulator has a backend of its own")]
 
 mod answers;
 mod signing;

@@ -1,4 +1,5 @@
 //! The S3 client against a server that sends what it is told to.
+#![allow(clippy::disallowed_methods, reason = "the server is real")]
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
