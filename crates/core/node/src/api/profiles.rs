@@ -17,7 +17,8 @@ pub struct Extras {
     pub environment: Pairs,
     /// How long from now until its timeout.
     pub timeout_s: Option<u32>,
-    /// Replaces what a parent does at its timeout.
+    /// Replaces what a parent does at its timeout. A fork inherits that only if it is given a
+    /// timeout, since otherwise nothing would show that it is to be deleted at one.
     pub on_timeout: Option<OnTimeout>,
     /// Replaces a parent's service.
     pub service: Option<String>,
@@ -41,13 +42,14 @@ impl Extras {
     ) -> Result<Profile> {
         let mut environment = parent.environment.clone();
         environment.extend(self.environment.clone());
+        let inherited = self.timeout_s.map(|_| parent.on_timeout);
         let profile = Profile {
             purpose: self.purpose.clone(),
             created_unix_ms: now_unix_ms,
             labels: self.labels.as_ref().unwrap_or(&parent.labels).clone(),
             environment,
             timeout_unix_ms: self.timeout_s.and_then(|s| Timeout::In(s).apply(None, now_unix_ms)),
-            on_timeout: self.on_timeout.unwrap_or(parent.on_timeout),
+            on_timeout: self.on_timeout.or(inherited).unwrap_or_default(),
             service: self.service.clone().or_else(|| parent.service.clone()),
         };
         settings.sketch = profile.sketch();
@@ -57,5 +59,20 @@ impl Extras {
         }
         settings.outbound = self.outbound.unwrap_or(settings.outbound);
         profile.validate().map(|()| profile)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fork_is_deleted_at_its_timeout_only_if_it_is_made_with_one() {
+        let parent = Profile { on_timeout: OnTimeout::Delete, ..Profile::default() };
+        for (timeout_s, expected) in [(None, OnTimeout::Sleep), (Some(300), OnTimeout::Delete)] {
+            let extras = Extras { timeout_s, ..Extras::default() };
+            let fork = extras.apply(&parent, &mut Settings::default(), 0).unwrap();
+            assert_eq!(fork.on_timeout, expected);
+        }
     }
 }
