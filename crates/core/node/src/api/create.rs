@@ -147,7 +147,8 @@ impl Node {
         what: &impl Serialize,
     ) -> Result<Naming> {
         let request = self.request_id(key, &(&name, what));
-        let name = name.unwrap_or_else(|| names::for_request(request));
+        let fleet_id = self.host.parts.fleet.fleet_id();
+        let name = name.unwrap_or_else(|| names::for_request(fleet_id, request));
         name.validate_for_machine()?;
         let call = self.env().random() as u32;
         Ok(Naming { request, call, name, life: None, may_be_repeat: key.is_some() })

@@ -28,8 +28,13 @@ const RANDOM_DIGITS: usize = 12;
 
 /// A name like `brisk-vole-7k2m9q4xw0ad`. A repeated request gets the same name, and so finds what
 /// it made.
-pub(crate) fn for_request(request: RequestId) -> Name {
-    let (for_words, for_digits) = request.0.split_at(request.0.len() - RANDOM_DIGITS);
+///
+/// Anyone who guesses an idempotency key can work out its request's id. So the name depends on the
+/// fleet's identity too, which is random, is told to no client, and outlasts every secret.
+pub(crate) fn for_request(fleet_id: &str, request: RequestId) -> Name {
+    let key = blake3::derive_key("roost generated names v1", fleet_id.as_bytes());
+    let hash = blake3::keyed_hash(&key, &request.0);
+    let (for_digits, for_words) = hash.as_bytes().split_at(RANDOM_DIGITS);
     let pick = |words: &'static str, at: usize| {
         let words: Vec<_> = words.split(' ').collect();
         words[usize::from(u16::from_le_bytes([for_words[at], for_words[at + 1]])) % words.len()]

@@ -252,6 +252,18 @@ async fn a_hosts_count_of_machines_shows_a_create_and_a_delete_at_once() {
 }
 
 #[tokio::test]
+async fn another_fleet_generates_another_name_for_the_same_idempotency_key() {
+    let (ours, theirs) = tokio::join!(Lab::start(2), Lab::start(1));
+    let request = post("/v1/machines").header("idempotency-key", "job-17");
+    let mut names = Vec::new();
+    for client in [ours.client(0), ours.client(1), theirs.client(0)] {
+        names.push(client.call_json::<Value>(&request).await.unwrap()["name"].clone());
+    }
+    assert_eq!(names[0], names[1]);
+    assert_ne!(names[0], names[2]);
+}
+
+#[tokio::test]
 async fn a_generated_name_ends_in_twelve_or_more_random_characters() {
     let lab = Lab::start(1).await;
     let client = lab.client(0);
