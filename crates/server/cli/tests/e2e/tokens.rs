@@ -80,6 +80,30 @@ async fn a_token_is_good_for_its_own_machines_and_for_nothing_else() {
 }
 
 #[tokio::test]
+async fn a_token_changes_how_its_machine_idles_and_none_of_its_limits() {
+    let lab = Lab::start(1).await;
+    let operator = lab.client(0);
+    operator.make("vole").await;
+    let token = operator.create_token(&["vole"], HOUR_S).await.unwrap().token;
+    let show = async || operator.call_json::<Value>(&get("/v1/machines/vole")).await.unwrap();
+    let before = show().await;
+    let limits = json!({
+        "outbound": true, "public": true, "public_ports": [22],
+        "memory_mib": 128, "cpus": 2, "disk_mib": 128,
+    });
+    for (field, value) in limits.as_object().unwrap() {
+        let request = update("vole", json!({field: value, "idle_timeout_ms": 7000}));
+        assert_eq!(status_with(&operator, &token, &request).await, 403, "{field}");
+    }
+    assert_eq!(show().await, before);
+
+    let request = update("vole", json!({"idle_timeout_ms": 7000, "pause": true, "cpus": null}));
+    assert_eq!(status_with(&operator, &token, &request).await, 200);
+    assert_eq!(show().await["idle_timeout_ms"], 7000);
+    operator.call(&update("vole", limits)).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_token_works_at_once_on_a_host_that_gossip_has_not_reached() {
     let lab = Lab::start(1).await;
     lab.client(0).make("vole").await;

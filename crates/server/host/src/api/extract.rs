@@ -128,11 +128,15 @@ impl MachineCall {
         Target { name: &self.name, if_epoch: self.if_epoch, life }
     }
 
+    pub fn is_operators(&self) -> bool {
+        self.caller == Caller::Operator
+    }
+
     /// A machine token makes no machine but under a name that it is good for. This gives the only
     /// life of that name that it may begin.
     pub fn may_make(&self, name: Option<&Name>) -> Reply<Option<Life>> {
         match name.map(|name| self.caller.for_calls(name)) {
-            _ if self.caller == Caller::Operator => Ok(None),
+            _ if self.is_operators() => Ok(None),
             Some(Credential::For(life)) => Ok(Some(life)),
             _ => Err(self.caller.refused(BEARER_HEADER).into()),
         }

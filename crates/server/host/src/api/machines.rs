@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use http::StatusCode;
 use roost_node::{Extras, MachineInfo, MachineState};
-use roost_types::{Epoch, Name, Ports, Settings, Update};
+use roost_types::{Code, Epoch, Name, Ports, Settings, Update};
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
@@ -64,8 +64,9 @@ pub struct NewMachine {
     service: Option<String>,
 }
 
-/// What to change. What is left out stays as it is.
-#[derive(Deserialize, ToSchema)]
+/// What to change. What is left out stays as it is. A machine's token may change only
+/// `idle_timeout_ms` and `pause`.
+#[derive(Default, PartialEq, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MachineUpdate {
     /// The size of its memory, from its next boot.
@@ -273,6 +274,15 @@ pub async fn update(
     call: MachineCall,
     Input(new): Input<MachineUpdate>,
 ) -> Reply<Response> {
+    let allowed = MachineUpdate {
+        idle_timeout_ms: new.idle_timeout_ms,
+        pause: new.pause,
+        ..Default::default()
+    };
+    if !call.is_operators() && new != allowed {
+        let why = "a machine's token may change only idle_timeout_ms and pause";
+        return Err(Code::Forbidden.because(why).into());
+    }
     let update = Update {
         memory_mib: new.memory_mib,
         disk_mib: new.disk_mib,
