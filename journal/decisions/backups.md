@@ -27,16 +27,18 @@ could have left, and the existing rule decides whether its memory may be resumed
 
 A backup of chunks by their hashes would hold no garbage, and would find duplicates. It would also
 need an index and packs of its own, and a second format for maps. Copying packs under their own keys
-needs neither: `verify` runs on a backup as it does on a bucket, forks share their parent's packs, and
-an export is incremental because a key never changes its bytes. The price is the garbage in those
-packs, which compaction keeps below the live data, and a second copy of whatever compaction moves.
+needs neither: `verify` runs on a backup as it does on a bucket, forks share their parent's packs,
+and an export is incremental because a key never changes its bytes. (That proved untrue of a fleet
+that has been put back: see [L3](../bugs/L03-export-overwrites-earlier-exports.md).) The price is
+the garbage in those packs, which compaction keeps below the live data, and a second copy of
+whatever compaction moves.
 
 An entry's record is cut off as it is copied. Otherwise a fork's backup would hold its parent's
 environment, and so would a side pack of the imported fork, which nothing redacts.
 
 The first plan did not verify a pack again if the export before had used it. That is wrong: an entry
 holds parts of the memory and of the disk, and an export leaves out memory that cannot be resumed. So
-it trusts only the parts that were verified.
+it trusts only the chunks that were verified.
 
 ## How an import stays out of sight
 

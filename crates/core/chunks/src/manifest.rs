@@ -1,7 +1,6 @@
 //! The manifest: one space as committed, and the root of the hashes that vouch for it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use roost_types::{LogName, PAGE_BYTES, Position};
@@ -21,11 +20,6 @@ impl Manifest {
     /// Every object that is needed to read it, once each.
     pub fn packs(&self) -> impl Iterator<Item = PackId> + '_ {
         self.0.packs.values().map(|pack| pack.id.clone())
-    }
-
-    /// Its part of each pack: which of the object's chunks were written for it.
-    pub fn parts(&self) -> impl Iterator<Item = (&PackId, Range<u32>)> {
-        self.0.packs.values().map(|pack| (&pack.id, pack.start..pack.start + pack.count))
     }
 
     /// The same manifest, for copies of its packs that have the names which `rename` gives.

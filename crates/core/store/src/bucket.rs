@@ -101,9 +101,24 @@ impl Bucket {
     }
 
     /// The date by the bucket's clock, to within two seconds however wrong this host's own is.
-    /// Whatever ends on a date is set and judged by this. Only lease calls keep it up to date.
+    /// Whatever ends on a date is set and judged by this. Lease calls keep it up to date, and a
+    /// process that has no lease must call [`Bucket::read_clock`] first.
     pub fn unix_time_ms(&self) -> u64 {
         self.clock.unix_time_ms(&self.env)
+    }
+
+    /// Takes the bucket's date from its answer to a read of `key`, which must exist.
+    pub async fn read_clock(&self, key: &str) -> Result<(), StoreError> {
+        let attempt = async || {
+            let sent = self.env.now();
+            self.backend.get(key, Part::Whole).await?;
+            if let Some(unix_ms) = self.backend.last_date_unix_ms() {
+                self.clock.record(unix_ms, sent, self.env.now());
+            }
+            Ok(())
+        };
+        let call = Call::new(Operation::Get, Class::Waiting, 0);
+        self.call_with_retries(call, || Box::pin(attempt())).await
     }
 
     /// The limiter that every call passes. Work of several calls takes a permit from it first.

@@ -1,19 +1,20 @@
-//! What a backup holds. Nothing in it is ever deleted, and only a damaged pack is replaced.
+//! What a backup holds. Nothing in it is ever deleted or replaced.
 //!
 //! | key | what |
 //! | --- | --- |
 //! | `backup.json` | whose backup this is |
-//! | `<kind>s/<name>/<position>[.<tag>]` | the chunks of the pack that has that key in the fleet |
+//! | `<kind>s/<name>/<position>[.<tag>]` | the chunks of a pack, under the name that [`crate::copier`] gave it |
 //! | `exports/<number>` | a catalog, which is written once all of its packs are there and verified |
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use roost_chunks::PackId;
 use roost_fence::record::Record;
-use roost_store::{Bucket, Condition, Part, StoreError};
+use roost_store::{Backend, Bucket, Condition, Part, StoreError};
 use roost_types::LogName;
 use roost_types::codec::Format;
 use serde::{Deserialize, Serialize};
@@ -52,9 +53,35 @@ pub struct Catalog {
     pub items: BTreeMap<LogName, Item>,
 }
 
+/// Where a backup is.
+pub enum Place {
+    Bucket(Bucket),
+    /// It is read like a bucket, and written directly. A write may have to sync all that came
+    /// before it, and is never lost on its way, so it has no timeout.
+    File(Bucket, Arc<dyn Backend>),
+}
+
+impl Place {
+    fn bucket(&self) -> &Bucket {
+        let (Self::Bucket(bucket) | Self::File(bucket, _)) = self;
+        bucket
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<bool, StoreError> {
+        let written = match self {
+            Self::Bucket(bucket) => bucket.put(key, vec![bytes], Condition::Absent, CLASS).await,
+            Self::File(_, file) => file.put(key, vec![bytes], Condition::Absent).await,
+        };
+        match written {
+            Err(StoreError::Refused) => Ok(false),
+            written => written.map(|_| true),
+        }
+    }
+}
+
 /// A backup, and what it held when it was opened.
 pub struct Backup {
-    pub bucket: Bucket,
+    place: Place,
     pub fleet_id: String,
     /// The size of each pack.
     pub packs: BTreeMap<PackId, u64>,
@@ -64,21 +91,18 @@ pub struct Backup {
 
 impl Backup {
     /// Opens a backup of that fleet, or begins one in a place that is empty.
-    pub async fn open_for(bucket: Bucket, fleet_id: &str) -> anyhow::Result<Self> {
-        if bucket.list("", None, CLASS).await?.objects.is_empty() {
+    pub async fn open_for(place: Place, fleet_id: &str) -> anyhow::Result<Self> {
+        if place.bucket().list("", None, CLASS).await?.objects.is_empty() {
             let marker = Marker { version: MARKER_VERSION, fleet: fleet_id.to_owned() };
-            let body = vec![serde_json::to_vec(&marker)?.into()];
-            match bucket.put(MARKER_KEY, body, Condition::Absent, CLASS).await {
-                Ok(_) | Err(StoreError::Refused) => {}
-                Err(error) => return Err(error.into()),
-            }
+            place.create(MARKER_KEY, serde_json::to_vec(&marker)?.into()).await?;
         }
-        let backup = Self::open(bucket).await?;
+        let backup = Self::open(place).await?;
         ensure!(backup.fleet_id == fleet_id, "it is another fleet's backup. Choose a new place");
         Ok(backup)
     }
 
-    pub async fn open(bucket: Bucket) -> anyhow::Result<Self> {
+    pub async fn open(place: Place) -> anyhow::Result<Self> {
+        let bucket = place.bucket();
         let marker = match bucket.get(MARKER_KEY, Part::Whole, CLASS).await {
             Err(StoreError::NotFound) => bail!(
                 "it has no {MARKER_KEY}, so it is not a backup. A new backup needs an empty prefix \
@@ -96,7 +120,24 @@ impl Backup {
             exports.extend(number.map(|number| (number, object.size)));
             packs.extend(PackId::parse(&object.key).map(|pack| (pack, object.size)));
         }
-        Ok(Self { bucket, fleet_id: fleet, packs, exports })
+        Ok(Self { place, fleet_id: fleet, packs, exports })
+    }
+
+    pub fn bucket(&self) -> &Bucket {
+        self.place.bucket()
+    }
+
+    /// Writes an object unless its key is taken, and says whether it did.
+    pub async fn create(&self, key: &str, bytes: Bytes) -> Result<bool, StoreError> {
+        self.place.create(key, bytes).await
+    }
+
+    /// Whether the object at `key` is there, and has these very bytes.
+    pub async fn holds(&self, key: &str, bytes: &Bytes) -> Result<bool, StoreError> {
+        match self.bucket().get(key, Part::Suffix(bytes.len() as u64 + 1), CLASS).await {
+            Err(StoreError::NotFound) => Ok(false),
+            object => Ok(object?.bytes == bytes),
+        }
     }
 
     pub fn last_export(&self) -> Option<u64> {
@@ -106,7 +147,7 @@ impl Backup {
     pub async fn catalog(&self, number: u64) -> anyhow::Result<Catalog> {
         let size = self.exports.get(&number);
         let size = size.with_context(|| format!("there is no export {number}. Try --list"))?;
-        let bytes = self.bucket.get(&key_of(number), Part::Suffix(*size), CLASS).await?.bytes;
+        let bytes = self.bucket().get(&key_of(number), Part::Suffix(*size), CLASS).await?.bytes;
         let body = bytes.split_last_chunk().filter(|(body, hash)| blake3::hash(body) == **hash);
         let (body, _) = body.with_context(|| {
             format!("the catalog of export {number} is damaged. Choose another with --export")
@@ -129,10 +170,13 @@ impl Backup {
         loop {
             number += 1;
             let key = key_of(number);
-            match self.bucket.put(&key, vec![bytes.clone()], Condition::Absent, CLASS).await {
-                // Another export has finished meanwhile.
-                Err(StoreError::Refused) => {}
-                written => return Ok(written.map(|_| number)?),
+            // The key may be taken by another export that has finished meanwhile, or by an attempt
+            // of this one that got no clear answer.
+            let write = async || {
+                Ok(self.create(&key, bytes.clone()).await? || self.holds(&key, &bytes).await?)
+            };
+            if crate::retried(write).await? {
+                return Ok(number);
             }
         }
     }

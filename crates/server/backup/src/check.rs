@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::bail;
 use parking_lot::Mutex;
 use roost_chunks::{Manifest, PackId, PageSet, Problem, verify_pages};
-use roost_store::Bucket;
+use roost_store::{Bucket, StoreError};
 
 use crate::item::Item;
 
@@ -20,24 +20,36 @@ impl<'a> Checker<'a> {
         Self { bucket, sound: Mutex::default() }
     }
 
-    /// The packs that lack one of the item's chunks, or have it damaged. It reads neither the
-    /// `trusted` manifests again, nor the pages in their parts of packs.
+    /// Takes the pages of `manifest`, which an earlier export verified, to be sound still. This
+    /// reads only its map.
+    pub async fn trust(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        let mut pages: BTreeMap<PackId, PageSet> = BTreeMap::new();
+        let note = |pack: &PackId, index: u32| {
+            pages.entry(pack.clone()).or_default().insert(index.into()..u64::from(index) + 1);
+            false
+        };
+        if verify_pages(self.bucket, manifest, note).await?.is_empty() {
+            for (pack, chunks) in pages {
+                self.sound.lock().entry(pack).or_default().add(&chunks);
+            }
+        }
+        Ok(())
+    }
+
+    /// The packs that lack one of the item's chunks, or have it damaged. It does not read the
+    /// `trusted` manifests again.
     pub async fn bad_packs(
         &self,
         item: &Item,
         trusted: &[Manifest],
     ) -> anyhow::Result<BTreeSet<PackId>> {
         let mut bad = BTreeSet::new();
-        let mut trusted_parts: BTreeMap<&PackId, PageSet> = BTreeMap::new();
-        for (pack, part) in trusted.iter().flat_map(Manifest::parts) {
-            trusted_parts.entry(pack).or_default().insert(part.start.into()..part.end.into());
-        }
         for manifest in item.manifests().into_iter().filter(|it| !trusted.contains(it)) {
             let mut read: BTreeMap<PackId, PageSet> = BTreeMap::new();
             let is_wanted = |pack: &PackId, index: u32| {
                 let index = u64::from(index);
-                let is_known = trusted_parts.get(pack).is_some_and(|part| part.contains(index))
-                    || self.sound.lock().get(pack).is_some_and(|sound| sound.contains(index));
+                let is_known =
+                    self.sound.lock().get(pack).is_some_and(|sound| sound.contains(index));
                 if !is_known {
                     read.entry(pack.clone()).or_default().insert(index..index + 1);
                 }

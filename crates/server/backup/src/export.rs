@@ -6,29 +6,31 @@
 //! that misses nothing ends it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use roost_chunks::{Manifest, PackId};
-use roost_fence::index::Shard;
+use roost_fence::index::{Intent, Shard};
 use roost_fence::record::Record;
 use roost_fence::{Fence, FenceError};
-use roost_store::{Bucket, Condition, StoreError};
+use roost_store::{Bucket, StoreError};
 use roost_types::{Env, Kind, LogName};
 
 use crate::backup::Backup;
 use crate::check::Checker;
+use crate::copier::Copier;
 use crate::item::{self, Item};
 use crate::progress::Progress;
-use crate::tuning::{CLASS, MAX_ROUNDS, PACKS_AT_ONCE};
+use crate::tuning::{CLASS, MAX_ROUNDS, MAX_TOMBSTONE_BYTES, PACKS_AT_ONCE};
 
 /// A fleet, and what is to be exported of it.
 pub struct Source {
     pub fleet_id: String,
     fence: Fence,
+    bucket: Bucket,
     began_unix_ms: u64,
+    /// Sorted.
+    intents: Vec<Intent>,
     logs: BTreeSet<LogName>,
 }
 
@@ -42,29 +44,53 @@ impl Source {
         let fence = Fence::new(env.clone(), bucket.clone());
         let fleet = fence.check_fleet(|_| Vec::new()).await.context("cannot read the bucket")?;
         let fleet = fleet.context("no fleet has used this prefix. Check --bucket")?;
+        bucket.read_clock(roost_fence::fleet::KEY).await.context("cannot read the bucket")?;
         let began_unix_ms = bucket.unix_time_ms();
-        let mut source = Self { fleet_id: fleet.id, fence, began_unix_ms, logs: chosen };
+        let shards = match chosen.is_empty() {
+            true => Shard::all().collect(),
+            false => chosen.iter().map(|log| Shard::of(&log.name)).collect(),
+        };
+        let intents = fence.intents(&shards, CLASS).await?;
+        let mut source =
+            Self { fleet_id: fleet.id, fence, bucket, began_unix_ms, intents, logs: chosen };
         for log in &source.logs {
             let item = source.last_record(log).await?.and_then(|it| Item::new(log.clone(), it));
             item.with_context(|| format!("there is no {log}, so nothing was exported"))?;
         }
         if source.logs.is_empty() {
-            let intents = source.fence.intents(&Shard::all().collect(), CLASS).await?;
-            let logs = intents.into_iter().map(|intent| intent.log);
-            source.logs = logs.filter(|log| item::KINDS.contains(&log.kind)).collect();
+            source.logs = source.all_logs().await?;
         }
         Ok(source)
     }
 
+    /// The logs that the index has, and those that hold data. The bucket may have lost either.
+    async fn all_logs(&self) -> Result<BTreeSet<LogName>, StoreError> {
+        let indexed = self.intents.iter().map(|intent| intent.log.clone());
+        let mut logs = BTreeSet::from_iter(indexed.filter(|log| item::KINDS.contains(&log.kind)));
+        for kind in item::KINDS {
+            let (prefix, mut after) = (format!("{}s/", kind.as_str()), None);
+            loop {
+                let mut page = self.bucket.list(&prefix, after.as_deref(), CLASS).await?;
+                let large = page.objects.iter().filter(|object| object.size > MAX_TOMBSTONE_BYTES);
+                logs.extend(large.filter_map(|object| Some(PackId::parse(&object.key)?.log)));
+                match page.objects.pop() {
+                    Some(last) if page.more => after = Some(last.key),
+                    _ => break,
+                }
+            }
+        }
+        Ok(logs)
+    }
+
     /// Adds an export to `backup`. Whatever fails is left out of it, and makes this an error.
     pub async fn export(&self, backup: &Backup) -> anyhow::Result<()> {
+        let progress = Progress::new();
         let mut exporter = Exporter {
             source: self,
             backup,
             previous: BTreeMap::new(),
-            copies: Mutex::default(),
-            checker: Checker::new(&backup.bucket),
-            progress: Progress::new(),
+            copier: Copier::new(&self.fence, &self.bucket, backup, &progress),
+            checker: Checker::new(backup.bucket()),
         };
         // Without the last catalog, the only loss is that every chunk is verified again.
         if let Some(last) = backup.last_export()
@@ -80,7 +106,7 @@ impl Source {
             };
             let copy = async |log| (log, crate::retried(async || exporter.copy(log).await).await);
             for (log, copied) in
-                exporter.progress.step(what, self.logs.iter().filter(is_due).map(copy)).await
+                progress.step(what, self.logs.iter().filter(is_due).map(copy)).await
             {
                 match copied {
                     Ok(copied) => add(&mut items, copied),
@@ -93,17 +119,25 @@ impl Source {
             crate::ensure_none(&problems, "nothing was exported")?;
         }
         let number = backup.add_export(self.began_unix_ms, &items).await?;
-        println!("export {number}: {}; {} copied", item::count(&items), exporter.progress.copied());
+        println!("export {number}: {}; {} copied", item::count(&items), progress.copied());
         crate::ensure_none(&problems, &format!("these are not in export {number}"))
     }
 
-    async fn last_record(&self, log: &LogName) -> Result<Option<Record>, FenceError> {
-        let log = self.fence.log(log.clone());
+    /// The last record of a log. It fails if the index shows a later birth, which the log has lost.
+    async fn last_record(&self, name: &LogName) -> Result<Option<Record>, FenceError> {
+        let log = self.fence.log(name.clone());
         for _ in 1..MAX_ROUNDS {
-            match log.tail(CLASS).await {
-                Err(FenceError::Store(StoreError::Busy)) => {}
-                tail => return Ok(tail?.map(|tail| tail.record)),
+            let last = match log.tail(CLASS).await {
+                Err(FenceError::Store(StoreError::Busy)) => continue,
+                tail => tail?.map(|tail| tail.record),
+            };
+            let end = last.as_ref().map(|last| last.position);
+            let intents = &self.intents[self.intents.partition_point(|it| it.log < *name)..];
+            let intents = intents.iter().take_while(|intent| intent.log == *name);
+            for intent in intents.filter(|intent| Some(intent.position) > end) {
+                self.fence.check_birth(intent, CLASS).await?;
             }
+            return Ok(last);
         }
         Err(StoreError::Busy.into())
     }
@@ -155,29 +189,32 @@ struct Exporter<'a> {
     backup: &'a Backup,
     /// The items of the export before this one.
     previous: BTreeMap<LogName, Item>,
-    /// Whether the backup has each pack that has been wanted. Forks wait for one copy of it.
-    copies: Mutex<BTreeMap<PackId, Arc<tokio::sync::Mutex<bool>>>>,
+    copier: Copier<'a>,
     checker: Checker<'a>,
-    progress: Progress,
 }
 
 impl Exporter<'_> {
-    /// Copies and verifies what lives in `log`, with its volume.
+    /// Copies and verifies what lives in `log`, with its volume. What it gives names the copies.
     async fn copy(&self, log: &LogName) -> anyhow::Result<Vec<Item>> {
         let mut failed_before = BTreeSet::new();
         for _ in 0..MAX_ROUNDS {
             let items = self.source.read(log).await?;
-            let mut failed = self.copy_packs(&items).await?;
+            let mut failed = BTreeSet::from_iter(items.iter().flat_map(Item::packs));
+            let copies = self.copy_packs(&failed).await?;
+            failed.retain(|pack| !copies.contains_key(pack));
             if failed.is_empty() {
+                let rename = |item: &Item| item.with_packs_renamed(|pack| copies[pack].clone());
+                let (items, mut bad) = (Vec::from_iter(items.iter().map(rename)), BTreeSet::new());
                 for item in &items {
-                    failed.extend(self.checker.bad_packs(item, &self.trusted(item)).await?);
+                    bad.extend(self.bad_copies(item).await?);
                 }
-                for pack in &failed {
-                    *self.is_copied(pack).lock().await = false;
+                if bad.is_empty() {
+                    return Ok(items);
                 }
-            }
-            if failed.is_empty() {
-                return Ok(items);
+                for (pack, copy) in copies.iter().filter(|(_, copy)| bad.contains(copy)) {
+                    self.copier.doubt(pack, copy).await;
+                    failed.insert(pack.clone());
+                }
             }
             // A pack that is still needed after it went missing was not collected.
             if let Some(pack) = failed.intersection(&failed_before).next() {
@@ -188,42 +225,34 @@ impl Exporter<'_> {
         bail!("it changes faster than it can be copied. Suspend it, or try again later")
     }
 
-    /// Returns the packs that were gone.
-    async fn copy_packs(&self, items: &[Item]) -> anyhow::Result<BTreeSet<PackId>> {
-        let mut packs = Vec::from_iter(items.iter().flat_map(Item::packs));
+    /// Returns the name of the copy of each pack that was not gone.
+    async fn copy_packs(
+        &self,
+        packs: &BTreeSet<PackId>,
+    ) -> anyhow::Result<BTreeMap<PackId, PackId>> {
+        let mut packs = Vec::from_iter(packs);
         // The newest are the soonest to be collected.
         packs.sort_by_key(|pack| std::cmp::Reverse(pack.position));
         let copies = stream::iter(packs).map(async |pack| {
-            let is_copied = self.copy_pack(&pack).await?;
-            anyhow::Ok((!is_copied).then_some(pack))
+            anyhow::Ok(self.copier.copy(pack).await?.map(|copy| (pack.clone(), copy)))
         });
-        let gone: Vec<_> = copies.buffer_unordered(PACKS_AT_ONCE).try_collect().await?;
-        Ok(gone.into_iter().flatten().collect())
+        let copies: Vec<_> = copies.buffer_unordered(PACKS_AT_ONCE).try_collect().await?;
+        Ok(copies.into_iter().flatten().collect())
     }
 
-    async fn copy_pack(&self, pack: &PackId) -> anyhow::Result<bool> {
-        let mut is_copied = self.is_copied(pack).lock_owned().await;
-        if !*is_copied && let Some(bytes) = self.source.fence.read_pack(pack, CLASS).await? {
-            let (key, size) = (pack.key(), bytes.len());
-            let written = self.backup.bucket.put(&key, vec![bytes], Condition::None, CLASS).await;
-            written.context("cannot write to the backup")?;
-            self.progress.add_copied(size);
-            *is_copied = true;
-        }
-        Ok(*is_copied)
-    }
-
-    fn is_copied(&self, pack: &PackId) -> Arc<tokio::sync::Mutex<bool>> {
-        let at_first = || Arc::new(self.backup.packs.contains_key(pack).into());
-        self.copies.lock().entry(pack.clone()).or_insert_with(at_first).clone()
-    }
-
-    /// The manifests that the export before verified for this same life, if their packs are still
-    /// there. A chunk in their parts that is in use now was in use then.
-    fn trusted(&self, item: &Item) -> Vec<Manifest> {
+    /// Verifies `item`, but for what the export before verified of this same life, if its packs are
+    /// still there.
+    async fn bad_copies(&self, item: &Item) -> anyhow::Result<BTreeSet<PackId>> {
         let before = self.previous.get(&item.log);
         let before = before.filter(|before| before.record.birth() == item.record.birth());
         let is_whole = |it: &Manifest| it.packs().all(|pack| self.backup.packs.contains_key(&pack));
-        before.into_iter().flat_map(Item::manifests).filter(is_whole).collect()
+        let trusted = Vec::from_iter(before.into_iter().flat_map(Item::manifests).filter(is_whole));
+        let now = item.current_manifests();
+        for manifest in before.into_iter().flat_map(Item::current_manifests).filter(is_whole) {
+            if !now.contains(&manifest) {
+                self.checker.trust(&manifest).await?;
+            }
+        }
+        self.checker.bad_packs(item, &trusted).await
     }
 }

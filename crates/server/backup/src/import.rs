@@ -26,10 +26,11 @@ use crate::item::{self, Item};
 use crate::progress::Progress;
 use crate::tuning::{CLASS, PACKS_AT_ONCE};
 
-/// Verifies every chunk of `items` in the backup.
+/// Verifies the settings and every chunk of `items` in the backup.
 pub async fn check_backup(backup: &Backup, items: &[&Item]) -> anyhow::Result<()> {
-    let checker = Checker::new(&backup.bucket);
+    let checker = Checker::new(backup.bucket());
     let check = async |item: &Item| {
+        item.validate()?;
         let bad = checker.bad_packs(item, &[]).await?;
         bad.first().map_or(Ok(()), |pack| bail!("{pack} is missing or damaged"))
     };
@@ -48,13 +49,16 @@ pub async fn run(
     items: &[&Item],
 ) -> anyhow::Result<()> {
     let fence = Fence::new(env.clone(), bucket.clone());
-    fence.check_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
-    let importer = Importer { fence, bucket, backup, catalog, progress: Progress::new() };
+    let fleet = fence.check_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+    let is_same_fleet = fleet.is_some_and(|fleet| fleet.id == backup.fleet_id);
+    let progress = Progress::new();
+    let importer = Importer { fence, bucket, backup, catalog, is_same_fleet, progress };
     let due = importer.not_yet_imported(items).await?;
     check_backup(backup, &due).await?;
 
     // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
     importer.fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+    importer.bucket.read_clock(roost_fence::fleet::KEY).await.context("cannot use the bucket")?;
     let (machines, others): (Vec<&Item>, Vec<&Item>) =
         due.iter().partition(|item| item.log.kind == Kind::Machine);
     for (what, items) in [("Volumes and images", others), ("Machines", machines)] {
@@ -104,6 +108,8 @@ struct Importer<'a> {
     bucket: Bucket,
     backup: &'a Backup,
     catalog: &'a Catalog,
+    /// Whether the backup was made of this very fleet.
+    is_same_fleet: bool,
     progress: Progress,
 }
 
@@ -116,8 +122,10 @@ impl Importer<'_> {
                 done.lock().insert(item.log.clone());
             } else if let Some(volume) = item.volume()
                 && let Ok(Stage::Done) = self.stage(&self.catalog.items[&volume]).await
+                && let Err(error) = self.untouched_volume(&volume, item).await
+                && !matches!(self.stage(item).await?, Stage::Done)
             {
-                self.untouched_volume(&volume, item).await?;
+                return Err(error);
             }
             Ok(())
         };
@@ -196,7 +204,7 @@ impl Importer<'_> {
 
     async fn copy_pack(&self, from: &PackId, to: &PackId) -> anyhow::Result<()> {
         let size = *self.backup.packs.get(from).with_context(|| format!("{from} is missing"))?;
-        let bytes = self.backup.bucket.get(&from.key(), Part::Suffix(size), CLASS).await?.bytes;
+        let bytes = self.backup.bucket().get(&from.key(), Part::Suffix(size), CLASS).await?.bytes;
         self.bucket.put(&to.key(), vec![bytes], Condition::None, CLASS).await?;
         self.progress.add_copied(size as usize);
         Ok(())
@@ -230,12 +238,17 @@ impl Importer<'_> {
         let (mut state, mut epoch) = (moved.record.state, Epoch::default());
         match &mut state {
             State::Machine(machine) => {
-                Life(epoch) = Record::next_life(last);
+                epoch = self.first_epoch(item, last);
                 self.renew(machine, birth, request, epoch);
                 if let Some(volume) = item.volume() {
                     let holder = Holder { machine: item.log.name.clone(), birth };
-                    if let Err(Fenced) = self.reserve_volume(&volume, item, holder, epoch).await? {
-                        return Ok(Err(Fenced));
+                    match self.reserve_volume(&volume, item, holder, epoch).await {
+                        Ok(Ok(())) => {}
+                        // The machine that another run has brought meanwhile may have written it.
+                        Err(error) if log.tail_from(position, CLASS).await?.is_none() => {
+                            return Err(error);
+                        }
+                        Ok(Err(Fenced)) | Err(_) => return Ok(Err(Fenced)),
                     }
                 }
             }
@@ -246,6 +259,13 @@ impl Importer<'_> {
         Ok(log.claim(last, epoch, state, CLASS).await.map(drop))
     }
 
+    /// The epoch that a machine begins with. If the fleet has lost the name's log, only the export
+    /// still tells which epochs are used up, and with them the lives that old tokens are for.
+    fn first_epoch(&self, item: &Item, last: Option<&Record>) -> Epoch {
+        let Life(next) = Record::next_life(last);
+        if self.is_same_fleet { next.max(item.record.epoch.next()) } else { next }
+    }
+
     /// Makes an exported machine into one that begins a new life.
     fn renew(&self, machine: &mut Machine, birth: Birth, request: RequestId, epoch: Epoch) {
         machine.birth = birth;
@@ -253,9 +273,10 @@ impl Importer<'_> {
         (receipt.request, receipt.epoch, receipt.parent_epoch) = (request, epoch, None);
         machine.checkpoints.iter_mut().for_each(|checkpoint| checkpoint.epoch = epoch);
         // Its timeout stands still in the backup, or a sandbox would be deleted as it arrived.
-        let away_ms = self.bucket.unix_time_ms().saturating_sub(self.catalog.began_unix_ms);
         if let Some(timeout) = &mut Arc::make_mut(&mut machine.profile).timeout_unix_ms {
-            *timeout = timeout.saturating_add(away_ms);
+            let now_unix_ms = self.bucket.unix_time_ms();
+            *timeout =
+                timeout.saturating_add(now_unix_ms).saturating_sub(self.catalog.began_unix_ms);
         }
     }
 
@@ -267,8 +288,11 @@ impl Importer<'_> {
         epoch: Epoch,
     ) -> anyhow::Result<Result<(), Fenced>> {
         let (last, volume) = self.untouched_volume(name, machine).await?;
-        if volume.holder.as_ref() == Some(&holder) {
-            return Ok(Ok(()));
+        match &volume.holder {
+            Some(held) if *held == holder => return Ok(Ok(())),
+            // Another run has gone on to a later birth, so the position of this one is taken.
+            Some(held) if !self.is_over(held).await? => return Ok(Err(Fenced)),
+            _ => {}
         }
         let state = State::Volume(Box::new(Volume { holder: Some(holder), ..volume }));
         Ok(self.fence.log(name.clone()).claim(Some(&last), epoch, state, CLASS).await.map(drop))
@@ -291,16 +315,22 @@ impl Importer<'_> {
         let (last, volume) = last.zip(volume).with_context(|| {
             format!("{name} has changed since it was imported. Delete it, and import both again")
         })?;
-        if let Some(Holder { machine: other, birth }) = &volume.holder
-            && *birth != self.birth(machine, birth.position)
+        if let Some(holder) = &volume.holder
+            && holder.birth != self.birth(machine, holder.birth.position)
         {
-            let outcome = self.fence.outcome_of(LogName::machine(other), *birth, CLASS).await?;
             ensure!(
-                matches!(outcome, BirthOutcome::Over(_)),
-                "{name} is attached to machine {other}"
+                self.is_over(holder).await?,
+                "{name} is attached to machine {}",
+                holder.machine
             );
         }
         Ok((last, volume))
+    }
+
+    /// Whether the holder of a volume has been deleted, or can never be born.
+    async fn is_over(&self, Holder { machine, birth }: &Holder) -> anyhow::Result<bool> {
+        let outcome = self.fence.outcome_of(LogName::machine(machine), *birth, CLASS).await?;
+        Ok(matches!(outcome, BirthOutcome::Over(_)))
     }
 
     // These three come out the same in every run, which is how a rerun knows its own work.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use roost_chunks::{Manifest, PackId};
 use roost_fence::record::{Record, Snapshot, State};
-use roost_types::{Kind, LogName};
+use roost_types::{Kind, LogName, Settings};
 
 /// What can be exported. Tokens cannot, since they are good in one fleet only.
 pub const KINDS: [Kind; 3] = [Kind::Machine, Kind::Volume, Kind::Image];
@@ -42,6 +42,36 @@ impl Item {
 
     pub fn manifests(&self) -> Vec<Manifest> {
         manifests_mut(&mut self.record.state.clone()).into_iter().map(|it| it.clone()).collect()
+    }
+
+    /// Its manifests, without those of its checkpoints.
+    pub fn current_manifests(&self) -> Vec<Manifest> {
+        let mut item = self.clone();
+        if let State::Machine(machine) = &mut item.record.state {
+            machine.checkpoints.clear();
+        }
+        item.manifests()
+    }
+
+    /// Refuses what no call of the API could have made. A backup may come from anywhere, and hosts
+    /// count on these limits.
+    pub fn validate(&self) -> roost_types::Result<()> {
+        let validate_shape = |shape| Settings::default().with_shape(shape).validate();
+        match &self.record.state {
+            State::Machine(machine) => {
+                self.log.name.validate_for_machine()?;
+                machine.settings.validate()?;
+                machine.receipt.settings.as_deref().map_or(Ok(()), Settings::validate)?;
+                machine.profile.validate()?;
+                let mut resumes = machine.snapshots().flat_map(|snapshot| &snapshot.resume);
+                resumes.try_for_each(|resume| validate_shape(resume.shape))
+            }
+            State::Volume(volume) => {
+                Settings::validate_size("size_mib", volume.size_mib, Settings::DISK_MIB)
+            }
+            State::Image(image) => validate_shape(image.shape),
+            State::Tombstone(_) | State::Token(_) | State::Redacted(_) => Ok(()),
+        }
     }
 
     /// The same, with each pack under the name that `rename` gives it.

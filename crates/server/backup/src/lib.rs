@@ -1,16 +1,19 @@
 //! `roost export` and `roost import`. Both talk only to buckets, and need no host.
 //!
 //! A [`backup`] is a bucket's prefix or a [`tar_file`]. It holds copies of packs, and a catalog for
-//! each export that lists its [`item`]s. [`export`] adds to one, [`import`] gives its items new lives
-//! in a fleet, and both have [`check`] verify the chunks.
+//! each export that lists its [`item`]s. [`export`] adds to one with the [`copier`], [`import`] gives
+//! its items new lives in a fleet, and both have [`check`] verify the chunks.
 
 mod backup;
 mod check;
+mod copier;
 mod export;
 mod import;
 mod item;
 mod progress;
 mod tar_file;
+#[cfg(test)]
+mod tests;
 mod tuning;
 
 use std::collections::BTreeSet;
@@ -21,7 +24,7 @@ use roost_fence::FenceError;
 use roost_store::{Backend, Bucket, S3Backend, StoreError};
 use roost_types::{Env, Kind, LogName, SystemRuntime};
 
-use self::backup::Backup;
+use self::backup::{Backup, Place};
 use self::tar_file::{Access, TarFile};
 
 /// Copy machines, volumes and images to a backup, while the fleet runs
@@ -80,8 +83,7 @@ pub fn export(ExportArgs { common }: ExportArgs) -> anyhow::Result<()> {
         let env = Env::new(SystemRuntime::current());
         let source =
             export::Source::open(&env, common.fleet_bucket(&env)?, common.chosen()).await?;
-        let backup =
-            Backup::open_for(common.backup_bucket(&env, Access::Append)?, &source.fleet_id);
+        let backup = Backup::open_for(common.backup_place(&env, Access::Append)?, &source.fleet_id);
         let backup = backup.await.with_context(|| format!("cannot use {}", common.backup))?;
         source.export(&backup).await
     })
@@ -91,7 +93,7 @@ pub fn export(ExportArgs { common }: ExportArgs) -> anyhow::Result<()> {
 pub fn import(ImportArgs { common, export, list, check }: ImportArgs) -> anyhow::Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let env = Env::new(SystemRuntime::current());
-        let backup = Backup::open(common.backup_bucket(&env, Access::Read)?).await;
+        let backup = Backup::open(common.backup_place(&env, Access::Read)?).await;
         let backup = backup.with_context(|| format!("cannot use {}", common.backup))?;
         let last = backup.last_export().context("no export has finished. Run it again")?;
         let catalog = backup.catalog(export.unwrap_or(last)).await?;
@@ -123,14 +125,15 @@ impl Common {
         ))
     }
 
-    fn backup_bucket(&self, env: &Env, access: Access) -> anyhow::Result<Bucket> {
+    fn backup_place(&self, env: &Env, access: Access) -> anyhow::Result<Place> {
         let url = &self.backup;
         let endpoint = self.backup_endpoint.as_deref().or(self.bucket_endpoint.as_deref());
         let key = |name| std::env::var(format!("ROOST_BACKUP_{name}")).ok();
         let backend: Arc<dyn Backend> = match (key("ACCESS_KEY_ID"), key("SECRET_ACCESS_KEY")) {
             _ if !url.contains("://") => {
                 let file = TarFile::open(url.as_ref(), access);
-                Arc::new(file.with_context(|| format!("cannot use {url}"))?)
+                let file = Arc::new(file.with_context(|| format!("cannot use {url}"))?);
+                return Ok(Place::File(Bucket::new(env.clone(), file.clone()), file));
             }
             (Some(id), Some(secret)) => {
                 Arc::new(S3Backend::connect_with_keys(url, endpoint, &id, &secret)?)
@@ -138,7 +141,7 @@ impl Common {
             (None, None) => roost_store::connect(env, url, endpoint)?,
             _ => bail!("set both ROOST_BACKUP_ACCESS_KEY_ID and ROOST_BACKUP_SECRET_ACCESS_KEY"),
         };
-        Ok(Bucket::new(env.clone(), backend))
+        Ok(Place::Bucket(Bucket::new(env.clone(), backend)))
     }
 }
 

@@ -14,6 +14,7 @@ use anyhow::{Context, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use roost_chunks::PackId;
 use roost_store::{
     Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
 };
@@ -106,12 +107,14 @@ fn parse(header: &Header) -> Option<(String, u64)> {
 }
 
 impl Archive {
-    /// Adds a member. One that `commits` must be new, and is durable only after all before it are.
-    fn append(&self, name: String, body: &[Bytes], commits: bool) -> io::Result<Option<u64>> {
+    /// Adds a member, unless it `must_be_new` and is not.
+    fn append(&self, name: String, body: &[Bytes], must_be_new: bool) -> io::Result<Option<u64>> {
         let mut end = self.end.lock();
-        if commits && self.members.lock().contains_key(&name) {
+        if must_be_new && self.members.lock().contains_key(&name) {
             return Ok(None);
         }
+        // A pack is synced by the catalog that names it, which is durable only after all before it.
+        let commits = PackId::parse(&name).is_none();
         let size = body.iter().map(|piece| piece.len() as u64).sum();
         let mut header = Header::new_ustar();
         header.set_path(&name)?;

@@ -13,3 +13,6 @@ pub const PACKS_AT_ONCE: usize = 8;
 pub const MAX_ROUNDS: usize = 50;
 /// How often an item is tried while a bucket fails. Each call within an attempt has retries too.
 pub const ATTEMPTS: usize = 3;
+/// A deleted name keeps a few entries for ever, which are smaller than this. An export does not read
+/// a log that has nothing larger, unless the index has it.
+pub const MAX_TOMBSTONE_BYTES: u64 = 128;

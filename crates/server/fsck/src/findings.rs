@@ -17,7 +17,7 @@ const PUT_BACK: &str = "Put the objects back from a copy made while no host was 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Problem {
     /// The space that is damaged, and what the check of its chunks found.
-    Chunks(String, String),
+    Chunks(String, roost_chunks::Problem),
     /// The key that its intent record should have.
     NoIntent(String),
     /// The generation that has no fence entry.
@@ -30,6 +30,21 @@ pub enum Problem {
     VolumeBehind(LogName, String),
     /// Its volume, and the later epoch in which it wrote to that.
     MachineBehind(LogName, Epoch),
+}
+
+impl Problem {
+    /// Whether a later look has found this again. A guest that overwrites lost pages changes how
+    /// many a pack lacks, and a checkpoint or a restore changes which space needs it.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        use roost_chunks::Problem::{Damaged, Missing};
+        match (self, other) {
+            (
+                Self::Chunks(_, Missing { pack: one, .. } | Damaged { pack: one, .. }),
+                Self::Chunks(_, Missing { pack: other, .. } | Damaged { pack: other, .. }),
+            ) => one == other,
+            _ => self == other,
+        }
+    }
 }
 
 /// The findings for the `problems` of `log`, whose last entry is `record`.

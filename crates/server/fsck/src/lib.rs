@@ -88,7 +88,9 @@ fn print(report: &Report) {
     for problem in problems {
         println!("PROBLEM: {problem}");
     }
-    if problems.is_empty() {
+    if problems.is_empty() && unchecked.is_empty() {
         println!("nothing is missing or damaged");
+    } else if problems.is_empty() {
+        println!("no problem was found in the rest. Run it again to check those");
     }
 }

@@ -137,7 +137,7 @@ impl Report {
 }
 
 /// What is wrong with one manifest, found once however many forks share it.
-type SharedProblems = Arc<OnceCell<Vec<String>>>;
+type SharedProblems = Arc<OnceCell<Vec<roost_chunks::Problem>>>;
 
 struct Walker {
     bucket: Bucket,
@@ -175,7 +175,9 @@ impl Walker {
             let mut checked = self.check_tail(name, tail).await?;
             let birth = |it: &Checked| it.record.as_ref().map(Record::birth);
             let is_same_life = birth(&before) == birth(&checked);
-            let is_again = |problem: &Problem| is_same_life && before.problems.contains(problem);
+            let is_again = |problem: &Problem| {
+                is_same_life && before.problems.iter().any(|it| it.is_same_as(problem))
+            };
             if checked.problems.is_empty() || checked.problems.iter().any(is_again) {
                 checked.problems.retain(is_again);
                 return Ok(Some(checked));
@@ -278,13 +280,13 @@ impl Walker {
         Ok(kept)
     }
 
-    async fn verify_once(&self, manifest: &Manifest) -> Result<Vec<String>, StoreError> {
+    async fn verify_once(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Vec<roost_chunks::Problem>, StoreError> {
         let bytes = postcard::to_stdvec(manifest).expect("a manifest is plain data");
         let shared = self.verified.lock().entry(blake3::hash(&bytes).into()).or_default().clone();
-        let check = async || {
-            let report = verify(&self.bucket, manifest).await?;
-            Ok(report.problems.iter().map(ToString::to_string).collect())
-        };
+        let check = async || Ok(verify(&self.bucket, manifest).await?.problems);
         shared.get_or_try_init(check).await.cloned()
     }
 

@@ -167,6 +167,8 @@ async fn interrupted_runs_go_on_and_copy_nothing_twice_and_deleting_what_came_fr
     let said = succeeds(&mut run("export", "vole")).await;
     assert_eq!(said, "export 1: 1 machine, 1 volume, 0 images; 0 B copied\n");
 
+    let side_packs = lab.objects("machines/").await.into_iter().map(|(key, _)| key);
+    let side_packs = Vec::from_iter(side_packs.filter(|key| key.contains('.')));
     client.mark("vole", 3).await;
     client.suspend("vole").await.unwrap();
     let size = async || keeper.objects("backup/").await.iter().map(|it| it.1).sum::<u64>();
@@ -175,10 +177,8 @@ async fn interrupted_runs_go_on_and_copy_nothing_twice_and_deleting_what_came_fr
     succeeds(&mut run("export", "")).await;
     assert!(size().await - before < before / 10);
     let calls = keeper.tap.take_calls("backup/machines/");
-    assert!(
-        calls.iter().all(|call| !call.key.contains('.')),
-        "old side packs were used: {calls:?}"
-    );
+    let is_used = |key: &String| calls.iter().any(|call| call.key == format!("backup/{key}"));
+    assert!(!side_packs.iter().any(is_used), "old side packs were used: {calls:?}");
 
     let mut intents = lab.objects("index/").await.into_iter().map(|(key, _)| key);
     let intent = intents.find(|key| key.contains("machine.vole.")).unwrap();
@@ -238,12 +238,16 @@ async fn bad_input_gets_an_error_that_says_what_to_do_and_changes_nothing() {
     refused(on_bucket(&lab, &format!("export {}", lab.bucket_location().1)), "empty prefix").await;
     assert_eq!(keeper.objects("").await, []);
 
-    // Damage in the fleet spoils only that machine's export, and is not kept once it is repaired.
+    // Damage in the fleet spoils only that machine's export, and is not used once it is repaired.
     let pack = side_pack(&lab, "machines/vole/").await;
     flip(&lab, &pack).await;
     refused(export(""), &format!("not in export 1:\n  machine vole: {pack} is missing or")).await;
     flip(&lab, &pack).await;
+    let before = keeper.objects("backup/machines/vole/").await;
     succeeds(&mut export("")).await;
+    let mut added = keeper.objects("backup/machines/vole/").await;
+    added.retain(|object| !before.contains(object));
+    let [(copy, _)] = &added[..] else { panic!("one sound copy was wanted: {added:?}") };
     let listed = succeeds(&mut import("--list --export 1")).await;
     assert!(listed.ends_with("export 1 holds:\nmachine sound\nvolume data\n"), "{listed}");
     refused(import("--export 1 vole"), "export 1 has no machine vole").await;
@@ -251,7 +255,8 @@ async fn bad_input_gets_an_error_that_says_what_to_do_and_changes_nothing() {
     refused(with_backup(&lab, &keeper, "import", "vole"), "has one of that name").await;
 
     let catalog = "backup/exports/00000002".to_owned();
-    for (key, why) in [(format!("backup/{pack}"), &*pack), (catalog, "export 2 is damaged")] {
+    let pack = copy.strip_prefix("backup/").unwrap();
+    for (key, why) in [(copy.clone(), pack), (catalog, "export 2 is damaged")] {
         flip(&keeper, &key).await;
         refused(import(""), why).await;
         refused(import("--check"), why).await;

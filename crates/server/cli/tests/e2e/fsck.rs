@@ -82,6 +82,37 @@ async fn a_missing_pack_is_reported_and_never_read_as_zeros() {
 }
 
 #[tokio::test]
+async fn a_missing_pack_is_reported_while_its_pages_are_being_overwritten() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make_with_volume("vole", "data").await;
+    client.fill("vole", Volume, 0..900, 1).await;
+    let objects = lab.objects("volumes/data/").await;
+    let (key, _) = objects.into_iter().max_by_key(|(_, size)| *size).unwrap();
+    // From here on the page map is in a later pack.
+    client.fill("vole", Volume, 1000..1900, 1).await;
+    lab.store.delete(std::slice::from_ref(&key)).await.unwrap();
+
+    // Every read of the pack waits for one more write, so no two looks find as many chunks lost.
+    let overwrite = async {
+        let mut hold = lab.tap.hold_reads(&key);
+        for page in 0.. {
+            hold.caught_one().await;
+            client.fill("vole", Volume, page..page + 1, 2).await;
+            std::mem::replace(&mut hold, lab.tap.hold_reads(&key)).release().await;
+        }
+    };
+    let mut fsck = fsck(&lab);
+    let output = tokio::select! {
+        output = fsck.output() => output.unwrap(),
+        () = overwrite => unreachable!(),
+    };
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains(&format!("{key} is missing")), "{said}");
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[tokio::test]
 async fn a_flipped_bit_is_reported_and_never_read() {
     let lab = Lab::start(1).await;
     let key = two_machines(&lab).await;

@@ -37,6 +37,7 @@ mod overload;
 mod paused_guests;
 mod pauses;
 mod peer_port;
+mod recoveries;
 mod rescue;
 mod second_claim;
 mod secrets;

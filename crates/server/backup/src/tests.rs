@@ -1,0 +1,200 @@
+//! Exports and imports in virtual time, between stores in memory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use roost_fence::Fence;
+use roost_fence::index::Intent;
+use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, RequestId, State, Volume};
+use roost_store::{
+    Backend, Bucket, Condition, ETag, MemoryBackend, Object, Page, Part, StoreError,
+};
+use roost_types::{Env, Epoch, LogName, Position, Profile, Settings, TokioTimeRuntime};
+
+use crate::backup::{Backup, Place};
+use crate::tuning::CLASS;
+use crate::{export, import};
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// One process's way to a store.
+#[derive(Clone)]
+struct Store {
+    env: Env,
+    objects: MemoryBackend,
+    /// How far the store's clock is ahead of the process's.
+    ahead_ms: u64,
+    /// The writes whose keys hold this text are answered after this long.
+    slow: Option<(&'static str, Duration)>,
+}
+
+#[async_trait]
+impl Backend for Store {
+    async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        self.objects.get(key, part).await
+    }
+
+    async fn put(&self, key: &str, body: Vec<Bytes>, when: Condition) -> Result<ETag, StoreError> {
+        let written = self.objects.put(key, body, when).await;
+        if let (Some((_, delay)), Ok(_)) = (self.slow.filter(|it| key.contains(it.0)), &written) {
+            self.env.sleep(delay).await;
+        }
+        written
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
+        self.objects.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.objects.delete(keys).await
+    }
+
+    fn last_date_unix_ms(&self) -> Option<u64> {
+        Some(self.env.unix_time_ms() + self.ahead_ms)
+    }
+}
+
+fn stores<const N: usize>() -> [Store; N] {
+    let env = Env::new(TokioTimeRuntime::seeded(1));
+    [(); N].map(|()| Store {
+        env: env.clone(),
+        objects: Default::default(),
+        ahead_ms: 0,
+        slow: None,
+    })
+}
+
+fn vole() -> LogName {
+    LogName::machine(&"vole".parse().unwrap())
+}
+
+fn data() -> LogName {
+    LogName::volume(&"data".parse().unwrap())
+}
+
+impl Store {
+    fn bucket(&self) -> Bucket {
+        Bucket::new(self.env.clone(), Arc::new(self.clone()))
+    }
+
+    fn fence(&self) -> Fence {
+        Fence::new(self.env.clone(), self.bucket())
+    }
+
+    /// Founds a fleet that has the machine `vole` with the volume `data`.
+    async fn found(&self, settings: Settings, profile: Profile) {
+        let fence = self.fence();
+        fence.join_fleet(|_| Vec::new()).await.unwrap();
+        let (position, request, epoch) = (Position::default(), RequestId([0; 16]), Epoch(1));
+        let (birth, host) = (Birth { position, nonce: 1 }, "host".parse().unwrap());
+        let machine = Machine {
+            birth,
+            receipt: Receipt { request, epoch, host, parent_epoch: None, settings: None },
+            owner: None,
+            settings: Settings { volume: Some(data().name), ..settings },
+            profile: profile.into(),
+            saved: Default::default(),
+            checkpoints: Vec::new(),
+            shares: Vec::new(),
+            origin: None,
+        };
+        let holder = Some(Holder { machine: vole().name, birth });
+        let volume =
+            Volume { birth, request, size_mib: 16, holder, data: Default::default(), writes: 0 };
+        for (log, state) in
+            [(vole(), State::Machine(machine.into())), (data(), State::Volume(volume.into()))]
+        {
+            fence.write_intent(&Intent { log: log.clone(), position }, CLASS).await.unwrap();
+            fence.log(log).claim(None, epoch, state, CLASS).await.unwrap();
+        }
+    }
+
+    async fn export(&self, to: Place) -> anyhow::Result<()> {
+        let source = export::Source::open(&self.env, self.bucket(), BTreeSet::new()).await?;
+        source.export(&Backup::open_for(to, &source.fleet_id).await?).await
+    }
+
+    async fn import(&self, from: &Store) -> anyhow::Result<()> {
+        let backup = Backup::open(Place::Bucket(from.bucket())).await?;
+        let catalog = backup.catalog(1).await?;
+        let items = catalog.choose(&BTreeSet::new())?;
+        import::run(&self.env, self.bucket(), &backup, &catalog, &items).await
+    }
+
+    async fn last(&self, log: LogName) -> Record {
+        self.fence().log(log).tail(CLASS).await.unwrap().unwrap().record
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_that_stalled_leaves_a_volume_with_the_machine_that_another_run_brought() {
+    let [fleet, backup, empty] = stores();
+    fleet.found(Settings::default(), Profile::default()).await;
+    fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
+
+    let stalled = Store { slow: Some(("machine.vole.", Duration::from_secs(2))), ..empty.clone() };
+    let meanwhile = async {
+        empty.env.sleep(Duration::from_secs(1)).await;
+        let intent = Intent { log: vole(), position: Position::default() };
+        empty.fence().abort_birth(&intent, CLASS).await.unwrap();
+        empty.import(&backup).await
+    };
+    tokio::try_join!(stalled.import(&backup), meanwhile).unwrap();
+    let holder = empty.last(data()).await.volume().unwrap().holder.clone().unwrap();
+    assert_eq!(Some(holder.birth), empty.last(vole()).await.birth());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sandbox_keeps_its_time_left_whatever_the_clocks_say() {
+    for (fleet_ahead_ms, empty_ahead_ms) in [(HOUR_MS, 0), (0, HOUR_MS)] {
+        let [mut fleet, backup, mut empty] = stores();
+        (fleet.ahead_ms, empty.ahead_ms) = (fleet_ahead_ms, empty_ahead_ms);
+        let timeout_unix_ms = fleet.last_date_unix_ms().map(|now| now + 40_000);
+        fleet.found(Settings::default(), Profile { timeout_unix_ms, ..Profile::default() }).await;
+        fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
+
+        empty.env.sleep(Duration::from_secs(600)).await;
+        empty.import(&backup).await.unwrap();
+        let timeout = empty.last(vole()).await.machine().unwrap().profile.timeout_unix_ms.unwrap();
+        let error_ms = timeout.abs_diff(empty.last_date_unix_ms().unwrap() + 40_000);
+        assert!(error_ms <= 2000, "it is out by {error_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_writes_nothing_if_a_machine_has_what_the_api_would_refuse() {
+    let ports = Settings { public_ports: (1..=1000).collect(), ..Settings::default() };
+    let service = Profile { service: Some("x".repeat(5000)), ..Profile::default() };
+    for (settings, profile, why) in
+        [(ports, Profile::default(), "public_ports"), (Settings::default(), service, "service")]
+    {
+        let [fleet, backup, empty] = stores();
+        fleet.found(settings, profile).await;
+        fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
+        let error = empty.import(&backup).await.unwrap_err();
+        assert!(error.to_string().contains(why), "{error}");
+        assert_eq!(empty.objects.contents(), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_whose_catalog_is_slow_to_be_written_succeeds_once() {
+    for is_file in [true, false] {
+        let [fleet, mut backup] = stores();
+        backup.slow = Some(("exports/", Duration::from_secs(600)));
+        fleet.found(Settings::default(), Profile::default()).await;
+        let began = fleet.env.now();
+        let place = match is_file {
+            true => Place::File(backup.bucket(), Arc::new(backup.clone())),
+            false => Place::Bucket(backup.bucket()),
+        };
+        fleet.export(place).await.unwrap();
+        assert_eq!(backup.list("exports/", None).await.unwrap().objects.len(), 1);
+        // What a file shows may not be on its disk yet, so only the write's own answer will do.
+        assert!(!is_file || fleet.env.now() - began >= Duration::from_secs(600));
+    }
+}

@@ -1,0 +1,27 @@
+# S11b. An import did not validate settings
+
+**State:** fixed
+
+## How it showed
+
+A backup whose record had 1,000 `public_ports` was imported, and left replicas unequal for over a
+minute in one run of three.
+
+## Cause
+
+An import verified chunks, and took records as they were.
+
+## Fix
+
+Before it writes anything, an import holds each item to the API's own limits: a machine's name,
+settings, labels, environment and service, the sizes of saved memory and of images, and a volume's
+size. `--check` does the same.
+
+## Tests
+
+`an_import_writes_nothing_if_a_machine_has_what_the_api_would_refuse`, in `roost-backup`. Without
+the fix the import succeeded. There was no reproduction on real processes.
+
+## Cost
+
+None.
