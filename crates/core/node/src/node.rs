@@ -57,6 +57,7 @@ impl Node {
             let local = observed.local();
             Observation { lease: local.lease.clone(), summary: local.machines.summary() }
         });
+        node.env().spawn(node.clone().watch_trust_in_tokens());
         node
     }
 

@@ -22,6 +22,8 @@ pub const TICK: Duration = Duration::from_millis(200);
 pub const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// How soon a task tries again after the bucket, a peer or a guest could not serve it just then.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a stream is checked for whether its token, or its machine's being public, has ended.
+pub const ACCESS_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// An emulated guest's clock runs off the host's counter, at the rate that it was told at boot. It
 /// is resumed only where the rate differs by at most one part in this many.
 pub const CLOCK_TOLERANCE: u16 = 500;

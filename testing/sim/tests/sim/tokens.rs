@@ -1,7 +1,7 @@
 //! A revocation, and hosts that were not there to hear of it.
 
 use roost_node::TokenInfo;
-use roost_sim::{Host, World, name};
+use roost_sim::{Host, Symptom, World, name};
 
 use crate::script::*;
 
@@ -46,6 +46,36 @@ fn a_host_that_was_away_until_a_revocation_was_forgotten_does_not_bring_the_toke
                     assert!(stands(host, "kept").await);
                 }
             }
+        });
+    }
+}
+
+#[test]
+fn a_host_that_is_cut_off_in_any_way_accepts_a_revoked_token_for_under_a_minute() {
+    for (lacks_bucket, lacks_peers) in [(true, false), (false, true), (true, true)] {
+        scenario_times(2, hosts(3), async |world| {
+            let all = world.hosts();
+            make_tokens(world, &all[1]).await;
+            let faults = [
+                lacks_bucket.then(|| world.break_bucket(bucket(Some(&all[0]), Symptom::Refused))),
+                lacks_peers.then(|| split(world, &all[..1], &all[1..])),
+            ];
+            world.pass_ms(12_000).await;
+            let revoker = all[2].node().expect("it has started");
+            revoker.revoke_token(&name("revoked")).await.expect("the bucket is there");
+            world.pass_ms(55_000).await;
+
+            let node = all[0].node().expect("it has started");
+            let mut faults = Some(faults);
+            for tenth in 0..400 {
+                // Nor may it accept the token again while it catches up.
+                faults.take_if(|_| tenth == 10);
+                let never = roost_types::Instant::from_nanos(u64::MAX);
+                let stands = node.token_stands(&name("revoked"), true, never).await;
+                assert!(!stands.unwrap_or(false), "{lacks_bucket}, {lacks_peers}, at {tenth}");
+                world.pass_ms(100).await;
+            }
+            assert!(stands(&all[0], "kept").await);
         });
     }
 }

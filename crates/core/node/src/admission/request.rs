@@ -36,6 +36,11 @@ impl Credential {
 }
 
 impl Access {
+    /// Whether its token is good for the machine that has this `life`.
+    pub(crate) fn has_token_for(self, life: Life) -> bool {
+        [Credential::Operator, Credential::For(life)].contains(&self.credential)
+    }
+
     /// Whether the request may reach the machine that has these `settings`, and this `life`.
     pub(crate) fn check(self, settings: &Settings, life: Life) -> Result<(), RouteError> {
         match self.credential {

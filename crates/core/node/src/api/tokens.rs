@@ -2,8 +2,11 @@
 //!
 //! A token is valid while its log says so, and the replica lists the valid ones. So a lost row
 //! can cost a lookup in the bucket, but never brings a revoked token back.
+//!
+//! A host that is cut off from its peers finds revocations when it scans the index. One that has
+//! lost its lease neither scans nor hears gossip, so it must ask the bucket about each token.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,7 +20,9 @@ use super::Node;
 use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
 use crate::replica::not_found;
-use crate::tuning::api::{MAX_REVOKED_TOKENS, TOKEN_LOOKUPS_AT_ONCE};
+use crate::tuning::api::{
+    LEASE_NOTED_EVERY, MAX_REVOKED_TOKENS, TOKEN_LOOKUPS_AT_ONCE, TOKEN_TRUST,
+};
 
 /// A token, as the API lists it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +40,11 @@ pub(crate) struct TokenLookups {
     locks: [tokio::sync::Mutex<()>; TOKEN_LOOKUPS_AT_ONCE],
     /// The tokens that were found to be revoked. The replica forgets a deletion after some minutes.
     revoked: Mutex<BTreeSet<Name>>,
+    /// When the replica's word for a token is good enough.
+    trusted: Mutex<std::ops::Range<Instant>>,
+    /// Outside that time, the tokens that the bucket has shown to be valid, and until when that
+    /// counts.
+    confirmed: Mutex<BTreeMap<Name, Instant>>,
 }
 
 impl Node {
@@ -108,20 +118,44 @@ impl Node {
             env.sleep(SHORT_PAUSE).await;
         }
         match self.known_to_be_valid(&log) {
-            None if seems_ours => Box::pin(self.look_up_token(&log, deadline)).await,
+            None if seems_ours || gossip.get(&log).is_some() => {
+                Box::pin(self.look_up_token(&log, deadline)).await
+            }
             known => Ok(known == Some(true)),
         }
     }
 
+    /// Keeps track of when the replica may have missed a revocation, for as long as the host runs.
+    pub(crate) async fn watch_trust_in_tokens(self) {
+        let TokenLookups { trusted, confirmed, .. } = &self.state.token_lookups;
+        loop {
+            let now = self.env().now();
+            if self.local().lease.is_live() {
+                let mut trusted = trusted.lock();
+                if trusted.end != Instant::default() && now >= trusted.end {
+                    trusted.start = now + TOKEN_TRUST;
+                }
+                trusted.end = now + TOKEN_TRUST;
+            }
+            confirmed.lock().retain(|_, until| now < *until);
+            self.env().sleep_coarsely(LEASE_NOTED_EVERY).await;
+        }
+    }
+
     fn known_to_be_valid(&self, log: &LogName) -> Option<bool> {
+        let TokenLookups { revoked, trusted, confirmed, .. } = &self.state.token_lookups;
+        let now = self.env().now();
         match self.host.gossip.get(log) {
-            Some(row) => Some(row.value != Value::Gone),
-            None => self.state.token_lookups.revoked.lock().contains(&log.name).then_some(false),
+            Some(row) if row.value == Value::Gone => Some(false),
+            Some(_) if trusted.lock().contains(&now) => Some(true),
+            _ if revoked.lock().contains(&log.name) => Some(false),
+            Some(_) => confirmed.lock().get(&log.name).filter(|until| now < **until).map(|_| true),
+            None => None,
         }
     }
 
     async fn look_up_token(&self, log: &LogName, deadline: Instant) -> Result<bool> {
-        let TokenLookups { locks, revoked } = &self.state.token_lookups;
+        let TokenLookups { locks, revoked, confirmed, .. } = &self.state.token_lookups;
         let index =
             log.name.as_str().bytes().map(usize::from).sum::<usize>() % TOKEN_LOOKUPS_AT_ONCE;
         let guard = self.env().timeout_at(deadline, locks[index].lock()).await;
@@ -131,8 +165,12 @@ impl Node {
             return Ok(is_valid);
         }
         metrics::counter!("roost_token_lookups_total").increment(1);
+        let until = self.env().now() + TOKEN_TRUST;
         match self.local().replica.read(log, deadline).await {
-            Ok(_) => Ok(true),
+            Ok(_) => {
+                confirmed.lock().insert(log.name.clone(), until);
+                Ok(true)
+            }
             // Nobody is given a token before its birth has landed, so this is final.
             Err(error) if error.code == Code::NotFound => {
                 let mut revoked = revoked.lock();

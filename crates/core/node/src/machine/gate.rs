@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_driver::Guest;
 use roost_fence::lease::Lease;
-use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::tuning::{ACCESS_RECHECK_INTERVAL, REQUEST_DEADLINE};
 use roost_types::{Code, Epoch, HostName, Instant, Pairs, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -138,11 +138,13 @@ impl RequestGate {
             let entered = self.ownership.env.now();
             activity.permits.push_back(entered);
             let deadline = access.deadline;
+            let public_access = Some(access).filter(|access| !access.has_token_for(life));
             Ok(Permit {
                 gate: self.clone(),
                 claim: self.ownership.claim(),
                 entered,
                 deadline,
+                public_access,
                 waited,
                 is_long_lived: AtomicBool::new(false),
             })
@@ -258,6 +260,8 @@ pub struct Permit {
     claim: Claim,
     entered: Instant,
     deadline: Instant,
+    /// What the request asked for, if it was let in only because that was public.
+    public_access: Option<Access>,
     waited: Option<Duration>,
     is_long_lived: AtomicBool,
 }
@@ -401,6 +405,18 @@ impl Permit {
                 .increment(spaces.take_used_bytes());
         }
         Ok(())
+    }
+
+    /// Completes when the request was let in only because its port was public, and that is no
+    /// longer so.
+    pub async fn made_private(&self) {
+        let Some(Access { port, .. }) = self.public_access else {
+            return std::future::pending().await;
+        };
+        let ownership = &self.gate.ownership;
+        while ownership.with_settings(|settings| settings.is_public_on(port)) != Some(false) {
+            ownership.env.sleep_coarsely(ACCESS_RECHECK_INTERVAL).await;
+        }
     }
 
     /// Completes when the guest is being stopped, or the lease has ended.

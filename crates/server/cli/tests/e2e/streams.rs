@@ -35,8 +35,12 @@ async fn connect(client: &Client) -> TokioIo<TcpStream> {
 }
 
 async fn open_echo(lab: &Lab, entry: &Client) -> WebSocketStream<TcpStream> {
+    open_echo_with(&lab.spec().token, entry).await
+}
+
+async fn open_echo_with(token: &str, entry: &Client) -> WebSocketStream<TcpStream> {
     let mut request = "ws://vole.localhost/echo".into_client_request().unwrap();
-    request.headers_mut().insert("roost-token", lab.spec().token.parse().unwrap());
+    request.headers_mut().insert("roost-token", token.parse().unwrap());
     let (socket, answer) = client_async(request, connect(entry).await.into_inner()).await.unwrap();
     assert!(answer.headers().contains_key("roost-epoch"));
     socket
@@ -148,4 +152,29 @@ async fn a_websocket_ends_when_its_machine_is_suspended_or_its_owner_dies() {
     assert_eq!(entry.status("vole").await.unwrap().0.boot_id, before.boot_id);
     lab.destroy_owner("vole").await;
     check_ends(socket).await;
+}
+
+#[tokio::test]
+async fn a_websocket_ends_with_whatever_let_it_in() {
+    let (lab, entry) = drowsy_machine().await;
+    let token = async |life_s| entry.create_token(&["vole"], life_s).await.unwrap();
+    let (revoked, expiring, kept) = (token(3600).await, token(3600).await, token(36_000).await);
+    let mut sockets = Vec::new();
+    for token in [&revoked, &expiring, &kept] {
+        sockets.push(open_echo_with(&token.token, &entry).await);
+    }
+    entry.call(&update("vole", json!({"public": true}))).await.unwrap();
+    until("it is public", async || entry.without_token().count("vole").await.is_ok()).await;
+    let anonymous = open_echo_with("", &entry).await;
+
+    entry.call(&update("vole", json!({"public": false}))).await.unwrap();
+    check_ends(anonymous).await;
+    for socket in &mut sockets {
+        check_echo(socket, Message::text("hello")).await;
+    }
+    entry.call(&delete(format!("/v1/tokens/{}", revoked.id))).await.unwrap();
+    check_ends(sockets.remove(0)).await;
+    lab.tap.set(Mode::Ahead(Duration::from_secs(7200)));
+    check_ends(sockets.remove(0)).await;
+    check_echo(&mut sockets[0], Message::text("still here")).await;
 }

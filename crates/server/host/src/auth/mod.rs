@@ -7,10 +7,12 @@
 //! A machine token's id is its hash, so no claim can be changed, and it is good because the fleet
 //! has that id on record. Its tag, made with the cluster key, only tells a token that gossip has
 //! yet to bring from junk that is not worth a look in the bucket. A sandbox's access token is on no
-//! record, and is good by its tag, which is made with the operator's token.
+//! record, and is good by its tag, which is made with the operator's token and the fleet's identity.
 //! `journal/decisions/tokens.md` says why.
 
 mod redact;
+
+use std::sync::OnceLock;
 
 use roost_node::{Credential, Node, TokenInfo};
 use roost_types::codec::Format;
@@ -90,6 +92,8 @@ pub struct Tokens {
     operators_text: Box<[u8]>,
     /// There is one key for each cluster key. New tokens are tagged with the first.
     tag_keys: Vec<[u8; 32]>,
+    /// What tags sandboxes' access tokens, once this host has joined a fleet.
+    sandbox_key: OnceLock<[u8; 32]>,
 }
 
 impl Tokens {
@@ -98,7 +102,16 @@ impl Tokens {
         let derive = |key: &&str| blake3::derive_key("roost token tags v1", key.as_bytes());
         let tag_keys = [cluster_key].iter().chain(also).map(derive).collect();
         let operators_text = operator.as_bytes().into();
-        Self { operator: blake3::hash(operator.as_bytes()), operators_text, tag_keys }
+        let operator = blake3::hash(operator.as_bytes());
+        Self { operator, operators_text, tag_keys, sandbox_key: OnceLock::new() }
+    }
+
+    /// Binds access tokens to one fleet, because another has the same names and lives for other
+    /// machines. The prefix counts too, since a copy of a fleet has its identity.
+    pub fn join_fleet(&self, fleet_id: &str, prefix: &str) {
+        let fleet = format!("access tokens of fleet {fleet_id} at {prefix}");
+        let key = blake3::keyed_hash(self.operator.as_bytes(), fleet.as_bytes());
+        self.sandbox_key.set(key.into()).expect("a host joins one fleet");
     }
 
     /// Finds out whose `token` is. A host that is starting has no `node`, and cannot check a
@@ -128,6 +141,14 @@ impl Tokens {
             }
             _ => Ok(Caller::Stranger),
         }
+    }
+
+    /// The id and the expiry that a machine token claims.
+    pub fn info(&self, token: &[u8]) -> Option<TokenInfo> {
+        let Claims::Machines { expires_unix_ms, .. } = self.read(token)?.claims else {
+            return None;
+        };
+        Some(TokenInfo { id: id_of(token), expires_unix_ms })
     }
 
     /// Hashes are compared, in constant time, so timing tells nothing of a token, even its length.
@@ -169,7 +190,7 @@ impl Tokens {
     fn keys_for(&self, claims: &Claims) -> &[[u8; 32]] {
         match claims {
             Claims::Machines { .. } => &self.tag_keys,
-            Claims::Sandbox(..) => std::slice::from_ref(self.operator.as_bytes()),
+            Claims::Sandbox(..) => self.sandbox_key.get().map_or(&[], std::slice::from_ref),
         }
     }
 
@@ -226,6 +247,24 @@ mod tests {
         tokens.mint(vec![("vole".parse().unwrap(), Life(Epoch(1)))], 7).unwrap()
     }
 
+    fn in_fleet(operator: &str, fleet_id: &str, prefix: &str) -> Tokens {
+        let tokens = Tokens::new(operator, "key", &[]);
+        tokens.join_fleet(fleet_id, prefix);
+        tokens
+    }
+
+    #[test]
+    fn an_access_token_is_good_in_no_other_fleet_nor_in_a_copy_of_its_own() {
+        let ours = in_fleet("op", "ours", "here");
+        let token = ours.for_sandbox(&"vole".parse().unwrap(), Life(Epoch(1)), b"op");
+        for (id, prefix, is_good) in
+            [("ours", "here", true), ("theirs", "here", false), ("ours", "there", false)]
+        {
+            let parsed = in_fleet("op", id, prefix).read(token.as_bytes()).unwrap();
+            assert_eq!(parsed.has_our_tag, is_good, "in fleet {id} at {prefix}");
+        }
+    }
+
     #[test]
     fn a_token_keeps_its_id_through_a_rotation_and_loses_only_its_tag() {
         let (info, token) = minted(&Tokens::new("op", "old", &[]));
@@ -244,10 +283,10 @@ mod tests {
 
     #[test]
     fn an_access_token_ends_with_the_operators_token_and_is_kept_from_guests() {
-        let tokens = Tokens::new("op", "key", &[]);
+        let tokens = in_fleet("op", "fleet", "prefix");
         let token = tokens.for_sandbox(&"vole".parse().unwrap(), Life(Epoch(1)), b"op");
         assert!(tokens.read(token.as_bytes()).unwrap().has_our_tag);
-        assert!(!Tokens::new("new", "key", &[]).read(token.as_bytes()).unwrap().has_our_tag);
+        assert!(!in_fleet("new", "fleet", "prefix").read(token.as_bytes()).unwrap().has_our_tag);
         let mut headers = http::HeaderMap::new();
         headers.insert("e2b-traffic-access-token", token.try_into().unwrap());
         tokens.redact(&mut headers);

@@ -80,6 +80,7 @@ mod tests {
     fn a_long_token_is_found_whatever_touches_it() {
         let operators = "an-operators-long-token";
         let tokens = Tokens::new(operators, "key", &[]);
+        tokens.join_fleet("fleet", "prefix");
         let life = roost_types::Life(roost_types::Epoch(1));
         let minted = tokens.for_sandbox(&"vole".parse().unwrap(), life, operators.as_bytes());
         for token in [operators, &minted] {

@@ -8,6 +8,7 @@
 
 pub mod agent;
 mod forward;
+mod grant;
 mod guest_connection;
 mod headers;
 mod http1;
@@ -31,12 +32,13 @@ use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, Tr
 use tokio::sync::Semaphore;
 
 use self::forward::{Framing, GuestResponse, RequestHead};
+use self::grant::Grant;
 pub use self::headers::{TOKEN, machine_addressed};
 use self::in_flight::InFlight;
 use self::owner::call_guest;
 use self::request_body::Upgrade;
 use self::response::to_client;
-use crate::auth::{Tokens, is_public};
+use crate::auth::{Caller, Tokens, is_public};
 use crate::body::Body;
 use crate::connection::Connection;
 use crate::metrics::WaitHistograms;
@@ -84,7 +86,7 @@ impl Ingress {
     ) -> Result<Response<Body>> {
         let (deadline, (mut request, incoming)) =
             (arrived + REQUEST_DEADLINE, request.into_parts());
-        let credential = self.authorize(machine, port, &request, deadline).await?;
+        let (credential, grant) = self.authorize(machine, port, &request, deadline).await?;
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
         self.node.check_pace()?;
@@ -116,10 +118,14 @@ impl Ingress {
         // The parsed headers keep the 8 KiB buffer that they were read into, and the request may
         // wait long.
         drop(request);
+        let limit = |content| match &grant {
+            Some(grant) => grant.limit(content),
+            None => content,
+        };
         let mut routed = RoutedRequest {
             ingress: self,
             head: RequestHead { id, machine: machine.clone(), port, credential, bytes, framing },
-            body: content.into(),
+            body: limit(content).into(),
             is_safe,
             deadline,
         };
@@ -127,7 +133,8 @@ impl Ingress {
         if port == agent::PORT {
             outcome = self.interruptions.watch(&self.env, machine, outcome);
         }
-        let response = outcome?;
+        let mut response = outcome?;
+        response.content = limit(response.content);
         let waited = self.env.now() - arrived;
         self.waits.record(response.head.wake, waited);
         to_client(response, waited, guard, upgrade)
@@ -136,23 +143,30 @@ impl Ingress {
     /// The credential to present to the machine's owner, if the request is worth sending there. A
     /// request without a token is judged by the replica alone, so no name that it asks for can cost
     /// a call on the bucket.
+    ///
+    /// It comes with a grant if the request's right may end while its machine lives.
     async fn authorize(
         &self,
         machine: &Name,
         port: Option<u16>,
         request: &Parts,
         deadline: Instant,
-    ) -> Result<Credential> {
+    ) -> Result<(Credential, Option<Box<Grant>>)> {
         let token = request.headers.get(TOKEN).map(HeaderValue::as_bytes);
         let caller = self.tokens.identify(token, Some(&self.node), deadline).await?;
         Connection::attribute(&request.extensions, &caller);
         let credential = caller.at_address(machine);
+        let grant = |token| {
+            let (env, node, checked) = (self.env.clone(), self.node.clone(), self.env.now());
+            Box::new(Grant { env, node, machine: machine.clone(), port, token, checked })
+        };
         if credential != Credential::None {
-            Ok(credential)
+            let token = token.filter(|_| matches!(caller, Caller::Tenant(_)));
+            Ok((credential, token.map(|token| grant(self.tokens.info(token)))))
         } else if port == agent::PORT {
             Err(caller.refused("X-Access-Token"))
         } else if is_public(&self.env, || Some(&self.node), machine, port, deadline).await {
-            Ok(Credential::None)
+            Ok((Credential::None, Some(grant(None))))
         } else {
             Err(caller.refused("Roost-Token"))
         }

@@ -183,6 +183,8 @@ impl ResponseStream {
         let Some(connection) = &mut self.connection else { return Ok(None) };
         let piece = tokio::select! {
             biased;
+            // The host that the client came to looks for this too, but its replica may lag.
+            () = self.permit.made_private() => return Err(Broken),
             piece = connection.next() => piece?,
             () = self.permit.closed() => return Err(Broken),
         };

@@ -118,7 +118,9 @@ async fn serve(
         fleet = join(&env, &bucket, &secrets.keys) => fleet.with_context(unusable)?,
         () = signals.next() => return Ok(()),
     };
-    let keys = secrets.keys.for_fleet(fleet.fleet_id(), &roost_store::prefix_of(&args.bucket)?);
+    let prefix = roost_store::prefix_of(&args.bucket)?;
+    tokens.join_fleet(fleet.fleet_id(), &prefix);
+    let keys = secrets.keys.for_fleet(fleet.fleet_id(), &prefix);
     let port = sockets.with_keys(env.clone(), &keys)?;
     let network = port.peer_client();
     let parts = Parts { env: env.clone(), bucket, fleet: fleet.clone(), network, chunks, driver };

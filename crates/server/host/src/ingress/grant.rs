@@ -1,0 +1,58 @@
+//! Ends a stream once whatever let it in has ended, since an open shell is the whole machine.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_node::{Node, REQUEST_DEADLINE, TokenInfo};
+use roost_peer::{Broken, Content, ContentStream, Piece};
+use roost_types::tuning::ACCESS_RECHECK_INTERVAL;
+use roost_types::{Env, Instant, Name, Result};
+
+/// What let a request in: a machine token, or else only that its port was public.
+#[derive(Clone)]
+pub struct Grant {
+    pub env: Env,
+    pub node: Node,
+    pub machine: Name,
+    pub port: Option<u16>,
+    pub token: Option<TokenInfo>,
+    /// When it was last found to hold.
+    pub checked: Instant,
+}
+
+impl Grant {
+    /// Makes `content` break off when the grant ends. While this host cannot tell, nothing passes.
+    pub fn limit(&self, content: Content) -> Content {
+        let Content::Stream(pieces) = content else { return content };
+        let next = async |(mut grant, mut pieces): (Self, ContentStream)| {
+            Ok(grant.next(&mut pieces).await?.map(|piece| (piece, (grant, pieces))))
+        };
+        Content::Stream(stream::try_unfold((self.clone(), pieces), next).boxed())
+    }
+
+    async fn next(&mut self, pieces: &mut ContentStream) -> Result<Option<Piece>, Broken> {
+        loop {
+            let (now, due) = (self.env.now(), self.checked + ACCESS_RECHECK_INTERVAL);
+            if now >= due {
+                match self.holds().await {
+                    Ok(true) => self.checked = self.env.now(),
+                    Ok(false) => return Err(Broken),
+                    Err(_) => self.env.sleep_coarsely(ACCESS_RECHECK_INTERVAL).await,
+                }
+            } else if let Ok(piece) = self.env.timeout_at(due, pieces.try_next()).await {
+                return piece;
+            }
+        }
+    }
+
+    async fn holds(&self) -> Result<bool> {
+        let Self { env, node, machine, port, token, .. } = self;
+        if node.is_public(machine, *port, &mut Some(env.now())) == Some(true) {
+            return Ok(true);
+        }
+        match token {
+            Some(token) if node.unix_time_ms() < token.expires_unix_ms => {
+                node.token_stands(&token.id, true, env.now() + REQUEST_DEADLINE).await
+            }
+            _ => Ok(false),
+        }
+    }
+}
