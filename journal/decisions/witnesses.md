@@ -175,6 +175,10 @@ its witnesses in 3.5% of cases with three, 0.3% with four and 0.03% with five. T
 the lost machines, so it alone decides their p99. Each witness costs 8 datagrams a second, and is one
 more host whose death during an outage pauses the holder. These odds are calculated, not measured.
 
+**Changed since,** and checked in the worlds `late_answers`, `out_of_touch` and `living_holder_out_of_touch`:
+a late write is not given up, and a holder that has peers but no witness records up to 7.5 s.
+[The bug](../bugs/L14-slow-bucket-costs-a-lease.md) says why.
+
 **Where the code differs from the model**
 
 - A witness keeps two times, since its last grant and since a version first showed, and a heartbeat

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use crate::costs;
 use crate::cpu::spend;
 use crate::executor::ProcessId;
-use crate::oracle::Trouble;
+use crate::oracle::{Hindrance, Trouble};
 use crate::world::World;
 
 /// A listing of more pages than this takes so long that a call may run out of time.
@@ -33,7 +33,7 @@ pub struct BucketFault {
 impl BucketFault {
     /// Whether no host gets an answer. Such an outage must cost none of them its lease.
     pub fn is_outage(&self) -> bool {
-        self.process.is_none() && self.percent == 100 && !matches!(self.symptom, Symptom::Slow(_))
+        self.process.is_none() && self.percent == 100 && !self.symptom.is_slowness()
     }
 }
 
@@ -42,6 +42,8 @@ impl BucketFault {
 pub enum Symptom {
     /// It takes up to this many milliseconds longer.
     Slow(u64),
+    /// It takes exactly so many milliseconds longer to arrive, and its answer to come back.
+    Delayed(u64, u64),
     /// It gets `SlowDown` or 409.
     Busy,
     /// It cannot be sent.
@@ -52,6 +54,12 @@ pub enum Symptom {
     AnswerLost,
     /// It is reported as a failure, and has effect up to this many milliseconds later.
     Late(u64),
+}
+
+impl Symptom {
+    fn is_slowness(self) -> bool {
+        matches!(self, Self::Slow(_) | Self::Delayed(..))
+    }
 }
 
 /// A token bucket, holding a second's worth of calls.
@@ -87,13 +95,8 @@ fn at_once<T>(call: impl Future<Output = T>) -> T {
 impl Remote {
     fn symptom(&self, key: &str) -> Option<Symptom> {
         let world = &self.world;
-        let excuse_lease = || {
-            if key.starts_with("leases/") {
-                world.oracle().lease_call_failed(self.process);
-            }
-        };
         if !world.throttle.lock().admits(world.now()) {
-            excuse_lease();
+            self.note_hindrance(key, Hindrance::Failure);
             return Some(Symptom::Busy);
         }
         let faults = world.bucket_faults.lock();
@@ -105,10 +108,17 @@ impl Remote {
         let outage = applying.clone().find(|fault| fault.is_outage());
         let drawn = applying.find(|fault| world.chance.percent(fault.percent));
         let fault = drawn.filter(|fault| fault.is_outage()).or(outage).or(drawn)?;
-        if !fault.is_outage() {
-            excuse_lease();
+        if !fault.symptom.is_slowness() {
+            let hindrance = if fault.is_outage() { Hindrance::Outage } else { Hindrance::Failure };
+            self.note_hindrance(key, hindrance);
         }
         Some(fault.symptom)
+    }
+
+    fn note_hindrance(&self, key: &str, hindrance: Hindrance) {
+        if key.starts_with("leases/") {
+            self.world.oracle().lease_call_was_hindered(self.process, hindrance);
+        }
     }
 
     /// Makes a call. Once sent, it has effect whatever becomes of its caller.
@@ -144,8 +154,15 @@ impl Remote {
                 there += world.chance.millis(0..ms)
             }
             Some(Symptom::Slow(ms)) => back += world.chance.millis(0..ms),
+            Some(Symptom::Delayed(there_ms, back_ms)) => {
+                there += Duration::from_millis(there_ms);
+                back += Duration::from_millis(back_ms);
+            }
             Some(Symptom::Late(ms)) => lateness = Some(world.chance.millis(0..ms)),
             Some(Symptom::AnswerLost) | None => {}
+        }
+        if symptom.is_some_and(Symptom::is_slowness) {
+            self.note_hindrance(key, Hindrance::Delay { there, back });
         }
         let now = world.now();
         there += world.equipment.queue_call(key, bytes, now).map_or(Duration::ZERO, |at| at - now);

@@ -36,6 +36,7 @@ enum FaultKind {
     Lossy,
     BucketAway,
     BucketFlaky,
+    BucketSlow,
     UnlistedLeases,
     Cache,
     CrashGuest,
@@ -63,6 +64,7 @@ impl Nemesis {
             (FaultKind::Lossy, 2),
             (FaultKind::BucketAway, 4),
             (FaultKind::BucketFlaky, 6),
+            (FaultKind::BucketSlow, 3),
             (FaultKind::UnlistedLeases, 2),
             (FaultKind::CrashGuest, 2),
             (FaultKind::HangGuest, 1),
@@ -136,6 +138,7 @@ impl Injector<'_> {
                     never = world.demand_ride_out(), if is_ridden_out => match never {},
                 }
             }
+            FaultKind::BucketSlow => self.hold(world.break_bucket(self.slow_bucket(&host))).await,
             FaultKind::UnlistedLeases => {
                 *world.unlisted_lease_percent.lock() = chance.within(5..50);
                 self.hold(()).await;
@@ -288,6 +291,19 @@ impl Injector<'_> {
             percent: if matches!(kind, FaultKind::BucketAway) { 100 } else { chance.within(5..70) },
             spares_leases: chance.percent(30),
             symptom,
+        }
+    }
+
+    /// Every call takes the same time, mostly for one host alone.
+    fn slow_bucket(&self, host: &Host) -> BucketFault {
+        let chance = self.chance;
+        let ms = chance.one_of([600, 1100, 1800, 3000, 5000]);
+        let there_ms = chance.one_of([0, ms / 2, ms]);
+        BucketFault {
+            process: chance.percent(80).then(|| host.process.id()),
+            percent: 100,
+            spares_leases: false,
+            symptom: Symptom::Delayed(there_ms, ms - there_ms),
         }
     }
 

@@ -16,12 +16,19 @@ const CLOCK_ERROR_PERCENT: u64 = 2;
 pub const WITNESSES: usize = 4;
 /// How often a holder sends each witness a heartbeat.
 pub const HEARTBEAT_INTERVAL: Duration = fraction(LEASE_TERM, 1, 10);
+/// A witness reads the lease this long after a heartbeat, if some host misses the holder too.
+pub const HEARTBEAT_MISSED: Duration = fraction(HEARTBEAT_INTERVAL, 11, 10);
 /// When a grant is this old its holder writes the lease, and its witness reads it.
 pub const GRANT_OVERDUE: Duration = fraction(LEASE_TERM, 6, 25);
 /// A witness is replaced once it has left so many heartbeats in a row unanswered.
 pub const MAX_UNANSWERED_HEARTBEATS: u32 = 4;
 /// How soon a holder tries again after a write has failed. It doubles up to [`PROBE_INTERVAL`].
 pub const WRITE_RETRY_DELAY: Duration = fraction(GRANT_OVERDUE, 1, 10);
+/// How many writes in doubt a holder remembers. One that it has forgotten gains it no time.
+pub const MAX_WRITES_IN_DOUBT: usize = 64;
+/// A holder's bucket is too slow for it once its lease has lapsed in so many late renewals in a row.
+/// An outage explains two.
+pub const MAX_LAPSED_RENEWALS: u32 = 3;
 /// What a holder may need after an outage to give up a write that was lost, and make another.
 const RECOVERY_TIME: Duration = fraction(LEASE_TERM, 12, 25);
 /// A lease is kept no longer once the threads that serve requests have been stuck for this long.
@@ -38,6 +45,10 @@ pub const fn recorded_ride_out(asked: Duration) -> Duration {
     let recorded = fraction(needed, 100, 100 - 2 * CLOCK_ERROR_PERCENT);
     Duration::from_millis(longer(recorded, LEASE_TERM).as_millis() as u64)
 }
+
+/// The most that a lease records while its holder has peers, and none of them is a witness. Such a
+/// host may die unseen, and must then be replaced within the promised wait.
+pub const MAX_UNWITNESSED_RIDE_OUT: Duration = recorded_ride_out(DEFAULT_RIDE_OUT);
 
 /// How often a lease that records `ride_out` is written, while all its witnesses grant.
 pub const fn renewal_interval(ride_out: Duration) -> Duration {
@@ -85,6 +96,11 @@ pub const PROBE_INTERVAL: Duration = WATCH_INTERVAL;
 pub const MAX_PROBE_GAP: Duration = fraction(PROBE_INTERVAL, 3, 2);
 /// A probe that takes longer than this has failed, even if it is then acknowledged.
 pub const MAX_PROBE_TIME: Duration = fraction(LEASE_TERM, 2, 5);
+/// While every probe is acknowledged late, a watcher may still end a version that has stood for this
+/// long. No holder that is as slow as the watcher needs so long for a write.
+pub const SLOW_BUCKET_WAIT: Duration = fraction(LEASE_TERM, 8, 1);
+/// A probe that takes longer than this does not count even towards that.
+pub const MAX_SLOW_PROBE_TIME: Duration = fraction(SLOW_BUCKET_WAIT, 1, 4);
 /// To how many holders a host grants at most. Hashing gives it about [`WITNESSES`].
 pub const MAX_WATCHES: usize = 4096;
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,8 +13,9 @@ use crate::clock::Clock;
 use crate::health::{Health, Outage};
 use crate::meters::{Meters, Operation};
 use crate::tuning::{
-    MAX_BACKGROUND_WAIT, MAX_FAILURES, MAX_HEDGED_WRITE_BYTES, MAX_REQUEST_WAIT,
-    MIN_PROGRESS_BYTES, READ_TIMEOUT, RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES, TIMEOUT_PER_KIB,
+    LEASE_CALL_TIMEOUT, MAX_BACKGROUND_WAIT, MAX_FAILURES, MAX_HEDGED_WRITE_BYTES,
+    MAX_REQUEST_WAIT, MIN_PROGRESS_BYTES, READ_TIMEOUT, RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES,
+    TIMEOUT_PER_KIB,
 };
 use crate::{
     Backend, Class, Condition, ETag, Limiter, Listed, MAX_PAGE_OBJECTS, Object, Page, Part,
@@ -34,6 +36,8 @@ pub struct Bucket {
     outage: Arc<Outage>,
     clock: Arc<Clock>,
     health: Arc<Health>,
+    /// How long the last write of a lease took to be acknowledged.
+    lease_latency_nanos: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy)]
@@ -78,9 +82,19 @@ type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;
 impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
-        let (meters, outage, clock, health) = Default::default();
+        let (meters, outage, clock, health, lease_latency_nanos) = Default::default();
         let (limiter, for_leases) = (Limiter::new(env.clone()), backend.clone());
-        Self { env, backend, for_leases, limiter, meters, outage, clock, health }
+        Self {
+            env,
+            backend,
+            for_leases,
+            limiter,
+            meters,
+            outage,
+            clock,
+            health,
+            lease_latency_nanos,
+        }
     }
 
     /// Sends the calls of [`Class::Lease`] through another client of the same store. They then keep
@@ -303,27 +317,46 @@ impl Bucket {
 
     /// Makes one attempt, at once. A lease is kept from a thread that must not wait for the others,
     /// so this leaves the logging and most of the bookkeeping to them.
+    ///
+    /// A late call is recorded as one that got no answer. Its answer is awaited all the same, since
+    /// on a slow link there is no other. A caller that cannot wait makes another call meanwhile.
     async fn call_for_lease<T>(
         &self,
         operation: Operation,
-        attempt: Attempt<'_, T>,
+        mut attempt: Attempt<'_, T>,
     ) -> Result<T, StoreError> {
-        let (sent, late) = (self.env.now(), || format!("timed out after {SLOW_CALL:?}"));
-        let outcome = self.env.timeout(SLOW_CALL, attempt).await;
-        let outcome = outcome.unwrap_or_else(|_| Err(StoreError::Unknown(late())));
+        let late = |limit| Err(StoreError::Unknown(format!("timed out after {limit:?}")));
+        let sent = self.env.now();
+        let outcome = self.env.timeout(SLOW_CALL, &mut attempt).await;
+        let is_late = outcome.is_err();
+        let outcome = outcome.unwrap_or_else(|_| late(SLOW_CALL));
         let (bucket, error, now) = (self.clone(), outcome.as_ref().err().cloned(), self.env.now());
-        if let (Operation::Put, None) = (operation, &error)
-            && let Some(unix_ms) = self.for_leases.last_date_unix_ms()
-        {
-            self.clock.record(unix_ms, sent, now);
-        }
+        self.learn_from_lease(operation, outcome.is_ok(), sent);
         if error == Some(StoreError::Busy) {
             self.limiter.record_throttling(sent);
         }
         self.env.spawn(async move {
             bucket.record(Call::new(operation, Class::Lease, 0), error.as_ref(), sent, now);
         });
+        if !is_late {
+            return outcome;
+        }
+        let outcome = self.env.timeout_at(sent + LEASE_CALL_TIMEOUT, attempt).await;
+        let outcome = outcome.unwrap_or_else(|_| late(LEASE_CALL_TIMEOUT));
+        self.learn_from_lease(operation, outcome.is_ok(), sent);
         outcome
+    }
+
+    /// Learns the bucket's date and its latency from a write of a lease, which has just ended.
+    fn learn_from_lease(&self, operation: Operation, has_succeeded: bool, sent: Instant) {
+        if operation != Operation::Put || !has_succeeded {
+            return;
+        }
+        let now = self.env.now();
+        self.lease_latency_nanos.store((now - sent).as_nanos() as u64, Relaxed);
+        if let Some(unix_ms) = self.for_leases.last_date_unix_ms() {
+            self.clock.record(unix_ms, sent, now);
+        }
     }
 
     /// Learns what there is to learn from the outcome of an attempt, which lasted until `now`.
@@ -356,7 +389,9 @@ impl Bucket {
         failures: u32,
         mut attempt: Attempt<'_, T>,
     ) -> Result<T, StoreError> {
-        let (sent, timeout) = (self.env.now(), call.timeout(failures));
+        // No call is quicker than a write of a lease, so on a slow link a fixed timeout would pass none.
+        let least = 2 * Duration::from_nanos(self.lease_latency_nanos.load(Relaxed));
+        let (sent, timeout) = (self.env.now(), call.timeout(failures).max(least));
         let outage_ended = self.outage.ended();
         let (mut permit, progress_bytes) = (Some(permit), call.progress_bytes());
         let mut outcome = self.env.timeout_at(sent + SLOW_CALL.min(timeout), &mut attempt).await;

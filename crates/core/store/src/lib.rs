@@ -27,7 +27,7 @@ pub use conditions::ConditionsError;
 pub use limiter::{Class, Limiter, Overloaded, Permit, Speculative, Work};
 pub use memory::MemoryBackend;
 pub use s3::{ConnectError, S3Backend, prefix_of};
-pub use tuning::MAX_PREFETCH_BYTES;
+pub use tuning::{MAX_PREFETCH_BYTES, SLOW_CALL};
 
 /// Makes a client for an `s3://` URL at an endpoint, or at Amazon's if none is given.
 type Connect = fn(&Env, &str, Option<&str>) -> Result<Arc<dyn Backend>, ConnectError>;

@@ -6,9 +6,11 @@ use roost_types::tuning::{LEASE_TERM, PROMISED_WAIT, REQUEST_DEADLINE, fraction,
 
 // Timeouts and retries.
 
-/// The timeout of a lease call. Any other call that has been in flight for this long stops counting
-/// against its class's limit, so that calls which hung in an outage do not hold up later ones.
+/// A lease call is late after this long. Any other call that has been in flight for so long stops
+/// counting against its class's limit, so that calls which hung in an outage hold up no later ones.
 pub const SLOW_CALL: Duration = fraction(LEASE_TERM, 2, 5);
+/// A late lease call is given up after this long, which is more than the default ride-out.
+pub const LEASE_CALL_TIMEOUT: Duration = MAX_REQUEST_WAIT;
 /// The timeout of a read's first attempt. It doubles with each retry. A write gets twice as long,
 /// because a write that times out leaves its caller in doubt.
 pub const READ_TIMEOUT: Duration = fraction(SLOW_CALL, 3, 2);
@@ -27,7 +29,7 @@ pub const MAX_REQUEST_WAIT: Duration = fraction(PROMISED_WAIT, 4, 5);
 /// How long any other call may queue and be retried.
 pub const MAX_BACKGROUND_WAIT: Duration = fraction(PROMISED_WAIT, 3, 2);
 
-// A host must have time to repeat a renewal that has timed out.
+// A host must have time to repeat a renewal that is late.
 const _: () = assert!(is_shorter(fraction(SLOW_CALL, 2, 1), LEASE_TERM));
 // A request must hear that the bucket is overloaded before its own deadline passes.
 const _: () = assert!(is_shorter(MAX_REQUEST_WAIT, REQUEST_DEADLINE));
@@ -138,5 +140,5 @@ pub const BUFFER_BYTES: usize = 32 << 10;
 /// The most that is read of a listing. A full page of the longest keys, all escaped, has less.
 pub const MAX_DOCUMENT_BYTES: usize = 8 << 20;
 
-// A lease call must learn that it could not connect before it times out and is left in doubt.
+// A lease call must learn that it could not connect before it is late, and so in doubt.
 const _: () = assert!(is_shorter(CONNECT_TIMEOUT, SLOW_CALL));

@@ -43,7 +43,8 @@ impl Holder {
         let overdue = if is_early { timing.grant_overdue } else { world.term };
         let is_missing = |witness: usize| world.term - self.grants[witness] >= overdue;
         // A write that names no witnesses may have landed, even if an older one named some.
-        let misses_grant = self.ride_out == world.term || members(self.needed).any(is_missing);
+        let is_unwitnessed = self.ride_out == world.ride_out_with(0);
+        let misses_grant = is_unwitnessed || members(self.needed).any(is_missing);
         self.age >= timing.interval || self.age >= timing.grant_overdue && misses_grant
     }
 

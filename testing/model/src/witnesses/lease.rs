@@ -17,6 +17,10 @@ pub struct Lease {
     /// Whether the holder has the latest ETag.
     has_etag: bool,
     write: Write,
+    /// A write on the same ETag that went before, and of which the holder may still learn.
+    earlier: Write,
+    /// Whether the holder's time counts from such a write.
+    relies_on_earlier: bool,
     /// For how many ticks a write has been due while the bucket was up.
     overdue: u8,
     messages: [Message; WITNESSES],
@@ -79,6 +83,12 @@ pub enum Event {
     HearAnswer,
     /// The holder stops waiting for it, whether it has landed, has been refused, or may yet land.
     TimeOut,
+    /// The holder goes on to its next write, but will still take news of this one.
+    KeepListening,
+    /// That earlier write lands.
+    EarlierWriteLands,
+    /// The holder learns that it has, from a late answer or by reading its number in the lease.
+    LearnOfEarlierWrite,
     /// A write lands that the holder has stopped waiting for.
     LandsLate(Witnesses),
     /// The holder reads the lease, which gains it the ETag and no time.
@@ -122,6 +132,8 @@ impl Lease {
             holder: Holder::new(world, world.choices[0]),
             has_etag: true,
             write: Write::None,
+            earlier: Write::None,
+            relies_on_earlier: false,
             overdue: 0,
             messages: [Message::None; WITNESSES],
             witnesses: [Witness::Granting; WITNESSES],
@@ -190,8 +202,28 @@ impl Lease {
                 self.write = Write::Landed(named, age);
             }
             (Event::HearAnswer, Write::Landed(named, age)) => {
-                self.holder.hear_answer(world, named, age);
-                (self.write, self.has_etag, self.overdue) = (Write::None, !self.has_ended(), 0);
+                self.settle(world, named, age);
+                self.relies_on_earlier = false;
+            }
+            (Event::KeepListening, Write::Sent(..) | Write::Landed(..))
+                if self.earlier == Write::None =>
+            {
+                self.earlier = std::mem::replace(&mut self.write, Write::None);
+            }
+            (Event::EarlierWriteLands, _) if self.has_etag => {
+                let Write::Sent(named, age) = self.earlier else { return None };
+                self.store(world, Some(named));
+                self.earlier = Write::Landed(named, age);
+            }
+            (Event::LearnOfEarlierWrite, latest) => {
+                let Write::Landed(named, mut age) = self.earlier else { return None };
+                if let Write::Sent(_, latest_age) = latest
+                    && !world.upholds(Rule::CountLateWriteFromItsOwnSend)
+                {
+                    age = latest_age;
+                }
+                self.settle(world, named, age);
+                self.relies_on_earlier = latest != Write::None;
             }
             (Event::TimeOut, Write::Sent(named, _)) if self.has_etag => {
                 self.late_writes |= 1 << named;
@@ -203,7 +235,10 @@ impl Lease {
             }
             (Event::ReadBack, Write::None) => {
                 let named = self.stored?;
-                self.has_etag = true;
+                // A write on a new ETag is no longer settled by news of one on the old.
+                if !std::mem::replace(&mut self.has_etag, true) {
+                    self.earlier = Write::None;
+                }
                 if !world.upholds(Rule::OnlyAWriteClearsDoubt) {
                     self.holder.needed = named;
                 }
@@ -211,6 +246,13 @@ impl Lease {
             _ => return None,
         }
         Some(())
+    }
+
+    /// The holder learns that a write of this age has landed. The others were on the same ETag.
+    fn settle(&mut self, world: &World, named: Witnesses, age: u8) {
+        self.holder.hear_answer(world, named, age);
+        (self.write, self.earlier) = (Write::None, Write::None);
+        (self.has_etag, self.overdue) = (!self.has_ended(), 0);
     }
 
     fn grant(&mut self, world: &World, witness: usize) -> Option<()> {
@@ -294,8 +336,10 @@ impl Lease {
             }
         }
         self.holder.tick(world);
-        if let Write::Sent(_, age) | Write::Landed(_, age) = &mut self.write {
-            *age = world.ride_out.min(*age + 1);
+        for write in [&mut self.write, &mut self.earlier] {
+            if let Write::Sent(_, age) | Write::Landed(_, age) = write {
+                *age = world.ride_out.min(*age + 1);
+            }
         }
         for message in &mut self.messages {
             if let Message::Heartbeat(left) | Message::Grant(left) = message {
@@ -330,6 +374,7 @@ impl Lease {
             Sight::RidesOutInDoubt => {
                 rides_out && !self.has_etag && self.stored.is_some_and(|it| it != holder.needed)
             }
+            Sight::AnswersOnLateWrite => rides_out && self.relies_on_earlier,
             Sight::WitnessEnds => {
                 self.has_ended() && !holder.has_stopped && holder.age < holder.ride_out
             }

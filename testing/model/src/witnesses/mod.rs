@@ -27,14 +27,18 @@ fn members(set: Witnesses) -> impl Iterator<Item = usize> {
 pub struct World {
     /// The length of a term, in ticks.
     pub term: u8,
-    /// The ride-out that a version records if it names any witness. Otherwise it records a term.
+    /// The ride-out that a version records if it names any witness.
     pub ride_out: u8,
+    /// What it records otherwise, if that is more than a term. A holder that has peers does so.
+    pub unwitnessed_ride_out: Option<u8>,
     /// The sets that the holder may name, in any order and any number of times. It begins with the
     /// first.
     pub choices: &'static [Witnesses],
     /// Whether heartbeats and grants take time. If not, they arrive at once or never, which is what
     /// lets the holder answer for longest.
     pub has_slow_messages: bool,
+    /// Whether the holder may send another write and still learn that the one before has landed.
+    pub has_late_answers: bool,
     /// Whether a host that is no witness watches the lease.
     pub has_observer: bool,
     /// Whether the holder may resign or crash, and witnesses may restart.
@@ -75,6 +79,8 @@ pub enum Outage {
 pub enum Rule {
     /// The holder counts a write's age from before it was sent.
     CountWriteFromSend,
+    /// If it learns late that a write has landed, it counts from that write, and not from the last.
+    CountLateWriteFromItsOwnSend,
     /// It counts a grant from before the heartbeat was sent.
     CountGrantFromSend,
     /// It needs grants from all its witnesses, and not merely from most.
@@ -147,6 +153,8 @@ pub enum Sight {
     RidesOut,
     /// It does so while the bucket holds a version with other witnesses, which it does not know of.
     RidesOutInDoubt,
+    /// It answers on a write that it had already followed with another.
+    AnswersOnLateWrite,
     /// A witness has ended the lease within the holder's ride-out.
     WitnessEnds,
     /// The lease has ended although the holder has every grant that it needs.
@@ -168,7 +176,7 @@ impl World {
 
     /// The ride-out of a version that names `witnesses`.
     fn ride_out_with(&self, witnesses: Witnesses) -> u8 {
-        if witnesses == 0 { self.term } else { self.ride_out }
+        if witnesses == 0 { self.unwitnessed_ride_out.unwrap_or(self.term) } else { self.ride_out }
     }
 }
 
@@ -192,6 +200,9 @@ impl Model for World {
             if self.has_exits {
                 events.push(Restart(witness));
             }
+        }
+        if self.has_late_answers {
+            events.extend([KeepListening, EarlierWriteLands, LearnOfEarlierWrite]);
         }
         if self.has_observer {
             events.extend([Observe, ObserverSendsEnding]);
@@ -230,6 +241,7 @@ impl Model for World {
         properties.extend(sometimes!(
             RidesOut,
             RidesOutInDoubt,
+            AnswersOnLateWrite,
             WitnessEnds,
             EndsDespiteGrants,
             EndsAtOnce,

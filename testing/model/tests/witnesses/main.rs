@@ -41,9 +41,12 @@ every_promise_holds!(
     replacement,
     three_witnesses,
     no_witnesses,
+    out_of_touch,
+    late_answers,
     exits,
     outages,
     living_holder,
+    living_holder_out_of_touch,
     living_holder_with_slow_messages
 );
 
@@ -65,6 +68,7 @@ macro_rules! without {
 
 without! {
     counting_writes_from_the_send: CountWriteFromSend in replacement breaks NoAnswerAfterTheEnd;
+    counting_a_late_write_from_its_own_send: CountLateWriteFromItsOwnSend in late_answers breaks NoAnswerAfterTheEnd;
     counting_grants_from_the_send: CountGrantFromSend in slow_messages breaks NoAnswerAfterTheEnd;
     all_witnesses: AllWitnesses in three_witnesses breaks NoAnswerAfterTheEnd;
     the_witnesses_in_doubt: WitnessesInDoubt in replacement breaks NoAnswerAfterTheEnd;

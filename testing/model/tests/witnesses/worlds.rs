@@ -11,8 +11,10 @@ const C: Witnesses = 4;
 const PLAIN: World = World {
     term: 2,
     ride_out: 5,
+    unwitnessed_ride_out: None,
     choices: &[A | B],
     has_slow_messages: false,
+    has_late_answers: false,
     has_observer: false,
     has_exits: false,
     timing: None,
@@ -53,6 +55,21 @@ pub fn no_witnesses() -> World {
     }
 }
 
+/// The same, but it has peers, and so rides out on its writes alone while it has no witness.
+pub fn out_of_touch() -> World {
+    World { unwitnessed_ride_out: Some(3), choices: &[A, 0], ..no_witnesses() }
+}
+
+/// The holder writes again without giving up the write before, and either may be the one to land.
+pub fn late_answers() -> World {
+    World {
+        ride_out: 4,
+        has_late_answers: true,
+        sights: &[Sight::AnswersOnLateWrite, Sight::RidesOutInDoubt, Sight::WitnessEnds],
+        ..out_of_touch()
+    }
+}
+
 /// The holder resigns or crashes, and witnesses restart.
 pub fn exits() -> World {
     World {
@@ -81,6 +98,11 @@ pub fn living_holder() -> World {
 /// The same holder has one witness, whose messages also take any time.
 pub fn living_holder_with_slow_messages() -> World {
     World { choices: &[A], has_slow_messages: true, ..living_holder() }
+}
+
+/// The same holder records a longer ride-out while it has no witness.
+pub fn living_holder_out_of_touch() -> World {
+    World { choices: &[A, 0], unwitnessed_ride_out: Some(6), ..living_holder() }
 }
 
 /// The bucket fails everyone, again and again, for any time. Messages may be lost as well.

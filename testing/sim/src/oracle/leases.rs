@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use roost_fence::lease::{LeaseRecord, LeaseState, TERM};
-use roost_fence::tuning::renewal_interval;
+use roost_fence::tuning::{GRANT_OVERDUE, renewal_interval};
 use roost_types::IncarnationId;
 use roost_types::tuning::DEFAULT_RIDE_OUT;
 
@@ -13,6 +13,21 @@ use crate::executor::ProcessId;
 
 /// How long after it has ended a fault may still cost a host its lease.
 const AFTERMATH: Duration = Duration::from_secs(10);
+/// What a failed call may cost a holder: the time after which it tries again.
+const COST_OF_A_FAILURE: Duration = Duration::from_secs(1);
+/// What it needs for calls that nothing hinders, and for the error of its clock.
+const SLACK: Duration = Duration::from_millis(400);
+
+/// How the bucket has let down a call on a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hindrance {
+    /// It was away for everyone.
+    Outage,
+    /// The call failed, or vanished.
+    Failure,
+    /// The call took so long to arrive, and its answer to come back.
+    Delay { there: Duration, back: Duration },
+}
 
 pub struct Seen {
     pub holder: ProcessId,
@@ -67,7 +82,7 @@ impl Oracle {
             // An outage may keep a host that exits from ending its lease, or make one give up a lease
             // whose creation has got no answer.
             let is_abandoned = self.ended_hosts.contains(&holder) || before.record.number == 0;
-            let is_excused = self.lease_call_failed_at.get(&holder).is_some_and(|at| *at >= since)
+            let is_excused = self.was_kept_from_bucket(before, is_witness)
                 || self.troubles.any_since(since, |it| {
                     it.hinders(holder) && (is_abandoned || !matches!(it, Trouble::Bucket(_)))
                 });
@@ -90,6 +105,39 @@ impl Oracle {
         (seen.state, seen.record, seen.changed_at) = (state, lease, now);
         seen.was_taken |= is_taken;
         seen.was_outlasted |= is_taken && !is_witness;
+    }
+
+    /// Whether the bucket has cost the holder all the time that it had to replace this version. A
+    /// bucket that is only slow costs it one answer and one write, however many calls it makes.
+    fn was_kept_from_bucket(&self, lease: &Seen, is_ended_by_witness: bool) -> bool {
+        let (mut failures, mut saw_outage) = (0, false);
+        let (mut theres, mut backs) = (Vec::new(), Vec::new());
+        for &(sent, hindrance) in self.hindered_lease_calls.get(&lease.holder).into_iter().flatten()
+        {
+            match hindrance {
+                Hindrance::Delay { there, back } if sent + there + back >= lease.changed_at => {
+                    theres.push(there);
+                    backs.push(back);
+                }
+                _ if sent + COST_OF_A_FAILURE < lease.changed_at => {}
+                Hindrance::Failure => failures += 1,
+                Hindrance::Outage => saw_outage = true,
+                Hindrance::Delay { .. } => {}
+            }
+        }
+        let longest = |legs: Vec<Duration>| legs.into_iter().max().unwrap_or_default();
+        // After a failure it may have to be refused and to read the lease, before it can write.
+        let slow_calls = if failures > 0 || saw_outage { 3 } else { 1 };
+        let cost = COST_OF_A_FAILURE * failures + (longest(theres) + longest(backs)) * slow_calls;
+        // An outage may use up the ride-out, which leaves the term that follows it.
+        let ride_out = lease.record.ride_out();
+        let had = match is_ended_by_witness || saw_outage {
+            true => TERM - GRANT_OVERDUE,
+            false => ride_out * 96 / 100 - renewal_interval(ride_out),
+        };
+        let since = lease.changed_at.saturating_sub(AFTERMATH);
+        let is_starved = self.troubles.any_since(since, |it| it == Trouble::Starved(lease.holder));
+        cost + SLACK >= had || is_starved && !cost.is_zero()
     }
 
     fn witnesses_of<'a>(&'a self, lease: &'a Seen) -> impl Iterator<Item = &'a Seen> {
@@ -127,9 +175,10 @@ impl Oracle {
         self.ended_hosts.insert(process);
     }
 
-    /// Notes that the bucket has let down a call on a lease, and not by being away for everyone.
-    pub(crate) fn lease_call_failed(&mut self, caller: ProcessId) {
-        self.lease_call_failed_at.insert(caller, self.now());
+    /// Notes that the bucket has let down a call on a lease, which has just been sent.
+    pub(crate) fn lease_call_was_hindered(&mut self, caller: ProcessId, hindrance: Hindrance) {
+        let now = self.now();
+        self.hindered_lease_calls.entry(caller).or_default().push((now, hindrance));
     }
 
     pub(super) fn lease_was_deleted(&mut self, incarnation: IncarnationId) {

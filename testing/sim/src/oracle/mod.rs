@@ -29,7 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::calls::CallId;
 pub use self::epoch_state::{GuestId, Moment};
-pub(crate) use self::leases::run_of;
+pub(crate) use self::leases::{Hindrance, run_of};
 pub use self::troubles::Trouble;
 use crate::executor::{Executor, ProcessId};
 use crate::versions::Versions;
@@ -84,7 +84,7 @@ pub struct Oracle {
     slots: usize,
     ride_out: Duration,
     leases: BTreeMap<IncarnationId, leases::Seen>,
-    lease_call_failed_at: BTreeMap<ProcessId, Duration>,
+    hindered_lease_calls: BTreeMap<ProcessId, Vec<(Duration, Hindrance)>>,
     ended_hosts: BTreeSet<ProcessId>,
     /// The entries that extended each log, in order.
     logs: BTreeMap<LogName, Vec<logs::Commit>>,
@@ -114,7 +114,7 @@ impl Oracle {
             slots: setup.slots as usize,
             ride_out: setup.ride_out,
             leases: BTreeMap::new(),
-            lease_call_failed_at: BTreeMap::new(),
+            hindered_lease_calls: BTreeMap::new(),
             ended_hosts: BTreeSet::new(),
             logs: BTreeMap::new(),
             commits: 0,

@@ -19,5 +19,6 @@ mod regressions;
 mod resigning;
 mod script;
 mod second_claim;
+mod slow_bucket;
 mod tokens;
 mod witnesses;

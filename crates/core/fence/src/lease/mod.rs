@@ -10,7 +10,7 @@
 //! | here | the stored record, and the calls to the bucket |
 //! | `holder` | when the holder may answer, and when it must write, with no I/O |
 //! | `probes` | since when the bucket has taken the holder's writes, with no I/O |
-//! | `own` | [`Lease`], which runs those two on the liveness thread |
+//! | `own` | [`Lease`], which runs those two on the liveness thread, and makes the renewals |
 
 mod holder;
 mod own;
@@ -19,7 +19,8 @@ mod probes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use roost_store::{Class, Condition, ETag, Listed, Part, StoreError};
+use futures::stream::{FuturesUnordered, StreamExt};
+use roost_store::{Class, Condition, ETag, Listed, Part, SLOW_CALL, StoreError};
 use roost_types::codec::DecodeError;
 use roost_types::{FleetFormat, HostName, Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ use crate::tuning::CLAIM_ATTEMPTS;
 use crate::{Fence, FenceError};
 
 pub use self::holder::{Grant, Heartbeat};
-pub use self::own::Lease;
+pub use self::own::{Lease, Renewals};
 pub use roost_types::tuning::LEASE_TERM as TERM;
 
 pub(crate) const PREFIX: &str = "leases/";
@@ -48,7 +49,7 @@ pub struct LeaseRecord {
     pub max_format: FleetFormat,
     /// Any of these may end this version once it has heard no heartbeat for a term.
     pub witnesses: Vec<IncarnationId>,
-    /// Anyone may end this version once it has stood for so long. With no witnesses it is a term.
+    /// Anyone may end this version once it has stood for so long. A host that is alone records a term.
     ride_out_ms: u32,
     /// The hosts that its holder reaches, if it calls the roll and some do not answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -213,7 +214,8 @@ impl Fence {
             let sent = self.env.now();
             let fence = self.clone();
             // A connection to the bucket is driven by the thread that opened it.
-            let create = async move { fence.create_lease(incarnation).await };
+            let timeout = SLOW_CALL * (1 << failures.min(3));
+            let create = async move { fence.create_lease(incarnation, timeout).await };
             match self.env.liveness().run(create).await {
                 Ok(first) => {
                     return Lease::hold(self.clone(), first, sent, ride_out, check_progress);
@@ -225,18 +227,27 @@ impl Fence {
         }
     }
 
-    /// A write with no clear answer is read back, however long that takes. Otherwise a bucket that
-    /// loses its answers would be left with a lease for every attempt.
-    async fn create_lease(&self, incarnation: Incarnation) -> Result<LeaseVersion, StoreError> {
+    /// A write with no clear answer within `timeout` is read back, however long that takes.
+    /// Otherwise a bucket that loses its answers would be left with a lease for every attempt.
+    async fn create_lease(
+        &self,
+        incarnation: Incarnation,
+        timeout: Duration,
+    ) -> Result<LeaseVersion, StoreError> {
         let id = incarnation.id;
         let record = LeaseRecord::first(incarnation, self.env.formats().max());
-        let doubt = match self.write_lease(record, Condition::Absent, Class::Lease).await {
-            Err(doubt @ StoreError::Unknown(_)) => doubt,
-            outcome => return outcome,
+        let write = self.write_lease(record, Condition::Absent, Class::Lease);
+        let doubt = match self.env.timeout(timeout, write).await {
+            Ok(Err(doubt @ StoreError::Unknown(_))) => doubt,
+            Ok(outcome) => return outcome,
+            Err(late) => StoreError::Unknown(late.to_string()),
         };
-        let mut failures = 0;
+        let (mut reads, mut failures) = (FuturesUnordered::new(), 0);
         loop {
-            match self.read_lease(id, Class::Lease).await {
+            // A read that is late may be lost or only slow, so it is joined by another.
+            reads.push(self.read_lease(id, Class::Lease));
+            let Ok(Some(found)) = self.env.timeout(SLOW_CALL, reads.next()).await else { continue };
+            match found {
                 Ok(Some(found)) if found.record.state == LeaseState::Held => return Ok(found),
                 Err(FenceError::Store(_)) => self.back_off(failures).await,
                 _ => return Err(doubt),

@@ -1,24 +1,37 @@
 //! This incarnation's own lease, which is kept from the liveness thread.
 
+mod renewal;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_store::{Class, Condition, StoreError};
 use roost_types::{Env, Incarnation, IncarnationId, Instant, Safeguard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::holder::{Grant, Heartbeat, Holder};
 use super::probes::Probes;
-use super::{Group, LeaseRecord, LeaseState, LeaseVersion};
+use super::{Group, LeaseVersion};
+use crate::Fence;
 use crate::tuning::{
-    GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_RECORDED_RIDE_OUT, MAX_STALL, PROBE_INTERVAL,
-    WRITE_RETRY_DELAY, recorded_ride_out,
+    GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_LAPSED_RENEWALS, MAX_RECORDED_RIDE_OUT, MAX_STALL,
+    PROBE_INTERVAL, recorded_ride_out,
 };
-use crate::{Fence, FenceError};
+
+/// How well the bucket takes a holder's renewals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Renewals {
+    /// The last was acknowledged in time, and none has failed since.
+    #[default]
+    Timely,
+    /// One is late or has failed.
+    Late,
+    /// They land, but so late that the lease lapses each time.
+    TooSlow,
+}
 
 /// This incarnation's own lease.
 #[derive(Clone)]
@@ -33,6 +46,8 @@ struct Shared {
     live_until_nanos: AtomicU64,
     /// Whether the last write failed without the bucket's saying anything of the lease.
     is_bucket_away: AtomicBool,
+    /// When the renewal that is under way will have taken half a ride-out, or else the end of time.
+    at_risk_nanos: AtomicU64,
     /// When the check of progress that is under way began, or else the end of time.
     checking_since_nanos: AtomicU64,
     /// The last [`Env::polls`] that the liveness thread saw, and when it first saw that number.
@@ -53,6 +68,8 @@ struct State {
     group: Option<Group>,
     /// Whether `group` has yet to be written.
     has_new_group: bool,
+    /// How many renewals in a row were late, and landed only once the lease had lapsed.
+    lapsed_renewals: u32,
 }
 
 /// What any thread may ask of a lease.
@@ -69,12 +86,20 @@ impl Lease {
         assert!(ride_out <= MAX_RECORDED_RIDE_OUT, "no witness remembers an ending for so long");
         let holder = Holder::new(incarnation.id, sent, ride_out);
         let (probes, live_until) = (Probes::new(now), holder.live_until());
-        let state = State { holder, probes, probe_until: now, group: None, has_new_group: false };
+        let state = State {
+            holder,
+            probes,
+            probe_until: now,
+            group: None,
+            has_new_group: false,
+            lapsed_renewals: 0,
+        };
         let lease = Self(Arc::new(Shared {
             env: env.clone(),
             incarnation,
             live_until_nanos: live_until.as_nanos().into(),
             is_bucket_away: AtomicBool::new(false),
+            at_risk_nanos: u64::MAX.into(),
             checking_since_nanos: u64::MAX.into(),
             polls_seen: Mutex::new((env.polls(), now)),
             state: state.into(),
@@ -104,11 +129,26 @@ impl Lease {
     /// For how long the lease has been lapsed because the bucket is away. It is zero for a holder
     /// that has stopped answering by itself, and for one that was paused and has yet to try a write.
     pub fn lapsed_in_outage_for(&self) -> Duration {
-        let live_until = Instant::from_nanos(self.0.live_until_nanos.load(SeqCst));
+        let live_until = self.live_until();
         if live_until == Instant::default() || !self.0.is_bucket_away.load(SeqCst) {
             return Duration::ZERO;
         }
         self.0.env.now().max(live_until) - live_until
+    }
+
+    /// Since when the lease has been in danger of being ended, because renewals fail. That begins
+    /// halfway through the ride-out, and begins again at the lapse, when answers stop.
+    pub fn at_risk_since(&self) -> Option<Instant> {
+        if !self.lapsed_in_outage_for().is_zero() {
+            return Some(self.live_until());
+        }
+        let at_risk = Instant::from_nanos(self.0.at_risk_nanos.load(SeqCst));
+        (at_risk <= self.0.env.now()).then_some(at_risk)
+    }
+
+    /// When the lease lapses, or did, unless a renewal or a grant comes.
+    pub fn live_until(&self) -> Instant {
+        Instant::from_nanos(self.0.live_until_nanos.load(SeqCst))
     }
 
     /// Waits out a lapse. False if the lease is over instead.
@@ -140,10 +180,14 @@ impl Lease {
     }
 
     /// Says which peers should be witnesses, best first. The first few that grant are named.
-    pub fn set_candidates(&self, candidates: Vec<(IncarnationId, SocketAddr)>) {
+    /// `has_peers` says whether any other host may be alive, even if it is out of reach.
+    pub fn set_candidates(&self, candidates: Vec<(IncarnationId, SocketAddr)>, has_peers: bool) {
         let lease = self.clone();
-        let set = async move { lease.0.state.lock().holder.set_candidates(candidates) };
-        self.0.env.liveness().spawn(set);
+        self.0.env.liveness().spawn(async move {
+            let holder = &mut lease.0.state.lock().holder;
+            holder.set_candidates(candidates);
+            holder.set_has_peers(has_peers);
+        });
     }
 
     /// Runs among the requests, so that even an idle host has a task to poll.
@@ -218,6 +262,26 @@ impl Lease {
         self.0.state.lock().probes.well_for(self.0.env.now())
     }
 
+    /// For how long it has lost none of them, though it may be slow.
+    pub(crate) fn bucket_steady_for(&self) -> Duration {
+        self.0.state.lock().probes.steady_for(self.0.env.now())
+    }
+
+    /// After how long a call on another's lease is taken to be lost.
+    pub(crate) fn call_timeout(&self) -> Duration {
+        self.0.state.lock().probes.timeout()
+    }
+
+    /// How well the bucket takes this lease's renewals.
+    pub fn renewals(&self) -> Renewals {
+        let state = self.0.state.lock();
+        match state.probes.well_for(self.0.env.now()) {
+            _ if state.lapsed_renewals >= MAX_LAPSED_RENEWALS => Renewals::TooSlow,
+            Some(_) => Renewals::Timely,
+            None => Renewals::Late,
+        }
+    }
+
     /// Changes the state, and tells the other threads until when they may now answer.
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let (shared, mut state) = (&self.0, self.0.state.lock());
@@ -235,117 +299,5 @@ impl Lease {
             });
         }
         output
-    }
-
-    async fn write_until_over(self, fence: Fence, mut current: LeaseVersion, mut sent: Instant) {
-        let (env, mut failures) = (&self.0.env, 0);
-        loop {
-            // Hosts that start together, or that an outage has held up, spread their writes out.
-            let pause = PROBE_INTERVAL.min(WRITE_RETRY_DELAY * (1 << failures.min(4)));
-            let not_before = sent + env.jitter(pause);
-            tokio::select! {
-                biased;
-                () = self.0.resigning.cancelled() => self.update(|state| state.holder.stop()),
-                () = self.until_write_is_due(sent, failures > 0) => {}
-            }
-            let is_resigning = self.0.resigning.is_cancelled();
-            if failures > 0 {
-                env.sleep_until(not_before).await;
-            }
-            sent = env.now();
-            match self.write(&fence, &current, is_resigning).await {
-                Ok(_) if is_resigning => break,
-                Ok(written) => (current, failures) = (written, 0),
-                Err(StoreError::Refused) => match self.read_back(&fence, &current).await {
-                    // The next write is no retry, and need not wait.
-                    Some(found) if found != current => (current, failures) = (found, 0),
-                    Some(_) => failures += 1,
-                    None => break,
-                },
-                Err(_) => {
-                    failures += 1;
-                    metrics::counter!("roost_lease_renewal_failures_total").increment(1);
-                }
-            }
-        }
-        self.update(|state| state.holder.stop());
-        self.0.over.cancel();
-    }
-
-    /// `last_sent` is when the last write was sent, and `has_failed` says whether it did.
-    async fn until_write_is_due(&self, last_sent: Instant, has_failed: bool) {
-        let env = &self.0.env;
-        loop {
-            let (now, probe) = (env.now(), last_sent + PROBE_INTERVAL);
-            let due = match &*self.0.state.lock() {
-                _ if self.is_stalled() => now + WRITE_RETRY_DELAY,
-                state if has_failed || state.has_new_group => now,
-                state if now < state.probe_until => state.holder.write_due().min(probe),
-                state => state.holder.write_due(),
-            };
-            if due <= now {
-                return;
-            }
-            let _ = env.timeout_at(due, self.0.write_is_wanted.notified()).await;
-        }
-    }
-
-    async fn write(
-        &self,
-        fence: &Fence,
-        current: &LeaseVersion,
-        is_resigning: bool,
-    ) -> Result<LeaseVersion, StoreError> {
-        let (write, group) = self.update(|state| {
-            if is_resigning {
-                state.holder.stop();
-            }
-            state.has_new_group = false;
-            (state.holder.begin_write(fence.env.now()), state.group)
-        });
-        let record = LeaseRecord {
-            number: write.number,
-            state: if is_resigning { LeaseState::Ended } else { LeaseState::Held },
-            group,
-            ..current.record.clone().with_witnesses(write.witnesses, write.ride_out)
-        };
-        let witnesses = record.witnesses.len() as f64;
-        let condition = Condition::Matches(current.etag.clone());
-        let outcome = fence.write_lease(record, condition, Class::Lease).await;
-        self.0.is_bucket_away.store(!matches!(outcome, Ok(_) | Err(StoreError::Refused)), SeqCst);
-        self.update(|state| match &outcome {
-            Ok(_) => {
-                state.holder.on_acknowledged();
-                self.0.was_written.notify_one();
-                state.probes.on_acknowledged(write.sent, fence.env.now());
-            }
-            Err(_) => state.probes.on_failed(write.sent),
-        });
-        outcome.inspect(|_| metrics::gauge!("roost_lease_witnesses").set(witnesses))
-    }
-
-    /// Finds out why a write was refused: the lease was ended or revoked, or an earlier write has
-    /// landed unseen. Returns the version to replace next, or None if the lease has ended.
-    async fn read_back(&self, fence: &Fence, current: &LeaseVersion) -> Option<LeaseVersion> {
-        match fence.read_lease(self.incarnation().id, Class::Lease).await {
-            Ok(found) => {
-                let found = found.filter(|found| found.record.state != LeaseState::Ended)?;
-                // Resigning spares the others from waiting out the ride-out.
-                if found.record.state == LeaseState::Revoked {
-                    self.0.resigning.cancel();
-                }
-                Some(found)
-            }
-            // Nobody else may end a lease that they cannot read, and it may have been revoked
-            // before it was spoilt. So its holder stops answering, and ends it.
-            Err(FenceError::Unreadable { .. }) => {
-                self.update(|state| state.holder.stop());
-                self.0.resigning.cancel();
-                let ended = LeaseRecord { state: LeaseState::Ended, ..current.record.clone() };
-                let outcome = fence.write_lease(ended, Condition::None, Class::Lease).await;
-                outcome.is_err().then(|| current.clone())
-            }
-            Err(_) => Some(current.clone()),
-        }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use roost_types::Instant;
 
 use super::TERM;
-use crate::tuning::{MAX_PROBE_GAP, MAX_PROBE_TIME};
+use crate::tuning::{MAX_PROBE_GAP, MAX_PROBE_TIME, MAX_SLOW_PROBE_TIME};
 
 pub(super) struct Probes {
     /// The start of the present run of timely writes. Just after an outage it lies in the future.
@@ -16,12 +16,18 @@ pub(super) struct Probes {
     last_acknowledged: Instant,
     /// When the first write was sent that has failed since then.
     failing_since: Option<Instant>,
+    /// When the present run of renewals began that were each acknowledged at the first try, in time
+    /// or not, and when the last of them was.
+    steady: (Instant, Instant),
+    /// How long the last of them took.
+    latency: Duration,
 }
 
 impl Probes {
     /// For a host whose first write has been acknowledged just `now`.
     pub fn new(now: Instant) -> Self {
-        Self { well_since: now, last_acknowledged: now, failing_since: None }
+        let (steady, latency) = ((now, now), Duration::ZERO);
+        Self { well_since: now, last_acknowledged: now, failing_since: None, steady, latency }
     }
 
     pub fn on_acknowledged(&mut self, sent: Instant, now: Instant) {
@@ -37,6 +43,25 @@ impl Probes {
             self.well_since = self.well_since.max(sent - MAX_PROBE_GAP);
         }
         self.last_acknowledged = now;
+    }
+
+    /// The first write of a renewal was acknowledged, however late.
+    pub fn on_first_try(&mut self, sent: Instant, now: Instant) {
+        let (since, last) = self.steady;
+        let is_unbroken = sent - last <= MAX_PROBE_GAP && now - sent <= MAX_SLOW_PROBE_TIME;
+        self.steady = (if is_unbroken { since } else { now }, now);
+        self.latency = (now - sent).min(MAX_SLOW_PROBE_TIME);
+    }
+
+    /// For how long the bucket has lost no write of this host's, though it may be slow.
+    pub fn steady_for(&self, now: Instant) -> Duration {
+        let (since, last) = self.steady;
+        if now - last <= MAX_PROBE_GAP + self.timeout() { last - since } else { Duration::ZERO }
+    }
+
+    /// After how long a call on another's lease is taken to be lost, going by this host's writes.
+    pub fn timeout(&self) -> Duration {
+        MAX_PROBE_TIME.max(2 * self.latency)
     }
 
     pub fn on_failed(&mut self, sent: Instant) {

@@ -19,8 +19,8 @@ use tokio::sync::Notify;
 pub use self::state::Verdict;
 use self::state::{Step, Watch};
 use crate::Fence;
-use crate::lease::{Grant, Heartbeat, Lease, LeaseState, LeaseVersion, ListedVersion};
-use crate::tuning::{MAX_WATCHES, WRITE_RETRY_DELAY};
+use crate::lease::{Grant, Heartbeat, Lease, LeaseState, LeaseVersion, ListedVersion, TERM};
+use crate::tuning::{MAX_WATCHES, SLOW_BUCKET_WAIT, WRITE_RETRY_DELAY};
 
 /// One incarnation's watches on the leases of others. Use it only from the liveness thread.
 #[derive(Clone)]
@@ -105,7 +105,7 @@ impl Watches {
         loop {
             match self.next_step(peer) {
                 Step::Read => {
-                    let found = fence.read_lease(peer, Class::Lease).await;
+                    let found = self.call(fence.read_lease(peer, Class::Lease)).await;
                     self.record(peer, |watch| match found {
                         Ok(found) => watch.on_read(found, env.now()),
                         Err(error) => watch.on_read_failed(error.is_damage(), env.now()),
@@ -122,7 +122,10 @@ impl Watches {
         let (own, now) = (&self.0.own, self.0.liveness.now());
         let mut watches = self.0.watches.lock();
         let (watch, _) = watches.get_mut(&peer).expect("a watch lasts as long as its task");
-        let step = watch.step(own.bucket_well_for(), now);
+        // Late probes vouch for no term. Yet a bucket that stays slow must not keep a dead host's
+        // lease for ever.
+        let has_waited = own.bucket_steady_for().min(watch.stood_for(now)) >= SLOW_BUCKET_WAIT;
+        let step = watch.step(if has_waited { Some(TERM) } else { own.bucket_well_for() }, now);
         if watch.needs_probes(now) {
             own.probe_bucket();
         }
@@ -132,9 +135,18 @@ impl Watches {
         step
     }
 
+    /// A watch makes one call at a time, so it soon gives up one that may be lost.
+    async fn call<T, E: From<StoreError>>(
+        &self,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let outcome = self.0.liveness.timeout(self.0.own.call_timeout(), call).await;
+        outcome.unwrap_or_else(|late| Err(StoreError::Unknown(late.to_string()).into()))
+    }
+
     async fn end(&self, version: LeaseVersion) {
         let Shared { fence, liveness: env, .. } = &*self.0;
-        let outcome = fence.swap_lease(&version, LeaseState::Ended, Class::Lease).await;
+        let outcome = self.call(fence.swap_lease(&version, LeaseState::Ended, Class::Lease)).await;
         let holder = version.record.incarnation;
         self.record(holder.id, |watch| match &outcome {
             Ok(()) => watch.on_ended(env.now()),

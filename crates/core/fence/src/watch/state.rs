@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::lease::{Grant, Heartbeat, LeaseState, LeaseVersion, ListedVersion, TERM};
 use crate::tuning::{
-    GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_RECORDED_RIDE_OUT, OBSERVE_FOR, WATCH_INTERVAL,
-    renewal_interval,
+    GRANT_OVERDUE, HEARTBEAT_INTERVAL, HEARTBEAT_MISSED, MAX_RECORDED_RIDE_OUT, OBSERVE_FOR,
+    WATCH_INTERVAL, renewal_interval,
 };
 
 /// What a watcher makes of a holder that some host has missed.
@@ -140,6 +140,12 @@ impl Watch {
             return self.on_ended(now);
         };
         (self.read_at, self.next_read) = (now, now + WATCH_INTERVAL);
+        // An early read does not put off the one that is due when the grant is overdue.
+        if let Some(heard) = &self.heard
+            && (heard.at + HEARTBEAT_MISSED..heard.overdue_at()).contains(&now)
+        {
+            self.next_read = heard.overdue_at();
+        }
         let is_held = found.record.state == LeaseState::Held;
         self.note_live_version(found.record.number);
         match &self.seen {
@@ -186,7 +192,8 @@ impl Watch {
         if !self.is_in_question(now) {
             return match &self.heard {
                 Some(heard) if now < heard.overdue_at() => {
-                    Step::Wait(heard.overdue_at().min(heard.stale_at()))
+                    let read_at = self.first_read_at(heard).unwrap_or(heard.overdue_at());
+                    Step::Wait(read_at.min(heard.stale_at()))
                 }
                 Some(heard) if now < heard.silent_for_a_term_at() => {
                     Step::Wait(heard.silent_for_a_term_at())
@@ -215,10 +222,19 @@ impl Watch {
     fn is_in_question(&self, now: Instant) -> bool {
         self.phase != Phase::Granting
             || match &self.heard {
-                Some(heard) if now < heard.overdue_at() => now >= heard.stale_at(),
+                Some(heard) if now < heard.overdue_at() => {
+                    now >= heard.stale_at() || self.first_read_at(heard).is_some_and(|at| now >= at)
+                }
                 Some(heard) if self.read_at < heard.overdue_at() => true,
                 _ => self.missed.is_some() || self.silent_for_a_term_at().is_some(),
             }
+    }
+
+    /// When to read the lease of a holder that is missed, unless that has been done. It may have
+    /// died during a write that no heartbeat has named, whose term begins only with a read.
+    fn first_read_at(&self, heard: &Heard) -> Option<Instant> {
+        let at = heard.at + HEARTBEAT_MISSED;
+        (self.missed.is_some() && self.read_at < at).then_some(at)
     }
 
     /// When the version in hand may be ended, if nothing more is heard.
@@ -236,6 +252,11 @@ impl Watch {
         let is_witness = record.state == LeaseState::Held && record.witnesses.contains(&self.me);
         let after_grants = self.heard.as_ref().map(Heard::silent_for_a_term_at);
         is_witness.then(|| (*since + TERM).max(after_grants.unwrap_or_default()))
+    }
+
+    /// For how long the version in hand is known to have stood.
+    pub fn stood_for(&self, now: Instant) -> Duration {
+        self.seen.as_ref().map_or(Duration::ZERO, |(_, since)| self.read_at.min(now) - *since)
     }
 
     /// Whether the lease might be ended so soon that the term of probes has to begin.

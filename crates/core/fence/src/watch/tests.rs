@@ -111,6 +111,15 @@ fn so_does_a_version_that_no_heartbeat_has_named() {
 }
 
 #[test]
+fn that_version_is_read_as_soon_as_a_holder_that_is_missed_also_fails_to_send_a_heartbeat() {
+    let mut rig = Rig::new(&[ME]);
+    rig.hear_until(1000);
+    rig.stored = version(2, &[ME]);
+    rig.watch.on_missed(None, at(1000));
+    assert_eq!(rig.ends_at(60_000), Some(1275 + 2500));
+}
+
+#[test]
 fn a_host_that_is_not_named_forgets_the_holder_unless_it_is_missed() {
     let mut rig = Rig::new(&[IncarnationId(9)]);
     rig.hear_until(1000);

@@ -23,6 +23,17 @@ async fn a_lease_that_is_renewed_is_never_ended_even_if_answers_are_lost() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lease_stays_live_on_writes_that_are_only_ever_seen_by_reading_them_back() {
+    let [holder] = hosts();
+    let held = holder.lease().await;
+    holder.suffer(Fault::LoseAcknowledgements);
+    for _ in 0..200 {
+        sleep(Duration::from_millis(100)).await;
+        assert!(held.is_live());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lease_that_was_created_with_no_clear_answer_is_not_followed_by_another() {
     let [holder] = hosts();
     holder.suffer(Fault::LoseOneAnswer);

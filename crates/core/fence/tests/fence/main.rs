@@ -36,6 +36,8 @@ enum Fault {
     None,
     /// The next write lands, and reports failure.
     LoseOneAnswer,
+    /// Every write that lands does so. Refusals and reads get through.
+    LoseAcknowledgements,
     Unreachable,
     /// Reads take a second, and happen at its end.
     SlowReads,
@@ -69,6 +71,9 @@ impl Backend for Link {
         self.reach()?;
         let outcome = self.store.put(key, body, only).await;
         let mut fault = self.fault.lock();
+        if *fault == Fault::LoseAcknowledgements && outcome.is_ok() {
+            return Err(StoreError::Unknown("lost".into()));
+        }
         if *fault == Fault::LoseOneAnswer {
             *fault = Fault::None;
             return Err(StoreError::Unknown("lost".into()));

@@ -147,6 +147,12 @@ impl CommitQueue {
         self.has_room(false) && !self.host.counts.lock().is_bucket_behind(now)
     }
 
+    /// Whether a running guest may be saved because the lease is at risk. One such save may wait
+    /// behind another, but on a slow link they must not pile up.
+    pub fn admits_save_ahead(&self) -> bool {
+        self.has_room(false) && self.machine.lock().with_pages < 2
+    }
+
     /// Whether so many commits are waiting that ordinary commands must be refused.
     pub fn is_full(&self) -> bool {
         self.machine.lock().commits >= MAX_MACHINE_COMMITS

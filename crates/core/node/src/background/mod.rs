@@ -6,6 +6,7 @@ mod drain;
 mod format;
 mod leave;
 mod resign;
+mod save_ahead;
 mod shares;
 mod suspicion;
 
@@ -20,6 +21,7 @@ use crate::tuning::background::AWAKE_REPORT_EVERY;
 /// Starts the background tasks of `local`. They end with it.
 pub(crate) fn start(local: &Arc<LocalIncarnation>) {
     local.env.spawn(resign::resign_when_due(local.clone()));
+    local.env.spawn(save_ahead::while_lease_is_at_risk(local.clone()));
     local.env.spawn(suspicion::watch_the_missing(local.clone()));
     local.env.spawn(drain::drain_when_told(local.clone()));
     local.env.spawn(balance::run(local.clone()));

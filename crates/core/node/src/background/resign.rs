@@ -12,7 +12,7 @@ use roost_types::Name;
 use roost_types::tuning::{REQUEST_DEADLINE, RETRY_INTERVAL};
 use tokio::sync::{Semaphore, watch};
 
-use crate::calls::{Answer, Command};
+use crate::calls::Command;
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::standing::Standing;
@@ -78,7 +78,9 @@ async fn try_to_resign(
 async fn save_all(local: &Arc<LocalIncarnation>) {
     local.machines.await_transfers().await;
     let save = async |(name, ..): (Name, _, _)| {
-        while local.machines.has_state_of(&name) && !give(local, &name, Command::Suspend).await {
+        while local.machines.has_state_of(&name)
+            && !local.machines.save_to_resign(&name, local.env.now() + REQUEST_DEADLINE).await
+        {
             local.env.sleep(RETRY_INTERVAL).await;
         }
     };
@@ -98,7 +100,12 @@ async fn release_while_a_guest_runs(local: &Arc<LocalIncarnation>) {
     let release = async |(name, _, is_awake): (Name, _, bool)| {
         let _turn = turns.acquire().await;
         if !is_awake && local.machines.summary().running > 0 {
-            give(local, &name, Command::Release { even_if_awake: false }).await;
+            let (release, deadline) =
+                (Command::Release { even_if_awake: false }, local.env.now() + REQUEST_DEADLINE);
+            let _ = local
+                .machines
+                .send_command(&name, release, Preconditions::default(), deadline)
+                .await;
         }
     };
     let mut last_paused = local.env.now();
@@ -113,11 +120,4 @@ async fn release_while_a_guest_runs(local: &Arc<LocalIncarnation>) {
             join_all(local.machines.owned().into_iter().map(release)).await;
         }
     }
-}
-
-/// Gives a command to a machine of this host's, and returns whether it was carried out.
-async fn give(local: &LocalIncarnation, name: &Name, command: Command) -> bool {
-    let deadline = local.env.now() + REQUEST_DEADLINE;
-    let outcome = local.machines.send_command(name, command, Preconditions::default(), deadline);
-    matches!(outcome.await, Ok(Answer::Report(_)))
 }

@@ -67,12 +67,13 @@ impl Heartbeats {
 
     /// Keeps the lease's candidates in step with gossip. This alone runs among the requests.
     async fn choose_witnesses(self: Arc<Self>, env: Env) {
-        let mut chosen = Vec::new();
+        let mut chosen = (Vec::new(), false);
         loop {
             let candidates = self.membership.candidates_to_witness();
-            if candidates != chosen {
-                chosen.clone_from(&candidates);
-                self.lease.set_candidates(candidates);
+            let has_peers = !candidates.is_empty() || self.membership.misses_a_peer();
+            if (&candidates, has_peers) != (&chosen.0, chosen.1) {
+                chosen = (candidates.clone(), has_peers);
+                self.lease.set_candidates(candidates, has_peers);
             }
             env.sleep_coarsely(CHOOSE_WITNESSES_EVERY).await;
         }

@@ -56,6 +56,13 @@ impl Membership {
         self.gossip.member(peer).is_none() && self.listing.lock().contains_key(&peer)
     }
 
+    /// Whether some other host may hold a lease, though gossip does not find it alive. Ask this
+    /// only while gossip finds none alive.
+    pub(super) fn misses_a_peer(&self) -> bool {
+        let may_live = |&peer: &IncarnationId| peer != self.me && !self.gossip.has_ended(peer);
+        self.gossip.missing().iter().chain(self.listing().keys()).any(may_live)
+    }
+
     /// The peers that should witness this host's lease, best first.
     pub(super) fn candidates_to_witness(&self) -> Vec<(IncarnationId, SocketAddr)> {
         let ranking = self.ranking_of(self.me).into_iter().take(CANDIDATES);

@@ -90,6 +90,22 @@ impl Machines {
         }
     }
 
+    /// Suspends a machine so that this host can resign, and says whether it is saved. No client is
+    /// told of that, so it needs only the fence, and the lease may have lapsed.
+    pub async fn save_to_resign(self: &Arc<Self>, name: &Name, deadline: Instant) -> bool {
+        let (lease, (reply, replied)) = (self.lease(), oneshot::channel());
+        let envelope = Envelope {
+            preconditions: Preconditions::default(),
+            incarnation: lease.incarnation().id,
+            arrived: self.env.now(),
+            deadline,
+            decided: Arc::default(),
+        };
+        let replied = self.env.timeout_at(deadline, unless_over(&lease, replied));
+        self.post(name, Message::Command { command: Command::Suspend, envelope, reply }).is_ok()
+            && matches!(replied.await, Ok(Some(Ok(_))))
+    }
+
     /// Posts to the actor of `name`, starting one if there is none.
     fn post(self: &Arc<Self>, name: &Name, message: Message) -> Result<(), RouteError> {
         let new = self.post_or_insert(name, Box::new(message))?;

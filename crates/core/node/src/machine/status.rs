@@ -22,6 +22,8 @@ pub(super) struct MachineStatus {
     pub record: LastCommit,
     /// Notified when a commit has changed the machine's settings or its service.
     pub updated: Notify,
+    /// Notified again and again while the host's lease is at risk.
+    pub lease_is_at_risk: Notify,
     pub gate: Mutex<Option<Arc<RequestGate>>>,
     pub commits: CommitQueue,
     /// Whether the epoch has ended on this host, and the bucket has yet to hear of that.
@@ -47,6 +49,7 @@ impl MachineStatus {
         Self {
             record: Arc::default(),
             updated: Notify::new(),
+            lease_is_at_risk: Notify::new(),
             gate: Mutex::default(),
             commits,
             is_epoch_ending: AtomicBool::new(false),

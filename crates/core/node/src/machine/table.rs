@@ -392,6 +392,13 @@ impl Machines {
         frozen.map(|(name, _)| name.clone()).collect()
     }
 
+    /// Has each running guest saved, unless it has been since the lease came to be at risk.
+    pub fn save_ahead(&self) {
+        let inner = self.inner.lock();
+        let running = inner.actors.values().filter(|it| it.status.gate.lock().is_some());
+        running.for_each(|it| it.status.lease_is_at_risk.notify_one());
+    }
+
     /// Shows or withdraws a machine's running guest.
     pub(super) fn set_gate(&self, status: &MachineStatus, gate: Option<Arc<RequestGate>>) {
         let is_running = gate.is_some();

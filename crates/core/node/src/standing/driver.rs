@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use roost_fence::Fence;
-use roost_fence::lease::{Lease, LeaseState};
+use roost_fence::lease::{Lease, LeaseState, Renewals};
 use roost_gossip::{Gossip, Summary};
 use roost_store::Class;
 use roost_types::codec::Format;
@@ -38,6 +38,7 @@ pub(crate) struct RollCaller {
     /// A `watch` wakes several waiters in a random order, which the simulator could not replay.
     became_cut_off: Notify,
     must_shed: AtomicBool,
+    may_be_replaced: AtomicBool,
     /// The peers that are resigning for being slow. The liveness thread writes only a change.
     resigning_peers: RwLock<BTreeSet<IncarnationId>>,
     /// Whether this host is.
@@ -85,6 +86,7 @@ impl RollCaller {
             standing: watch::Sender::default(),
             became_cut_off: Notify::new(),
             must_shed: AtomicBool::new(false),
+            may_be_replaced: AtomicBool::new(false),
             resigning_peers: RwLock::default(),
             is_resigning: AtomicBool::new(false),
         })
@@ -97,6 +99,12 @@ impl RollCaller {
     /// Whether this host is so slow that it should refuse requests.
     pub fn must_shed(&self) -> bool {
         self.must_shed.load(Relaxed) || self.is_resigning_as_slow()
+    }
+
+    /// Whether some peer may be able to take this host's machines. In an outage of the bucket for
+    /// all, its peers soon tell it that they are not.
+    pub fn may_be_replaced(&self) -> bool {
+        self.may_be_replaced.load(Relaxed)
     }
 
     /// Refuses a request, if this host [must](Self::must_shed).
@@ -194,11 +202,15 @@ impl RollCaller {
         let state = &mut *guard;
         state.slowness.record(state.observing_since.map_or(state.delay, |since| now - since));
         self.must_shed.store(state.slowness.must_shed(), Relaxed);
-        // A host without a live lease could show no group, so it leaves the calling to another.
-        if !state.lease.is_live() {
+        let renewals = state.lease.renewals();
+        state.slowness.set_renewals(renewals);
+        let pace = self.pace(state);
+        let has_taker = state.roll_call.room(pace).has_prompt_host();
+        self.may_be_replaced.store(has_taker || !state.roll_call.is_in_majority(), Relaxed);
+        // A host whose writes do not land could show no group, so it leaves the calling to another.
+        if !state.lease.is_live() && renewals != Renewals::TooSlow {
             return state.slowness.on_lapse(now, state.lease.lapsed_in_outage_for());
         }
-        let pace = self.pace(state);
         let turn = state.roll_call.tick(pace);
         self.note_resigning_peers(&state.roll_call);
         state.cut_off.on_round(now, &state.roll_call);

@@ -29,7 +29,7 @@ pub(crate) enum Standing {
     Outnumbered,
     /// That has lasted. It gives up its machines.
     CutOff,
-    /// It is much slower than peers that have room. It gives up its machines.
+    /// It, or its way to the bucket, is much slower than peers that have room. It gives up its machines.
     Slow,
 }
 

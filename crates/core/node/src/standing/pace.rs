@@ -1,11 +1,13 @@
 //! Decides that this host is much slower than peers that have room. This module does no I/O.
 //!
-//! The measure is how long a task waits for one of the threads that serve requests. A slow bucket
-//! or a slow guest does not lengthen that, and moving a machine would cure neither.
+//! One measure is how long a task waits for one of the threads that serve requests. A slow guest
+//! does not lengthen that, and moving its machine would not cure it. The other is whether the bucket
+//! takes the host's renewals soon enough to keep its lease live.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use roost_fence::lease::Renewals;
 use roost_types::{IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +45,12 @@ pub(super) struct Room {
     wanted_slots: u32,
 }
 
+impl Room {
+    pub fn has_prompt_host(self) -> bool {
+        self.prompt_hosts > 0
+    }
+}
+
 impl FromIterator<Pace> for Room {
     fn from_iter<I: IntoIterator<Item = Pace>>(paces: I) -> Self {
         let mut room = Self::default();
@@ -74,6 +82,7 @@ pub(super) struct Load {
 #[derive(Default)]
 pub(super) struct Slowness {
     delays: VecDeque<Duration>,
+    renewals: Renewals,
     /// The present spell of standing aside, or else the last.
     spell: Option<Spell>,
     /// Until when it may be slow only with the backlog of an outage, which no peer could spare it.
@@ -103,6 +112,11 @@ impl Slowness {
         self.delays.push_back(delay);
     }
 
+    /// Notes how well the bucket takes this host's renewals just now.
+    pub fn set_renewals(&mut self, renewals: Renewals) {
+        self.renewals = renewals;
+    }
+
     /// Notes that an outage of the bucket has kept this host from answering for so long.
     pub fn on_lapse(&mut self, now: Instant, lapse: Duration) {
         self.catching_up_until = self.catching_up_until.max(now + lapse.min(MAX_CATCH_UP));
@@ -113,7 +127,7 @@ impl Slowness {
     }
 
     fn is_slow(&self) -> bool {
-        self.rounds_over(SLOW_DELAY) * 4 >= PACE_ROUNDS * 3
+        self.rounds_over(SLOW_DELAY) * 4 >= PACE_ROUNDS * 3 || self.renewals == Renewals::TooSlow
     }
 
     /// Whether a request that enters here would probably be late, and only delay the others.
@@ -122,7 +136,7 @@ impl Slowness {
     }
 
     fn is_prompt(&self) -> bool {
-        self.rounds_over(PROMPT_DELAY) * 4 <= PACE_ROUNDS
+        self.rounds_over(PROMPT_DELAY) * 4 <= PACE_ROUNDS && self.renewals == Renewals::Timely
     }
 
     pub fn pace(&self, load: Load) -> Pace {
@@ -141,6 +155,7 @@ impl Slowness {
         let can_be_spared = room.prompt_hosts * 2 > fleet
             && room.free_slots >= room.wanted_slots.max(load.machines).max(1);
         let (is_slow, is_prompt) = (self.is_slow(), self.is_prompt());
+        let is_catching_up = now <= self.catching_up_until && self.renewals != Renewals::TooSlow;
         match &mut self.spell {
             Some(spell) if !spell.is_over => {
                 if can_be_spared {
@@ -149,7 +164,7 @@ impl Slowness {
                 spell.is_over = now - spell.spared_at > NEEDED_AFTER
                     || is_prompt && now - spell.began > spell.length;
             }
-            last if is_slow && can_be_spared && now > self.catching_up_until => {
+            last if is_slow && can_be_spared && !is_catching_up => {
                 let (shortest, longest) = STAY_ASIDE_FOR.into_inner();
                 let recent = last.filter(|last| now - last.spared_at < longest);
                 let length = recent.map_or(shortest, |last| longest.min(2 * last.length));

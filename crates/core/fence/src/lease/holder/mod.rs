@@ -2,7 +2,7 @@
 //!
 //! The names in brackets are those of the rules in `testing/model/src/witnesses`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::TERM;
 use crate::tuning::{
-    GRANT_OVERDUE, MAX_UNANSWERED_HEARTBEATS, WITNESSES, held_for, renewal_interval,
+    GRANT_OVERDUE, MAX_UNANSWERED_HEARTBEATS, MAX_UNWITNESSED_RIDE_OUT, MAX_WRITES_IN_DOUBT,
+    WITNESSES, held_for, renewal_interval,
 };
 
 /// Asks a witness for a [`Grant`].
@@ -61,16 +62,20 @@ pub(super) struct Holder {
     me: IncarnationId,
     /// What a version records if it names any witness.
     full_ride_out: Duration,
-    /// The last write that the bucket acknowledged.
+    /// The last write that is known to have landed.
     written: Write,
-    /// The last write that was sent, which is in doubt unless it is also `written`.
-    latest: Write,
+    /// The latest of the writes that have been sent since. One of them may land, or may have.
+    in_doubt: VecDeque<Write>,
+    /// The number of the last write that was sent.
+    last_number: u64,
     /// The witnesses of `written` and of every write since (`WitnessesInDoubt`).
     needed: BTreeSet<IncarnationId>,
     /// The shortest ride-out that any of those writes records (`ShortestRideOut`).
     ride_out: Duration,
     /// The peers that should be witnesses, best first.
     candidates: Vec<(IncarnationId, SocketAddr)>,
+    /// Whether any other host may be alive, in reach or not.
+    has_peers: bool,
     peers: BTreeMap<IncarnationId, Peer>,
     has_stopped: bool,
 }
@@ -78,19 +83,18 @@ pub(super) struct Holder {
 impl Holder {
     /// The holder of a lease whose first version, which names no witness, was `sent` then.
     pub fn new(me: IncarnationId, sent: Instant, full_ride_out: Duration) -> Self {
-        let first = Write { number: 0, witnesses: Vec::new(), ride_out: TERM, sent };
-        let (needed, candidates, peers, has_stopped) = Default::default();
-        let (written, latest, ride_out) = (first.clone(), first, TERM);
         Self {
             me,
             full_ride_out,
-            written,
-            latest,
-            needed,
-            ride_out,
-            candidates,
-            peers,
-            has_stopped,
+            written: Write { number: 0, witnesses: Vec::new(), ride_out: TERM, sent },
+            in_doubt: VecDeque::new(),
+            last_number: 0,
+            needed: BTreeSet::new(),
+            ride_out: TERM,
+            candidates: Vec::new(),
+            has_peers: false,
+            peers: BTreeMap::new(),
+            has_stopped: false,
         }
     }
 
@@ -99,7 +103,9 @@ impl Holder {
         if self.has_stopped {
             return Instant::default();
         }
-        let on_write = self.written.sent + held_for(TERM);
+        // Only a witness may end a version before its ride-out is over.
+        let lasts = if self.needed.is_empty() { self.ride_out } else { TERM };
+        let on_write = self.written.sent + held_for(lasts);
         let on_grants = self.oldest_grant().map_or(on_write, |granted| granted + held_for(TERM));
         on_write.max(on_grants.min(self.written.sent + held_for(self.ride_out)))
     }
@@ -125,22 +131,41 @@ impl Holder {
     /// [`Holder::live_until`].
     pub fn begin_write(&mut self, now: Instant) -> Write {
         // In an outage, each further witness would be one more whose silence stops the answers.
-        let is_in_doubt = self.latest != self.written;
-        let witnesses =
-            if is_in_doubt { self.latest.witnesses.clone() } else { self.choose_witnesses() };
-        let ride_out = if witnesses.is_empty() { TERM } else { self.full_ride_out };
+        let in_doubt = self.in_doubt.back().map(|write| write.witnesses.clone());
+        let witnesses = in_doubt.unwrap_or_else(|| self.choose_witnesses());
+        let ride_out = match (witnesses.is_empty(), self.has_peers) {
+            (false, _) => self.full_ride_out,
+            // The peers that it cannot reach are watching, and one slow write must not be too many.
+            (true, true) => self.full_ride_out.min(MAX_UNWITNESSED_RIDE_OUT),
+            // Only its own successor would wait for this lease.
+            (true, false) => TERM,
+        };
         self.needed.extend(&witnesses);
         self.ride_out = self.ride_out.min(ride_out);
-        self.latest = Write { number: self.latest.number + 1, witnesses, ride_out, sent: now };
-        self.latest.clone()
+        self.last_number += 1;
+        let write = Write { number: self.last_number, witnesses, ride_out, sent: now };
+        if self.in_doubt.len() == MAX_WRITES_IN_DOUBT {
+            self.in_doubt.pop_front();
+        }
+        self.in_doubt.push_back(write.clone());
+        write
     }
 
-    /// The latest write was acknowledged, so no earlier one can land. Nothing else settles a doubt,
-    /// not even reading the lease back (`OnlyAWriteClearsDoubt`).
-    pub fn on_acknowledged(&mut self) {
-        self.written = self.latest.clone();
+    /// The write with this number has landed, however late that is learnt, and none has yet been
+    /// sent on its ETag. So no other can land, and time counts from when that very one was sent
+    /// (`CountLateWriteFromItsOwnSend`). Nothing else settles a doubt, not even reading the old
+    /// version back (`OnlyAWriteClearsDoubt`).
+    pub fn on_landed(&mut self, number: u64) {
+        let Some(write) = self.in_doubt.iter().find(|write| write.number == number) else { return };
+        self.written = write.clone();
+        self.in_doubt.clear();
         self.needed = self.written.witnesses.iter().copied().collect();
         self.ride_out = self.written.ride_out;
+    }
+
+    /// For how long anyone who is no witness must wait before ending the lease.
+    pub fn ride_out(&self) -> Duration {
+        self.ride_out
     }
 
     /// The holder will never answer again, whatever grants it has (`StopBeforeResigning`).
@@ -169,6 +194,10 @@ impl Holder {
 
     pub fn set_candidates(&mut self, candidates: Vec<(IncarnationId, SocketAddr)>) {
         self.candidates = candidates;
+    }
+
+    pub fn set_has_peers(&mut self, has_peers: bool) {
+        self.has_peers = has_peers;
     }
 
     /// One round of heartbeats: to the needed witnesses, and down the candidates until enough of

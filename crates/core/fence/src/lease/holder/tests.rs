@@ -37,7 +37,7 @@ fn witnessed() -> Holder {
     offer(&mut holder, &[1, 2, 3, 4, 5, 6]);
     rounds(&mut holder, 750..=1000, &[]);
     assert_eq!(holder.begin_write(at(1000)).witnesses, ids(&[1, 2, 3, 4]));
-    holder.on_acknowledged();
+    holder.on_landed(holder.last_number);
     holder
 }
 
@@ -45,7 +45,7 @@ fn witnessed() -> Holder {
 fn without_witnesses_a_write_lasts_a_term_and_grants_add_nothing() {
     let mut holder = Holder::new(ME, at(0), RIDE_OUT);
     assert_eq!(holder.begin_write(at(600)).ride_out, TERM);
-    holder.on_acknowledged();
+    holder.on_landed(holder.last_number);
     offer(&mut holder, &[1]);
     round(&mut holder, 2000, &[]);
     assert_eq!((holder.live_until(), holder.write_due()), (at(3000), at(1200)));
@@ -88,7 +88,7 @@ fn a_silent_witness_is_replaced_and_is_named_again_when_it_grants() {
     assert_eq!(round(&mut holder, 1250, &[2]), ids(&[1, 2, 3, 4]));
     rounds(&mut holder, 1500..=2500, &[2]);
     assert_eq!(holder.begin_write(at(2500)).witnesses, ids(&[1, 3, 4, 5]));
-    holder.on_acknowledged();
+    holder.on_landed(holder.last_number);
     round(&mut holder, 2750, &[]);
     assert_eq!(holder.begin_write(at(3100)).witnesses, ids(&[1, 2, 3, 4]));
 }
@@ -129,7 +129,7 @@ fn heartbeats_name_only_an_acknowledged_version() {
     let mut holder = witnessed();
     holder.begin_write(at(2000));
     assert_eq!(holder.heartbeats(at(2100))[0].1.number, 1);
-    holder.on_acknowledged();
+    holder.on_landed(holder.last_number);
     assert_eq!(holder.heartbeats(at(2200))[0].1.number, 2);
 }
 
@@ -140,6 +140,25 @@ fn a_holder_that_has_stopped_is_revived_by_nothing() {
     holder.begin_write(at(2000));
     holder.stop();
     holder.on_grant(Grant { holder: ME, witness, sent });
-    holder.on_acknowledged();
+    holder.on_landed(holder.last_number);
     assert_eq!((holder.live_until(), holder.heartbeats(at(2250))), (at(0), Vec::new()));
+}
+
+#[test]
+fn a_write_that_is_found_late_to_have_landed_counts_from_when_it_was_sent() {
+    let mut holder = witnessed();
+    let (first, second) = (holder.begin_write(at(2000)), holder.begin_write(at(3000)));
+    holder.on_landed(first.number);
+    assert_eq!((holder.live_until(), holder.heartbeats(at(3100))[0].1.number), (at(4400), 2));
+    assert!(holder.begin_write(at(3100)).number > second.number);
+}
+
+#[test]
+fn a_holder_that_reaches_none_of_its_peers_rides_out_on_its_writes_alone() {
+    let mut holder = Holder::new(ME, at(0), RIDE_OUT);
+    holder.set_has_peers(true);
+    let write = holder.begin_write(at(600));
+    assert_eq!((write.ride_out, holder.live_until()), (Duration::from_millis(7500), at(2400)));
+    holder.on_landed(write.number);
+    assert_eq!((holder.live_until(), holder.write_due()), (at(7800), at(1200)));
 }

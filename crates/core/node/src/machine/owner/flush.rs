@@ -138,7 +138,7 @@ impl Owner<'_> {
 
     /// A request that is part of the saved memory would be served again after a crash. So those
     /// that are quick are let finish first, and new ones wait.
-    async fn capture_between_requests(
+    pub(super) async fn capture_between_requests(
         &mut self,
         gate: &Arc<RequestGate>,
         by: Instant,

@@ -7,6 +7,7 @@ mod flush_schedule;
 mod pause;
 mod reclaim;
 mod roll_back;
+mod save_ahead;
 mod tick;
 mod timer;
 mod wake;
@@ -52,6 +53,8 @@ pub(super) struct Owner<'a> {
     volume_task: Option<Task>,
     guest: Guest,
     history: WakeHistory,
+    /// When the guest was last saved because the lease was at risk.
+    saved_ahead_at: Instant,
 }
 
 enum Guest {
@@ -75,6 +78,7 @@ enum Event {
     /// A change of the settings has become durable.
     Updated,
     Tick,
+    LeaseAtRisk,
     TimedOut,
     /// The machine's lease has ended, and it is time to claim it under the next one.
     ReclaimDue,
@@ -97,6 +101,7 @@ impl<'a> Owner<'a> {
             has_unstarted_writes: false,
             volume_task: None,
             history: WakeHistory::default(),
+            saved_ahead_at: Instant::default(),
             context,
         };
         volume.into_iter().for_each(|volume| owner.attach(volume));
@@ -147,6 +152,7 @@ impl<'a> Owner<'a> {
             tokio::select! {
                 biased;
                 () = gate.guest.exited() => Event::Crashed,
+                () = context.status.lease_is_at_risk.notified() => Event::LeaseAtRisk,
                 () = spaces.disk.filling() => Event::Tick,
                 () = env.sleep_until(*tick_at) => Event::Tick,
             }
@@ -251,6 +257,7 @@ impl<'a> Owner<'a> {
             }
             Event::Updated => Box::pin(self.follow_settings()).await,
             Event::Tick => Box::pin(self.tick()).await,
+            Event::LeaseAtRisk => Box::pin(self.save_ahead()).await,
             Event::TimedOut => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
             Event::ReclaimDue => Box::pin(self.reclaim()).await,
             Event::Message(message) if message.is_abandoned() => Continue(()),

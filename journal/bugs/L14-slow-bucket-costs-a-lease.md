@@ -1,0 +1,76 @@
+# L14. A slow bucket cost a living host its guests' memory
+
+**State:** fixed
+
+## How it showed
+
+On 400 hosts, a host whose writes to the bucket timed out lost its lease, and its running machines
+went back. Four reproductions on real processes showed the same.
+
+- One host's calls each took 1.1 s. After 7.5 s the others took its machines.
+- With no fault, a host's own uploads filled its link, and its renewals waited behind them.
+- Four hosts could not reach each other, and the bucket took 0.6 s for all.
+- Only the acknowledgements were late. The lease was then never live and never ended, so its machines
+  were refused everywhere for as long as that lasted.
+
+## Cause
+
+- A call on a lease was dropped after 1 s, though it may have landed. The next write was then refused,
+  and the holder needed a read and a third write, each within 1 s.
+- A read that showed the holder's own write gained it the ETag and no time.
+- A host without witnesses recorded a ride-out of 2.5 s, which one late write used up.
+- A host whose lease had lapsed neither judged itself slow nor saved anything.
+
+It was also seen once behind an overloaded proxy, where two hosts lost their leases just after a fault
+that had struck all. The simulator shows how that can be: a write lands unseen in the fault, and for
+some hosts calls then take just over 1 s while the backlog drains. Such a host never hears the refusal,
+so it never learns the new ETag, and none of its writes can land. The others get through, and end its
+lease. That fits what was seen, but the run left no record that could confirm it.
+
+## Fix
+
+The model was changed first. It has the new worlds `late_answers`, `out_of_touch` and
+`living_holder_out_of_touch`, and the rule `CountLateWriteFromItsOwnSend`.
+
+- A late write is joined by another on the same ETag, and its answer is awaited for 8 s. Whichever
+  lands counts from its own send, whether an answer or a read shows that (`lease/own/renewal.rs`).
+- A host that has peers but no witness records up to 7.5 s, and answers for as long.
+- When a renewal has failed for half the ride-out, and again at the lapse, running guests are
+  committed. That is left out while the peers' renewals fail too.
+- A host whose lease lapses in three late renewals in a row resigns to prompt peers, and can save its
+  machines for that while lapsed. No call times out in less than twice what a renewal takes.
+
+Three things of the same cause were found on the way. A host with a slow bucket could not take a lease
+at all. While the bucket took over 1 s for all, no dead host's lease was ever ended, and now it is after
+20 s. And if a host died during a write, its witnesses saw that version up to 0.6 s later, which could
+take a failover just past a test's 3 s. They now read after the first heartbeat that is missed.
+
+What remains is a host whose writes stop arriving for a whole ride-out, commits too. It is kept from
+the bucket for longer than its lease, and cannot be told from one that has lost it.
+
+## Tests
+
+The simulator has a new fault that makes every call of one host, or of all, take the same long time.
+Any one failed or slow call used to excuse a lost lease. Now the calls must have cost the holder all the
+time that it had, and slowness counts for only one write and one answer.
+
+| in `testing/sim/tests/sim/slow_bucket.rs` | without the fix |
+| --- | --- |
+| `a_host_whose_every_call_is_slow_keeps_its_lease_and_goes_on_answering` | "host-2 is healthy, but Ended" |
+| `hosts_that_are_each_alone_keep_their_leases_while_the_bucket_is_slow_for_all` | 2 leases ended |
+| `a_host_whose_bucket_stays_slow_after_an_outage_for_all_keeps_its_lease` | 1 lease ended |
+| `a_host_whose_bucket_is_too_slow_to_keep_its_lease_live_hands_its_machines_over` | its lease was taken |
+| `a_host_that_loses_its_lease_to_a_slow_bucket_has_saved_its_guests_first` | 2 memories lost |
+| `a_dead_hosts_lease_is_ended_even_if_the_bucket_stays_slow_for_all` | never ended |
+| `a_host_can_join_while_its_bucket_is_slow` | never ready |
+
+`a_lease_stays_live_on_writes_that_are_only_ever_seen_by_reading_them_back` found the lease lapsed.
+All four reproductions on real processes hold.
+
+## Cost
+
+- A host that dies while it reaches none of its peers is replaced after 7.5 s, and not 2.5 s.
+- While the bucket does not answer, a host holds up to 8 connections for its lease, and not one. On a
+  slow link it sends one write a second besides those that land.
+- A host that alone loses the bucket for about 4 s pauses each running guest for a capture.
+- No format has changed.

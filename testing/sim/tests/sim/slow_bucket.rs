@@ -1,0 +1,114 @@
+//! A bucket that is slow, for one host or for all, costs no living host its guests' memory.
+
+use std::slice::from_ref;
+
+use roost_sim::{BucketFault, Symptom, World};
+
+use crate::script::*;
+
+fn memories_lost(world: &World) -> u64 {
+    world.oracle().counted("memories lost on living hosts")
+}
+
+#[test]
+fn a_host_whose_every_call_is_slow_keeps_its_lease_and_goes_on_answering() {
+    for (there_ms, back_ms) in [(550, 550), (0, 1100), (1100, 0), (1500, 1500)] {
+        scenario_times(3, hosts(3), async |world| {
+            let names = populate(world, "m", 6, 0).await;
+            world.pass_ms(3000).await;
+            let (before, (owner, others)) =
+                (epochs(world, &names), owner_and_others(world, &names[0]));
+            let _slow =
+                world.break_bucket(bucket(Some(&owner), Symptom::Delayed(there_ms, back_ms)));
+            let outcomes = traffic(world, &others[..1], &names, seconds(30)).await;
+            assert_eq!(outcomes.iter().filter(|outcome| outcome.is_err()).count(), 0);
+            assert_eq!((leases_given_up(world), epochs(world, &names)), (0, before));
+        });
+    }
+}
+
+#[test]
+fn a_host_whose_bucket_is_too_slow_to_keep_its_lease_live_hands_its_machines_over() {
+    for (there_ms, back_ms) in [(2500, 2500), (0, 5000)] {
+        scenario_times(3, hosts(3), async |world| {
+            let names = populate(world, "m", 6, 0).await;
+            world.pass_ms(3000).await;
+            let (owner, others) = owner_and_others(world, &names[0]);
+            let _slow =
+                world.break_bucket(bucket(Some(&owner), Symptom::Delayed(there_ms, back_ms)));
+            traffic(world, &others[..1], &names, seconds(70)).await;
+            assert!(!names.iter().any(|name| is_on(world, name, &owner)));
+            assert_eq!(memories_lost(world), 0);
+        });
+    }
+}
+
+#[test]
+fn hosts_that_are_each_alone_keep_their_leases_while_the_bucket_is_slow_for_all() {
+    scenario_times(3, hosts(4), async |world| {
+        let names = populate(world, "m", 4, 0).await;
+        let (before, hosts) = (epochs(world, &names), world.hosts());
+        let _cuts = [0, 1, 2].map(|nth| split(world, from_ref(&hosts[nth]), &hosts[nth + 1..]));
+        world.pass_ms(5000).await;
+        let now_and_then = BucketFault { percent: 30, ..bucket(None, Symptom::Slow(3500)) };
+        let _slow = world.break_bucket(now_and_then);
+        traffic(world, &hosts, &names, seconds(120)).await;
+        assert_eq!((leases_given_up(world), epochs(world, &names)), (0, before));
+    });
+}
+
+/// A write has landed unseen in the outage, so the host must first find out that it has.
+#[test]
+fn a_host_whose_bucket_stays_slow_after_an_outage_for_all_keeps_its_lease() {
+    scenario_times(3, hosts(3), async |world| {
+        let names = populate(world, "m", 6, 0).await;
+        let (before, (owner, others)) = (epochs(world, &names), owner_and_others(world, &names[0]));
+        let outage = world.break_bucket(bucket(None, Symptom::AnswerLost));
+        world.pass_ms(10_000).await;
+        let slow = world.break_bucket(bucket(Some(&owner), Symptom::Delayed(550, 550)));
+        drop(outage);
+        let recovery = async {
+            world.pass_ms(9000).await;
+            drop(slow);
+        };
+        futures::join!(recovery, traffic(world, &others[..1], &names, seconds(15)));
+        assert_eq!((leases_given_up(world), epochs(world, &names)), (0, before));
+    });
+}
+
+#[test]
+fn a_host_that_loses_its_lease_to_a_slow_bucket_has_saved_its_guests_first() {
+    scenario_times(3, hosts(3), async |world| {
+        let names = populate(world, "m", 6, 0).await;
+        world.pass_ms(3000).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        let _slow = world.break_bucket(bucket(Some(&owner), Symptom::Delayed(500, 30_000)));
+        world.pass_ms(3000).await;
+        assert!(world.until(seconds(12), || leases_given_up(world) == 1).await);
+        traffic(world, &others[..1], &names, seconds(5)).await;
+        assert!(!names.iter().any(|name| is_on(world, name, &owner)));
+        assert_eq!(memories_lost(world), 0);
+    });
+}
+
+#[test]
+fn a_dead_hosts_lease_is_ended_even_if_the_bucket_stays_slow_for_all() {
+    scenario_times(3, hosts(3), async |world| {
+        world.pass_ms(3000).await;
+        let _slow = world.break_bucket(bucket(None, Symptom::Delayed(600, 600)));
+        world.pass_ms(5000).await;
+        world.kill(&world.hosts()[0]);
+        world.pass_ms(30_000).await;
+        assert_eq!(world.oracle().counted("leases ended"), 1);
+    });
+}
+
+#[test]
+fn a_host_can_join_while_its_bucket_is_slow() {
+    scenario_times(3, hosts(2), async |world| {
+        let host = world.add_host();
+        let _slow = world.break_bucket(bucket(Some(&host), Symptom::Delayed(550, 550)));
+        assert!(world.until(seconds(30), || host.node().is_some_and(|it| it.is_ready())).await);
+        assert_eq!(world.oracle().lease_count(), 3);
+    });
+}
