@@ -1,7 +1,7 @@
 //! A guest that uses the real memory and disks, tells the oracle all it does, and can crash or
 //! hang.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -107,6 +107,10 @@ impl Driver for SimDriver {
             copy_per_page: Mutex::default(),
             thaw_delay: Mutex::default(),
             steps_behind: Mutex::default(),
+            churn_pages: Mutex::default(),
+            cache: Arc::default(),
+            is_hung_up: Mutex::default(),
+            resume_delay: Mutex::default(),
         });
         if std::mem::take(&mut *world.next_start_fails.lock()) {
             let io = &guest.io;
@@ -123,12 +127,14 @@ impl Driver for SimDriver {
             // A real driver ends an abandoned guest in the background, so its last write is late.
             self.env.spawn(async move {
                 let Err(_abandoned) = started.await else { return };
+                io.world.oracle().guest_abandoned(id);
                 io.env.sleep(Duration::from_millis(300)).await;
                 if let Some(volume) = &io.launch.volume {
                     let _ = io.write(&**volume, moment.disks.volume, io.page_write()).await;
                 }
             });
-            self.env.sleep(Duration::from_secs(2)).await;
+            let length = *world.start_lingers_for.lock();
+            self.env.sleep(length).await;
             let _ = has_started.send(());
         }
         world.guests.lock().insert(id, Arc::downgrade(&guest));
@@ -151,6 +157,22 @@ pub struct SimGuest {
     /// Set until the slow thaw is over.
     thaw_delay: Mutex<Option<Duration>>,
     steps_behind: Mutex<u64>,
+    /// How many pages it seems to have changed, whenever its host looks.
+    churn_pages: Mutex<usize>,
+    cache: Arc<Mutex<Cache>>,
+    is_hung_up: Mutex<bool>,
+    resume_delay: Mutex<Duration>,
+}
+
+/// The writes that a guest holds back until it is asked to sync.
+#[derive(Default)]
+struct Cache {
+    /// Each is some work, and the time that it takes.
+    writes: VecDeque<(Work, Duration)>,
+    /// So many more come after each sync, as in a guest that never stops writing.
+    refill: Vec<(Work, Duration)>,
+    is_syncing: bool,
+    syncs_done: u64,
 }
 
 /// The guests that exist.
@@ -386,6 +408,58 @@ impl SimGuest {
         *self.steps_behind.lock() = steps;
     }
 
+    /// Has it seem to change this many pages of memory again as soon as they have been copied.
+    pub fn churn(&self, pages: usize) {
+        *self.churn_pages.lock() = pages;
+    }
+
+    /// Gives it `count` writes to make at its next sync, each of which takes `time`.
+    pub fn cache(&self, work: Work, count: usize, time: Duration) {
+        self.cache.lock().writes.extend(vec![(work, time); count]);
+    }
+
+    /// Like [`SimGuest::cache`], but every later sync finds as many again.
+    pub fn keep_caching(&self, work: Work, count: usize, time: Duration) {
+        self.cache(work, count, time);
+        self.cache.lock().refill = vec![(work, time); count];
+    }
+
+    /// How many times it has written all that it had cached.
+    pub fn syncs_done(&self) -> u64 {
+        self.cache.lock().syncs_done
+    }
+
+    /// Has each resume take this long, after it has begun to take connections again.
+    pub fn slow_resumes(&self, delay: Duration) {
+        *self.resume_delay.lock() = delay;
+    }
+
+    /// Whether its host has hung up on it, and so would open no connection to it.
+    pub fn is_hung_up(&self) -> bool {
+        *self.is_hung_up.lock()
+    }
+
+    /// Writes the cache out. That goes on whether or not anyone waits.
+    fn begin_sync(&self) {
+        let (id, io, state, cache) =
+            (self.id, self.io.clone(), self.state.clone(), self.cache.clone());
+        if std::mem::replace(&mut cache.lock().is_syncing, true) {
+            return;
+        }
+        self.scope.spawn(async move {
+            let next = || cache.lock().writes.pop_front();
+            while let Some((work, time)) = next() {
+                io.env.sleep(time).await;
+                let done = io.work(id, &mut *state.lock().await, work).await;
+                io.sync(done.expect("its disks are well")).await.expect("its volume is well");
+                io.world.oracle().guest_synced_some(id);
+            }
+            let cache = &mut *cache.lock();
+            (cache.writes, cache.is_syncing) = (cache.refill.clone().into(), false);
+            cache.syncs_done += 1;
+        });
+    }
+
     /// Has it do nothing more, after what it has already been asked. This excuses no loss of state.
     pub fn hang(&self) {
         self.occupy(std::future::pending());
@@ -414,6 +488,26 @@ impl Guest for SimGuest {
 
     fn platform(&self) -> Option<Platform> {
         self.io.world.platforms.lock().get(&self.io.address).copied()
+    }
+
+    async fn flush_caches(&self) -> Result<(), GuestError> {
+        let before = self.syncs_done();
+        if !self.cache.lock().writes.is_empty() {
+            self.begin_sync();
+        }
+        while self.cache.lock().is_syncing && self.syncs_done() == before {
+            self.io.env.sleep(Duration::from_millis(5)).await;
+            if !self.is_alive() {
+                return Err(GuestError::Gone);
+            }
+        }
+        Ok(())
+    }
+
+    /// Its requests need no connection, so none is cut off.
+    fn hang_up(&self) -> bool {
+        *self.is_hung_up.lock() = true;
+        false
     }
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
@@ -458,7 +552,7 @@ impl Guest for SimGuest {
     }
 
     /// This leaves the memory with pages of two moments, as a real guest's does.
-    async fn copy_ahead(&self, _: usize) -> Result<bool, GuestError> {
+    async fn copy_ahead(&self, max_pages: usize) -> Result<bool, GuestError> {
         let GuestIo { world, launch, .. } = &*self.io;
         if let Ok(mut state) = self.state.try_lock() {
             let skips_some = world.chance.percent(50);
@@ -467,7 +561,10 @@ impl Guest for SimGuest {
             }
         }
         let mut behind = self.steps_behind.lock();
-        let is_done = *behind == 0 && world.chance.percent(60);
+        let is_done = match *self.churn_pages.lock() {
+            0 => *behind == 0 && world.chance.percent(60),
+            pages => pages <= max_pages,
+        };
         *behind = behind.saturating_sub(1);
         world.oracle().count(if is_done { "last steps of staging" } else { "steps of staging" });
         Ok(is_done)
@@ -475,6 +572,11 @@ impl Guest for SimGuest {
 
     async fn resume(&self) -> Result<(), GuestError> {
         drop(self.pause.lock().take());
+        *self.is_hung_up.lock() = false;
+        let delay = *self.resume_delay.lock();
+        if !delay.is_zero() {
+            self.io.env.sleep(delay).await;
+        }
         if self.is_alive() { Ok(()) } else { Err(GuestError::Gone) }
     }
 

@@ -157,6 +157,8 @@ pub struct Shared {
     pub next_start_fails: Mutex<bool>,
     /// Has the next guest do this work, and then take two seconds to finish starting.
     pub next_start_lingers: Mutex<Option<crate::guest::Work>>,
+    /// For how long such a start lingers.
+    pub start_lingers_for: Mutex<Duration>,
     pub(crate) guests: Mutex<Guests>,
     /// The memory that each host finds, by its address. The others have no limit.
     pub memory: Mutex<BTreeMap<SocketAddr, roost_driver::HostMemory>>,
@@ -215,6 +217,7 @@ impl World {
             next_writer: Mutex::default(),
             next_start_fails: Mutex::default(),
             next_start_lingers: Mutex::default(),
+            start_lingers_for: Mutex::new(Duration::from_secs(2)),
             guests: Mutex::default(),
             memory: Mutex::default(),
             platforms: Mutex::default(),

@@ -37,6 +37,7 @@ struct State {
     /// Pages not yet committed, each with the number of the write that it came from.
     unsaved: BTreeMap<u64, (u64, Contents)>,
     writes: u64,
+    written_pages: u64,
     /// The manifest holds every write up to this one.
     saved_writes: u64,
     /// None until it is set, or read from the manifest.
@@ -179,6 +180,7 @@ impl Space {
         let contents: Vec<Contents> = pages.iter().map(copy).collect();
         let mut state = self.0.state.lock();
         state.writes += 1;
+        state.written_pages += pages.len() as u64;
         let write = state.writes;
         state.unsaved.extend((first..).zip(contents.into_iter().map(|page| (write, page))));
     }
@@ -259,6 +261,11 @@ impl Space {
     /// How many writes it has taken.
     pub fn writes(&self) -> u64 {
         self.0.state.lock().writes
+    }
+
+    /// How many pages those writes had, in all.
+    pub fn written_pages(&self) -> u64 {
+        self.0.state.lock().written_pages
     }
 
     /// How many pages were written and not yet committed.

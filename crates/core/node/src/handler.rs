@@ -73,12 +73,13 @@ pub(crate) async fn execute(
         }
         Call::Command { name, command, if_epoch, life, attempt } => {
             let last = attempt.and_then(|attempt| attempt.last_epoch);
+            let call = attempt.map(|attempt| attempt.call);
             local
                 .machines
                 .send_command(
                     &name,
                     command,
-                    Preconditions { only: if_epoch, last, life },
+                    Preconditions { only: if_epoch, last, life, call },
                     deadline,
                 )
                 .await

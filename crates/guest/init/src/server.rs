@@ -51,8 +51,12 @@ pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -
     let (syncs, wanted) = mpsc::sync_channel(1);
     let replies = socket.try_clone()?;
     std::thread::Builder::new().spawn(move || {
+        let mut last = None;
         for number in wanted {
-            rustix::fs::sync();
+            // The host repeats a call until it is answered, and one sync serves all those repeats.
+            if last.replace(number) != Some(number) {
+                rustix::fs::sync();
+            }
             reply(&replies, number, 1);
         }
     })?;

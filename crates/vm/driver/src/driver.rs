@@ -154,7 +154,8 @@ pub trait Guest: Any + Send + Sync {
         false
     }
 
-    /// Has the guest write what it has cached to its disks, however long that takes.
+    /// Has the guest write what it has cached to its disks, however long that takes. A capture does
+    /// not do this, and its disks are of use without its memory only if this came first.
     async fn flush_caches(&self) -> Result<(), GuestError> {
         Ok(())
     }

@@ -98,6 +98,8 @@ impl Builder {
             let ran = tokio::time::timeout(COMMAND_TIMEOUT, run_a_command(&*guest)).await;
             ran.context("its agent does not answer")??;
             guest.hang_up();
+            let synced = tokio::time::timeout(COMMAND_TIMEOUT, guest.flush_caches()).await;
+            synced.context("it does not write its cache out")??;
             devices = Some(guest.capture().await?);
             self.image.snapshot.platform = guest.platform();
             guest.kill().await;

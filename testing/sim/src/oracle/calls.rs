@@ -86,6 +86,8 @@ pub struct Event {
 pub struct Ledger {
     pub attempts: Vec<Attempt>,
     pub events: Vec<Event>,
+    /// When each machine's guest last wrote some of its cache out.
+    pub synced_at: BTreeMap<Name, Duration>,
     /// Each checkpoint ever made: machine, id, epoch and contents.
     pub checkpoints: Vec<(Name, String, Epoch, Saved)>,
     pub answered: BTreeMap<Name, Epoch>,
@@ -166,6 +168,12 @@ impl Oracle {
         let ends_it = |ask: &Ask| matches!(ask, Ask::Delete | Ask::Reboot | Ask::Restore(_));
         let mut attempts = self.ledger.attempts.iter();
         attempts.any(|it| it.call.name == *name && ends_it(&it.call.ask) && it.is_open())
+    }
+
+    pub(super) fn may_be_flushed_by_a_call(&self, name: &Name) -> bool {
+        let mut attempts = self.ledger.attempts.iter();
+        attempts
+            .any(|it| it.call.name == *name && matches!(it.call.ask, Ask::Flush) && it.is_open())
     }
 
     pub(crate) fn has_reached_guest(&self, id: CallId) -> bool {

@@ -18,6 +18,9 @@ use crate::versions::{Disks, PageWrite, Version};
 /// The oldest that an unflushed write may be when its machine answers.
 const FLUSHED_WITHIN: Duration = Duration::from_secs(60);
 
+/// The youngest that saved memory may be when it is given up, by a host whose clock runs fast.
+const EXPIRES_AFTER: Duration = Duration::from_secs(48);
+
 /// Names a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GuestId(pub(super) usize);
@@ -153,7 +156,10 @@ impl Oracle {
         demand!(self, root_is_lawful, "disk-moment", "{name} saved {saved:?} over {before:?}");
         let memory_is_lawful = match saved.memory {
             Some(memory) => is_between(before.memory.unwrap_or_default(), memory, now.memory),
-            None => before.memory.is_none() || before.root != saved.root,
+            None => {
+                before.root != saved.root
+                    || before.memory.is_none_or(|it| self.may_expire(name, it))
+            }
         };
         demand!(self, memory_is_lawful, "memory-resumed", "{name} saved {saved:?} over {before:?}");
         let is_whole = machine.owner.is_some() || live.is_none_or(|live| saved.covers(live));
@@ -162,6 +168,12 @@ impl Oracle {
         let epoch_state = self.epoch_states.get_mut(&key).expect("it was there a moment ago");
         epoch_state.saved.push(saved);
         epoch_state.unflushed.retain(|(version, _)| *version > saved.root);
+    }
+
+    /// Whether saved `memory` may be given up, so that no crash resumes it when it is too old.
+    fn may_expire(&self, name: &Name, memory: Version) -> bool {
+        let age = self.now() - self.memory_made_at[&memory];
+        self.flushes_memory && (age >= EXPIRES_AFTER || self.may_be_flushed_by_a_call(name))
     }
 
     /// The process that owned a machine in `epoch` has claimed it under a new lease. All that it
@@ -284,6 +296,7 @@ impl Oracle {
         let mut moment = found;
         if launch.resume.is_none() {
             moment.memory = self.versions.add(Version(0), PageWrite::default(), found.disks);
+            self.memory_made_at.insert(moment.memory, self.now());
         }
         let Some(epoch_state) = self.epoch_state_of(id) else { return (id, moment) };
         let (rival, live) = (epoch_state.guest.replace(id), epoch_state.live.replace(moment));
@@ -331,11 +344,16 @@ impl Oracle {
     pub(crate) fn guest_changed(&mut self, guest: GuestId, moment: Moment) {
         tracing::debug!(?guest, ?moment, "a guest writes");
         let now = self.now();
+        self.memory_made_at.insert(moment.memory, now);
         if let Some(epoch_state) = self.epoch_state_of(guest)
             && epoch_state.live.replace(moment).is_some_and(|it| it.disks.root != moment.disks.root)
         {
             epoch_state.unflushed.push_back((moment.disks.root, now));
         }
+    }
+
+    pub(crate) fn guest_synced_some(&mut self, guest: GuestId) {
+        self.ledger.synced_at.insert(self.guests[guest.0].name.clone(), self.now());
     }
 
     pub(crate) fn guest_failed(&mut self, guest: GuestId) {
@@ -348,6 +366,13 @@ impl Oracle {
         self.epoch_state_of(guest)
             .into_iter()
             .for_each(|epoch_state| epoch_state.has_failed = true);
+    }
+
+    /// Its host has given up its start. That excuses no loss.
+    pub(crate) fn guest_abandoned(&mut self, guest: GuestId) {
+        if let Some(epoch_state) = self.epoch_state_of(guest) {
+            epoch_state.guest.take_if(|running| *running == guest);
+        }
     }
 
     /// No client has seen what this guest wrote, so it need not be kept.

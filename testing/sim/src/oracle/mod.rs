@@ -32,7 +32,7 @@ pub use self::epoch_state::{GuestId, Moment};
 pub(crate) use self::leases::{Hindrance, run_of};
 pub use self::troubles::Trouble;
 use crate::executor::{Executor, ProcessId};
-use crate::versions::Versions;
+use crate::versions::{Version, Versions};
 use crate::world::Setup;
 
 /// The promises that overload can break without making any answer wrong. A measured run goes on
@@ -80,6 +80,9 @@ pub struct Oracle {
     reader: reader::Reader,
     is_crowded: bool,
     is_measured: bool,
+    flushes_memory: bool,
+    /// When each version of memory was made.
+    memory_made_at: BTreeMap<Version, Duration>,
     /// Of each host.
     slots: usize,
     ride_out: Duration,
@@ -111,6 +114,8 @@ impl Oracle {
             reader: reader::Reader::new(store),
             is_crowded: setup.is_crowded,
             is_measured: setup.is_measured,
+            flushes_memory: setup.flushes_memory,
+            memory_made_at: BTreeMap::new(),
             slots: setup.slots as usize,
             ride_out: setup.ride_out,
             leases: BTreeMap::new(),

@@ -25,8 +25,12 @@ impl Oracle {
         let was_stopped = self.troubles.any_since(attempt.began, |it| {
             it == Trouble::Paused(attempt.entry) || it == Trouble::Starved(attempt.entry)
         });
-        // A guest may think for as long as it likes.
-        let is_in_time = waited <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
+        // A call's time counts from when its data last moved, and a guest may think for as long as
+        // it likes.
+        let synced_at = self.ledger.synced_at.get(&attempt.call.name);
+        let synced_at = synced_at.filter(|_| !matches!(attempt.call.ask, Ask::Request(_)));
+        let idle = synced_at.map_or(waited, |at| waited.min(self.now() - *at));
+        let is_in_time = idle <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
         demand!(
             self,
             is_in_time,

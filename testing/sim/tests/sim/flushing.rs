@@ -2,7 +2,7 @@
 //! promised when their memory cannot be kept up with.
 
 use roost_sim::{Ask, Setup, Work, World};
-use roost_types::Name;
+use roost_types::{Name, PAGES_PER_MIB};
 
 use crate::script::*;
 
@@ -59,7 +59,8 @@ fn staging_leaves_the_saved_memory_whole() {
         keep_at(world, name, Work::Count, 40).await;
         let staged = world.oracle().counted("steps of staging");
         world.guests()[0].fall_behind(u64::MAX);
-        keep_at(world, name, Work::Count, 40).await;
+        // The last capture was some 20 s ago, and must still be young enough to be resumed.
+        keep_at(world, name, Work::Count, 28).await;
         assert!(world.oracle().counted("steps of staging") > staged);
         assert!(outlives_its_host(world, name).await);
         world.settle(true).await;
@@ -84,6 +85,39 @@ fn the_root_disk_goes_alone_for_as_long_as_the_memory_cannot_be_saved() {
 }
 
 #[test]
+fn memory_that_changes_faster_than_it_is_staged_is_still_captured_every_minute() {
+    scenario(fleet(), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+        world.guests()[0].churn(100 * PAGES_PER_MIB as usize);
+        for _ in 0..4 {
+            let captures = world.oracle().counted("captures");
+            keep_at(world, name, Work::Count, 45).await;
+            assert!(world.oracle().counted("captures") > captures);
+        }
+        assert!(outlives_its_host(world, name).await);
+        world.settle(true).await;
+    });
+}
+
+#[test]
+fn memory_that_cannot_be_saved_again_is_not_resumed_after_a_minute_or_an_acknowledged_flush() {
+    for is_flushed in [false, true] {
+        scenario(fleet(), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+            world.guests()[0].fall_behind(u64::MAX);
+            keep_at(world, name, Work::Count, if is_flushed { 1 } else { 58 }).await;
+            if is_flushed {
+                world.call(Ask::Flush.of(name)).await.expect("the root disk needs no pause");
+            }
+            assert!(!outlives_its_host(world, name).await);
+            world.settle(true).await;
+        });
+    }
+}
+
+#[test]
 fn a_machine_whose_volume_is_busy_is_not_paused_until_that_is_quiet() {
     scenario(fleet(), async |world| {
         let name = &create_with_volume(world).await;
@@ -102,6 +136,7 @@ fn a_flush_that_is_asked_for_succeeds_without_the_memory_of_a_busy_guest() {
     scenario(fleet(), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         world.guests()[0].keep_busy(seconds(20));
+        world.pass_ms(10).await;
         world.call(Ask::Flush.of(name)).await.expect("the root disk needs no pause");
         assert!(!outlives_its_host(world, name).await);
         world.settle(true).await;

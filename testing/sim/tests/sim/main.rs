@@ -20,5 +20,6 @@ mod resigning;
 mod script;
 mod second_claim;
 mod slow_bucket;
+mod syncing;
 mod tokens;
 mod witnesses;

@@ -90,6 +90,31 @@ fn a_slow_thaw_gives_way_to_a_resume_only_if_the_machine_has_no_volume() {
     }
 }
 
+/// Such a guest writes to its volume after its host has given it up. The oracle checks that the
+/// machine then wakes with the memory and the volume that it slept with.
+#[test]
+fn a_thaw_or_a_resume_that_is_given_up_does_not_cost_a_machine_with_a_volume_its_memory() {
+    for is_thaw in [true, false] {
+        scenario(hosts(2), async |world| {
+            world.call(Ask::CreateVolume.of(&name("v"))).await.expect("all is well");
+            let name = &paused_machine(world, "m", Some(name("v"))).await;
+            let _slow = world.trouble(roost_sim::Trouble::Guest);
+            if is_thaw {
+                world.guests()[0].slow_thaw(seconds(100));
+            } else {
+                world.call(Ask::Suspend.of(name)).await.expect("all is well");
+                *world.next_start_lingers.lock() = Some(Work::Read);
+                *world.start_lingers_for.lock() = seconds(100);
+            }
+            assert!(count(world, name).await.is_err());
+            world.pass_ms(30_000).await;
+            world.call(Ask::Request(Work::Volume).of(name)).await.expect("it has a new guest");
+            assert_eq!(world.oracle().counted("boots"), 1);
+            assert_eq!(epoch(world, name), Epoch(1));
+        });
+    }
+}
+
 #[test]
 fn a_frozen_guest_ends_with_its_epoch() {
     scenario(hosts(2), async |world| {

@@ -17,7 +17,10 @@ fn a_call_that_had_effect_is_not_then_refused_as_if_it_had_none() {
                 machine.is_some_and(|it| it.machine().is_some_and(|it| !it.checkpoints.is_empty()))
             };
             let slow = world.break_bucket(bucket(Some(&owner), Symptom::Slow(400)));
-            world.pass_ms(5).await;
+            // An earlier cut could keep the call from its owner, who may have to be connected to.
+            while world.oracle().counted("captures") == 0 {
+                world.pass_ms(1).await;
+            }
             let cut = NetworkFault::Cut(ways(std::slice::from_ref(&owner), &others));
             let cut = world.break_network(cut);
             assert!(world.until(seconds(2), has_checkpoint).await);

@@ -64,7 +64,7 @@ impl Machines {
         deadline: Instant,
     ) -> Result<Answer, RouteError> {
         let lease = self.live_lease()?;
-        let may_repeat = command.may_repeat();
+        let (may_repeat, is_reboot) = (command.may_repeat(), matches!(command, Command::Reboot));
         let decided = Arc::new(OnceLock::new());
         let (arrived, incarnation) = (self.env.now(), lease.incarnation().id);
         let envelope =
@@ -75,6 +75,7 @@ impl Machines {
         let outcome = self.env.timeout_at(deadline, unless_over(&lease, replied)).await;
         let has_begun = *decided.get_or_init(|| false);
         let is_uploading = || self.status(name).is_some_and(|n| n.is_uploading.load(SeqCst));
+        let is_syncing = || self.status(name).is_some_and(|status| status.is_syncing());
         let late = || format!("machine {name} is waiting for the bucket or for its guest");
         let is_live = async || self.env.timeout_at(deadline, lease.until_live()).await == Ok(true);
         match outcome {
@@ -83,6 +84,12 @@ impl Machines {
             Ok(None) if !has_begun => Err(RouteError::Moved(None)),
             Ok(_) => Err(RouteError::Unanswered),
             Err(_) if (may_repeat || !has_begun) && lease.is_live() && is_uploading() => {
+                Ok(Answer::Working)
+            }
+            // A reboot does nothing until the sync is done, and then only for a caller who waits.
+            Err(_)
+                if (may_repeat || !has_begun || is_reboot) && lease.is_live() && is_syncing() =>
+            {
                 Ok(Answer::Working)
             }
             Err(_) if has_begun => Err(RouteError::Failed(Code::Interrupted.because(late()))),

@@ -22,7 +22,7 @@ use crate::admission::{Access, ExpiringPermit};
 use crate::calls::RouteError;
 use crate::tuning::admission::QUIET_AFTER;
 use crate::tuning::machine::{
-    BUSY_GUEST_INTERVAL, MIN_PROGRESS_READS, OVERDUE_CHECK_INTERVAL, OVERDUE_WINDOW, STARVED_AFTER,
+    MIN_PROGRESS_READS, OVERDUE_CHECK_INTERVAL, OVERDUE_WINDOW, STARVED_AFTER,
 };
 
 /// What a request waited for.
@@ -170,16 +170,11 @@ impl RequestGate {
         self.activity.lock().check_idle(timeout, self.ownership.env.now())
     }
 
-    /// Closes the gate if nothing has happened for `timeout`, or else says when that could next be.
-    /// A guest that says that it is busy is asked again later.
-    pub async fn close_if_idle(&self, timeout: Duration) -> Result<(), Instant> {
-        let now = self.ownership.env.now();
-        self.activity.lock().check_idle(timeout, now)?;
-        if self.guest.is_busy().await {
-            return Err(now + BUSY_GUEST_INTERVAL);
-        }
+    /// Closes the gate if nothing had happened for `timeout` at `then`, nor has since. Otherwise it
+    /// says when that could next be.
+    pub fn close_if_idle(&self, timeout: Duration, then: Instant) -> Result<(), Instant> {
         let mut activity = self.activity.lock();
-        activity.check_idle(timeout, now)?;
+        activity.check_idle(timeout, then)?;
         activity.is_open = false;
         Ok(())
     }
@@ -221,6 +216,12 @@ impl RequestGate {
     /// Whether any request is inside.
     pub fn is_in_use(&self) -> bool {
         !self.activity.lock().permits.is_empty()
+    }
+
+    /// Whether any request has been inside since `then`.
+    pub fn was_used_since(&self, then: Instant) -> bool {
+        let activity = self.activity.lock();
+        !activity.permits.is_empty() || activity.last >= then
     }
 
     /// Ends the guest and everything that is talking to it.

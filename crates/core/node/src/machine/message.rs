@@ -27,6 +27,9 @@ pub(crate) struct Preconditions {
     pub last: Option<Epoch>,
     /// The machine that the caller's token is for. Another of the same name refuses the command.
     pub life: Option<Life>,
+    /// The client's call. It is sent again for as long as its data is moving, and work that was
+    /// done for one attempt holds for the next.
+    pub call: Option<u64>,
 }
 
 /// What comes with a command: its preconditions, its deadline, and whether it has begun.

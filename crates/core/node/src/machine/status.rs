@@ -39,6 +39,8 @@ pub(super) struct MachineStatus {
     pub is_frozen: AtomicBool,
     /// Whether a large commit is being uploaded.
     pub is_uploading: AtomicBool,
+    /// Each save or reboot holds a clone while its guest's sync takes it past its deadline.
+    pub long_syncs: Arc<()>,
     /// The last epoch in which a client asked for a suspend.
     pub suspended_in: Mutex<Option<Epoch>>,
     pub console: Console,
@@ -58,6 +60,7 @@ impl MachineStatus {
             is_starting: AtomicBool::new(false),
             is_frozen: AtomicBool::new(false),
             is_uploading: AtomicBool::new(false),
+            long_syncs: Arc::default(),
             suspended_in: Mutex::default(),
             console: Console::default(),
         }
@@ -69,6 +72,11 @@ impl MachineStatus {
         // before.
         let has_guest = self.gate.lock().is_some();
         has_guest || self.commits.has_sleeps() || self.is_epoch_ending.load(SeqCst)
+    }
+
+    /// Whether a call is taking longer because the guest has much to write to its disks.
+    pub fn is_syncing(&self) -> bool {
+        Arc::strong_count(&self.long_syncs) > 1
     }
 
     /// Whether the machine is asleep or paused.

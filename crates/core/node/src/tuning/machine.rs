@@ -26,8 +26,6 @@ pub const IDLE_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 2, 3);
 pub const FREEZE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 6);
 /// How long a thaw may take if the machine has no volume. It is then resumed in a new guest.
 pub const THAW_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 3);
-/// How long a guest has to write its caches to its disks before a reboot. A hung one never does.
-pub const REBOOT_SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest and the shortest time between two checks of a running machine.
 pub const MAX_TICK_INTERVAL: Duration = Duration::from_secs(4);
 pub const MIN_TICK_INTERVAL: Duration = Duration::from_millis(5);
@@ -40,7 +38,24 @@ pub const IDLE_BEFORE_TIMEOUT: Duration = Duration::from_millis(500);
 // A request that arrives while an idle guest is pausing must still reach it in time.
 const _: () =
     assert!(is_shorter(IDLE_PAUSE_TIMEOUT.saturating_add(FREEZE_TIMEOUT), REQUEST_DEADLINE));
-const _: () = assert!(is_shorter(REBOOT_SYNC_TIMEOUT, REQUEST_DEADLINE));
+
+// The sync in which a guest writes its caches to its disks.
+
+/// A guest counts as hung once its sync has written next to nothing for this long. Time in which
+/// its host holds it back does not count.
+pub const SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 1, 3);
+/// The same for a reboot, which then drops those caches.
+pub const REBOOT_SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 5, 9);
+/// Fewer pages than this in a second are next to nothing. A program that logs writes fewer.
+pub const MIN_SYNCED_PAGES_PER_S: u32 = 2 * PAGES_PER_MIB as u32;
+/// A sync is stalled once the guest has written no page, and the bucket taken no pack, for this long.
+pub const SYNC_STALLED_AFTER: Duration = fraction(REQUEST_DEADLINE, 2, 3);
+/// How often an owner looks at a sync's progress.
+pub const SYNC_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// For how many of the calls that are sent again an owner remembers that their sync is done.
+pub const MAX_SYNCED_CALLS: usize = 32;
+
+const _: () = assert!(is_shorter(REBOOT_SYNC_HUNG_AFTER, REQUEST_DEADLINE));
 
 // Requests that are past their deadline.
 
@@ -83,14 +98,19 @@ const _: () = assert!(is_shorter(FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL), 
 
 /// How old saved memory may get before a flush begins, even if the root disk has not changed.
 pub const FLUSH_MEMORY_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
+/// Once memory that a crash would resume is this old, it is captured without staging or rate limit.
+pub const CAPTURE_AT_ONCE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 2, 3);
+/// Once it is this old it expires, and a crash would boot the machine. The rest of the promised age
+/// is for the commit that says so.
+pub const EXPIRE_MEMORY_AFTER: Duration = fraction(PROMISED_DISK_AGE, 13, 15);
 /// A root disk waits for the memory until its oldest unflushed write is this old, or until this
 /// many of its pages are unflushed. It is then flushed alone.
 pub const FLUSH_ALONE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
 pub const FLUSH_ALONE_AT_PAGES: usize = 2 * COMMIT_AT_PAGES;
 /// About the most memory in one entry, and so the most that a flush of the disk can be stuck behind.
 pub const MEMORY_STEP_PAGES: usize = COMMIT_AT_PAGES;
-/// About the most memory in a flush that a client has asked for.
-pub const MAX_ASKED_FLUSH_PAGES: usize = MAX_UNSAVED_PAGES;
+/// About the most memory in a flush that cannot wait for staging, as one that a client asks for.
+pub const MAX_URGENT_FLUSH_PAGES: usize = MAX_UNSAVED_PAGES;
 /// How much of one machine's memory is flushed in a second, in the long run.
 pub const FLUSHED_PAGES_PER_S: u32 = 16 * PAGES_PER_MIB as u32;
 /// What a machine has not used of that rate in this long, it may use at once.
@@ -107,6 +127,9 @@ pub const FLUSH_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 4);
 const _: () = assert!(is_shorter(FLUSH_AFTER, FLUSH_ALONE_AFTER));
 const _: () =
     assert!(is_shorter(FLUSH_ALONE_AFTER.saturating_add(IDLE_PAUSE_TIMEOUT), OVERDUE_AFTER));
+const _: () = assert!(is_shorter(FLUSH_MEMORY_AFTER, CAPTURE_AT_ONCE_AFTER));
+const _: () = assert!(is_shorter(CAPTURE_AT_ONCE_AFTER, EXPIRE_MEMORY_AFTER));
+const _: () = assert!(is_shorter(EXPIRE_MEMORY_AFTER, OVERDUE_AFTER));
 const _: () = assert!(FLUSH_ALONE_AT_PAGES < MAX_UNSAVED_PAGES);
 
 // A machine's record, which is written whole at every sleep.

@@ -104,22 +104,22 @@ impl Vm {
         memory.expect(saved.surprises.forecast());
 
         let deadline = tokio::time::Instant::now() + RESUME_TIMEOUT;
-        let loaded = async {
-            qemu.load_devices(devices).await?;
+        let running = async {
+            timeout_at(deadline, qemu.load_devices(devices)).await??;
+            // From here on it may write to its disks, so only the caller can safely give it up.
             self.run(saved.mailbox).await
         };
-        let is_back = match timeout_at(deadline, loaded).await {
+        let is_back = match running.await {
             // A guest that runs is kept, however slow it is. One that was parked does nothing else
             // before it has read its mailbox, and any other is refreshed when its init gets to run.
-            Ok(Ok(began)) => match timeout_at(deadline, self.refreshed(saved.mailbox, began)).await
-            {
+            Ok(began) => match timeout_at(deadline, self.refreshed(saved.mailbox, began)).await {
                 Ok(refreshed) => refreshed.is_ok(),
                 Err(_) => {
                     self.refresh_later();
                     true
                 }
             },
-            _ => false,
+            Err(_) => false,
         };
         if !is_back {
             let console = qemu.lifecycle.kill_and_diagnose().await;
@@ -311,9 +311,6 @@ impl Guest for Vm {
     }
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
-        // The guest flushes first, so that its disks are worth having even if this memory is never
-        // resumed.
-        let _ = timeout(INIT_CALL_TIMEOUT, self.flush_caches()).await;
         let ledger = self.ledger.clone().lock_owned().await;
         let mailbox = self.pause().await.map_err(|error| self.lost(error))?;
         self.save(ledger, mailbox).await

@@ -18,7 +18,7 @@ pub use self::retry::{CommitError, draft};
 pub use self::root::{FrozenDisk, RootDisk};
 pub use self::volume::Volume;
 use crate::machine::table::Machines;
-use crate::tuning::machine::{MAX_INLINE_DEVICE_BYTES, VOLUME_STALLED_AFTER};
+use crate::tuning::machine::{MAX_INLINE_DEVICE_BYTES, MAX_UNSAVED_PAGES, VOLUME_STALLED_AFTER};
 
 /// The room for a driver's device state.
 const DEVICE_PAGES: u64 = 16 * PAGES_PER_MIB;
@@ -127,6 +127,16 @@ impl Spaces {
         time.is_some_and(|time| time > VOLUME_STALLED_AFTER)
     }
 
+    /// Whether the guest's writes to either disk wait for a slow commit.
+    pub fn holds_writes_back(&self) -> bool {
+        self.is_volume_stalled() || self.disk.space.unsaved_pages() >= MAX_UNSAVED_PAGES
+    }
+
+    /// How many pages have been written to the root disk and the volume.
+    pub fn written_disk_pages(&self) -> u64 {
+        self.all().skip(2).map(Space::written_pages).sum()
+    }
+
     /// How many pages of memory and root disk are not in the bucket yet.
     pub fn unsaved_pages(&self) -> usize {
         self.all().take(3).map(Space::unsaved_pages).sum()
@@ -147,6 +157,22 @@ impl Spaces {
     /// A number that rises with every write to the root disk or the volume.
     pub fn disk_writes(&self) -> u64 {
         self.disk.space.writes() + self.volume_writes()
+    }
+
+    /// Says whether a guest that is late to start can be given up at no cost to its saved memory,
+    /// which goes with these `disk_writes`. Such a guest runs until it is killed, and a last write
+    /// to a volume could not be dropped. So the volume then takes none until [`Spaces::unseal`].
+    pub fn seal_if_unwritten(&self, disk_writes: u64) -> bool {
+        // The counts only rise, so their sum is the same only if both are.
+        let Some(volume_writes) = disk_writes.checked_sub(self.disk.space.writes()) else {
+            return false;
+        };
+        self.volume.as_ref().map_or(volume_writes == 0, |volume| volume.seal_at(volume_writes))
+    }
+
+    /// Lets the next guest write, now that the last is gone.
+    pub fn unseal(&self) {
+        self.volume.iter().for_each(|volume| volume.unseal());
     }
 
     /// The count that tells the volume's present state from every other.

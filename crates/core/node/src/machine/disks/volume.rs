@@ -38,6 +38,8 @@ struct Progress {
     durable_epoch: Epoch,
     /// When the commit that is under way began.
     committing_since: Option<Instant>,
+    /// Whether writes are refused, because their guest has been given up.
+    is_sealed: bool,
 }
 
 impl Progress {
@@ -63,6 +65,7 @@ impl Volume {
                 wanted_epoch: writer.last().epoch,
                 durable_epoch: writer.last().epoch,
                 committing_since: None,
+                is_sealed: false,
             }),
             wanted: Notify::new(),
             committed: Notify::new(),
@@ -104,6 +107,17 @@ impl Volume {
     /// How many writes it has ever had.
     pub fn writes(&self) -> u64 {
         self.progress.lock().written
+    }
+
+    /// Refuses all further writes, if it has had exactly so many. Returns whether it has.
+    pub(super) fn seal_at(&self, writes: u64) -> bool {
+        let mut progress = self.progress.lock();
+        progress.is_sealed = progress.written == writes;
+        progress.is_sealed
+    }
+
+    pub(super) fn unseal(&self) {
+        self.progress.lock().is_sealed = false;
     }
 
     /// How many writes are committed, if the guest is waiting for more to be. A large commit may
@@ -190,6 +204,9 @@ impl Disk for Volume {
             self.sync().await?;
         }
         let mut progress = self.progress.lock();
+        if progress.is_sealed {
+            return Err(DiskError("its guest has been given up".into()));
+        }
         progress.written += 1;
         self.space.write(first, data);
         Ok(())

@@ -22,6 +22,8 @@ pub enum Edit {
     Timeout(Option<u64>),
     Update(Box<Update>),
     Service(Option<String>),
+    /// Keep a crash from resuming the saved memory, which is too old. The guest runs on.
+    ExpireMemory,
     /// Begin a new epoch, from a checkpoint or else from the saved state.
     RollBack(Option<String>),
     /// Begin a new epoch from the saved root disk alone.
@@ -84,6 +86,7 @@ impl Edit {
                     machine.receipt.settings.get_or_insert_with(|| Box::new(old));
                 }
             }
+            Self::ExpireMemory => machine.saved.resume = None,
             Self::RollBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
             Self::RollBack(None) => machine.saved = machine.saved.usable(),
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),

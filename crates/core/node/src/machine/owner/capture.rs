@@ -14,6 +14,7 @@ use roost_types::{Code, Instant};
 use tokio::sync::OwnedMutexGuard;
 
 use super::roll_back::Loss;
+use super::sync::{SyncFor, Synced};
 use super::{Guest, Owner, Step};
 use crate::calls::{Command, Priority, Report, RouteError};
 use crate::machine::gate::RequestGate;
@@ -41,37 +42,30 @@ pub(super) enum Purpose {
 pub(super) type Pause = OwnedMutexGuard<()>;
 
 impl Owner<'_> {
-    /// Ends the guest, if there is one and it pauses `by` then, and queues its state.
-    pub(super) async fn sleep(&mut self, by: Instant) -> Result<(), Uncaptured> {
+    /// Ends the guest, if there is one and it pauses `by` then, and queues its state. Returns
+    /// whether it was too hung to sync, which only a move allows.
+    pub(super) async fn sleep(
+        &mut self,
+        purpose: SyncFor,
+        by: Instant,
+    ) -> Result<bool, Uncaptured> {
         self.drop_paused_guest().await;
-        self.stop_running(by, false).await
+        let Guest::Running { gate, .. } = &self.guest else { return Ok(false) };
+        let mut synced = self.sync(gate, purpose, by).await?;
+        self.stop_running(&mut synced, false).await.map(|()| synced.is_hung)
     }
 
-    /// Captures a running guest and queues its state. The guest then ends, unless it `is_kept`.
+    /// Captures a running guest that has `synced`, and queues its state. The guest then ends, unless
+    /// it `is_kept`.
     pub(super) async fn stop_running(
         &mut self,
-        by: Instant,
+        synced: &mut Synced,
         is_kept: bool,
     ) -> Result<(), Uncaptured> {
         let Guest::Running { gate, .. } = &self.guest else { return Ok(()) };
         let (gate, machines) = (gate.clone(), self.context.machines.clone());
-        // The guest is left at least as long to pause as its requests had to finish.
-        let grace = gate.close(IDLE_PAUSE_TIMEOUT.min(by - machines.env.now()) / 2);
-        if let Err(preempted) = self.unless_preempted(Priority::Ordinary, grace).await {
-            gate.reopen();
-            return Err(Uncaptured::Refused(preempted));
-        }
-        let has_cut_clients_off = gate.is_in_use() & gate.guest.hang_up();
-        let (mut capture, _pause) =
-            self.capture(&gate, by, Purpose::Save).await.map_err(|why| {
-                gate.reopen();
-                match why {
-                    Uncaptured::Refused(RouteError::Failed(error)) if has_cut_clients_off => {
-                        Uncaptured::Refused(RouteError::Failed(error.after_possible_effect()))
-                    }
-                    why => why,
-                }
-            })?;
+        let captured = self.close_and_capture(&gate, synced).await;
+        let (mut capture, _pause) = captured.inspect_err(|_| gate.reopen())?;
         gate.close(NETWORK_DELAY).await;
         capture.is_sleep = true;
         self.history.note_sleep(machines.env.now());
@@ -86,21 +80,66 @@ impl Owner<'_> {
         Ok(())
     }
 
+    /// Lets the requests in the guest finish, cuts off the rest, and captures it.
+    async fn close_and_capture(
+        &mut self,
+        gate: &Arc<RequestGate>,
+        synced: &mut Synced,
+    ) -> Result<(Box<Capture>, Pause), Uncaptured> {
+        // The guest is left at least as long to pause as its requests had to finish.
+        let grace = IDLE_PAUSE_TIMEOUT.min(synced.by - self.context.machines.env.now()) / 2;
+        let closed = self.unless_preempted(Priority::Ordinary, gate.close(grace)).await;
+        closed.map_err(Uncaptured::Refused)?;
+        // Only a resume undoes a hang-up, and only the holder of the pause makes one.
+        let pause = self.begin_pause(gate, synced.by).await?;
+        let has_cut_clients_off = gate.is_in_use() & gate.guest.hang_up();
+        let after_hang_up = |why| match why {
+            Uncaptured::Refused(RouteError::Failed(error)) if has_cut_clients_off => {
+                Uncaptured::Refused(RouteError::Failed(error.after_possible_effect()))
+            }
+            why => why,
+        };
+        // The gate was open for the first sync, so that a slow one would hold no request up.
+        if !synced.is_hung && gate.was_used_since(synced.began) {
+            match self.sync(gate, synced.purpose, synced.by).await {
+                Ok(again) => synced.replace_with(again),
+                Err(why) => {
+                    self.resume(gate, pause);
+                    return Err(after_hang_up(why));
+                }
+            }
+        }
+        self.capture(gate, pause, synced.by, Purpose::Save).await.map_err(after_hang_up)
+    }
+
     /// Commits the present state together with `edit`. A guest pauses only while it is captured.
-    pub(super) async fn snapshot(&mut self, edit: Edit, by: Instant, reply: Reply<Report>) -> Step {
+    pub(super) async fn snapshot(
+        &mut self,
+        edit: Edit,
+        call: Option<u64>,
+        by: Instant,
+        reply: Reply<Report>,
+    ) -> Step {
         let Guest::Running { gate, .. } = &self.guest else {
             self.log_writer.submit(Contents::None, edit, Some(reply));
             return Continue(());
         };
-        let (gate, began) = (gate.clone(), self.context.machines.env.now());
-        let (capture, pause) = match self.capture(&gate, by, Purpose::Save).await {
+        let gate = gate.clone();
+        let captured = async {
+            let synced = self.sync_for_call(&gate, call, by).await?;
+            let pause = self.begin_pause(&gate, synced.by).await?;
+            Ok((self.capture(&gate, pause, synced.by, Purpose::Save).await?, synced.began))
+        };
+        let ((capture, pause), began) = match captured.await {
             Ok(captured) => captured,
             Err(why) => return self.fail_to_save(why, reply).await,
         };
         self.resume(&gate, pause);
+        let now = self.context.machines.env.now();
+        self.flushes().note_saved(now, 0);
         self.log_writer.submit(Contents::All(capture), edit, Some(reply));
 
-        // The capture serves every call that was already waiting for one.
+        // The capture serves every call that was already waiting when its sync began.
         let shares_it = |message: &Message| {
             matches!(message, Message::Command { command, envelope, .. }
                 if envelope.arrived < began && snapshot_edit(command).is_some())
@@ -133,15 +172,29 @@ impl Owner<'_> {
         }
     }
 
+    /// Waits until the guest has been resumed from its last pause.
+    pub(super) async fn begin_pause(
+        &self,
+        gate: &RequestGate,
+        by: Instant,
+    ) -> Result<Pause, Uncaptured> {
+        let locking = self.context.machines.env.timeout_at(by, gate.pauses.clone().lock_owned());
+        let locked = self.unless_preempted(Priority::Ordinary, self.while_flushing(locking)).await;
+        locked.and_then(|locked| locked.map_err(|_| self.too_busy())).map_err(|refusal| {
+            metrics::counter!("roost_captures_abandoned_total").increment(1);
+            Uncaptured::Refused(refusal)
+        })
+    }
+
     /// Pauses the guest and takes its state. The guest stays paused only if this succeeds.
     pub(super) async fn capture(
         &mut self,
         gate: &Arc<RequestGate>,
+        pause: Pause,
         by: Instant,
         purpose: Purpose,
     ) -> Result<(Box<Capture>, Pause), Uncaptured> {
-        let mut pause = None;
-        let capturing = self.while_flushing(self.pause_and_copy(gate, &mut pause, by, purpose));
+        let capturing = self.while_flushing(self.pause_and_copy(gate, by, purpose));
         let devices = self.unless_preempted(Priority::Ordinary, capturing).await;
         let devices = devices.unwrap_or_else(|preempted| Err(Uncaptured::Refused(preempted)));
         let too_large = || Uncaptured::Refused(self.not_saved("its device state is too large"));
@@ -154,29 +207,27 @@ impl Owner<'_> {
                 let resume = Resume { devices, volume_writes, shape };
                 let is_first = std::mem::take(has_new_memory);
                 let capture = Capture::new(&self.spaces, resume, gate.guest.platform(), is_first);
-                Ok((capture, pause.expect("the guest is paused")))
+                Ok((capture, pause))
             }
             Err(why) => {
                 if matches!(why, Uncaptured::Refused(_)) {
                     metrics::counter!("roost_captures_abandoned_total").increment(1);
                 }
-                pause.into_iter().for_each(|pause| self.resume(gate, pause));
+                self.resume(gate, pause);
                 Err(why)
             }
         }
     }
 
-    /// Returns the guest's device state. `pause` is filled once the guest may need resuming.
+    /// Returns the guest's device state.
     async fn pause_and_copy(
         &self,
         gate: &RequestGate,
-        pause: &mut Option<Pause>,
         by: Instant,
         purpose: Purpose,
     ) -> Result<Bytes, Uncaptured> {
         let (env, copied) = (&self.context.machines.env, self.spaces.memory.writes());
         let mut capturing = std::pin::pin!(async {
-            *pause = Some(gate.pauses.clone().lock_owned().await);
             loop {
                 let captured = match purpose {
                     Purpose::Save => gate.guest.capture().await,
@@ -224,7 +275,7 @@ impl Owner<'_> {
         self.not_saved("its guest is busy. If it has hung, reboot the machine")
     }
 
-    fn not_saved(&self, why: impl std::fmt::Display) -> RouteError {
+    pub(super) fn not_saved(&self, why: impl std::fmt::Display) -> RouteError {
         let why =
             format!("machine {} was not saved, and is still running: {why}", self.context.name);
         RouteError::Failed(Code::Unavailable.because(why))

@@ -2,18 +2,19 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use roost_types::{Code, Instant};
 
 use super::capture::Uncaptured;
 use super::roll_back::Loss;
+use super::sync::SyncFor;
 use super::{Guest, Owner, Step, has_checkpoint, machine_of};
 use crate::calls::{Command, Detail, Priority, Report, RouteError, Timeout};
 use crate::gc::collect_deleted;
 use crate::machine::context::answer_repeated_create;
 use crate::machine::log_writer::{self, Contents, Edit};
-use crate::machine::message::{Envelope, Reply};
-use crate::tuning::machine::REBOOT_SYNC_TIMEOUT;
+use crate::machine::message::{Envelope, Message, Reply};
 use crate::tuning::routing::NETWORK_DELAY;
 
 impl Owner<'_> {
@@ -26,7 +27,7 @@ impl Owner<'_> {
         if let Err(refusal) = self.accept(&command, &envelope).await {
             return answer(reply, Err(refusal));
         }
-        let by = envelope.deadline - NETWORK_DELAY;
+        let (by, call) = (envelope.deadline - NETWORK_DELAY, envelope.preconditions.call);
         let edit = match command {
             Command::Create(offer) => {
                 let record = self.record();
@@ -45,28 +46,28 @@ impl Owner<'_> {
             }
             Command::Release { .. } => return self.release(by, reply).await,
             Command::Delete => return self.delete(reply).await,
-            Command::Reboot => return self.reboot(reply).await,
+            Command::Reboot => return self.reboot(by, reply).await,
             Command::Kill => {
                 if matches!(self.guest, Guest::Running { .. }) {
                     self.recover(Loss::Killed).await?;
                 }
                 Edit::None
             }
-            Command::Suspend => match self.sleep(by).await {
+            Command::Suspend => match self.sleep(SyncFor::Save, by).await {
                 // No client wanted that, and the host may yet keep the machine.
-                Ok(()) if self.context.machines.is_resigning() => Edit::None,
-                Ok(()) => {
+                Ok(_) if self.context.machines.is_resigning() => Edit::None,
+                Ok(_) => {
                     *self.context.status.suspended_in.lock() = Some(self.ownership.epoch());
                     Edit::None
                 }
                 Err(why) => return self.fail_to_save(why, reply).await,
             },
-            Command::Flush => return self.flush(by, reply).await,
+            Command::Flush => return self.flush(call, by, reply).await,
             Command::Checkpoint { id } if !has_checkpoint(self.context, &id) => {
-                return self.snapshot(Edit::Checkpoint(id), by, reply).await;
+                return self.snapshot(Edit::Checkpoint(id), call, by, reply).await;
             }
             Command::Share { checkpoint: None } => {
-                return self.snapshot(Edit::Share(None), by, reply).await;
+                return self.snapshot(Edit::Share(None), call, by, reply).await;
             }
             Command::Checkpoint { id } => Edit::Checkpoint(id),
             Command::Share { checkpoint } => Edit::Share(checkpoint),
@@ -152,12 +153,22 @@ impl Owner<'_> {
         Edit::Timeout(self.timer.unix_ms)
     }
 
-    async fn reboot(&mut self, reply: Reply<Report>) -> Step {
+    async fn reboot(&mut self, by: Instant, mut reply: Reply<Report>) -> Step {
         if let Guest::Running { gate, .. } = &self.guest {
-            // The reboot goes ahead whether or not the guest writes its caches out.
-            let writing =
-                self.context.machines.env.timeout(REBOOT_SYNC_TIMEOUT, gate.guest.flush_caches());
-            let _ = self.unless_preempted(Priority::Reboot, writing).await;
+            // The sync could miss what a later request wrote.
+            gate.close(Duration::ZERO).await;
+            if let Err(Uncaptured::Refused(refusal)) = self.sync(gate, SyncFor::Reboot, by).await {
+                gate.reopen();
+                return answer(reply, Err(refusal));
+            }
+            // The caller of a long sync has been told to ask again, and must not get two reboots.
+            while reply.is_closed() {
+                let Some(repeat) = self.take_waiting_reboot() else {
+                    gate.reopen();
+                    return Continue(());
+                };
+                reply = repeat;
+            }
         }
         self.stop_answering().await;
         // The reboot's own commit has every page of the root disk that the queued ones would have
@@ -170,15 +181,32 @@ impl Owner<'_> {
         if has_failed { self.recover(Loss::Unsaved).await } else { Continue(()) }
     }
 
+    /// Begins the first reboot in the mailbox that can be carried out.
+    fn take_waiting_reboot(&self) -> Option<Reply<Report>> {
+        let is_reboot =
+            |it: &Message| matches!(it, Message::Command { command: Command::Reboot, .. });
+        loop {
+            let message = self.context.mailbox.take_if(is_reboot)?;
+            let Message::Command { command, envelope, reply } = *message else {
+                unreachable!("it is a command")
+            };
+            match self.validate(&command, &envelope).and_then(|()| self.begin(&envelope)) {
+                Ok(()) => return Some(reply),
+                Err(refusal) => drop(reply.send(Err(refusal))),
+            }
+        }
+    }
+
     async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
-        let stays_awake =
+        let mut stays_awake =
             matches!(self.guest, Guest::Running { .. }) && self.settings().idle_timeout().is_none();
-        let detail = if stays_awake { Detail::WakeIt } else { Detail::None };
-        match self.sleep(by).await {
-            Ok(()) => {}
+        match self.sleep(SyncFor::Move, by).await {
+            // It must not be left asleep, since its disks may lack some of its files.
+            Ok(is_hung) => stays_awake |= is_hung,
             Err(Uncaptured::Refused(refusal)) => return answer(reply, Err(refusal)),
             Err(Uncaptured::Crashed) => self.recover(Loss::Crashed).await?,
         }
+        let detail = if stays_awake { Detail::WakeIt } else { Detail::None };
         // Answers that the guest has already given get out while its state is uploaded.
         let _ = self.log_writer.commit(Edit::None).await;
         self.stop_answering().await;

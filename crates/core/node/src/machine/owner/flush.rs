@@ -4,6 +4,9 @@
 //! disk alone voids it. For a guest that writes to its disk unasked, a flush therefore saves both.
 //! If much memory has changed it is first *staged*: uploaded in steps while the guest runs, as in a
 //! live migration. The root disk never waits long for that, and goes alone if it must.
+//!
+//! A crash must not resume memory that is over a minute old. So a guest that staging does not catch
+//! up with is captured whole, and if that cannot be done either, its saved memory *expires*.
 
 use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
@@ -13,27 +16,44 @@ use roost_types::Instant;
 use roost_types::tuning::REQUEST_DEADLINE;
 
 use super::capture::{Purpose, Uncaptured};
-use super::execute::answer;
 use super::flush_schedule::FlushSchedule;
 use super::roll_back::Loss;
-use super::{Guest, Owner, Step};
+use super::{Guest, Owner, Step, machine_of};
 use crate::calls::{Priority, Report};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::message::Reply;
 use crate::tuning::machine::{
-    BUSY_GUEST_INTERVAL, FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, MAX_ASKED_FLUSH_PAGES,
-    MAX_TICK_INTERVAL, MEMORY_STEP_PAGES, VOLUME_STALLED_AFTER,
+    BUSY_GUEST_INTERVAL, FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, MAX_TICK_INTERVAL,
+    MAX_URGENT_FLUSH_PAGES, MEMORY_STEP_PAGES, VOLUME_STALLED_AFTER,
 };
 
 impl Owner<'_> {
     /// Takes the next step of a periodic flush, if one is due.
     pub(super) async fn flush_if_due(&mut self) -> Step {
-        let now = self.context.machines.env.now();
+        // This comes first, or steps of staging could keep it waiting for ever.
+        self.expire_memory_if_due();
+        self.flush_step().await?;
+        let (now, is_resumable) = (self.context.machines.env.now(), self.has_resumable_memory());
+        if let Guest::Running { tick_at, flushes, .. } = &mut self.guest
+            && (flushes.is_uploading() || is_resumable && flushes.is_old(now))
+        {
+            *tick_at = (*tick_at).min(now + MAX_TICK_INTERVAL / 32);
+        }
+        Continue(())
+    }
+
+    async fn flush_step(&mut self) -> Step {
+        let (now, is_resumable) = (self.context.machines.env.now(), self.has_resumable_memory());
         let (gate, disk) = (self.gate_if_memory_can_be_flushed(now), self.spaces.disk.clone());
         let Guest::Running { tick_at, flushes, .. } = &mut self.guest else { return Continue(()) };
+        let is_uploading = self.context.status.commits.has_urgent_pages();
+        if !is_uploading {
+            flushes.note_uploaded(now);
+        }
         let is_volume_quiet = flushes.is_volume_quiet(now, self.spaces.volume_writes());
-        let gate = gate.filter(|_| is_volume_quiet && !flushes.is_resting(now));
+        let is_urgent = is_resumable && flushes.is_urgent(now);
+        let gate = gate.filter(|_| is_volume_quiet && (is_urgent || !flushes.is_resting(now)));
         if !(disk.needs_flush(now) || gate.is_some() && flushes.is_due(now)) {
             return Continue(());
         }
@@ -44,36 +64,64 @@ impl Owner<'_> {
             return Continue(());
         };
         // A guest cannot pause while it waits for a page, which the bucket may be slow to give.
-        if self.context.status.commits.has_urgent_pages()
-            || !flushes.may_step(now)
-            || self.spaces.is_being_read()
-        {
+        if is_uploading || !(is_urgent || flushes.may_step(now)) || self.spaces.is_being_read() {
             return Continue(());
         }
-        match self.flush_memory(&gate, MEMORY_STEP_PAGES, now + REQUEST_DEADLINE).await {
-            Ok(contents) => self.log_writer.submit(contents, Edit::None, None),
+        let max_pages = if is_urgent { MAX_URGENT_FLUSH_PAGES } else { MEMORY_STEP_PAGES };
+        match self.flush_memory(&gate, max_pages, now + REQUEST_DEADLINE).await {
+            Ok(contents) => {
+                if is_urgent && matches!(contents, Contents::Staged(_)) {
+                    self.flushes().note_too_much();
+                }
+                self.log_writer.submit(contents, Edit::None, None);
+            }
             Err(Uncaptured::Refused(_)) => {}
             Err(Uncaptured::Crashed) => return self.recover(Loss::Crashed).await,
         }
         Continue(())
     }
 
+    /// Whether a guest that flushes its memory runs, and a crash could resume older memory.
+    fn has_resumable_memory(&self) -> bool {
+        let record = self.context.status.record.lock();
+        self.flushes_memory()
+            && record.as_ref().is_some_and(|record| machine_of(record).saved.resume.is_some())
+    }
+
+    fn flushes_memory(&self) -> bool {
+        matches!(&self.guest, Guest::Running { gate, .. } if gate.guest.flushes_memory())
+    }
+
+    /// Gives up saved memory that could not be replaced in time. Without a live lease the guest
+    /// answers nothing, so that memory falls no further behind its answers.
+    fn expire_memory_if_due(&self) {
+        let now = self.context.machines.env.now();
+        if matches!(&self.guest, Guest::Running { flushes, .. } if flushes.has_expired(now))
+            && self.has_resumable_memory()
+            && self.context.lease.is_live()
+            && !self.context.status.commits.has_urgent_pages()
+        {
+            let disk = Contents::Disk(self.spaces.disk.freeze());
+            self.log_writer.submit(disk, Edit::ExpireMemory, None);
+        }
+    }
+
     /// A flush that a client has asked for. It does not wait for memory that must first be staged.
-    pub(super) async fn flush(&mut self, by: Instant, reply: Reply<Report>) -> Step {
-        let env = self.context.machines.env.clone();
+    pub(super) async fn flush(
+        &mut self,
+        call: Option<u64>,
+        mut by: Instant,
+        reply: Reply<Report>,
+    ) -> Step {
+        let (env, mut _synced) = (self.context.machines.env.clone(), None);
         if let Guest::Running { gate, .. } = &self.guest {
-            let writing = env.timeout_at(by, gate.guest.flush_caches());
-            let written =
-                self.unless_preempted(Priority::Ordinary, self.while_flushing(writing)).await;
-            match written {
-                Ok(Ok(Ok(()))) => {}
-                Ok(Ok(Err(_gone))) => return self.fail_to_save(Uncaptured::Crashed, reply).await,
-                Ok(Err(_late)) => return answer(reply, Err(self.too_busy())),
-                Err(preempted) => return answer(reply, Err(preempted)),
+            match self.sync_for_call(&gate.clone(), call, by).await {
+                Ok(synced) => by = _synced.insert(synced).by,
+                Err(why) => return self.fail_to_save(why, reply).await,
             }
         }
         let memory = match self.gate_if_memory_can_be_flushed(env.now()) {
-            Some(gate) => match self.flush_memory(&gate, MAX_ASKED_FLUSH_PAGES, by).await {
+            Some(gate) => match self.flush_memory(&gate, MAX_URGENT_FLUSH_PAGES, by).await {
                 Err(Uncaptured::Crashed) => {
                     return self.fail_to_save(Uncaptured::Crashed, reply).await;
                 }
@@ -85,7 +133,10 @@ impl Owner<'_> {
             Some(all @ Contents::All(_)) => (all, None),
             staged => (Contents::Disk(self.spaces.disk.freeze()), staged),
         };
-        self.log_writer.submit(contents, Edit::None, Some(reply));
+        // After a crash the machine must be no older than this flush.
+        let lacks_memory = self.flushes_memory() && matches!(contents, Contents::Disk(_));
+        let edit = if lacks_memory { Edit::ExpireMemory } else { Edit::None };
+        self.log_writer.submit(contents, edit, Some(reply));
         staged.into_iter().for_each(|staged| self.log_writer.submit(staged, Edit::None, None));
         Continue(())
     }
@@ -113,7 +164,15 @@ impl Owner<'_> {
             Ok(false) => Ok(Contents::Staged(memory.freeze())),
             Err(why) => Err(why),
         };
-        let (flushes, pages) = (self.flushes(), memory.unsaved_pages());
+        let pages = memory.unsaved_pages();
+        // No entry overtakes another, so memory that this one would let get too old expires first.
+        if outcome.is_ok()
+            && pages > self.flushes().pages_in_time(env.now())
+            && self.has_resumable_memory()
+        {
+            self.log_writer.submit(Contents::None, Edit::ExpireMemory, None);
+        }
+        let flushes = self.flushes();
         match &outcome {
             Ok(Contents::Staged(_)) => flushes.note_staged(env.now(), pages, memory.pages()),
             Ok(_) => flushes.note_saved(env.now(), pages),
@@ -147,7 +206,10 @@ impl Owner<'_> {
         let closed = env.now();
         gate.close_until_all_are(FLUSH_GRACE).await;
         let by = by.min(env.now() + FLUSH_PAUSE_TIMEOUT);
-        let captured = self.capture(gate, by, Purpose::Flush).await;
+        let captured = match self.begin_pause(gate, by).await {
+            Ok(pause) => self.capture(gate, pause, by, Purpose::Flush).await,
+            Err(why) => Err(why),
+        };
         gate.reopen();
         metrics::histogram!("roost_flush_pause_seconds").record(env.now() - closed);
         let (capture, pause) = captured?;
@@ -155,7 +217,7 @@ impl Owner<'_> {
         Ok(Contents::All(capture))
     }
 
-    fn flushes(&mut self) -> &mut FlushSchedule {
+    pub(super) fn flushes(&mut self) -> &mut FlushSchedule {
         let Guest::Running { flushes, .. } = &mut self.guest else {
             unreachable!("only a running guest is flushed")
         };
@@ -165,8 +227,7 @@ impl Owner<'_> {
     fn flush_disk_if_due(&self) {
         let (disk, now) = (&self.spaces.disk, self.context.machines.env.now());
         // The guest is being waited for, and so its memory is probably about to be saved.
-        let may_wait =
-            matches!(&self.guest, Guest::Running { gate, .. } if gate.guest.flushes_memory());
+        let may_wait = self.flushes_memory();
         if disk.needs_flush_at_once(now) || !may_wait && disk.needs_flush(now) {
             self.flush_disk();
         }
@@ -188,6 +249,7 @@ impl Owner<'_> {
                 () = self.spaces.disk.filling() => {}
                 () = self.context.machines.env.sleep(BUSY_GUEST_INTERVAL) => {}
             }
+            self.expire_memory_if_due();
             // A host that is leaving may be killed while it waits, and should then lose least.
             if self.context.machines.is_leaving() && self.spaces.disk.is_dirty() {
                 self.flush_disk();

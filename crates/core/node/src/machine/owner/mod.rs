@@ -8,10 +8,13 @@ mod pause;
 mod reclaim;
 mod roll_back;
 mod save_ahead;
+mod sync;
+mod sync_progress;
 mod tick;
 mod timer;
 mod wake;
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
@@ -50,6 +53,8 @@ pub(super) struct Owner<'a> {
     was_prefetched: bool,
     /// Whether a guest whose start was cut short has written to the disks in this epoch.
     has_unstarted_writes: bool,
+    /// The latest calls that have had a long sync, and when each sync began.
+    synced_calls: VecDeque<(u64, Instant)>,
     volume_task: Option<Task>,
     guest: Guest,
     history: WakeHistory,
@@ -99,6 +104,7 @@ impl<'a> Owner<'a> {
             guest: Guest::Gone(machine.saved.resume.clone()),
             log_writer: LogWriter::start(&context.machines, context.status.clone(), writer),
             has_unstarted_writes: false,
+            synced_calls: VecDeque::new(),
             volume_task: None,
             history: WakeHistory::default(),
             saved_ahead_at: Instant::default(),

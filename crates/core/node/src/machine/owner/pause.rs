@@ -50,16 +50,15 @@ impl Owner<'_> {
         }
         let (guest, disk_writes) = (paused.guest.clone(), self.spaces.disk_writes());
         self.context.status.is_starting.store(true, SeqCst);
-        // A guest that is given up runs until it is killed. A last write to its root disk can be
-        // dropped, but one to its volume cannot, and would cost the machine its memory.
+        // A guest with a volume may be slow only because it waits for that.
         let limit = if self.spaces.volume.is_some() { START_TIMEOUT } else { THAW_TIMEOUT };
         let thawing = async {
             let mut thawing = guest.thaw();
             match self.context.machines.env.timeout(limit, &mut thawing).await {
                 Ok(thawed) => thawed.is_ok(),
+                Err(_) if self.spaces.seal_if_unwritten(disk_writes) => false,
                 // It runs, and its capture no longer goes with its disks.
-                Err(_) if disk_writes != self.spaces.disk_writes() => thawing.await.is_ok(),
-                Err(_) => false,
+                Err(_) => thawing.await.is_ok(),
             }
         };
         let has_thawed = self.unless_preempted(Priority::Ordinary, thawing).await;
@@ -70,6 +69,7 @@ impl Owner<'_> {
         }
         metrics::counter!("roost_thaws_failed_total").increment(1);
         self.drop_paused_guest().await;
+        self.spaces.unseal();
         self.context.status.is_starting.store(false, SeqCst);
         self.has_unstarted_writes |= disk_writes != self.spaces.disk_writes();
         // A command that preempted the thaw is next, and ends the epoch itself.

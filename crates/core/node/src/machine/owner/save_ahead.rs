@@ -22,7 +22,10 @@ impl Owner<'_> {
         let (gate, now) = (gate.clone(), self.context.machines.env.now());
         self.saved_ahead_at = now;
         match self.capture_between_requests(&gate, now + REQUEST_DEADLINE).await {
-            Ok(contents) => self.log_writer.submit(contents, Edit::None, None),
+            Ok(contents) => {
+                self.flushes().note_saved(now, 0);
+                self.log_writer.submit(contents, Edit::None, None);
+            }
             Err(Uncaptured::Refused(_)) => {}
             Err(Uncaptured::Crashed) => return self.recover(Loss::Crashed).await,
         }

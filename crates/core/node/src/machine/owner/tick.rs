@@ -1,18 +1,22 @@
 //! What an owner does by itself for a running guest: putting it to sleep, and flushing it.
 
 use std::ops::ControlFlow::Continue;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_types::{Drivers, Instant};
 
 use super::capture::Uncaptured;
 use super::roll_back::Loss;
+use super::sync::SyncFor;
 use super::{Guest, Owner, Step, machine_of};
 use crate::admission::ExpiringPermit;
 use crate::machine::gate::RequestGate;
 use crate::machine::table::Machines;
 use crate::tuning::admission::SLEEP_PERMIT_TIME;
-use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL};
+use crate::tuning::machine::{
+    BUSY_GUEST_INTERVAL, IDLE_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
+};
 
 impl Owner<'_> {
     /// Puts a running machine to sleep if it is idle, and flushes it if that is due.
@@ -29,7 +33,10 @@ impl Owner<'_> {
             && !self.spaces.is_volume_stalled();
         match self.timer.idle_timeout(idle_timeout, gate.opened, now) {
             Some(timeout) if can_sleep => match admit_sleep(machines, gate, timeout, needs).await {
-                Ok(_permit) => return self.sleep_for_idleness().await,
+                Ok(_permit) => {
+                    let gate = gate.clone();
+                    return self.sleep_for_idleness(gate, timeout).await;
+                }
                 Err(idle_at) => *tick_at = idle_at.clamp(now + MIN_TICK_INTERVAL, *tick_at),
             },
             Some(_) => *tick_at = now + MAX_TICK_INTERVAL / 16,
@@ -54,26 +61,35 @@ impl Owner<'_> {
         }
     }
 
-    async fn sleep_for_idleness(&mut self) -> Step {
-        let by = self.context.machines.env.now() + IDLE_PAUSE_TIMEOUT;
-        match self.stop_running(by, self.may_pause()).await {
-            Ok(()) => {}
-            Err(Uncaptured::Crashed) => return self.recover(Loss::Crashed).await,
-            // The guest is still at work, perhaps on a request whose client has given up.
-            Err(Uncaptured::Refused(_)) => {
-                if let Guest::Running { tick_at, .. } = &mut self.guest {
-                    *tick_at =
-                        self.timer.next_tick(self.context.machines.env.now(), MAX_TICK_INTERVAL);
-                }
+    /// Requests are let in until the guest has synced, since that may have to wait for the bucket.
+    async fn sleep_for_idleness(&mut self, gate: Arc<RequestGate>, timeout: Duration) -> Step {
+        let env = self.context.machines.env.clone();
+        let mut idle_at = None;
+        let slept = async {
+            let by = env.now() + IDLE_PAUSE_TIMEOUT;
+            let mut synced = self.sync(&gate, SyncFor::Idleness, by).await?;
+            idle_at = gate.close_if_idle(timeout, synced.began).err();
+            if idle_at.is_none() {
+                synced.by = env.now() + IDLE_PAUSE_TIMEOUT;
+                self.stop_running(&mut synced, self.may_pause()).await?;
             }
+            Ok(())
+        };
+        if let Err(Uncaptured::Crashed) = slept.await {
+            return self.recover(Loss::Crashed).await;
         }
-        Continue(())
+        // The guest may still be at work, perhaps on a request whose client has given up.
+        if let Guest::Running { tick_at, .. } = &mut self.guest {
+            *tick_at = self.timer.next_tick(env.now(), MAX_TICK_INTERVAL);
+            *tick_at =
+                idle_at.map_or(*tick_at, |at| at.max(env.now() + MIN_TICK_INTERVAL).min(*tick_at));
+        }
+        self.flush_if_due().await
     }
 }
 
-/// Closes the gate of a guest that has been idle for `timeout`, or else says when to try again. A
-/// microVM's capture costs more than its thaw, so it first waits for a permit, and answers requests
-/// meanwhile.
+/// Lets a guest that has been idle for `timeout` sleep, or else says when to try again. A microVM's
+/// capture costs more than its thaw, so it first waits for a permit, and answers requests meanwhile.
 async fn admit_sleep(
     machines: &Machines,
     gate: &RequestGate,
@@ -86,5 +102,9 @@ async fn admit_sleep(
         let waited = env.timeout(SLEEP_PERMIT_TIME, machines.wake_queue.wait(env, needs)).await;
         permit = Some(waited.ok().flatten().ok_or(env.now())?.expiring_after(SLEEP_PERMIT_TIME));
     }
-    gate.close_if_idle(timeout).await.map(|()| permit)
+    gate.check_idle(timeout)?;
+    if gate.guest.is_busy().await {
+        return Err(env.now() + BUSY_GUEST_INTERVAL);
+    }
+    gate.check_idle(timeout).map(|()| permit)
 }

@@ -78,6 +78,7 @@ impl Owner<'_> {
             // A driver ends an abandoned guest in the background, and until then it can still
             // write.
             loan.returned().await;
+            self.spaces.unseal();
         }
         let gate =
             started.map(|guest| guest.map(|(guest, permit)| self.open_gate(guest, start, permit)));
@@ -199,7 +200,7 @@ impl Owner<'_> {
             match env.timeout_at(deadline, &mut starting).await {
                 // The guest has written to its disks, so the saved memory no longer goes with them
                 // and this guest has the only copy.
-                Err(_) if is_resuming && disk_writes != self.spaces.disk_writes() => {
+                Err(_) if is_resuming && !self.spaces.seal_if_unwritten(disk_writes) => {
                     Ok(starting.await)
                 }
                 started => started,

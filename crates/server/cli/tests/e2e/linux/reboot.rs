@@ -34,14 +34,16 @@ async fn write_and_wedge(lab: &Lab, word: &str) {
 
 #[tokio::test]
 async fn a_wedged_machine_is_revived_with_its_disks() {
-    let lab = Lab::with_linux(1).await;
+    let lab = Lab::with_linux(2).await;
     start_with_volume(&lab).await;
     write_and_wedge(&lab, "running").await;
     reboot_keeps(&lab, "running").await;
 
-    // A suspend saves the guest as it is, so the next wake waits for an init that never answers.
+    // A move takes the guest as it is, so its next wake waits for an init that never answers.
     write_and_wedge(&lab, "waking").await;
-    lab.client(0).suspend("vole").await.unwrap();
+    let from = lab.client(0).machine("vole").await.unwrap().host.unwrap();
+    lab.client(0).drain(&from).await.unwrap();
+    until_moved(&lab.client(0), "vole", &from).await;
     let impatient = lab.client(0).with_timeout(Duration::from_secs(2));
     assert!(impatient.wake("vole").await.is_err());
     reboot_keeps(&lab, "waking").await;
@@ -88,4 +90,25 @@ async fn machines_that_boot_from_one_snapshot_have_their_own_disks_clocks_and_ra
     lab.replace_every_host().await;
     retried(async || lab.client(0).wake("three").await).await;
     assert_eq!(lab.sh("three", "cat /dev/shm/file").await, "kept");
+}
+
+/// The guest's sync waits for the volume, and so never gets to the root disk.
+#[tokio::test]
+async fn a_guest_whose_volume_is_held_up_is_neither_saved_nor_rebooted_without_its_files() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    start_with_volume(&lab).await;
+    lab.sh("vole", "echo 0 | sudo tee /proc/sys/vm/dirty_writeback_centisecs; sync").await;
+    let hold = lab.tap.hold_writes("volumes/", Stage::Request);
+    lab.sh("vole", "echo precious | tee /volume/file file").await;
+    let (checkpoint, ()) = tokio::join!(client.checkpoint("vole"), async {
+        hold.caught_one().await;
+        assert_eq!(lab.sh("vole", "cat file").await, "precious");
+    });
+    assert_eq!(refusal(checkpoint), 503);
+    assert_eq!(refusal(client.call(&post("/v1/machines/vole/reboot")).await), 503);
+    lab.tap.stop_catching();
+    hold.release().await;
+    retried(async || client.suspend("vole").await).await;
+    reboot_keeps(&lab, "precious").await;
 }

@@ -74,13 +74,7 @@ async fn a_paused_server_thaws_with_its_clock_set_and_loses_nothing_with_its_pro
 async fn a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "--idle-timeout-ms 1000").await;
-    // Init stands still for as long as this program traces it.
-    let hold = "import ctypes, os, time\n\
-                SEIZE, INTERRUPT, ptrace = 0x4206, 0x4207, ctypes.CDLL(None).ptrace\n\
-                threads = map(int, os.listdir('/proc/1/task'))\n\
-                assert not any(ptrace(it, t, 0, 0) for t in threads for it in (SEIZE, INTERRUPT))\n\
-                open('/tmp/held', 'w')\n\
-                while os.path.exists('/tmp/held'): time.sleep(0.1)";
+    let hold = include_str!("hold_init.py");
     let start =
         "sudo python3 -c \"$0\" >/dev/null 2>&1 & until [ -e /tmp/held ]; do sleep 0.1; done";
     succeeds(lab.cli("exec vole -- sh -c").args([start, hold])).await;

@@ -1,0 +1,138 @@
+//! Having a guest write its caches to its disks, before it is saved or rebooted.
+//!
+//! Saved memory is no place for a file: a reboot, a write to the volume and a fork of a machine
+//! with a volume all drop that memory. So a save waits for the sync while data is moving, even past
+//! its deadline, and is otherwise refused.
+
+use std::sync::Arc;
+
+use roost_types::Instant;
+
+use super::Owner;
+use super::capture::Uncaptured;
+use super::sync_progress::{Progress, Sample, SyncProgress};
+use crate::calls::Priority;
+use crate::machine::gate::RequestGate;
+use crate::tuning::machine::{
+    IDLE_PAUSE_TIMEOUT, MAX_SYNCED_CALLS, REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL,
+    SYNC_HUNG_AFTER,
+};
+
+/// What a sync is for, which decides how long it is waited for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SyncFor {
+    /// A suspend, a checkpoint, a fork or a flush.
+    Save,
+    /// An idle sleep, which gives way to any message and is tried again later.
+    Idleness,
+    /// A move. It takes a hung guest as it is, and the next host keeps that guest running.
+    Move,
+    /// A reboot. It goes ahead without a hung guest's caches.
+    Reboot,
+}
+
+/// A sync that is over. Keep it until the guest has been captured.
+pub(super) struct Synced {
+    pub purpose: SyncFor,
+    /// The disks have every write that was made before this, unless the guest `is_hung`.
+    pub began: Instant,
+    pub is_hung: bool,
+    /// When the guest must have paused. A long sync puts that off.
+    pub by: Instant,
+    /// See [`MachineStatus::long_syncs`](crate::machine::status::MachineStatus::long_syncs).
+    long_sync: Option<Arc<()>>,
+}
+
+impl Synced {
+    /// Takes on a `later` sync for the same save.
+    pub fn replace_with(&mut self, later: Self) {
+        *self = Self { long_sync: later.long_sync.or(self.long_sync.take()), ..later };
+    }
+}
+
+impl Owner<'_> {
+    /// Waits until the guest has synced. It runs on meanwhile, and the gate is left as it is.
+    pub(super) async fn sync(
+        &self,
+        gate: &RequestGate,
+        purpose: SyncFor,
+        by: Instant,
+    ) -> Result<Synced, Uncaptured> {
+        let began = self.context.machines.env.now();
+        let mut synced = Synced { purpose, began, is_hung: false, by, long_sync: None };
+        let syncing = async {
+            tokio::select! {
+                biased;
+                done = gate.guest.flush_caches() => done.map_err(|error| self.uncaptured(error)),
+                outcome = self.watch_sync(&mut synced) => outcome,
+            }
+        };
+        let priority =
+            if purpose == SyncFor::Reboot { Priority::Reboot } else { Priority::Ordinary };
+        let outcome = self.unless_preempted(priority, self.while_flushing(syncing)).await;
+        outcome.map_err(Uncaptured::Refused)?.map(|()| synced)
+    }
+
+    /// A sync for a save, unless one was made for an earlier attempt at the same `call`. A guest
+    /// that never stops writing could otherwise make every attempt miss its deadline.
+    pub(super) async fn sync_for_call(
+        &mut self,
+        gate: &RequestGate,
+        call: Option<u64>,
+        by: Instant,
+    ) -> Result<Synced, Uncaptured> {
+        let purpose = SyncFor::Save;
+        if let Some(&(_, began)) = self.synced_calls.iter().find(|(it, _)| Some(*it) == call) {
+            return Ok(Synced { purpose, began, is_hung: false, by, long_sync: None });
+        }
+        let synced = self.sync(gate, purpose, by).await?;
+        if let Some(call) = call.filter(|_| synced.long_sync.is_some()) {
+            self.synced_calls.truncate(MAX_SYNCED_CALLS - 1);
+            self.synced_calls.push_front((call, synced.began));
+        }
+        Ok(synced)
+    }
+
+    /// Completes when a sync is no longer worth waiting for, and says whether to go on without it.
+    async fn watch_sync(&self, synced: &mut Synced) -> Result<(), Uncaptured> {
+        let (env, purpose, by) = (&self.context.machines.env, synced.purpose, synced.by);
+        let hung_after =
+            if purpose == SyncFor::Reboot { REBOOT_SYNC_HUNG_AFTER } else { SYNC_HUNG_AFTER };
+        let mut progress = SyncProgress::new(self.sample(), hung_after, self.spaces.memory.pages());
+        loop {
+            env.sleep(SYNC_CHECK_INTERVAL).await;
+            let now = env.now();
+            let is_late = now + SYNC_CHECK_INTERVAL > by;
+            match (progress.note(self.sample()), purpose) {
+                (_, SyncFor::Idleness) if is_late || !self.context.mailbox.is_empty() => break,
+                (_, SyncFor::Idleness) => {}
+                (Progress::Hung, SyncFor::Move | SyncFor::Reboot) => {
+                    synced.is_hung = true;
+                    return Ok(());
+                }
+                (Progress::Moving, _) if now + IDLE_PAUSE_TIMEOUT / 2 > by => {
+                    synced.by = now + IDLE_PAUSE_TIMEOUT;
+                    synced.long_sync = Some(self.context.status.long_syncs.clone());
+                }
+                _ if is_late => break,
+                _ => {}
+            }
+        }
+        metrics::counter!("roost_captures_abandoned_total").increment(1);
+        Err(Uncaptured::Refused(match self.spaces.holds_writes_back() {
+            true => self.not_saved("its guest's writes are waiting for the bucket"),
+            false => self.too_busy(),
+        }))
+    }
+
+    fn sample(&self) -> Sample {
+        Sample {
+            at: self.context.machines.env.now(),
+            written_pages: self.spaces.written_disk_pages(),
+            packs_uploaded: self.ownership.chunks.packs_uploaded(),
+            fetches: self.spaces.fetches(),
+            are_writes_held: self.spaces.holds_writes_back(),
+            is_reading: self.spaces.is_being_read(),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Whether a guest's sync is worth waiting for. There is no I/O here.
+
+use std::time::Duration;
+
+use roost_types::Instant;
+
+use crate::tuning::machine::{MIN_SYNCED_PAGES_PER_S, SYNC_CHECK_INTERVAL, SYNC_STALLED_AFTER};
+
+/// What the host can see of a sync at one moment.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub at: Instant,
+    pub written_pages: u64,
+    pub packs_uploaded: u64,
+    pub fetches: u64,
+    pub are_writes_held: bool,
+    pub is_reading: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Progress {
+    /// Data is on its way to the bucket.
+    Moving,
+    /// None is, and the guest may not be to blame.
+    Stalled,
+    /// The guest has been free to write, and has not.
+    Hung,
+}
+
+pub(super) struct SyncProgress {
+    last: Sample,
+    hung_after: Duration,
+    /// What is left of `hung_after`. Each page that is written gives some back.
+    time_left: Duration,
+    /// How many more pages do so. A guest whose sync never ends may have other writers for ever.
+    pages_left: u64,
+    moved_at: Option<Instant>,
+}
+
+impl SyncProgress {
+    pub fn new(first: Sample, hung_after: Duration, memory_pages: u64) -> Self {
+        // The cache fits in memory, and the sync shares the disks with the guest's programs.
+        let pages_left = 2 * memory_pages;
+        Self { last: first, hung_after, time_left: hung_after, pages_left, moved_at: None }
+    }
+
+    pub fn note(&mut self, now: Sample) -> Progress {
+        let last = std::mem::replace(&mut self.last, now);
+        let pages = (now.written_pages - last.written_pages).min(self.pages_left);
+        self.pages_left -= pages;
+        if pages > 0 || now.are_writes_held && now.packs_uploaded != last.packs_uploaded {
+            self.moved_at = Some(now.at);
+        }
+        let earned = Duration::from_secs(pages) / MIN_SYNCED_PAGES_PER_S;
+        self.time_left = (self.time_left + earned).min(self.hung_after);
+        if !(now.are_writes_held || now.is_reading && now.fetches == last.fetches) {
+            // If this look is late the host was not running, and perhaps nor was the guest.
+            let spent = (now.at - last.at).min(2 * SYNC_CHECK_INTERVAL);
+            self.time_left = self.time_left.saturating_sub(spent);
+        }
+        match self.moved_at {
+            _ if self.time_left.is_zero() => Progress::Hung,
+            Some(moved_at) if now.at - moved_at < SYNC_STALLED_AFTER => Progress::Moving,
+            _ => Progress::Stalled,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What is made of a minute in which the host holds the guest's writes back.
+    fn held_back(packs_per_look: u64) -> Progress {
+        let sample = |look: u32| Sample {
+            at: Instant::default() + look * SYNC_CHECK_INTERVAL,
+            written_pages: 0,
+            packs_uploaded: packs_per_look * u64::from(look),
+            fetches: 0,
+            are_writes_held: true,
+            is_reading: false,
+        };
+        let mut progress = SyncProgress::new(sample(0), Duration::from_secs(3), 1000);
+        (1..600).fold(Progress::Hung, |_, look| progress.note(sample(look)))
+    }
+
+    #[test]
+    fn a_guest_that_is_held_back_is_not_hung_and_is_waited_for_while_the_bucket_takes_packs() {
+        assert_eq!([held_back(0), held_back(1)], [Progress::Stalled, Progress::Moving]);
+    }
+}

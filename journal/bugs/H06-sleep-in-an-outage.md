@@ -1,0 +1,29 @@
+# H6. A Linux machine that went idle during an outage was shut until the bucket returned
+
+**State:** fixed
+
+## How it showed
+
+A machine with one unsynced write to its volume went idle while the bucket was frozen. Requests that needed
+no disk were refused until the bucket was back, against `ride-out`.
+
+## Cause
+
+The sleep closed the request gate, gave up on the sync after 2 s, and stopped QEMU. QEMU flushes its disks
+when it stops, so the guest stood still for as long as the volume could not be committed.
+
+## Fix
+
+The sync comes first, with the gate open, and the guest is stopped only once that is done; see
+[L8](L08-saves-lack-files.md). A write to the volume in the few milliseconds between the two can still make
+the stop wait for the bucket.
+
+## Tests
+
+`syncing::an_idle_guest_stays_awake_and_answers_at_once_while_its_sync_waits_for_the_bucket`, in the
+simulator. Without the fix the machine went to sleep unsynced. The simulator has no stop that waits, so it is
+the reproduction on real processes that shows the refusals. That now holds.
+
+## Cost
+
+Such a machine stays awake until the bucket is back.

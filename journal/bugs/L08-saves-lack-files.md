@@ -1,0 +1,62 @@
+# L8. A save of a Linux machine lacked files that were written before it
+
+**State:** fixed
+
+## How it showed
+
+With no fault, a checkpoint, a fork, a suspend and a reboot of a machine with a busy volume each succeeded
+without a file that had been written before the call. Four reproductions on real processes showed it, on a
+bucket that took 8 to 20 MiB a second.
+
+## Cause
+
+The driver gave the guest's sync 2 s and then captured it anyway, since the cache is saved with the memory.
+But a reboot drops that memory, and so do a fork of a machine with a volume and any later write to the
+volume. A reboot gave the sync the same 2 s, even while the host itself was holding the guest's writes back.
+
+## Fix
+
+The sync has moved from the driver to the owner, `crates/core/node/src/machine/owner/sync.rs`, which sees
+the disks. Every save and every reboot waits for it while data is moving, past the call's deadline if need
+be, and is otherwise refused with 503. So a sleeping machine has nothing left for a flush to do, and the
+order in which init syncs the two disks no longer matters.
+
+- A guest counts as hung only by time in which its host was not holding it back. Only a reboot drops a hung
+  guest's cache. Pages earn time only up to twice the guest's memory, or a guest whose sync never ends
+  could put a reboot off for ever by writing.
+- A call that outlasts its deadline is sent again. The owner remembers that its sync is done, and a reboot is
+  carried out only for a caller who is still waiting, so there is one sync and one reboot.
+- Init made a second sync for the host's repeats of one call. It now makes one.
+
+To refuse to move a hung guest too would have let any tenant hold up a drain. So a move takes it as it is,
+with its memory, and the next host starts it. It is not left asleep.
+
+Two things are as before. A write that a background process makes during the sync may be in the saved
+memory alone. And after a crash a machine is asleep with the memory of its last periodic flush, which makes
+no sync; that memory may hold a few seconds of writes that the crash was allowed to lose.
+
+## Tests
+
+In the simulator, `syncing::a_save_or_a_reboot_waits_for_a_sync_for_as_long_as_that_makes_progress`,
+`a_guest_whose_sync_waits_for_the_bucket_is_neither_saved_nor_rebooted_and_answers_on`,
+`a_suspend_syncs_again_for_a_request_that_was_answered_during_its_first_sync` and
+`a_guest_that_never_syncs_is_refused_every_save_but_is_moved_awake_and_can_be_rebooted`. Without the fix the
+saves succeeded with no sync done. `a_reboot_does_not_wait_for_ever_for_a_guest_that_writes_and_never_ends_its_sync`
+guards against a fault that the fix could bring. With a real guest, e2e
+`linux::reboot::a_guest_whose_volume_is_held_up_is_neither_saved_nor_rebooted_without_its_files`: without the
+fix the reboot killed the guest and got 502. The four reproductions hold.
+
+Two tests put to sleep a guest whose init could not run, which is now refused.
+`a_wedged_machine_is_revived_with_its_disks` moves it instead, and
+`a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards` holds init from its sync on. In two tests
+of the simulator the setup raced with the call, and lost under the new schedules.
+`a_flush_that_is_asked_for_succeeds_without_the_memory_of_a_busy_guest` now lets the guest become busy first,
+and `a_call_that_had_effect_is_not_then_refused_as_if_it_had_none` cuts the network once the call has arrived.
+
+## Cost
+
+A save or a reboot of a guest with much in its cache takes as long as the bucket needs for that, and may take
+over 10 s. Requests wait during a reboot's sync, and during a sleep's second one. A hung Linux guest can no
+longer be suspended, checkpointed or forked, and does not fall asleep. Like a hung probe, it holds up a host
+that is resigning, or that is leaving with no peer to take it. Its reboot takes 5 s and not 2. A reboot gets
+503 while the guest's writes wait for a bucket that is away. No format changed.

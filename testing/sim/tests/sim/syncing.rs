@@ -1,0 +1,163 @@
+//! Guests that cache their writes: no save is acknowledged before they have synced, and one that is
+//! refused leaves them reachable.
+
+use std::time::Duration;
+
+use roost_node::MachineState;
+use roost_sim::{Ask, BucketFault, Symptom, Trouble, Work, World, name};
+use roost_types::{Code, Epoch, Name, Settings};
+
+use crate::script::*;
+
+/// A guest that takes this long over each [`Work::Bulk`] writes some 8 MiB a second.
+const BULK_TIME: Duration = Duration::from_millis(500);
+/// A sync that has a write of this length to make never ends.
+const FOR_EVER: Duration = seconds(1_000_000);
+
+fn saves() -> [Ask; 4] {
+    [
+        Ask::Checkpoint,
+        Ask::Fork { child: name("child"), checkpoint: None },
+        Ask::Flush,
+        Ask::Suspend,
+    ]
+}
+
+async fn state(world: &World, name: &Name) -> MachineState {
+    let node = owner_and_others(world, name).0.node().expect("it has started");
+    node.machine(name.into()).await.expect("it exists").state
+}
+
+/// Each sync takes longer than a call is given, and the guest has as much again for the next.
+#[test]
+fn a_save_or_a_reboot_waits_for_a_sync_for_as_long_as_that_makes_progress() {
+    for ask in saves().into_iter().chain([Ask::Reboot]) {
+        scenario_times(2, hosts(2), async |world| {
+            let (name, _slow) = (&name("m"), world.trouble(Trouble::Guest));
+            let settings = Settings { memory_mib: 128, idle_timeout_ms: 0, ..Settings::default() };
+            world
+                .call(Ask::Create { settings, is_named: true }.of(name))
+                .await
+                .expect("it is free");
+            count(world, name).await.expect("all is well");
+            let guest = world.guests().remove(0);
+            guest.keep_caching(Work::Bulk, 24, BULK_TIME);
+            world.pass_ms(10).await;
+            world.call(ask.clone().of(name)).await.expect("data was moving");
+            assert_eq!(guest.syncs_done(), 1, "{ask:?}");
+            assert_eq!(epoch(world, name), Epoch(if matches!(ask, Ask::Reboot) { 2 } else { 1 }));
+        });
+    }
+}
+
+#[test]
+fn a_guest_whose_sync_waits_for_the_bucket_is_neither_saved_nor_rebooted_and_answers_on() {
+    scenario(hosts(2), async |world| {
+        let name = &create_with_volume(world).await;
+        count(world, name).await.expect("all is well");
+        let guest = world.guests().remove(0);
+        guest.cache(Work::Volume, 1, Duration::ZERO);
+        let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };
+        let held = world.break_bucket(held);
+        for ask in [Ask::Suspend, Ask::Reboot] {
+            assert_eq!(code(&world.call(ask.of(name)).await), Some(Code::Unavailable));
+            count(world, name).await.expect("it needs no bucket");
+        }
+        drop(held);
+        world.call(Ask::Reboot.of(name)).await.expect("all is well");
+        assert_eq!(guest.syncs_done(), 1);
+    });
+}
+
+#[test]
+fn an_idle_guest_stays_awake_and_answers_at_once_while_its_sync_waits_for_the_bucket() {
+    scenario(hosts(2), async |world| {
+        let (name, volume) = (&name("m"), name("v"));
+        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        let settings =
+            Settings { volume: Some(volume), idle_timeout_ms: 500, ..Settings::default() };
+        world.call(Ask::Create { settings, is_named: true }.of(name)).await.expect("it is free");
+        count(world, name).await.expect("all is well");
+        let guest = world.guests().remove(0);
+        guest.cache(Work::Volume, 1, Duration::ZERO);
+        let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };
+        let held = world.break_bucket(held);
+        for _ in 0..10 {
+            world.pass_ms(2000).await;
+            let asked = world.now();
+            count(world, name).await.expect("it needs no bucket");
+            assert!(world.now() - asked < seconds(1));
+        }
+        drop(held);
+        while state(world, name).await == MachineState::Running {
+            world.pass_ms(100).await;
+        }
+        assert_eq!(guest.syncs_done(), 1);
+    });
+}
+
+#[test]
+fn a_suspend_syncs_again_for_a_request_that_was_answered_during_its_first_sync() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let guest = world.guests().remove(0);
+        guest.keep_caching(Work::Disk, 1, seconds(1));
+        let (suspended, ()) = futures::join!(world.call(Ask::Suspend.of(name)), async {
+            world.pass_ms(500).await;
+            count(world, name).await.expect("the first sync holds no request up");
+        });
+        suspended.expect("all is well");
+        assert_eq!(guest.syncs_done(), 2);
+    });
+}
+
+#[test]
+fn a_guest_that_never_syncs_is_refused_every_save_but_is_moved_awake_and_can_be_rebooted() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 1000).await[0];
+        let ((owner, _), _hung) = (owner_and_others(world, name), world.trouble(Trouble::Guest));
+        world.guests()[0].cache(Work::Disk, 1, FOR_EVER);
+        for ask in saves() {
+            assert_eq!(code(&world.call(ask.of(name)).await), Some(Code::Unavailable));
+        }
+        world.pass_ms(20_000).await;
+        assert_eq!(state(world, name).await, MachineState::Running);
+
+        world.drain(&owner, true).await;
+        assert!(world.until(seconds(20), || world.oracle().counted("resumes") == 1).await);
+        world.pass_ms(100).await;
+        world.guests()[0].cache(Work::Disk, 1, FOR_EVER);
+        let asked = world.now();
+        world.call(Ask::Reboot.of(name)).await.expect("a hung guest is not waited for");
+        assert!(world.now() - asked < seconds(7));
+    });
+}
+
+#[test]
+fn a_reboot_does_not_wait_for_ever_for_a_guest_that_writes_and_never_ends_its_sync() {
+    for (work, time) in [(Work::Disk, Duration::from_millis(20)), (Work::Bulk, BULK_TIME)] {
+        scenario_times(2, hosts(1), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (asked, _hung) = (world.now(), world.trouble(Trouble::Guest));
+            world.guests()[0].cache(work, 10_000, time);
+            world.call(Ask::Reboot.of(name)).await.expect("its memory holds no such cache");
+            assert!(world.now() - asked < seconds(10));
+        });
+    }
+}
+
+#[test]
+fn a_guest_takes_connections_again_after_any_number_of_refused_suspends() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (guest, _busy) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+        guest.keep_busy(seconds(30));
+        guest.slow_resumes(seconds(30));
+        world.pass_ms(10).await;
+        for _ in 0..2 {
+            assert_eq!(code(&world.call(Ask::Suspend.of(name)).await), Some(Code::Unavailable));
+        }
+        world.pass_ms(60_000).await;
+        assert!(!guest.is_hung_up());
+    });
+}
