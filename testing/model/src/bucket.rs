@@ -42,8 +42,11 @@ impl Bucket {
         self.entries.iter().rfind(|entry| entry.key.log == log).copied()
     }
 
-    fn list(&self, log: Name) -> Option<Key> {
-        self.last(log).map(|last| last.key)
+    /// The last key in a listing. One that `began` at an earlier step misses what has been made
+    /// since, as well as what has been deleted.
+    fn list(&self, log: Name, began: Option<Record>) -> Option<Key> {
+        let keys = self.entries.iter().map(|entry| entry.key);
+        keys.rev().find(|&key| key.log == log && began.is_none_or(|last| key <= last.key))
     }
 
     /// A write with `If-None-Match`. False if it is refused.
@@ -115,10 +118,24 @@ pub enum Read {
 }
 
 impl Read {
+    /// The log that its next call lists, if that is a listing.
+    pub fn lists(&self) -> Option<Name> {
+        match self {
+            Self::List(log) => Some(*log),
+            Self::Get(_) => None,
+            Self::ListAgain(fence_entry) => Some(fence_entry.key.log),
+        }
+    }
+
     /// Makes one call. Gives the tail, or that there is none, once that is known.
-    pub fn step(&mut self, world: &World, bucket: &Bucket) -> Option<Option<Record>> {
+    pub fn step(
+        &mut self,
+        world: &World,
+        bucket: &Bucket,
+        began: Option<Record>,
+    ) -> Option<Option<Record>> {
         *self = match *self {
-            Self::List(log) => match bucket.list(log) {
+            Self::List(log) => match bucket.list(log, began) {
                 Some(key) => Self::Get(key),
                 None => return Some(None),
             },
@@ -139,7 +156,7 @@ impl Read {
                 found => return Some(found),
             },
             Self::ListAgain(fence_entry)
-                if bucket.list(fence_entry.key.log) == Some(fence_entry.key) =>
+                if bucket.list(fence_entry.key.log, began) == Some(fence_entry.key) =>
             {
                 return Some(Some(fence_entry));
             }
@@ -191,8 +208,18 @@ impl Write {
         }
     }
 
+    /// The log that its next call lists, if that is a listing.
+    pub fn lists(&self) -> Option<Name> {
+        (self.next == Call::Confirm).then_some(self.record.key.log)
+    }
+
     /// Makes one call. Gives whether the entry counts as written, once that is known.
-    pub fn step(&mut self, world: &World, bucket: &mut Bucket) -> Option<bool> {
+    pub fn step(
+        &mut self,
+        world: &World,
+        bucket: &mut Bucket,
+        began: Option<Record>,
+    ) -> Option<bool> {
         let key = self.record.key;
         let is_ours = |found: Record| {
             found == self.record
@@ -204,7 +231,7 @@ impl Write {
             Call::Put if world.upholds(Safeguard::ReadBack) => Call::ReadBack,
             Call::ReadBack if bucket.get(key).is_some_and(is_ours) => Call::Confirm,
             Call::Put | Call::ReadBack => return Some(false),
-            Call::Confirm => return Some(bucket.list(key.log) == Some(key)),
+            Call::Confirm => return Some(bucket.list(key.log, began) == Some(key)),
         };
         (self.next == Call::Confirm && !self.confirms).then_some(true)
     }

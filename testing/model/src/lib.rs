@@ -3,7 +3,8 @@
 //! There is one model: the fence, the lease, takeover, the second claim, the volume, checkpoints,
 //! forks and collection are always all there. A [`World`] only bounds it, by saying which
 //! operations each host may begin and how many. A step is one call to the bucket, so a host can be
-//! paused between any two, for any time. Writes time out and land late, and so do deletes.
+//! paused between any two, for any time. Writes time out and land late, and so do deletes. In
+//! some worlds a listing takes two steps, and misses whatever changes between them.
 //!
 //! | here | models |
 //! | --- | --- |

@@ -11,6 +11,8 @@ pub enum Safeguard {
     TakerConfirms,
     /// So does whoever reads a fence entry as the tail.
     ReaderListsAgain,
+    /// A listing that took as long as the delete delay does not show where a log ends.
+    SlowListingIsRepeated,
     /// A refused write is read back, since an earlier copy of it may be what is in the way.
     ReadBack,
     /// What is read back counts as one's own only if it has one's nonce.

@@ -108,6 +108,8 @@ pub struct World {
     pub has_shortcuts: bool,
     /// Whether clearing a tombstone redacts the entries that stay.
     pub redacts: bool,
+    /// Whether a listing of a log may span other steps, and so be of no one instant.
+    pub has_slow_listings: bool,
     /// How many writes of entries may time out.
     pub timeouts: u8,
     /// What must be seen to happen.
@@ -144,6 +146,8 @@ pub enum Action {
 pub enum Luck {
     Answered,
     TimesOut,
+    /// The call is a listing, which only begins.
+    Lingers,
 }
 
 impl World {
@@ -185,6 +189,8 @@ impl World {
             }
             Action::Call(id, Luck::Answered) => Turn::of(self, fleet, id).step()?,
             Action::Call(id, Luck::TimesOut) => Turn::of(self, fleet, id).time_out()?,
+            Action::Call(id, Luck::Lingers) => Turn::of(self, fleet, id).begin_listing()?,
+            Action::VolumeCall(_, Luck::Lingers) => return None,
             Action::VolumeCall(id, Luck::Answered) => Turn::of(self, fleet, id).step_volume()?,
             Action::VolumeCall(id, Luck::TimesOut) => {
                 Turn::of(self, fleet, id).time_out_volume()?
@@ -230,14 +236,17 @@ impl Model for World {
 
     fn actions(&self, fleet: &Fleet, actions: &mut Vec<Action>) {
         let bucket = &fleet.bucket;
-        let lucks = [Luck::Answered, Luck::TimesOut];
-        let lucks = &lucks[..1 + usize::from(bucket.timeouts < self.timeouts)];
+        let lucks = [
+            Some(Luck::Answered),
+            (bucket.timeouts < self.timeouts).then_some(Luck::TimesOut),
+            self.has_slow_listings.then_some(Luck::Lingers),
+        ];
         for (id, (host, role)) in (0..).zip(fleet.hosts.iter().zip(&self.hosts)) {
             let is_idle = host.task == Task::Idle;
             let has_more = usize::from(host.ops_begun) < role.first.len() + usize::from(role.count);
             let ops = role.ops.iter().filter(|&&op| has_more && (is_idle || op == Op::WriteVolume));
             let is_committing = host.volume.is_some_and(|volume| volume.commit.is_some());
-            for &luck in lucks {
+            for luck in lucks.into_iter().flatten() {
                 actions.extend(ops.clone().map(|&op| Action::Begin(id, op, luck)));
                 actions.extend((!is_idle).then_some(Action::Call(id, luck)));
                 actions.extend(is_committing.then_some(Action::VolumeCall(id, luck)));

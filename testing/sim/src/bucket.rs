@@ -33,7 +33,8 @@ pub struct BucketFault {
 impl BucketFault {
     /// Whether no host gets an answer. Such an outage must cost none of them its lease.
     pub fn is_outage(&self) -> bool {
-        self.process.is_none() && self.percent == 100 && !self.symptom.is_slowness()
+        let is_mild = self.symptom.is_slowness() || self.symptom.is_of_logs();
+        self.process.is_none() && self.percent == 100 && !is_mild
     }
 }
 
@@ -54,9 +55,17 @@ pub enum Symptom {
     AnswerLost,
     /// It is reported as a failure, and has effect up to this many milliseconds later.
     Late(u64),
+    /// If it is a write to a log, it cannot be sent.
+    NoLogWrites,
+    /// If it is a listing of a log, it takes this many milliseconds longer.
+    SlowLogListings(u64),
 }
 
 impl Symptom {
+    fn is_of_logs(self) -> bool {
+        matches!(self, Self::NoLogWrites | Self::SlowLogListings(_))
+    }
+
     fn is_slowness(self) -> bool {
         matches!(self, Self::Slow(_) | Self::Delayed(..))
     }
@@ -92,7 +101,17 @@ fn at_once<T>(call: impl Future<Output = T>) -> T {
     call.now_or_never().expect("a store in memory never waits")
 }
 
+fn is_in_a_log(key: &str) -> bool {
+    key.starts_with("machines/") || key.starts_with("volumes/")
+}
+
 impl Remote {
+    fn symptom_of_logs(&self) -> Option<Symptom> {
+        let faults = self.world.bucket_faults.lock();
+        let own = faults.values().filter(|it| it.process.is_none_or(|it| it == self.process));
+        own.map(|fault| fault.symptom).find(|symptom| symptom.is_of_logs())
+    }
+
     fn symptom(&self, key: &str) -> Option<Symptom> {
         let world = &self.world;
         if !world.throttle.lock().admits(world.now()) {
@@ -103,6 +122,7 @@ impl Remote {
         let mut applying = faults.values().filter(|fault| {
             fault.process.is_none_or(|process| process == self.process)
                 && !(fault.spares_leases && key.starts_with("leases/"))
+                && !fault.symptom.is_of_logs()
         });
         // An outage is for all, even for a host that had a milder fault before it began.
         let outage = applying.clone().find(|fault| fault.is_outage());
@@ -159,7 +179,8 @@ impl Remote {
                 back += Duration::from_millis(back_ms);
             }
             Some(Symptom::Late(ms)) => lateness = Some(world.chance.millis(0..ms)),
-            Some(Symptom::AnswerLost) | None => {}
+            Some(Symptom::AnswerLost | Symptom::NoLogWrites | Symptom::SlowLogListings(_))
+            | None => {}
         }
         if symptom.is_some_and(Symptom::is_slowness) {
             self.note_hindrance(key, Hindrance::Delay { there, back });
@@ -206,6 +227,9 @@ impl Backend for Remote {
         body: Vec<Bytes>,
         condition: Condition,
     ) -> Result<ETag, StoreError> {
+        if is_in_a_log(key) && self.symptom_of_logs() == Some(Symptom::NoLogWrites) {
+            return Err(StoreError::Unreachable("connection refused".into()));
+        }
         let (owned, writer) = (key.to_owned(), self.process);
         if !key.starts_with("leases/") {
             self.world.next_writer.lock().take().map(|next_writer| next_writer.send(writer));
@@ -223,7 +247,7 @@ impl Backend for Remote {
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
         let (owned, after) = (prefix.to_owned(), after.map(str::to_owned));
         let lister = self.process;
-        self.call(prefix, 0, move |world| {
+        let listing = self.call(prefix, 0, move |world| {
             let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
             let unlisted_percent = *world.unlisted_lease_percent.lock();
             if owned == "leases/" && unlisted_percent > 0 {
@@ -235,11 +259,20 @@ impl Backend for Remote {
             if page.objects.len() > MANY_PAGES * world.setup.listing_page {
                 world.oracle().listing_is_long(&owned);
             }
-            page.more |= page.objects.len() > world.setup.listing_page;
-            page.objects.truncate(world.setup.listing_page);
             Ok(page)
-        })
-        .await
+        });
+        let (mut page, world) = (listing.await?, &self.world);
+        // A store may read the names first and each object's size later. Its listing of a log then
+        // misses both an entry that is deleted meanwhile, and the one that is made in its stead.
+        if is_in_a_log(prefix) {
+            if let Some(Symptom::SlowLogListings(ms)) = self.symptom_of_logs() {
+                world.pass_ms(ms).await;
+            }
+            page.objects.retain(|it| at_once(world.store.get(&it.key, Part::Whole)).is_ok());
+        }
+        page.more |= page.objects.len() > world.setup.listing_page;
+        page.objects.truncate(world.setup.listing_page);
+        Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -2,19 +2,20 @@
 //!
 //! A record may refer only to its own commit's packs and to packs that the record before it
 //! referred to. So once a committed record has dropped a pack, no later one can need it, and it may
-//! be deleted by anyone, however late. Entries that end a generation are never deleted.
+//! be deleted by anyone, however late. Entries that end a generation are never deleted, and the
+//! others not at once: see [`crate::listing`].
 //!
 //! So that they do not keep a deleted machine's settings for ever, collection *redacts* them: it
 //! replaces each record with [`Record::redacted`]. It does the same to the entries that stay
 //! because forks read their chunks. The key exists throughout, so the fence holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_chunks::PackId;
 use roost_store::{Class, Condition, StoreError};
 use roost_types::codec::DecodeError;
-use roost_types::{LogName, Name, Position};
+use roost_types::{Instant, LogName, Name, Position};
 use tokio::sync::mpsc;
 
 use crate::entry::{self, FILLER, Suffix};
@@ -22,7 +23,10 @@ use crate::index::Intent;
 use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG, fence_entries};
 use crate::log::{Fenced, Tail};
 use crate::record::{Birth, Record, State, Tombstone, Volume, follows};
-use crate::tuning::{DELETE_DELAY, FIRST_READ_BYTES, MAX_QUEUED_DELETES, OBJECTS_AT_ONCE};
+use crate::tuning::{
+    DELETE_DELAY, DELETE_WINDOW, DELETES_PER_WINDOW, FIRST_READ_BYTES, MAX_QUEUED_DELETES,
+    OBJECTS_AT_ONCE,
+};
 use crate::{Fence, FenceError};
 
 /// The most keys that S3 deletes in one call.
@@ -35,20 +39,24 @@ pub struct DeleteQueue(mpsc::Sender<PackId>);
 impl DeleteQueue {
     /// Starts the task that empties the queue.
     pub fn start(fence: Fence) -> Self {
-        let (sender, mut receiver) = mpsc::channel::<PackId>(MAX_QUEUED_DELETES);
-        fence.env.clone().spawn(async move {
-            let mut packs = Vec::new();
-            while receiver.recv_many(&mut packs, MAX_QUEUED_DELETES).await > 0 {
-                fence.env.sleep(DELETE_DELAY).await;
-                for batch in std::mem::take(&mut packs).chunks(DELETE_BATCH) {
-                    while let Err(error) = fence.delete(batch).await {
-                        tracing::debug!(%error, "deleting dropped packs failed");
-                        fence.env.sleep(DELETE_DELAY).await;
-                    }
+        let (sender, receiver) = mpsc::channel::<PackId>(MAX_QUEUED_DELETES);
+        fence.env.clone().spawn(Self::empty(fence, receiver));
+        Self(sender)
+    }
+
+    async fn empty(fence: Fence, mut receiver: mpsc::Receiver<PackId>) {
+        let (mut packs, mut recent) = (Vec::new(), RecentDeletes::default());
+        while !packs.is_empty() || receiver.recv_many(&mut packs, 1).await > 0 {
+            let room = MAX_QUEUED_DELETES - packs.len();
+            packs.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(room));
+            fence.env.sleep(DELETE_DELAY).await;
+            for batch in recent.admit(&mut packs, fence.env.now()).chunks(DELETE_BATCH) {
+                while let Err(error) = fence.delete(batch).await {
+                    tracing::debug!(%error, "deleting dropped packs failed");
+                    fence.env.sleep(DELETE_DELAY).await;
                 }
             }
-        });
-        Self(sender)
+        }
     }
 
     /// Has `packs` deleted soon.
@@ -61,6 +69,31 @@ impl DeleteQueue {
     }
 }
 
+/// When entries of each log were let go, within the last [`DELETE_WINDOW`].
+#[derive(Default)]
+struct RecentDeletes(BTreeMap<LogName, Vec<Instant>>);
+
+impl RecentDeletes {
+    /// Takes from `packs` those that may be deleted now. A busy log's entries must wait.
+    fn admit(&mut self, packs: &mut Vec<PackId>, now: Instant) -> Vec<PackId> {
+        self.0.retain(|_, times| {
+            times.retain(|&time| now < time + DELETE_WINDOW);
+            !times.is_empty()
+        });
+        let is_busy =
+            |log: &LogName| self.0.get(log).is_some_and(|times| times.len() >= DELETES_PER_WINDOW);
+        let (waiting, admitted): (_, Vec<_>) = std::mem::take(packs)
+            .into_iter()
+            .partition(|pack| pack.side.is_none() && is_busy(&pack.log));
+        *packs = waiting;
+        let entries = admitted.iter().filter(|pack| pack.side.is_none());
+        for log in BTreeSet::from_iter(entries.map(|entry| &entry.log)) {
+            self.0.entry(log.clone()).or_default().push(now);
+        }
+        admitted
+    }
+}
+
 /// Among a log's `objects`, those that the living thing in `record` has no use for: what a crash
 /// left undeleted, and what failed or late writes left behind.
 pub fn garbage(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId> {
@@ -70,6 +103,13 @@ pub fn garbage(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId
     garbage.retain(|pack| {
         pack.side != Some(PROGRESS_TAG) || pack.position.generation < record.next().generation
     });
+    garbage
+}
+
+/// The [`garbage`] of earlier writers. The present one deletes its own, at its own pace.
+fn fenced_garbage(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId> {
+    let mut garbage = garbage(log, record, objects);
+    garbage.retain(|pack| pack.position.generation < record.next().generation);
     garbage
 }
 
@@ -115,6 +155,15 @@ impl Fence {
         Ok(())
     }
 
+    /// Deletes `packs`, which a fence entry follows. That may be so new that a listing which is
+    /// under way misses it, and must then show the entry before it.
+    async fn delete_fenced(&self, packs: &[PackId]) -> Result<(), FenceError> {
+        if packs.iter().any(|pack| pack.side.is_none()) {
+            self.env.sleep(DELETE_DELAY).await;
+        }
+        self.delete(packs).await
+    }
+
     /// Collects what is left of the life that began at `intent`, which `tail` shows to be over.
     pub async fn collect_life(
         &self,
@@ -122,7 +171,13 @@ impl Fence {
         tail: &Tail,
     ) -> Result<Collected, FenceError> {
         let mut collected = Collected { done: true, parent: None };
-        if let Some((position, birth, tombstone)) = self.find_tombstone(intent, tail).await? {
+        // If the name lives again, the tail's listing may be older than the tombstone.
+        let mut tail = tail.clone();
+        if tail.record.birth().is_some() {
+            let log = self.log(intent.log.clone());
+            tail.objects = log.objects(intent.position, Class::Background).await?;
+        }
+        if let Some((position, birth, tombstone)) = self.find_tombstone(intent, &tail).await? {
             assert!(birth.position < position, "a tombstone follows the birth that it ends");
             let name = &intent.log.name;
             let mut pinned = Vec::new();
@@ -132,7 +187,7 @@ impl Fence {
                 }
             }
             let kept = pinned.iter().flat_map(|share| share.packs(&intent.log)).collect();
-            self.delete(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
+            self.delete_fenced(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
             if let Some(origin) = &tombstone.origin
                 && !pinned.iter().any(|share| share.inherits)
             {
@@ -243,7 +298,7 @@ impl Fence {
             let claimed = log.claim(Some(&record), record.epoch, free, class).await;
             record = claimed.map_err(|Fenced| StoreError::Busy)?.last().clone();
         }
-        self.delete(&garbage(log.name(), &record, &objects)).await
+        self.delete_fenced(&fenced_garbage(log.name(), &record, &objects)).await
     }
 
     /// The tombstone of what was born at `intent`: the first one after it. None if nothing was

@@ -5,9 +5,10 @@
 //! is one share, which is open for as long as nothing follows that fence entry.
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
-use roost_store::Class;
-use roost_types::{Epoch, Kind, LogName, Name, Position, Shape};
+use roost_store::{Class, StoreError};
+use roost_types::{Epoch, Instant, Kind, LogName, Name, Position, Shape};
 
 use crate::fork::share_of;
 use crate::log::{Fenced, Writer};
@@ -63,13 +64,24 @@ impl Fence {
         .await
     }
 
-    /// Deletes the image that has this name, and returns its tombstone. Its packs stay for as long
-    /// as a machine has them pinned.
-    pub async fn delete_image(&self, name: &Name) -> Result<Option<Record>, FenceError> {
-        let log = self.log(LogName::image(name));
+    /// Deletes the image that has this name before `deadline`, and returns its tombstone. However
+    /// long that takes, it spares any later image of the name. The packs stay for as long as a
+    /// machine has them pinned.
+    pub async fn delete_image(
+        &self,
+        name: &Name,
+        deadline: Instant,
+    ) -> Result<Option<Record>, FenceError> {
+        let (log, meant) = (self.log(LogName::image(name)), OnceLock::new());
         log.retry_claim(|| async {
             let Some(tail) = log.tail(CLASS).await? else { return Ok(Ok(None)) };
             let Some(image) = tail.record.image() else { return Ok(Ok(None)) };
+            if meant.get().is_none() && self.env.now() >= deadline {
+                return Err(StoreError::Busy.into());
+            }
+            if *meant.get_or_init(|| image.birth) != image.birth {
+                return Ok(Ok(None));
+            }
             let tombstone = State::Tombstone(image.tombstone(log.name()));
             let claimed = log.claim(Some(&tail.record), Epoch::default(), tombstone, CLASS).await;
             Ok(claimed.map(|writer| Some(writer.last().clone())))

@@ -1,15 +1,87 @@
-//! What the keys in a listing of a log show, without any of the objects being read.
+//! Listing a log, and what the keys show without any of the objects being read.
+//!
+//! A listing is sure to show only what exists from its beginning to its end. It can miss both the
+//! last entry, if that is deleted meanwhile, and the one that replaced it. So entries are deleted
+//! late, and a reader times its listings.
+//!
+//! - Every entry stays for [`DELETE_DELAY`] after it has been replaced. So a listing that took less
+//!   shows the entry that was last when it began.
+//! - So a slower listing can miss the end only if a batch of deletes is made up while it runs. A
+//!   writer makes few of those in a [`DELETE_WINDOW`]. Anyone else deletes only what a fence entry
+//!   follows, and the next listing shows that entry. So one of [`SLOW_LISTINGS`] reaches the end.
 
 use std::collections::BTreeSet;
 
 use roost_chunks::PackId;
-use roost_types::Position;
+use roost_store::{Class, StoreError};
+use roost_types::{Instant, Position};
+
+use crate::FenceError;
+use crate::log::Log;
+use crate::tuning::{DELETE_DELAY, DELETE_WINDOW, SLOW_LISTINGS, held_for};
 
 /// The side tag of a progress mark. Like any side pack, it shows that the entry before it landed.
 pub(crate) const PROGRESS_TAG: u64 = 0;
 /// The side tag of an empty object which says that the damaged entry at its position may be a fence
 /// entry.
 pub(crate) const MAY_FENCE_TAG: u64 = 1;
+
+impl Log {
+    /// Every entry and side pack at `from` or later, in order. If the log is being written, its
+    /// last entries may be missing.
+    pub async fn objects(&self, from: Position, class: Class) -> Result<Vec<PackId>, FenceError> {
+        Ok(self.list(from, class).await?.0)
+    }
+
+    /// The same, and certain to reach the entry that was last when the call began.
+    pub(crate) async fn objects_to_end(
+        &self,
+        mut from: Position,
+        class: Class,
+    ) -> Result<Vec<PackId>, FenceError> {
+        let (mut objects, mut beginnings) = (Vec::<PackId>::new(), Vec::new());
+        while beginnings.len() < 2 * SLOW_LISTINGS {
+            let (listed, began) = self.list(from, class).await?;
+            objects.retain(|object| object.position <= from);
+            objects.extend(listed);
+            objects.sort();
+            objects.dedup();
+            beginnings.push(began);
+            let were_within = |count: usize, delay| {
+                let first = beginnings.iter().nth_back(count - 1);
+                first.is_some_and(|&first| self.fence.env.now() < first + held_for(delay))
+            };
+            if were_within(1, DELETE_DELAY) || were_within(SLOW_LISTINGS, DELETE_WINDOW) {
+                return Ok(objects);
+            }
+            // Only the end is in doubt, and a long history may be what took the time.
+            from = last_entry(&objects).unwrap_or(from);
+        }
+        Err(StoreError::Busy.into())
+    }
+
+    /// Whether the entry at `position` was the end of the log when the call began.
+    pub(crate) async fn ends_at(
+        &self,
+        position: Position,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        Ok(last_entry(&self.objects_to_end(position, class).await?) == Some(position))
+    }
+
+    async fn list(
+        &self,
+        from: Position,
+        class: Class,
+    ) -> Result<(Vec<PackId>, Instant), FenceError> {
+        // A listing begins after the key that it is given, and this sorts just before `from`.
+        let (prefix, key) = (self.name().prefix(), self.entry(from).key());
+        let before = (from != Position::default()).then(|| &key[..key.len() - 1]);
+        let (listed, began) = self.fence.bucket.list_rest_timed(&prefix, before, class).await?;
+        let objects = listed.iter().filter_map(|object| PackId::parse(&object.key));
+        Ok((objects.filter(|object| object.position >= from).collect(), began))
+    }
+}
 
 /// The last entry of each generation, which is its fence entry if it has one yet, and any damaged
 /// entry that may be a fence entry.

@@ -9,7 +9,8 @@
 //! 1. An entry that changes the writer is never deleted. It sits exactly where the old writer's
 //!    next commit would go, and so refuses that commit for ever.
 //! 2. A taker, who may have aimed at an ordinary entry's position, confirms afterwards that what it
-//!    created is the end of the log. So does whoever reads such a claim.
+//!    created is the end of the log. So does whoever reads such a claim. [`crate::listing`] says
+//!    when a listing shows that.
 
 use bytes::Bytes;
 use roost_chunks::PackId;
@@ -64,25 +65,6 @@ impl Log {
         PackId { log: self.name.clone(), position, side: None }
     }
 
-    /// Every entry and side pack at `from` or later, in order.
-    pub async fn objects(&self, from: Position, class: Class) -> Result<Vec<PackId>, FenceError> {
-        // A listing begins after the key that it is given, and this sorts just before `from`.
-        let key = self.entry(from).key();
-        let before = (from != Position::default()).then(|| &key[..key.len() - 1]);
-        let listed = self.fence.bucket.list_rest(&self.name.prefix(), before, class).await?;
-        let objects = listed.iter().filter_map(|object| PackId::parse(&object.key));
-        Ok(objects.filter(|object| object.position >= from).collect())
-    }
-
-    /// Whether the entry at `position` is the end of the log.
-    pub(crate) async fn ends_at(
-        &self,
-        position: Position,
-        class: Class,
-    ) -> Result<bool, FenceError> {
-        Ok(last_entry(&self.objects(position, class).await?) == Some(position))
-    }
-
     /// The last entry as of some moment during the call, unless the log is empty.
     pub async fn tail(&self, class: Class) -> Result<Option<Tail>, FenceError> {
         self.tail_from(Position::default(), class).await
@@ -102,8 +84,6 @@ impl Log {
 
     /// The last entry, unless the log has not got as far as `from`. Fence entries stay for ever, so
     /// only this costs the same however long a history the name has.
-    ///
-    /// An entry is deleted only once a later one exists, so an ascending listing cannot miss both.
     pub async fn tail_from(
         &self,
         from: Position,
@@ -111,7 +91,7 @@ impl Log {
     ) -> Result<Option<Tail>, FenceError> {
         let mut overtaken = None;
         for _ in 0..TAIL_ATTEMPTS {
-            let objects = self.objects(from, class).await?;
+            let mut objects = self.objects_to_end(from, class).await?;
             let Some(last) = last_entry(&objects) else { return Ok(None) };
             let Some(record) = self.read(last, class).await? else { continue };
             // A record is redacted only after its tombstone, and a side object is written only
@@ -129,7 +109,17 @@ impl Log {
             // Since the listing, that entry may have been collected and its position taken by a
             // paused taker's doomed claim. Nothing may be built on one of those.
             let is_doubtful = record.is_fence && last != Position::default();
-            if !is_doubtful || self.ends_at(last, class).await? {
+            let is_end = match record.state {
+                _ if !is_doubtful => true,
+                // The first listing may lack fence entries that were made while it ran, and the
+                // reader of a tombstone looks for earlier lives among them.
+                State::Tombstone(_) => {
+                    objects = self.objects_to_end(from, class).await?;
+                    last_entry(&objects) == Some(last)
+                }
+                _ => self.ends_at(last, class).await?,
+            };
+            if is_end {
                 return Ok(Some(Tail { record, objects }));
             }
         }

@@ -34,7 +34,8 @@ const RECOVERY_TIME: Duration = fraction(LEASE_TERM, 12, 25);
 /// A lease is kept no longer once the threads that serve requests have been stuck for this long.
 pub const MAX_STALL: Duration = Duration::from_secs(6);
 
-/// For how long a holder relies on a term or a ride-out that others count on their own clocks.
+/// For how long a host relies on a term, a ride-out or a delay that others count on their own
+/// clocks.
 pub const fn held_for(span: Duration) -> Duration {
     fraction(span, 100 - 2 * CLOCK_ERROR_PERCENT, 100)
 }
@@ -131,11 +132,19 @@ pub const OBJECTS_AT_ONCE: usize = 4;
 
 // Garbage collection.
 
-/// How long a dropped pack stays, so that readers that are under way seldom miss it. Safety does
-/// not rest on this.
+/// How long a dropped pack stays. Safety rests on this: a listing that takes less cannot miss the
+/// entry that was last when it began.
 pub const DELETE_DELAY: Duration = Duration::from_secs(2);
+/// A writer deletes entries of its log in at most so many batches in any [`DELETE_WINDOW`].
+pub const DELETES_PER_WINDOW: usize = 2;
+/// So many listings within one [`DELETE_WINDOW`] cannot all miss the end of a log. Each batch can
+/// spoil one, and a fence entry one more.
+pub const SLOW_LISTINGS: usize = DELETES_PER_WINDOW + 2;
+/// This has room for [`SLOW_LISTINGS`] that each need all their tries.
+pub const DELETE_WINDOW: Duration = Duration::from_secs(40);
+const _: () = assert!(allows_for_clocks(DELETE_DELAY) && allows_for_clocks(DELETE_WINDOW));
 /// Beyond this many, dropped packs are left for the sweep at their log's next change of owner.
-pub const MAX_QUEUED_DELETES: usize = 100_000;
+pub const MAX_QUEUED_DELETES: usize = 250_000;
 
 // Damage.
 

@@ -51,6 +51,16 @@ impl Ranking<'_> {
         takers
     }
 
+    /// The takers that could resume the machine's memory, if this host could not.
+    pub fn takers_for_its_memory(self, name: &Name) -> Vec<Member> {
+        let (settings, platform) = self.describe(name);
+        let loses_memory = |it: &Summary| Fit::of(settings.memory_mib, platform, it).loses_memory;
+        if platform.is_none() || !loses_memory(&self.machines.summary()) {
+            return Vec::new();
+        }
+        self.takers(name).filter(|taker| !loses_memory(&taker.summary)).collect()
+    }
+
     /// The hosts that could run the machine `name` if they had room, best first.
     pub fn eligible(self, name: &Name) -> impl Iterator<Item = Member> {
         self.eligible_with(name, self.describe(name).0.needs())

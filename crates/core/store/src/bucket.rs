@@ -233,8 +233,23 @@ impl Bucket {
         after: Option<&str>,
         class: Class,
     ) -> Result<Page, StoreError> {
-        let call = Call::new(Operation::List, class, 0);
-        self.call_with_retries(call, || self.backend.list(prefix, after)).await
+        Ok(self.list_page(prefix, after, class).await?.0)
+    }
+
+    /// One page, and when the attempt that got it was sent.
+    async fn list_page(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        class: Class,
+    ) -> Result<(Page, Instant), StoreError> {
+        let attempt = || -> Attempt<'_, _> {
+            Box::pin(async move {
+                let sent = self.env.now();
+                Ok((self.backend.list(prefix, after).await?, sent))
+            })
+        };
+        self.call_with_retries(Call::new(Operation::List, class, 0), attempt).await
     }
 
     /// Lists every key under `prefix`.
@@ -249,14 +264,26 @@ impl Bucket {
         after: Option<&str>,
         class: Class,
     ) -> Result<Vec<Listed>, StoreError> {
-        let mut all: Vec<Listed> = Vec::new();
+        Ok(self.list_rest_timed(prefix, after, class).await?.0)
+    }
+
+    /// The same, and a moment before the store began to list. A listing is of no one instant: it is
+    /// sure to show only what existed from then until now.
+    pub async fn list_rest_timed(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        class: Class,
+    ) -> Result<(Vec<Listed>, Instant), StoreError> {
+        let (mut all, mut began): (Vec<Listed>, _) = (Vec::new(), None);
         loop {
             let after = all.last().map(|last| last.key.as_str()).or(after);
-            let page = self.list(prefix, after, class).await?;
+            let (page, sent) = self.list_page(prefix, after, class).await?;
+            let began = *began.get_or_insert(sent);
             let done = !page.more || page.objects.is_empty();
             all.extend(page.objects);
             if done {
-                return Ok(all);
+                return Ok((all, began));
             }
         }
     }

@@ -9,7 +9,7 @@ mod owner;
 use crate::bucket::{Bucket, Pin, Read, Write, insert};
 use crate::promise::Ledger;
 use crate::record::{Birth, Deeds, HostId, Key, Machine, Name, Record, Resume};
-use crate::{Fleet, Op, World};
+use crate::{Fleet, Op, Safeguard, World};
 
 const MAX_OPS: u8 = 12;
 
@@ -17,6 +17,8 @@ const MAX_OPS: u8 = 12;
 pub struct Host {
     pub ops_begun: u8,
     pub task: Task,
+    /// The entry that was the last of its log when the task's listing began, if one is under way.
+    pub listing: Option<Record>,
     /// Its latest lease, unless that is its first, which has the host's own number.
     pub new_lease: Option<HostId>,
     /// The last entry that it committed, while it believes that it owns the machine.
@@ -144,15 +146,34 @@ impl<'a> Turn<'a> {
         Some(())
     }
 
+    /// Begins the task's next call, if that is a listing, and leaves its end to a later step.
+    pub fn begin_listing(&mut self) -> Option<()> {
+        let log = match &self.host.task {
+            Task::Reading(read, _) => read.lists(),
+            Task::Writing(write, _) => write.lists(),
+            _ => None,
+        };
+        self.host.listing.is_none().then_some(())?;
+        self.host.listing = Some(self.bucket.last(log?)?);
+        Some(())
+    }
+
     /// Makes the task's next call. None if it is waiting.
     pub fn step(&mut self) -> Option<()> {
+        let began = self.host.listing.take();
+        // An entry outlives its successor's commit by the delete delay. So a listing during which
+        // the last entry was both replaced and deleted has taken that long, and is made again.
+        let was_slow = began.is_some_and(|last| self.bucket.get(last.key) != Some(last));
+        if was_slow && self.world.upholds(Safeguard::SlowListingIsRepeated) {
+            return Some(());
+        }
         self.host.task = match std::mem::take(&mut self.host.task) {
             Task::Idle | Task::AwaitingVolume(..) => return None,
-            Task::Reading(mut read, then) => match read.step(self.world, self.bucket) {
+            Task::Reading(mut read, then) => match read.step(self.world, self.bucket, began) {
                 None => Task::Reading(read, then),
                 Some(tail) => self.after_read(tail, then).unwrap_or_default(),
             },
-            Task::Writing(mut write, then) => match write.step(self.world, self.bucket) {
+            Task::Writing(mut write, then) => match write.step(self.world, self.bucket, began) {
                 None => Task::Writing(write, then),
                 Some(true) => self.after_write(write.record, then),
                 Some(false) => self.after_refusal(write.record, then),

@@ -205,7 +205,7 @@ impl Turn<'_> {
     pub fn step_volume(&mut self) -> Option<()> {
         let attached = self.host.volume.as_mut()?;
         let commit = attached.commit.as_mut()?;
-        match (commit.step(self.world, self.bucket), commit.record) {
+        match (commit.step(self.world, self.bucket, None), commit.record) {
             (None, _) => {}
             (Some(true), entry) => {
                 self.bucket.discard_dropped(self.world, &attached.last, &entry);

@@ -26,6 +26,8 @@ every_promise_holds! {
     paused_guests,
     paused_guests_and_epochs,
     rival_takers,
+    slow_listings,
+    a_fork_lists_slowly,
     stale_volume_owners,
     rival_creators,
     a_volume_moves,
@@ -68,6 +70,8 @@ without! {
     keeping_fence_entries: FenceEntriesStay in rival_takers breaks NothingAcknowledgedIsLost;
     the_takers_confirm: TakerConfirms in rival_takers breaks NothingAcknowledgedIsLost;
     the_readers_second_listing: ReaderListsAgain in rival_takers breaks NothingAcknowledgedIsLost;
+    repeating_a_slow_listing: SlowListingIsRepeated in slow_listings breaks NothingAcknowledgedIsLost;
+    repeating_a_forks_slow_listing: SlowListingIsRepeated in a_fork_lists_slowly breaks NoNeededPackIsDeleted;
     nonces: Nonce in rival_takers breaks NothingAcknowledgedIsLost;
     reading_back: ReadBack in rival_creators breaks RefusedCreateHadNoEffect;
 

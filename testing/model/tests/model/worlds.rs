@@ -16,6 +16,7 @@ fn world(hosts: &[Role], sights: &'static [Sight]) -> World {
         clocks: Clocks::Wrong,
         has_shortcuts: false,
         redacts: false,
+        has_slow_listings: false,
         timeouts: 1,
         sights,
         without: None,
@@ -98,6 +99,25 @@ pub fn rival_takers() -> World {
         &[host(A, &[Create], 3, &[Flush, Release]), taker, taker],
         &[TwoOwners, DoomedClaim, LateWrite],
     )
+}
+
+/// An owner commits, collects and deletes while two takers' listings are under way.
+pub fn slow_listings() -> World {
+    let hosts = [
+        host(A, &[Create], 4, &[Flush, Delete, ClearTombstone(A)]),
+        host(A, &[], 2, &[TakeOver, Flush]),
+        host(A, &[], 1, &[TakeOver, Create]),
+    ];
+    World { has_slow_listings: true, timeouts: 0, ..world(&hosts, &[TwoOwners, DoomedClaim]) }
+}
+
+/// A parent closes and drops its share while a fork's listing of its log is under way.
+pub fn a_fork_lists_slowly() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Share], 5, &[Flush, CloseShare, DropShare, Checkpoint]),
+        host(B, &[], 1, &[Fork]),
+    ];
+    World { has_slow_listings: true, timeouts: 0, ..world(&hosts, &[CollectedShare]) }
 }
 
 /// Three owners in a row, each with a guest that writes to the volume.

@@ -1,8 +1,8 @@
 //! Guests whose flushes save their memory: what a crash leaves of them, and what the root disk is
 //! promised when their memory cannot be kept up with.
 
-use roost_sim::{Ask, Setup, Work, World};
-use roost_types::{Name, PAGES_PER_MIB};
+use roost_sim::{Ask, BucketFault, Call, Setup, Symptom, Work, World};
+use roost_types::{LogName, Name, PAGES_PER_MIB};
 
 use crate::script::*;
 
@@ -140,5 +140,31 @@ fn a_flush_that_is_asked_for_succeeds_without_the_memory_of_a_busy_guest() {
         world.call(Ask::Flush.of(name)).await.expect("the root disk needs no pause");
         assert!(!outlives_its_host(world, name).await);
         world.settle(true).await;
+    });
+}
+
+#[test]
+fn a_checkpoint_whose_key_is_reused_while_its_delete_is_queued_saves_the_present() {
+    scenario(hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let checkpoint = Call { key: Some("latest".into()), ..Ask::Checkpoint.of(name) };
+        let id = world.call(checkpoint.clone()).await.expect("all is well").checkpoint.unwrap();
+        let disk = || {
+            let oracle = world.oracle();
+            let machine = oracle.tail(&LogName::machine(name)).and_then(|it| it.machine());
+            machine.expect("it lives").checkpoints[0].snapshot.disk.clone()
+        };
+        let first = disk();
+
+        let away = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+        let away = world.break_bucket(away);
+        world.call(Ask::DropCheckpoint(id).of(name)).await.expect_err("it is left in doubt");
+        world.call(Ask::Request(Work::Disk).of(name)).await.expect("the guest runs");
+        let (made, ()) = futures::join!(world.call(checkpoint), async {
+            world.pass_ms(1000).await;
+            drop(away);
+        });
+        made.expect("the bucket is back");
+        assert_ne!(disk(), first);
     });
 }

@@ -142,3 +142,26 @@ fn an_orphan_is_said_to_lack_a_slot_only_if_no_host_has_one() {
         assert!(why.contains("no host has a free slot"), "{why}");
     });
 }
+
+#[test]
+fn a_full_host_does_not_keep_an_orphan_that_it_took_for_a_delete_which_was_refused() {
+    scenario(crowded(2, 1), async |world| {
+        let names = populate(world, "m", 2, 0).await;
+        let (dead, others) = owner_and_others(world, &names[0]);
+        world.kill(&dead);
+        await_lease_end(world, &dead).await;
+        world.pass_ms(1000).await;
+        // The host is stopped past the call's deadline, just as its claim has landed.
+        let stop = async {
+            while !is_on(world, &names[0], &others[0]) {
+                world.executor.sleep(std::time::Duration::from_micros(50)).await;
+            }
+            let _stopped = world.pause(&others[0]);
+            world.pass_ms(12_000).await;
+        };
+        let (_, ()) = futures::join!(world.call_at(&others[0], Ask::Delete.of(&names[0])), stop);
+        world.pass_ms(10_000).await;
+        assert!(world.living(Kind::Machine).contains(&names[0]), "the delete came too late");
+        assert_eq!(owned_by(world, &names, &others[0]), names[1..]);
+    });
+}

@@ -101,3 +101,23 @@ fn only_the_first_sleep_after_a_boot_costs_a_row() {
         assert!(tail().position > before.position && tail().stamp == before.stamp);
     });
 }
+
+#[test]
+fn a_machine_goes_to_a_host_that_can_resume_it_though_an_unlike_one_started_first() {
+    scenario(hosts(5), async |world| {
+        let (old, names) = mid_upgrade(world).await;
+        let new = world.hosts().split_off(3);
+        world.hosts().iter().for_each(|host| assert!(world.kill(host)));
+        new.iter().for_each(|host| drop(world.restart(host)));
+        let are_taken = || owned_by_any(world, &names, &new) == names;
+        assert!(world.until(seconds(120), are_taken).await);
+
+        old.iter().for_each(|host| drop(world.restart(host)));
+        world.gather().await;
+        for outcome in futures::future::join_all(names.iter().map(|it| count(world, it))).await {
+            outcome.expect("all is well");
+        }
+        assert_eq!(owned_by_any(world, &names, &old), names);
+        assert_eq!(world.oracle().counted("boots"), 60);
+    });
+}

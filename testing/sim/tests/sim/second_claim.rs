@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Work, World, name};
-use roost_types::{Epoch, LogName, Name};
+use roost_types::{Epoch, LogName, Name, Update};
 
 use crate::script::*;
 
@@ -23,6 +23,15 @@ async fn await_epoch(world: &World, name: &Name, wanted: u64) {
 /// Holds up every call of `host` to the bucket, except those for its lease.
 fn slow_commits(world: &World, host: &Host, ms: u64) -> roost_sim::Fault {
     world.break_bucket(BucketFault { spares_leases: true, ..bucket(Some(host), Symptom::Slow(ms)) })
+}
+
+/// Asks `host` for a commit that has no pages and a new row, and waits a second at most.
+async fn change_settings(world: &World, host: &Host, name: &Name) {
+    let (node, name) = (host.node().expect("it has started"), name.clone());
+    let idle_timeout_ms = Some(3_600_000 + world.now().as_millis() as u64);
+    let update = Update { idle_timeout_ms, ..Update::default() };
+    let updating = async move { drop(node.update((&name).into(), update).await) };
+    world.executor.within(seconds(1), host.process.run(updating)).await;
 }
 
 #[test]
@@ -220,4 +229,78 @@ fn a_host_that_is_stopped_under_load_keeps_the_guests_that_nobody_asks_for() {
             assert!(running + asleep > names.len() as u64 / 4);
         });
     }
+}
+
+/// The other host's claim lands on a key that has been collected, and its listings may miss every
+/// entry after that, since the owner goes on committing and deleting.
+#[test]
+fn a_late_claim_with_slow_listings_does_not_make_a_second_owner() {
+    scenario(hosts(2), async |world| {
+        let name = &name("m");
+        world.call(create(0).of(name)).await.expect("all is well");
+        let (host, others) = owner_and_others(world, name);
+        let held_up = world.break_bucket(bucket(Some(&others[0]), Symptom::NoLogWrites));
+        let stopped = world.pause(&host);
+        await_lease_end(world, &host).await;
+        count_at(world, &others[0], name).await.expect_err("its claim is held up");
+        drop(stopped);
+        await_epoch(world, name, 2).await;
+        let commit_for = async |length| {
+            let until = world.now() + length;
+            while world.now() < until {
+                change_settings(world, &host, name).await;
+                world.pass_ms(500).await;
+            }
+        };
+        commit_for(seconds(100)).await;
+        let slow = world.break_bucket(bucket(Some(&others[0]), Symptom::SlowLogListings(5000)));
+        drop(held_up);
+        commit_for(seconds(100)).await;
+        drop(slow);
+        count_at(world, &others[0], name).await.expect("it is sent on");
+        assert!(is_on(world, name, &host));
+        world.settle(false).await;
+    });
+}
+
+#[test]
+fn a_host_does_not_take_the_row_of_its_own_commit_for_a_takeover() {
+    scenario(hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (host, others) = owner_and_others(world, name);
+        let tail = || world.oracle().tail(&LogName::machine(name)).expect("it lives").position;
+        let before = tail();
+
+        // The commit lands, and the host does not hear so until after its lease has ended.
+        let unanswered = bucket(Some(&host), Symptom::AnswerLost);
+        let unanswered = world.break_bucket(BucketFault { spares_leases: true, ..unanswered });
+        change_settings(world, &host, name).await;
+        assert!(tail() > before);
+        let stopped = world.pause(&host);
+        await_lease_end(world, &host).await;
+        drop(world.call_at(&others[0], Ask::Status.of(name)).await);
+        world.pass_ms(3000).await;
+        drop(stopped);
+        world.pass_ms(3000).await;
+        drop(unanswered);
+
+        await_epoch(world, name, 2).await;
+        assert_eq!(world.oracle().counted("guests kept"), 1);
+        world.settle(false).await;
+    });
+}
+
+#[test]
+fn a_host_that_never_heard_from_the_owner_leaves_it_the_same_time_to_return() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (host, others) = owner_and_others(world, name);
+        let (stopped, until) = (world.pause(&host), world.now() + seconds(19));
+        world.kill(&others[0]);
+        world.restart(&others[0]);
+        assert!(!world.until(until - world.now(), || !is_on(world, name, &host)).await);
+        drop(stopped);
+        await_epoch(world, name, 2).await;
+        assert_eq!(world.oracle().counted("guests kept"), 1);
+    });
 }

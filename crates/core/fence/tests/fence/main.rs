@@ -3,7 +3,9 @@
 
 mod collection;
 mod fleet;
+mod images;
 mod leases;
+mod listings;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +43,9 @@ enum Fault {
     Unreachable,
     /// Reads take a second, and happen at its end.
     SlowReads,
+    NoWrites,
+    /// Listings take this long, and after their first key show only what is there throughout.
+    SlowListings(Duration),
 }
 
 struct Link {
@@ -69,6 +74,9 @@ impl Backend for Link {
 
     async fn put(&self, key: &str, body: Vec<Bytes>, only: Condition) -> Result<ETag, StoreError> {
         self.reach()?;
+        if *self.fault.lock() == Fault::NoWrites {
+            return Err(StoreError::Unreachable("cut".into()));
+        }
         let outcome = self.store.put(key, body, only).await;
         let mut fault = self.fault.lock();
         if *fault == Fault::LoseAcknowledgements && outcome.is_ok() {
@@ -83,7 +91,15 @@ impl Backend for Link {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
         self.reach()?;
-        self.store.list(prefix, after).await
+        let (mut page, fault) = (self.store.list(prefix, after).await?, *self.fault.lock());
+        if let Fault::SlowListings(length) = fault {
+            sleep(length).await;
+            let left = self.store.list(prefix, after).await?.objects;
+            let first = page.objects.first().map(|first| first.key.clone());
+            let shown: Vec<_> = left.into_iter().map(|it| it.key).chain(first).collect();
+            page.objects.retain(|listed| shown.contains(&listed.key));
+        }
+        Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

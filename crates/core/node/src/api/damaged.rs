@@ -50,6 +50,7 @@ async fn write_tombstone(
     let changed = || Code::Interrupted.because(format!("{name} changed meanwhile"));
     let log = local.fence.log(name.clone());
     let remains = log.remains(Class::Waiting).await?.ok_or_else(changed)?;
+    super::volumes::check_in_time(&local.env, deadline)?;
     match name.kind {
         Kind::Machine => check_nobody_answers(&local, &name.name, &remains, deadline).await?,
         Kind::Volume => check_unattached(&local, &name, &remains).await?,

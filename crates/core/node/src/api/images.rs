@@ -86,9 +86,13 @@ impl Node {
     /// Deletes an image. Its machines are not affected.
     pub async fn delete_image(&self, name: &Name) -> Result<()> {
         let (local, log) = (self.local(), LogName::image(name));
+        let deadline = self.env().now() + REQUEST_DEADLINE;
         let deleted = async move {
-            let tombstone =
-                local.fence.delete_image(&log.name).await?.ok_or_else(|| not_found(&log))?;
+            let tombstone = local
+                .fence
+                .delete_image(&log.name, deadline)
+                .await?
+                .ok_or_else(|| not_found(&log))?;
             local.gossip().publish(tombstone.row(&log));
             if let roost_fence::record::State::Tombstone(tombstone) = tombstone.state {
                 tombstone.birth.into_iter().for_each(|birth| {
@@ -97,7 +101,6 @@ impl Node {
             }
             Ok(())
         };
-        let deadline = self.env().now() + REQUEST_DEADLINE;
         self.or_delete_damaged(self.see_through(deleted).await, LogName::image(name), deadline)
             .await
     }

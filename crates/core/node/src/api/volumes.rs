@@ -95,9 +95,9 @@ pub(super) fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
     super::status::machine_rows(gossip, None).filter_map(holding).collect()
 }
 
-/// Refuses to act on a tail that may have been read after the caller gave up: the volume may
-/// have been through a whole life since. A write aimed before then can only be refused.
-fn check_in_time(env: &Env, deadline: Instant) -> Result<()> {
+/// Refuses to act on a tail that may have been read after the caller gave up: the name may have
+/// been through a whole life since. A write aimed before then can only be refused.
+pub(super) fn check_in_time(env: &Env, deadline: Instant) -> Result<()> {
     let late = || Code::Unavailable.because("the bucket was too slow");
     (env.now() < deadline).then_some(()).ok_or_else(late)
 }

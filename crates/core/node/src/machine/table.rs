@@ -10,7 +10,7 @@ use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_gossip::{Gossip, Summary};
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Drivers, Env, IncarnationId, Instant, Life, LogName, Name};
+use roost_types::{Code, Drivers, Env, IncarnationId, Instant, Life, LogName, Name, Row};
 
 use super::gate::RequestGate;
 use super::mailbox::{self, Mailbox};
@@ -82,7 +82,11 @@ struct Handle {
 }
 
 /// One of this host's slots, until it is dropped.
-pub(super) struct Slot(Arc<Machines>);
+pub(super) struct Slot {
+    machines: Arc<Machines>,
+    /// Whether the host had none to give, and lent this one for a delete.
+    pub is_extra: bool,
+}
 
 impl Slot {
     /// Takes a slot. If the caller is about to delete the machine, a slot is not `is_needed`, and
@@ -97,15 +101,15 @@ impl Slot {
         inner.slots_taken += 1;
         drop(inner);
         machines.advertise();
-        Ok(Self(machines.clone()))
+        Ok(Self { machines: machines.clone(), is_extra: !has_room })
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.0.inner.lock().slots_taken -= 1;
-        if self.0.lease().is_live() {
-            self.0.advertise();
+        self.machines.inner.lock().slots_taken -= 1;
+        if self.machines.lease().is_live() {
+            self.machines.advertise();
         }
     }
 }
@@ -166,9 +170,16 @@ impl Machines {
     /// Whether the replica shows that another host has written to the log of `name` after `record`,
     /// or this host has resigned so that another should.
     pub(super) fn is_superseded(&self, name: &Name, record: &Record) -> bool {
-        let owner = record.machine().and_then(|machine| machine.owner.as_ref());
-        owner.is_some_and(|owner| self.has_given_up(owner.id))
-            || self.replica.known_position(&LogName::machine(name)) > record.position
+        let owner = record.machine().and_then(|machine| Some(machine.owner.as_ref()?.id));
+        // A later row may be of this host's own commit, whose answer has yet to come. A takeover's
+        // row names another owner, so while the row names this one, only the fence can tell.
+        let is_anothers = |row: Row| {
+            let named = row.machine().and_then(|machine| machine.owner);
+            let is_ours = named == owner || named == Some(self.lease().incarnation().id);
+            row.stamp > record.position && !is_ours
+        };
+        owner.is_some_and(|owner| self.has_given_up(owner))
+            || self.gossip().get(&LogName::machine(name)).is_some_and(is_anothers)
     }
 
     fn record(&self, name: &Name) -> Option<Arc<Record>> {
@@ -176,7 +187,7 @@ impl Machines {
     }
 
     /// Whether this host still has the machine's state. Unlike [`Machines::owns`] this takes no
-    /// hint from the replica, which can show this host's second claim before that is acknowledged.
+    /// hint from the replica.
     pub fn has_state_of(&self, name: &Name) -> bool {
         self.record(name).is_some()
     }

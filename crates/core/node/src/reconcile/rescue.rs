@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roost_store::Work;
-use roost_types::{IncarnationId, Instant, LogName, Name, Row};
+use roost_types::{IncarnationId, Instant, Name, Row};
 
 use super::reconciler::{Lookup, Reconciler};
 use crate::api::Node;
@@ -33,16 +33,17 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
         let (mut rows, of_dead_authors) = share_of_dead_authors_rows(&local).await;
         let (orphans, unwanted) = orphans_in_own_rows(&local);
         rows.extend(orphans);
+        delays.update(&local, rows.iter().chain(&unwanted));
         // This host may have written such a row while the owner lived, and then missed the delete.
+        let unwanted = BTreeSet::from_iter(unwanted.into_iter().map(|row| row.key));
         reconciler.enqueue(unwanted.difference(&waiting).cloned());
         waiting = unwanted;
-        delays.update(&local);
         let in_fleet = of_dead_authors.max(local.gossip().unowned());
         let (mut delayed, rows): (Vec<_>, _) =
             rows.into_iter().partition(|row| delays.holds_back(row, local.env.now()));
         delayed.retain(|row| delays.is_unchecked(row));
         let limit = rate_limit(&local, rows.len() + delayed.len(), in_fleet);
-        let rescue = |row| rescue(&node, &local, &reconciler, row);
+        let rescue = |row| rescue(&node, &local, &reconciler, &delays, row);
         limit.for_each(&local.env, rows, LOOKUPS_AT_ONCE / 2, rescue).await;
         // An owner may have deleted a machine and told nobody, and that should not wait as long.
         let verify = async |row: Row| {
@@ -65,15 +66,23 @@ struct Delay {
 }
 
 impl Delays {
-    /// Begins the delay of each author that has newly ended. An owner that is no author gets none,
-    /// since it was gone before any of the present hosts could hear from it.
-    fn update(&mut self, local: &LocalIncarnation) {
-        let ended = BTreeSet::from_iter(local.gossip().ended_authors());
-        self.0.retain(|owner, _| ended.contains(owner));
-        let until = local.env.now() + RESCUE_DELAY;
-        for owner in ended {
-            self.0.entry(owner).or_insert(Delay { until, checked: BTreeSet::new() });
+    /// Begins the delay of each author, and each owner in `rows`, whose end is news to this host.
+    /// A host that has just started cannot tell how long ago a lease ended.
+    fn update<'a>(&mut self, local: &LocalIncarnation, rows: impl Iterator<Item = &'a Row>) {
+        let (gossip, now) = (local.gossip(), local.env.now());
+        self.0.retain(|&owner, _| gossip.has_ended(owner));
+        self.0.values_mut().filter(|it| it.until <= now).for_each(|it| it.checked.clear());
+        let owners = BTreeSet::from_iter(rows.filter_map(owner_of));
+        let ended = owners.into_iter().filter(|&owner| gossip.has_ended(owner));
+        for owner in ended.chain(gossip.ended_authors()) {
+            let delay = Delay { until: now + RESCUE_DELAY, checked: BTreeSet::new() };
+            self.0.entry(owner).or_insert(delay);
         }
+    }
+
+    /// Whether the machine has no owner, or that owner's delay has both begun and ended.
+    fn is_over(&self, row: &Row, now: Instant) -> bool {
+        owner_of(row).is_none_or(|owner| self.0.get(&owner).is_some_and(|it| it.until <= now))
     }
 
     fn holds_back(&self, row: &Row, now: Instant) -> bool {
@@ -120,9 +129,9 @@ async fn share_of_dead_authors_rows(local: &LocalIncarnation) -> (Vec<Row>, usiz
 }
 
 /// The rows that this host has published for machines with no live owner: those that some host has
-/// room for, and the keys of the rest. If gossip does not know some machine's owner, the failure
+/// room for, and the rest. If gossip does not know some machine's owner, the failure
 /// detector is told.
-fn orphans_in_own_rows(local: &Arc<LocalIncarnation>) -> (Vec<Row>, BTreeSet<LogName>) {
+fn orphans_in_own_rows(local: &Arc<LocalIncarnation>) -> (Vec<Row>, Vec<Row>) {
     let gossip = local.gossip();
     let (orphans, others): (Vec<_>, Vec<_>) =
         gossip.rows_for_others().into_iter().partition(|row| local.replica.is_orphan(row));
@@ -137,15 +146,22 @@ fn orphans_in_own_rows(local: &Arc<LocalIncarnation>) -> (Vec<Row>, BTreeSet<Log
     if let Some(chosen) = (local.env.random() as usize).checked_rem(unknown.len()) {
         local.detector.suspect(unknown[chosen]);
     }
-    (orphans, unwanted.into_iter().map(|row| row.key).collect())
+    (orphans, unwanted)
 }
 
-async fn rescue(node: &Node, local: &Arc<LocalIncarnation>, reconciler: &Reconciler, row: Row) {
+async fn rescue(
+    node: &Node,
+    local: &Arc<LocalIncarnation>,
+    reconciler: &Reconciler,
+    delays: &Delays,
+    row: Row,
+) {
     // While requests are queueing for the bucket, the row is left for a later round.
     if !is_current(local, &row) || !has_headroom(local) {
         return;
     }
-    if local.replica.is_orphan(&row) && local.ranking().takers(row.name()).next().is_some() {
+    let is_due = local.replica.is_orphan(&row) && delays.is_over(&row, local.env.now());
+    if is_due && local.ranking().takers(row.name()).next().is_some() {
         let take = Command::Take { from: None, even_if_awake: false };
         if let Err(error) = node.command(row.name().into(), take).await {
             tracing::debug!(machine = %row.name(), %error, "cannot rescue yet");

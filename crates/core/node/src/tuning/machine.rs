@@ -141,3 +141,11 @@ pub const MAX_INLINE_DEVICE_BYTES: usize = 1024;
 
 /// How long a machine that has reserved a volume is given to be born, before a rival prevents that.
 pub const BIRTH_TAKES: Duration = Duration::from_millis(600);
+
+// Memory that only other hosts can resume.
+
+/// How often such a machine is offered to them, before it is booted where it is. A host that seems
+/// to have room and never takes it must not keep it from answering.
+pub const OFFERS_BEFORE_BOOT: usize = 8;
+/// The pause after an offer that has failed.
+pub const OFFER_INTERVAL: Duration = Duration::from_millis(500);

@@ -9,7 +9,7 @@ use roost_types::{Code, Instant};
 use super::capture::Uncaptured;
 use super::roll_back::Loss;
 use super::sync::SyncFor;
-use super::{Guest, Owner, Step, has_checkpoint, machine_of};
+use super::{Guest, Owner, Step, machine_of};
 use crate::calls::{Command, Detail, Priority, Report, RouteError, Timeout};
 use crate::gc::collect_deleted;
 use crate::machine::context::answer_repeated_create;
@@ -63,7 +63,7 @@ impl Owner<'_> {
                 Err(why) => return self.fail_to_save(why, reply).await,
             },
             Command::Flush => return self.flush(call, by, reply).await,
-            Command::Checkpoint { id } if !has_checkpoint(self.context, &id) => {
+            Command::Checkpoint { id } if !self.keeps_checkpoint(&id) => {
                 return self.snapshot(Edit::Checkpoint(id), call, by, reply).await;
             }
             Command::Share { checkpoint: None } => {
@@ -114,8 +114,7 @@ impl Owner<'_> {
             return Err(RouteError::Moved(Some(self.report().row)));
         }
         // A repeat gets the first answer again, whatever has become of the epoch since.
-        let is_repeat =
-            matches!(command, Command::Checkpoint { id } if has_checkpoint(self.context, id));
+        let is_repeat = matches!(command, Command::Checkpoint { id } if self.keeps_checkpoint(id));
         if !is_repeat && envelope.preconditions.only.is_some_and(|expected| expected != epoch) {
             return refuse(Code::EpochMismatch, format!("machine {name} is in epoch {epoch}"));
         }

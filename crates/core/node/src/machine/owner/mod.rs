@@ -4,6 +4,7 @@ mod capture;
 mod execute;
 mod flush;
 mod flush_schedule;
+mod offer;
 mod pause;
 mod reclaim;
 mod roll_back;
@@ -28,6 +29,7 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Instant, Settings, Task};
 
 use self::flush_schedule::FlushSchedule;
+use self::offer::Offer;
 use self::roll_back::Loss;
 use self::timer::Timer;
 use super::context::ActorContext;
@@ -55,6 +57,8 @@ pub(super) struct Owner<'a> {
     has_unstarted_writes: bool,
     /// The latest calls that have had a long sync, and when each sync began.
     synced_calls: VecDeque<(u64, Instant)>,
+    /// The offer of the machine to a host that can resume its memory, if one has been made.
+    offer: Option<Offer>,
     volume_task: Option<Task>,
     guest: Guest,
     history: WakeHistory,
@@ -105,6 +109,7 @@ impl<'a> Owner<'a> {
             log_writer: LogWriter::start(&context.machines, context.status.clone(), writer),
             has_unstarted_writes: false,
             synced_calls: VecDeque::new(),
+            offer: None,
             volume_task: None,
             history: WakeHistory::default(),
             saved_ahead_at: Instant::default(),
@@ -121,8 +126,9 @@ impl<'a> Owner<'a> {
             std::mem::take(&mut self.context.is_damaged).then_some(self.ownership.epoch());
         while self.handle(event).await.is_continue() {
             // The restore or delete was refused. Whoever takes the machine next will find the
-            // damage.
-            if damaged_in == Some(self.ownership.epoch()) {
+            // damage, and will have a slot for it.
+            let is_extra = self.context.slot.as_ref().is_some_and(|slot| slot.is_extra);
+            if is_extra || damaged_in == Some(self.ownership.epoch()) {
                 let _ = self.log_writer.commit(Edit::Release).await;
                 break;
             }
@@ -215,7 +221,7 @@ impl<'a> Owner<'a> {
             // A queued commit may make or drop the checkpoint, so the restore can be neither
             // accepted nor refused yet.
             Message::Command { command: Command::Restore { id }, .. }
-                if self.log_writer.is_dropping(id) || !has_checkpoint(self.context, id) =>
+                if !self.keeps_checkpoint(id) =>
             {
                 false
             }
@@ -286,6 +292,13 @@ impl<'a> Owner<'a> {
         self.context.status.record.lock().clone().expect("an owner has a record")
     }
 
+    /// Whether the checkpoint exists, and no queued commit will drop it.
+    fn keeps_checkpoint(&self, id: &str) -> bool {
+        // In the other order, a drop could be finished between the two questions.
+        !self.log_writer.is_dropping(id)
+            && log_writer::checkpoint(machine_of(&self.record()), id).is_ok()
+    }
+
     fn settings(&self) -> Settings {
         machine_of(&self.record()).settings.clone()
     }
@@ -293,11 +306,6 @@ impl<'a> Owner<'a> {
     fn report(&self) -> Report {
         self.context.status.report(&self.context.name, &self.record(), Detail::None)
     }
-}
-
-fn has_checkpoint(context: &ActorContext, id: &str) -> bool {
-    let record = context.status.record.lock();
-    log_writer::checkpoint(machine_of(record.as_ref().expect("an owner has a record")), id).is_ok()
 }
 
 fn machine_of(record: &Record) -> &Machine {

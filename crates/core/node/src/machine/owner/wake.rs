@@ -63,6 +63,8 @@ impl Owner<'_> {
         if resume.is_none() {
             self.spaces.prepare_boot(&machines, &self.context.name, &self.settings());
             self.guest = Guest::Gone(None);
+        } else {
+            self.offer_before_boot()?;
         }
         let fetches =
             if std::mem::take(&mut self.was_prefetched) { 0 } else { self.spaces.fetches() };
