@@ -11,9 +11,7 @@ use smoltcp::iface::SocketHandle;
 use smoltcp::socket::tcp::{RecvError, State};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::ethernet::Flow;
 use super::shared_stack::SharedStack;
-use super::stack::Stack;
 use crate::tuning::SYN_RESEND_INTERVAL;
 
 pub struct Connection {
@@ -52,12 +50,8 @@ impl Connection {
     }
 
     /// Takes a connection that the guest is opening. It hears nothing until [`Connection::answer`].
-    pub(super) fn accept(shared: &Arc<SharedStack>, stack: &mut Stack, flow: Flow) -> Option<Self> {
-        Some(Self {
-            handle: stack.listen(flow)?,
-            shared: shared.clone(),
-            has_carried_a_request: false,
-        })
+    pub(super) fn accepted(shared: Arc<SharedStack>, handle: SocketHandle) -> Self {
+        Self { shared, handle, has_carried_a_request: false }
     }
 
     /// Completes the guest's handshake, and says whether the guest was still there.

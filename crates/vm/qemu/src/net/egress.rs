@@ -27,11 +27,6 @@ pub struct Egress {
 }
 
 impl Egress {
-    /// The part of the policy that needs no I/O. [`Egress::relay`] checks the rest.
-    pub fn may_allow(&self, to: SocketAddrV4) -> bool {
-        self.policy.is_in_range(to)
-    }
-
     /// Connects to `to` for the guest, and carries bytes until both sides are done.
     pub async fn relay(self, mut guest: Connection, to: SocketAddrV4) {
         let carried = async {

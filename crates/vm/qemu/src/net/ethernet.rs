@@ -113,6 +113,19 @@ impl SendQueue {
         &self.0
     }
 
+    /// The frame that opens `flow`, among those that were queued from this byte on.
+    pub fn find_syn(&self, from: usize, flow: Flow) -> Option<&[u8]> {
+        let (mut rest, outward) = (&self.0[from..], Flow { guest: flow.far, far: flow.guest });
+        loop {
+            let frame;
+            (frame, rest) = rest.split_at(4 + u32::from_be_bytes(*rest.first_chunk()?) as usize);
+            let found = segment(&frame[4 + ETHERNET_BYTES..]);
+            if found.is_some_and(|(its, tcp)| its == outward && tcp.syn()) {
+                return Some(frame);
+            }
+        }
+    }
+
     /// Queues a frame that was queued before, unless earlier ones are still waiting.
     pub fn send_again(&mut self, frame: &[u8]) {
         if self.0.is_empty() {

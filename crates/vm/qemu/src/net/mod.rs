@@ -7,9 +7,11 @@ mod connection;
 mod delivery;
 mod egress;
 mod ethernet;
+mod intake;
 mod policy;
 mod shared_stack;
 mod stack;
+mod stack_thread;
 
 use std::io;
 use std::net::SocketAddrV4;
@@ -20,7 +22,6 @@ use parking_lot::Mutex;
 use roost_driver::{Gate, GuestError};
 use roost_init::protocol::{BOOTED, Call, GUEST, LISTENING, PORT, Reply, Request};
 use roost_types::codec::Format;
-use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::sync::{SetOnce, oneshot};
 use tokio::task::JoinSet;
@@ -28,11 +29,13 @@ use tokio::task::JoinSet;
 use self::connection::Connection;
 use self::egress::Egress;
 pub use self::ethernet::GUEST_MAC;
-use self::ethernet::{HOST_ADDRESS, NAME_SERVER, Packet};
+use self::ethernet::HOST_ADDRESS;
+use self::intake::{Allowance, Event};
 pub use self::policy::Policy;
 use self::shared_stack::SharedStack;
 pub use self::stack::NetworkState;
 use self::stack::Stack;
+use self::stack_thread::StackThread;
 use crate::tuning::{INIT_RESEND_INTERVAL, MAX_FRAME_BYTES, MAX_OUTBOUND};
 
 const INIT_ADDRESS: SocketAddrV4 = SocketAddrV4::new(GUEST, PORT);
@@ -51,8 +54,8 @@ struct Inner {
 }
 
 impl Network {
-    /// Carries frames until QEMU hangs up.
-    pub async fn serve(self, mut qemu: UnixStream) -> io::Result<()> {
+    /// Carries frames until QEMU hangs up, or they cause a panic.
+    pub async fn serve(self, qemu: UnixStream) -> io::Result<()> {
         struct CloseOnDrop<'a>(&'a SharedStack);
         impl Drop for CloseOnDrop<'_> {
             fn drop(&mut self) {
@@ -60,24 +63,28 @@ impl Network {
             }
         }
         let _closer = CloseOnDrop(&self.0.shared);
-        let (mut input, output) = qemu.split();
+        let (qemu, thread) = (Arc::new(qemu), StackThread::start(self.0.shared.clone())?);
         let (mut frames, mut egress_tasks) = (BytesMut::new(), JoinSet::new());
         loop {
-            let (next_timer, is_blocked) = {
-                let mut stack = self.0.shared.stack.lock();
-                (stack.poll(), stack.queue.write(|bytes| output.try_write(bytes))?)
+            let (allowance, output) = (self.allowance(egress_tasks.len()), Arc::downgrade(&qemu));
+            let step = move |stack: &mut Stack| {
+                let events = intake::take_frames(stack, &mut frames, allowance)?;
+                let next_timer = stack.poll();
+                let output = output.upgrade().ok_or(io::ErrorKind::BrokenPipe)?;
+                let is_blocked = stack.queue.write(|bytes| output.try_write(bytes))?;
+                io::Result::Ok((frames, events, next_timer, is_blocked))
             };
+            let (events, next_timer, is_blocked);
+            (frames, events, next_timer, is_blocked) = thread.run(step).await??;
+            events.into_iter().for_each(|event| self.handle(event, &mut egress_tasks));
             frames.reserve(MAX_FRAME_BYTES);
             tokio::select! {
-                count = input.read_buf(&mut frames) => {
+                count = read(&qemu, &mut frames) => {
                     if count? == 0 {
                         return Ok(());
                     }
-                    while let Some(frame) = ethernet::take_frame(&mut frames)? {
-                        self.take(&frame, &mut egress_tasks);
-                    }
                 }
-                _ = output.writable(), if is_blocked => {}
+                _ = qemu.writable(), if is_blocked => {}
                 () = self.0.shared.changed.notified() => {}
                 () = tokio::time::sleep(next_timer.unwrap_or_default()), if next_timer.is_some() && !is_blocked => {}
                 Some(_) = egress_tasks.join_next() => {}
@@ -85,41 +92,27 @@ impl Network {
         }
     }
 
-    fn take(&self, frame: &[u8], egress_tasks: &mut JoinSet<()>) {
-        let has_room = egress_tasks.len() < MAX_OUTBOUND;
-        let outbound = self.0.outbound.get().filter(|it| has_room && it.gate.is_allowed());
-        match ethernet::parse(frame) {
-            // Any process in the guest can send to this port, but only init from its own.
-            Some(Packet::Udp { from: INIT_ADDRESS, to: HOST_ADDRESS, payload }) => {
-                self.take_reply(payload)
-            }
-            Some(Packet::Udp { from, to: NAME_SERVER, payload }) => match outbound {
-                Some(outbound) => {
-                    egress_tasks.spawn(outbound.clone().resolve(
-                        self.0.shared.clone(),
-                        from,
-                        payload.to_vec(),
-                    ));
-                }
-                None => self.0.shared.send_datagram(NAME_SERVER, from, &egress::refusal(payload)),
-            },
-            Some(Packet::Pong { number }) => self.0.shared.stack.lock().on_pong(number),
-            Some(Packet::Tcp { flow, opens, packet }) => {
-                let mut stack = self.0.shared.stack.lock();
-                // With no socket for it, the stack refuses the connection.
-                if let Some(outbound) = outbound.filter(|it| opens && it.may_allow(flow.far))
-                    && let Some(connection) = Connection::accept(&self.0.shared, &mut stack, flow)
-                {
-                    egress_tasks.spawn(outbound.clone().relay(connection, flow.far));
-                }
-                stack.receive(packet);
-            }
-            Some(Packet::Udp { .. }) | None => {}
-        }
+    /// What the guest may begin outward, beside the `open` connections and look-ups that it has.
+    fn allowance(&self, open: usize) -> Option<Allowance> {
+        let outbound = self.0.outbound.get().filter(|it| it.gate.is_allowed())?;
+        Some(Allowance { policy: outbound.policy.clone(), count: MAX_OUTBOUND - open })
     }
 
-    fn take_reply(&self, datagram: &[u8]) {
-        let Ok(Reply { number, value }) = Reply::decode(datagram) else { return };
+    fn handle(&self, event: Event, egress_tasks: &mut JoinSet<()>) {
+        let outbound = || self.0.outbound.get().expect("it gave the allowance").clone();
+        let shared = self.0.shared.clone();
+        match event {
+            Event::Reply(reply) => return self.take_reply(reply),
+            Event::Lookup { from, query } => {
+                egress_tasks.spawn(outbound().resolve(shared, from, query))
+            }
+            Event::Connect { handle, to } => {
+                egress_tasks.spawn(outbound().relay(Connection::accepted(shared, handle), to))
+            }
+        };
+    }
+
+    fn take_reply(&self, Reply { number, value }: Reply) {
         if number == BOOTED {
             let _ = self.0.booted.set(value);
         } else if number == LISTENING {
@@ -186,9 +179,65 @@ impl Network {
     }
 }
 
+async fn read(qemu: &UnixStream, frames: &mut BytesMut) -> io::Result<usize> {
+    loop {
+        qemu.readable().await?;
+        match qemu.try_read_buf(frames) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            read => return read,
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::task::{Context, Wake, Waker};
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     use super::*;
+
+    /// The test harness cannot end while a thread is in the panic hook, so a child does the work.
+    #[tokio::test]
+    async fn a_panic_over_a_guests_packet_ends_only_that_guests_network() {
+        const PASSED: i32 = 42;
+        if std::env::var_os("IS_CHILD").is_some() {
+            let outcome = tokio::spawn(panic_twice_and_then_serve()).await;
+            std::process::exit(if outcome.is_ok() { PASSED } else { 1 });
+        }
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        child.args(["a_panic_over_a_guests_packet", "--nocapture"]).env("IS_CHILD", "1");
+        assert_eq!(child.status().unwrap().code(), Some(PASSED));
+    }
+
+    /// The guest refuses a connection, and the waker that smoltcp then calls stands in for a bug.
+    async fn panic_twice_and_then_serve() {
+        struct Bug;
+        impl Wake for Bug {
+            fn wake(self: Arc<Self>) {
+                panic!("a bug");
+            }
+        }
+        for has_bug in [true, true, false] {
+            let (network, (ours, mut guests)) = (Network::default(), UnixStream::pair().unwrap());
+            let serving = tokio::spawn(network.clone().serve(ours));
+            let waker = if has_bug { Arc::new(Bug).into() } else { Waker::noop().clone() };
+            let handle = network.0.shared.change(|stack| stack.connect(80)).unwrap();
+            network.0.shared.stack.lock().socket(handle).register_recv_waker(&waker);
+            let mut syn = vec![0; guests.read_u32().await.unwrap() as usize];
+            guests.read_exact(&mut syn).await.unwrap();
+            let mut bystander = Box::pin(network.connect(81));
+            assert!(bystander.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+
+            let reset = stack::tests::refusal_of(&syn);
+            guests.write_u32(reset.len() as u32).await.unwrap();
+            guests.write_all(&reset).await.unwrap();
+            guests.shutdown().await.unwrap();
+            assert_eq!(serving.await.unwrap().is_err(), has_bug);
+            assert!(matches!(bystander.await, Err(GuestError::Gone)));
+            guests.read_to_end(&mut Vec::new()).await.unwrap();
+        }
+    }
 
     /// The guest answers nothing, as when its server's queue is full.
     #[tokio::test]

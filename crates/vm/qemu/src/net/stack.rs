@@ -1,4 +1,7 @@
 //! The host's end of a guest's TCP connections. There is no I/O here.
+//!
+//! Only the [`StackThread`](super::stack_thread::StackThread) may call [`Stack::receive`] and
+//! [`Stack::poll`], which are where smoltcp acts on what the guest has sent.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::task::{Poll, Waker};
@@ -59,8 +62,14 @@ struct Entry {
 
 impl Default for Stack {
     fn default() -> Self {
+        Self::with_seed(rand::random())
+    }
+}
+
+impl Stack {
+    fn with_seed(seed: u64) -> Self {
         let (mut queue, mut config) = (SendQueue::default(), Config::new(HardwareAddress::Ip));
-        config.random_seed = rand::random();
+        config.random_seed = seed;
         let mut interface = Interface::new(config, &mut Device(&mut queue, None), Instant::ZERO);
         // To the guest, the host is every address there is.
         interface.update_ip_addrs(|addresses| addresses.extend([IpCidr::new(HOST.into(), 0)]));
@@ -77,9 +86,7 @@ impl Default for Stack {
             began,
         }
     }
-}
 
-impl Stack {
     fn now(&self) -> Instant {
         Instant::ZERO + self.began.elapsed().into()
     }
@@ -100,6 +107,11 @@ impl Stack {
         };
         let socket = self.sockets.get::<Socket>(entry.handle);
         let (number, queued_bytes) = (tcp.seq_number(), socket.recv_queue());
+        // Until its own SYN has left, smoltcp has offered no window, and any SYN would overrun that.
+        // Nor does an honest guest ever open a connection that this side is opening.
+        if socket.state() == State::SynSent && (entry.syn.is_empty() || !tcp.ack()) {
+            return;
+        }
         if matches!(socket.state(), State::Listen | State::SynSent) {
             entry.received_to = number;
         } else if number.0.wrapping_sub(entry.received_to.0).unsigned_abs() > MAX_SEQUENCE_DISTANCE
@@ -126,7 +138,9 @@ impl Stack {
                 socket.abort();
             }
         }
+        let queued_bytes = self.queue.frames().len();
         self.interface.poll(now, &mut Device(&mut self.queue, None), &mut self.sockets);
+        self.keep_syns(queued_bytes);
         let is_over = |entry: &mut Entry| {
             entry.released.is_some() && !self.sockets.get::<Socket>(entry.handle).is_active()
         };
@@ -213,15 +227,16 @@ impl Stack {
         };
         let mut socket = self.new_socket()?;
         socket.connect(self.interface.context(), flow.guest, flow.far).ok()?;
-        // Once all else has been queued, the next frame can only be this connection's.
-        // A request whose time is up must not be among that.
-        let now = self.now();
-        self.advance_deliveries(now);
-        self.interface.poll(now, &mut Device(&mut self.queue, None), &mut self.sockets);
-        let (handle, before) = (self.add(socket, flow), self.queue.frames().len());
-        self.interface.poll(now, &mut Device(&mut self.queue, None), &mut self.sockets);
-        self.entry(handle).syn = self.queue.frames()[before..].to_vec();
-        Some(handle)
+        Some(self.add(socket, flow))
+    }
+
+    /// Keeps the SYNs among the frames that were queued from this byte on.
+    fn keep_syns(&mut self, from: usize) {
+        for Entry { handle, flow, syn, .. } in &mut self.entries {
+            if syn.is_empty() && self.sockets.get::<Socket>(*handle).state() == State::SynSent {
+                *syn = self.queue.find_syn(from, *flow).unwrap_or_default().to_vec();
+            }
+        }
     }
 
     /// Sends a connection's SYN again, without waiting for TCP's timer.
@@ -295,6 +310,16 @@ impl Stack {
         }
     }
 
+    /// After a panic: closes every connection, and frees the buffers, since the stack is leaked.
+    pub fn discard(&mut self) {
+        self.close();
+        self.queue = SendQueue::default();
+        for (_, smoltcp::socket::Socket::Tcp(socket)) in self.sockets.iter_mut() {
+            *socket = Socket::new(SocketBuffer::new(Vec::new()), SocketBuffer::new(Vec::new()));
+        }
+        self.entries.iter_mut().for_each(|entry| entry.writer = None);
+    }
+
     pub fn state(&self) -> NetworkState {
         let is_open = |entry: &&Entry| self.sockets.get::<Socket>(entry.handle).is_active();
         let open = self.entries.iter().filter(is_open).map(|entry| entry.flow).collect();
@@ -308,4 +333,4 @@ impl Stack {
 }
 
 #[cfg(test)]
-mod tests;
+pub mod tests;

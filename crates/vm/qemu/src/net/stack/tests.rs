@@ -1,4 +1,4 @@
-//! A guest's packets are a stranger's, and a panic here would end the host.
+//! A guest's packets are a stranger's, and a panic here would end that guest.
 
 use proptest::prelude::*;
 use smoltcp::wire::{Ipv4Packet, TcpPacket};
@@ -89,6 +89,48 @@ fn hand_in(stack: &mut Stack, numbers: [u32; 2], flags: u8, bytes: usize) {
     let segment =
         [&[0, 80, 4, 0], numbers.as_flattened(), &scaled_window, &vec![7; bytes]].concat();
     stack.receive(&frame([127, 0, 0, 1], HOST.octets(), &segment)[14..]);
+}
+
+/// The frame with which a guest refuses the first connection to its port 80.
+pub fn refusal_of(syn: &[u8]) -> Vec<u8> {
+    let next = (TcpPacket::new_checked(&syn[34..]).unwrap().seq_number() + 1).0.to_be_bytes();
+    let segment = [&[0, 80, 4, 0, 0, 0, 0, 0][..], &next, &[5 << 4, RESET | ACK], &[0; 6]];
+    frame([127, 0, 0, 1], HOST.octets(), &segment.concat())
+}
+
+/// Leaves no room for TCP in the queue, as a guest does that takes no frames.
+fn fill_queue(stack: &mut Stack) {
+    while stack.queue.frames().len() < crate::tuning::BACKLOG_BYTES {
+        stack.queue.send_datagram(ethernet::NAME_SERVER, ethernet::NAME_SERVER, &[0; 60_000]);
+    }
+}
+
+#[test]
+fn a_guest_cannot_answer_a_syn_with_a_bare_syn() {
+    let mut stack = Stack::default();
+    fill_queue(&mut stack);
+    let handle = stack.connect(80).unwrap();
+    for _ in 0..3 {
+        stack.poll();
+        hand_in(&mut stack, [1, 0], SYN, 0);
+    }
+    assert_eq!(stack.socket(handle).state(), State::SynSent);
+}
+
+/// smoltcp's first sequence numbers come from a generator that a guest can follow.
+#[test]
+fn a_guest_cannot_acknowledge_a_syn_that_has_not_been_sent() {
+    let [mut twin, mut stack] = [(); 2].map(|()| Stack::with_seed(7));
+    let mut guessed = (0, 0);
+    twin.connect(80).unwrap();
+    twin.poll();
+    follow(&mut twin, &mut guessed);
+
+    fill_queue(&mut stack);
+    let handle = stack.connect(80).unwrap();
+    hand_in(&mut stack, [1, guessed.1], SYN | ACK, 0);
+    stack.poll();
+    assert_eq!(stack.socket(handle).state(), State::SynSent);
 }
 
 /// A connection that the guest has begun to open, and the number that it is to acknowledge.
