@@ -9,9 +9,21 @@ const fn range(a: u8, b: u8, c: u8, bits: u8) -> Ipv4Net {
     Ipv4Net::new_assert(Ipv4Addr::new(a, b, c, 0), bits)
 }
 
+const fn address(a: u8, b: u8, c: u8, d: u8) -> Ipv4Net {
+    Ipv4Net::new_assert(Ipv4Addr::new(a, b, c, d), 32)
+}
+
 /// This host by other names, and the clouds' metadata services, which hand out its credentials.
-const NEVER: [Ipv4Net; 4] =
-    [range(0, 0, 0, 8), range(127, 0, 0, 8), range(169, 254, 0, 16), range(224, 0, 0, 3)];
+const NEVER: [Ipv4Net; 7] = [
+    range(0, 0, 0, 8),
+    range(127, 0, 0, 8),
+    range(169, 254, 0, 16),
+    range(224, 0, 0, 3),
+    // Azure's platform address, and the metadata services of Alibaba's and Oracle's clouds.
+    address(168, 63, 129, 16),
+    address(100, 100, 100, 200),
+    address(192, 0, 0, 192),
+];
 const PRIVATE: [Ipv4Net; 6] = [
     range(10, 0, 0, 8),
     range(100, 64, 0, 10),
@@ -86,5 +98,14 @@ mod tests {
         for ip in fleet.into_iter().chain(others) {
             assert!(!allows(ip).await, "{ip}");
         }
+    }
+
+    #[test]
+    fn no_clouds_metadata_service_is_in_range_whatever_the_operator_adds() {
+        let policy = Policy::new(vec!["0.0.0.0/0".parse().unwrap()], Vec::new());
+        let is_in_range = |ip: &str| policy.is_in_range(SocketAddrV4::new(ip.parse().unwrap(), 80));
+        let services = ["168.63.129.16", "100.100.100.200", "192.0.0.192", "169.254.169.254"];
+        assert_eq!(services.map(is_in_range), [false; 4]);
+        assert_eq!(["168.63.129.17", "100.100.100.201", "192.0.0.193"].map(is_in_range), [true; 3]);
     }
 }
