@@ -111,6 +111,11 @@ pub const MAX_CONNECTIONS: usize = 1024;
 /// How many connections and name look-ups a guest may have going outward. The rest of the
 /// connections are kept for requests, so that a guest cannot make itself unreachable.
 pub const MAX_OUTBOUND: usize = MAX_CONNECTIONS / 4;
+/// All guests together may have one in this many of the host's descriptors going outward.
+pub const DESCRIPTORS_PER_OUTBOUND: usize = 8;
+/// One in this many of those is kept for guests that have fewer than [`CROWDED_OUTBOUND`].
+pub const OUTBOUND_RESERVE_PARTS: usize = 4;
+pub const CROWDED_OUTBOUND: usize = 8;
 /// The longest frame that QEMU may send, which is more than its own buffer holds.
 pub const MAX_FRAME_BYTES: usize = 128 << 10;
 /// With this much waiting for a guest, TCP holds back. At twice this, packets are dropped.

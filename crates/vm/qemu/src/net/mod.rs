@@ -5,6 +5,7 @@
 
 mod connection;
 mod delivery;
+mod descriptors;
 mod egress;
 mod ethernet;
 mod intake;
@@ -18,6 +19,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_driver::{Gate, GuestError};
 use roost_init::protocol::{BOOTED, Call, GUEST, LISTENING, PORT, Reply, Request};
@@ -29,7 +31,7 @@ use tokio::task::JoinSet;
 use self::connection::Connection;
 use self::egress::Egress;
 pub use self::ethernet::GUEST_MAC;
-use self::ethernet::HOST_ADDRESS;
+use self::ethernet::{HOST_ADDRESS, NAME_SERVER};
 use self::intake::{Allowance, Event};
 pub use self::policy::Policy;
 use self::shared_stack::SharedStack;
@@ -99,17 +101,30 @@ impl Network {
     }
 
     fn handle(&self, event: Event, egress_tasks: &mut JoinSet<()>) {
-        let outbound = || self.0.outbound.get().expect("it gave the allowance").clone();
+        let admit = |open| {
+            let outbound = self.0.outbound.get()?;
+            Some((outbound.policy.descriptors.acquire(open)?, outbound.clone()))
+        };
         let shared = self.0.shared.clone();
         match event {
-            Event::Reply(reply) => return self.take_reply(reply),
-            Event::Lookup { from, query } => {
-                egress_tasks.spawn(outbound().resolve(shared, from, query))
-            }
+            Event::Reply(reply) => self.take_reply(reply),
+            Event::Lookup { from, query } => match admit(egress_tasks.len()) {
+                Some((permit, outbound)) => {
+                    egress_tasks
+                        .spawn(outbound.resolve(shared, from, query).map(|()| drop(permit)));
+                }
+                None => shared.send_datagram(NAME_SERVER, from, &egress::refusal(&query)),
+            },
             Event::Connect { handle, to } => {
-                egress_tasks.spawn(outbound().relay(Connection::accepted(shared, handle), to))
+                let connection = Connection::accepted(shared, handle);
+                match admit(egress_tasks.len()) {
+                    Some((permit, outbound)) => {
+                        egress_tasks.spawn(outbound.relay(connection, to).map(|()| drop(permit)));
+                    }
+                    None => connection.abort(),
+                }
             }
-        };
+        }
     }
 
     fn take_reply(&self, Reply { number, value }: Reply) {
@@ -254,5 +269,36 @@ mod tests {
             frames.extend(std::iter::from_fn(|| ethernet::take_frame(&mut bytes).unwrap()));
         }
         assert_eq!(std::collections::BTreeSet::from_iter(frames).len(), 2);
+    }
+
+    /// No look-up gets to run, so each keeps its place and sends nothing.
+    #[tokio::test]
+    async fn guests_share_a_limit_on_descriptors_of_which_some_are_kept_for_those_with_few() {
+        struct Shut;
+        #[async_trait::async_trait]
+        impl Gate for Shut {
+            fn is_allowed(&self) -> bool {
+                true
+            }
+            async fn cleared(&self) -> bool {
+                std::future::pending().await
+            }
+        }
+        let mut policy = Policy::default();
+        policy.descriptors = descriptors::Descriptors::new(64);
+        let policy = Arc::new(policy);
+        let guests = [(); 4].map(|()| {
+            let (network, mut tasks) = (Network::default(), JoinSet::new());
+            network.allow_outbound(policy.clone(), Arc::new(Shut));
+            for _ in 0..MAX_OUTBOUND {
+                network.handle(Event::Lookup { from: INIT_ADDRESS, query: Vec::new() }, &mut tasks);
+            }
+            tasks
+        });
+        assert_eq!(guests.each_ref().map(JoinSet::len), [48, 8, 8, 0]);
+        for mut tasks in guests {
+            tasks.shutdown().await;
+        }
+        assert!(policy.descriptors.acquire(MAX_OUTBOUND).is_some());
     }
 }

@@ -5,6 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use ipnet::Ipv4Net;
 use parking_lot::RwLock;
 
+use super::descriptors::Descriptors;
+
 const fn range(a: u8, b: u8, c: u8, bits: u8) -> Ipv4Net {
     Ipv4Net::new_assert(Ipv4Addr::new(a, b, c, 0), bits)
 }
@@ -41,6 +43,7 @@ pub struct Policy {
     bucket: Vec<String>,
     peers: RwLock<Vec<IpAddr>>,
     pub(super) name_server: Option<SocketAddr>,
+    pub(super) descriptors: Descriptors,
 }
 
 impl Policy {
@@ -50,7 +53,7 @@ impl Policy {
         let name_server = settings.lines().find_map(|line| {
             Some(SocketAddr::new(line.strip_prefix("nameserver")?.trim().parse().ok()?, 53))
         });
-        Self { also_allowed, bucket, peers: RwLock::default(), name_server }
+        Self { also_allowed, bucket, name_server, ..Self::default() }
     }
 
     /// Says where the other hosts are now.
