@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roost_types::codec::Format;
 use roost_types::{Code, Incarnation, Instant, Name};
 
-use crate::calls::{Answer, Call, Request, Response, Route, RouteError};
+use crate::calls::{Answer, Call, Priority, Request, Response, Route, RouteError};
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::tuning::routing::NETWORK_DELAY;
@@ -20,7 +20,7 @@ pub(crate) async fn answer(
     let outcome = match Request::decode(request) {
         Ok(request @ Request { trace: Some(id), .. }) => {
             let (machine, relays) = (request.call.machine().cloned(), request.pass_on_to.is_some());
-            let outcome = id.follow(execute_or_relay(local, request, deadline)).await;
+            let outcome = id.follow(answer_for_client(local, request, deadline)).await;
             let (machine, error) = (machine.as_ref().map(Name::as_str), outcome.as_ref().err());
             tracing::debug!(request = %id, machine, relays, ?error, "answered another host");
             outcome
@@ -29,6 +29,25 @@ pub(crate) async fn answer(
         Err(error) => Err(RouteError::Failed(Code::Unavailable.because(error))),
     };
     Response(outcome).encode().into()
+}
+
+/// A call that waits keeps one of the peer port's permits. Each host limits its own callers, but a
+/// caller may come through all of them.
+async fn answer_for_client(
+    local: &Arc<LocalIncarnation>,
+    request: Request,
+    deadline: Instant,
+) -> Result<Answer, RouteError> {
+    let priority = match &request.call {
+        Call::Command { command, .. } => command.priority(),
+        _ => Priority::Ordinary,
+    };
+    let admit = |name: &Name| {
+        let full = || Code::Overloaded.because(format!("too many calls are waiting for {name}"));
+        local.host.forwarded_calls.acquire((name.clone(), priority), 1).ok_or_else(full)
+    };
+    let _portion = request.call.machine().map(admit).transpose().map_err(RouteError::Failed)?;
+    execute_or_relay(local, request, deadline).await
 }
 
 async fn execute_or_relay(

@@ -11,8 +11,10 @@ use roost_fence::fleet::FleetMember;
 use roost_fence::gc::DeleteQueue;
 use roost_gossip::Gossip;
 use roost_store::Bucket;
-use roost_types::{Env, HostName, Network};
+use roost_types::{Env, HostName, Name, Network};
 
+use crate::calls::Priority;
+use crate::fair_limit::FairLimit;
 use crate::pack_homes::Homes;
 use crate::replica::Replica;
 use crate::standing::RollCaller;
@@ -63,4 +65,6 @@ pub(crate) struct Host {
     pub delete_queue: DeleteQueue,
     pub roll_caller: Arc<RollCaller>,
     pub homes: Arc<Homes>,
+    /// The clients' calls that peers have sent here, by machine and priority.
+    pub forwarded_calls: FairLimit<(Name, Priority)>,
 }

@@ -53,6 +53,7 @@ mod admission;
 mod api;
 mod background;
 mod calls;
+mod fair_limit;
 mod gc;
 mod handler;
 mod host;
@@ -77,6 +78,7 @@ pub use api::{
 };
 pub use background::Unsaved;
 pub use calls::{CheckpointInfo, Route, RouteError, Timeout};
+pub use fair_limit::{FairLimit, Portion, Quota};
 pub use host::{Config, Parts};
 pub use machine::{Permit, Wake};
 pub use rate_limit::RateLimit;

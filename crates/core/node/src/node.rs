@@ -17,12 +17,14 @@ use roost_types::{HostName, IncarnationId, Instant, LogName, Name, Result, Row, 
 use crate::admission::Access;
 use crate::api::Node;
 use crate::calls::RouteError;
+use crate::fair_limit::FairLimit;
 use crate::host::{Config, Host, Parts};
 use crate::local::LocalIncarnation;
 use crate::machine::Permit;
 use crate::pack_homes::Homes;
 use crate::replica::Replica;
 use crate::standing::{Observation, RollCaller};
+use crate::tuning::admission::FORWARDED_CALLS;
 use crate::tuning::liveness::LAST_ANSWERS;
 use crate::tuning::routing::NETWORK_DELAY;
 use crate::{background, handler, reconcile};
@@ -47,6 +49,7 @@ impl Node {
             delete_queue,
             roll_caller,
             homes,
+            forwarded_calls: FairLimit::new(FORWARDED_CALLS),
         });
         let local = LocalIncarnation::new(host, lease, None);
         watched.get_or_init(|| Arc::downgrade(&local));

@@ -20,3 +20,36 @@ where
 {
     body.map_err(Into::into).boxed_unsync()
 }
+
+/// Reads all of a body, whose length the caller has limited.
+///
+/// Each piece is copied as it comes, since even one byte keeps the whole
+/// buffer that it was read into.
+pub async fn gather<B: http_body::Body<Data = Bytes> + Unpin>(
+    mut body: B,
+) -> Result<Bytes, B::Error> {
+    let mut whole = Vec::with_capacity(body.size_hint().exact().unwrap_or(0) as usize);
+    while let Some(frame) = body.frame().await {
+        whole.extend_from_slice(&frame?.into_data().unwrap_or_default());
+    }
+    Ok(whole.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, StreamExt, stream};
+    use http_body::Frame;
+    use http_body_util::StreamBody;
+
+    use super::*;
+
+    #[test]
+    fn a_body_that_trickles_in_keeps_none_of_the_buffers_that_it_came_in() {
+        let buffer = Bytes::from(vec![0; 8 << 10]);
+        let pieces = (0..3).map(|at| Ok::<_, BoxError>(Frame::data(buffer.slice(at..=at))));
+        let mut gathering =
+            Box::pin(gather(StreamBody::new(stream::iter(pieces).chain(stream::pending()))));
+        assert!((&mut gathering).now_or_never().is_none());
+        assert!(buffer.is_unique());
+    }
+}

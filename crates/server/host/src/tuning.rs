@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_node::Quota;
 use roost_types::tuning::{
     LEASE_TERM, PROMISED_WAIT, REQUEST_DEADLINE, TICK, fraction, is_shorter,
 };
@@ -67,23 +68,35 @@ pub const MAX_REPOLLS: usize = 3;
 // Requests in flight.
 
 pub const MAX_IN_FLIGHT: usize = 16_384;
-/// One machine's share is enough for a herd of requests that all wait for it to wake.
-pub const MAX_IN_FLIGHT_PER_MACHINE: usize = MAX_IN_FLIGHT / 4;
-/// Past this many in all, the remaining room is kept for machines that have few requests.
-pub const CROWDED_IN_FLIGHT: usize = MAX_IN_FLIGHT - MAX_IN_FLIGHT_PER_MACHINE;
-/// With this limit, it takes hundreds of busy machines to crowd out a quiet one.
-pub const CROWDED_IN_FLIGHT_PER_MACHINE: usize = 16;
+/// One machine's share is enough for a herd of requests that all wait for it to wake, and it takes
+/// hundreds of busy machines to crowd out a quiet one.
+pub const IN_FLIGHT: Quota =
+    Quota { total: MAX_IN_FLIGHT, each: MAX_IN_FLIGHT / 4, each_when_crowded: 16 };
+/// The room for API calls with machine tokens, in all and for each: about a thousand small calls.
+pub const TENANTS_CALL_BYTES: Quota =
+    Quota { total: 128 << 20, each: 16 << 20, each_when_crowded: 256 << 10 };
+/// The operator has room of its own, which tenants cannot take.
+pub const OPERATORS_CALL_BYTES: Quota =
+    Quota { total: 256 << 20, each: 256 << 20, each_when_crowded: 256 << 20 };
 
 // Memory for requests and responses.
 
 /// This is what hyper reads by default, less the few headers that hosts add.
 pub const MAX_HEADERS: usize = 90;
+/// What hyper reads in HTTP/1, to which API calls in HTTP/2 are held too.
+pub const MAX_CALL_HEADERS: usize = 100;
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
 pub const MAX_CHUNK_LINE_BYTES: usize = 4 << 10;
 /// The room for request bodies that are kept to be sent again. Without room, a body is streamed.
 pub const MAX_BUFFERED_BODY_BYTES: usize = 32 << 20;
-/// The room for bodies that peers have forwarded whole, until their guests have them.
-pub const MAX_FORWARDED_BYTES: usize = 128 << 20;
+/// The room for the heads and whole bodies that peers have forwarded, in all and for each machine.
+pub const FORWARDED_BYTES: Quota =
+    Quota { total: 256 << 20, each: 64 << 20, each_when_crowded: 1 << 20 };
+/// The room for clients' connections and for what they have sent. It holds about as many ordinary
+/// requests as may be in flight, each on a connection of its own.
+pub const MAX_RECEIVED_BYTES: usize = 640 << 20;
+/// Choosing connections to cut takes a pass over all, so each pass frees this part of the room.
+pub const CUT_ONE_PART_IN: usize = 16;
 /// The room for what clients have yet to read: some 700 long responses to slow clients.
 pub const MAX_UNREAD_BYTES: usize = 256 << 20;
 /// What may gather on its way from another host, behind a piece that a client has not read.
@@ -92,8 +105,6 @@ pub const UPSTREAM_BYTES: usize = roost_peer::WINDOW_BYTES as usize;
 pub const PIECE_OVERHEAD_BYTES: usize = 1 << 10;
 /// The buffer that a head is first read into. It is the size of hyper's.
 pub const HEAD_READ_BYTES: usize = 8 << 10;
-/// A body this short is copied, or it would keep the whole buffer that it was read into.
-pub const MAX_COPIED_BODY_BYTES: usize = HEAD_READ_BYTES / 2;
 pub const BODY_READ_BYTES: usize = 64 << 10;
 /// Every open WebSocket keeps a buffer of this size.
 pub const TUNNEL_READ_BYTES: usize = 16 << 10;
@@ -101,10 +112,36 @@ pub const TUNNEL_READ_BYTES: usize = 16 << 10;
 // A head, with what hosts add to it, must fit in the first frame of a message to a peer.
 const _: () = assert!(2 * MAX_HEAD_BYTES <= roost_peer::MAX_WHOLE_BYTES);
 
+// What a connection is charged for memory that libraries keep for it. These err on the high side.
+
+/// An idle connection's task and socket.
+pub const CONNECTION_BYTES: usize = 2 << 10;
+/// The keys and the smallest buffers of TLS.
+pub const TLS_BYTES: usize = 12 << 10;
+/// The most that TLS buffers of a message that is incomplete.
+pub const MAX_TLS_INPUT_BYTES: usize = 64 << 10;
+/// What HTTP and TLS may have buffered, beside the pieces of bodies, once the socket is full.
+pub const BACKED_UP_BYTES: usize = 128 << 10;
+/// hyper's state during a request in HTTP/1.
+pub const HTTP1_BYTES: usize = 20 << 10;
+/// The buffers and tables of HTTP/2.
+pub const HTTP2_BYTES: usize = 64 << 10;
+/// An open stream of HTTP/2, with its task.
+pub const STREAM_BYTES: usize = 3 << 10;
+/// A stream's or a frame's place in the tables of HTTP/2, which never shrink.
+pub const SLOT_BYTES: usize = 512;
+/// A header block, whose size HPACK hides until it has been decoded.
+pub const HEADER_BLOCK_BYTES: usize = 4 * MAX_HEAD_BYTES;
+/// One place in a map of headers.
+pub const HEADER_BYTES: usize = 112;
+/// The future that answers a request.
+pub const REQUEST_BYTES: usize = 13 << 10;
+
 // Connections to guests.
 
 /// How many requests a guest may have without having begun their responses. Others wait in the
-/// host, where their deadlines still count.
+/// host, where their deadlines still count. Its agent, its other ports and clients with no token
+/// each have this many.
 pub const MAX_GUEST_CONCURRENCY: usize = 128;
 /// How often a request that waits for that limit checks whether the guest's volume has stalled.
 pub const EVICTION_INTERVAL: Duration = Duration::from_millis(100);

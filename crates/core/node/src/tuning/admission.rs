@@ -84,6 +84,10 @@ pub const MAX_DEFERRED_BYTES: usize = 24 << 20;
 /// How many messages of one priority may wait for an actor. Each priority is counted apart, so
 /// that a flood of requests cannot keep a delete out.
 pub const MAX_WAITING_MESSAGES: usize = 4096;
+/// How many clients' calls a host serves or relays for its peers at once, in all and for each
+/// machine and priority. A quarter of what the peer port takes is left for the hosts' own calls.
+pub const FORWARDED_CALLS: crate::Quota =
+    crate::Quota { total: 6144, each: 1024, each_when_crowded: 4 };
 /// How many actors a host may have beyond its slots. The others are for names that it is asked
 /// about, and may yet create or take over.
 pub const MAX_SPARE_ACTORS: usize = 2048;

@@ -32,12 +32,12 @@ impl Issued {
         Self { chain, key: made.signing_key.serialize_pem(), file }
     }
 
-    fn trusted(&self) -> Tls {
+    pub fn trusted(&self) -> Tls {
         Tls::new("vole.kestrel.test", Some(&self.file)).unwrap()
     }
 
     /// A client of the first host that has no connection yet, and trusts this certificate alone.
-    fn client(&self, lab: &Lab) -> Client {
+    pub fn client(&self, lab: &Lab) -> Client {
         lab.client(0).with_domain("kestrel.test").with_tls(self.trusted())
     }
 }

@@ -27,6 +27,7 @@ mod forks;
 mod front_door;
 mod fsck;
 mod guests;
+mod hoarding;
 mod hostile_guests;
 mod https;
 mod linux;

@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use http::request::Parts;
 use http::{Extensions, HeaderMap, HeaderValue};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::{LengthLimitError, Limited};
 use roost_node::{Credential, Node, REQUEST_DEADLINE, Target};
 use roost_types::{Code, Epoch, Error, Instant, Life, Name};
 use serde::de::DeserializeOwned;
@@ -17,10 +17,11 @@ use utoipa::IntoParams;
 
 use super::Api;
 use crate::auth::Caller;
+use crate::body::gather;
 use crate::connection::Connection;
 use crate::error::{error_response, starting};
 
-const MAX_BODY_BYTES: usize = 64 << 10;
+pub const MAX_BODY_BYTES: usize = 64 << 10;
 const MAX_KEY_BYTES: usize = 255;
 const BEARER_HEADER: &str = "`Authorization: Bearer <token>`";
 const MAX_PAGE: usize = 1000;
@@ -102,6 +103,7 @@ async fn admit(
     if !may(&caller) {
         return Err(caller.refused(BEARER_HEADER).into());
     }
+    api.calls.admit(&parts.extensions, &caller)?;
     if !parts.method.is_safe() {
         WithinDeadline::from_request_parts(parts, api).await?;
     }
@@ -284,9 +286,9 @@ impl<T: DeserializeOwned> FromRequest<Arc<Api>> for Input<T> {
 
     async fn from_request(request: Request, api: &Arc<Api>) -> Reply<Self> {
         let deadline = deadline(api, request.extensions());
-        let body = Limited::new(request.into_body(), MAX_BODY_BYTES).collect();
+        let body = gather(Limited::new(request.into_body(), MAX_BODY_BYTES));
         match api.env.timeout_at(deadline, body).await {
-            Ok(Ok(body)) => parse(&body.to_bytes()).map(Self),
+            Ok(Ok(body)) => parse(&body).map(Self),
             Ok(Err(error)) if error.is::<LengthLimitError>() => Err(Code::TooLarge
                 .because(format!("a body may have {MAX_BODY_BYTES} bytes"))
                 .into()),

@@ -7,6 +7,7 @@ mod e2b;
 mod extract;
 mod fleet;
 mod images;
+mod limit;
 mod machines;
 mod services;
 mod tokens;
@@ -24,6 +25,8 @@ use roost_types::{Code, Env};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub use self::extract::ArrivedAt;
+use self::limit::CallLimit;
+pub use self::limit::CallRoom;
 use crate::auth::Tokens;
 use crate::error::{error_response, error_response_as};
 
@@ -35,12 +38,21 @@ pub struct Api {
     metrics: PrometheusHandle,
     node: OnceLock<Node>,
     is_leaving: AtomicBool,
+    calls: CallLimit,
 }
 
 impl Api {
     /// An API that refuses every call as retryable, until it is opened.
     pub fn new(env: Env, domain: String, tokens: Arc<Tokens>, metrics: PrometheusHandle) -> Self {
-        Self { env, domain, tokens, metrics, node: OnceLock::new(), is_leaving: false.into() }
+        Self {
+            env,
+            domain,
+            tokens,
+            metrics,
+            node: OnceLock::new(),
+            is_leaving: false.into(),
+            calls: CallLimit::new(),
+        }
     }
 
     /// The host has a lease.

@@ -1,27 +1,36 @@
-//! Buffer accounting: the limit on what this host keeps for clients that have not read it yet.
+//! Buffer accounting: the limits on the memory that this host keeps for clients' connections.
 //!
-//! One response can keep only a little waiting, but a client may ask for thousands and read none.
-//! So each connection has an account of its buffered bytes. When the accounts together exceed the
-//! budget, the connection that has left the most unread for the longest is cut off.
+//! One request or response can keep only a little waiting, but a client may send thousands, finish
+//! none and read none. So each connection has two accounts: one for responses that it has not read
+//! yet, and one for itself and what it has sent. When the accounts of a kind together exceed their
+//! budget, the connections that have kept the most for the longest are cut off.
 
+use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use http::Response;
 use http::header::CONTENT_LENGTH;
+use http::{HeaderMap, HeaderValue, Request, Response};
 use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::limit::Connection;
 use crate::body::{Body, BoxError};
-use crate::tuning::{MAX_UNREAD_BYTES, PIECE_OVERHEAD_BYTES, UPSTREAM_BYTES};
+use crate::tuning::{
+    BODY_READ_BYTES, CUT_ONE_PART_IN, HEADER_BYTES, MAX_RECEIVED_BYTES, MAX_UNREAD_BYTES,
+    PIECE_OVERHEAD_BYTES, REQUEST_BYTES, UPSTREAM_BYTES,
+};
 
-/// The budget that all of this process's connections share.
+/// The budget for what this process's clients have yet to read.
 pub static SEND_BUFFERS: BufferBudget = BufferBudget::new(MAX_UNREAD_BYTES);
+/// The budget for their connections, and for what they have sent.
+pub static RECEIVE_BUFFERS: BufferBudget = BufferBudget::new(MAX_RECEIVED_BYTES);
 
 /// A limit on buffered bytes, and the accounts that are charged against it.
 pub struct BufferBudget {
@@ -30,8 +39,10 @@ pub struct BufferBudget {
     accounts: Mutex<Vec<Weak<BufferAccount>>>,
 }
 
-/// What is waiting for one connection's client.
+/// What one connection has of a budget.
 pub struct BufferAccount {
+    /// Tells whose account it is. All that have none count as one holder's.
+    connection: Weak<Connection>,
     budget: &'static BufferBudget,
     usage: Mutex<Usage>,
     cut: CancellationToken,
@@ -39,6 +50,7 @@ pub struct BufferAccount {
 
 struct Usage {
     charges: usize,
+    most_charges: usize,
     /// Whether the latest response has no stated length.
     is_stream: bool,
     /// This is None once the connection has been cut off, because its buffers are about to be
@@ -60,14 +72,24 @@ impl BufferBudget {
     }
 
     pub fn open_account(&'static self) -> Arc<BufferAccount> {
+        self.open_account_of(Weak::new())
+    }
+
+    /// Opens an account that is counted with the others of the same token.
+    pub fn open_account_of(&'static self, connection: Weak<Connection>) -> Arc<BufferAccount> {
         let usage = Mutex::new(Usage {
             charges: 0,
+            most_charges: 0,
             is_stream: false,
             bytes: Some(0),
             since: Instant::now(),
         });
-        let account =
-            Arc::new(BufferAccount { budget: self, usage, cut: CancellationToken::new() });
+        let account = Arc::new(BufferAccount {
+            connection,
+            budget: self,
+            usage,
+            cut: CancellationToken::new(),
+        });
         let mut accounts = self.accounts.lock();
         if accounts.len() == accounts.capacity() {
             accounts.retain(|account| account.strong_count() > 0);
@@ -78,40 +100,96 @@ impl BufferBudget {
         account
     }
 
-    /// Cuts off the connections that have left the most unread for the longest, until the rest fit.
+    /// Cuts off connections until the rest fit. Whoever holds the most loses the one that has kept
+    /// the most for the longest, again and again.
     fn make_room(&self) {
         let (accounts, now) = (self.accounts.lock(), Instant::now());
-        let eviction_score = |account: &Arc<BufferAccount>| {
+        if self.bytes.load(Relaxed) <= self.max_bytes {
+            return;
+        }
+        let score = |account: Arc<BufferAccount>| {
             let usage = account.usage.lock();
-            usage.bytes.unwrap_or(0) as u128 * ((now - usage.since).as_millis() + 1000)
+            let (bytes, waited) = (usage.bytes.filter(|bytes| *bytes > 0)?, now - usage.since);
+            drop(usage);
+            Some((bytes as u128 * (waited.as_millis() + 1000), bytes, account))
         };
-        while self.bytes.load(Relaxed) > self.max_bytes
-            && let Some(worst) =
-                accounts.iter().filter_map(Weak::upgrade).max_by_key(eviction_score)
-        {
-            self.bytes.fetch_sub(worst.usage.lock().bytes.take().unwrap_or(0), Relaxed);
+        let mut ranked: Vec<_> =
+            accounts.iter().filter_map(Weak::upgrade).filter_map(score).collect();
+        ranked.sort_unstable_by_key(|(score, ..)| *score);
+        // Each account now ranks by what its holder would have if all its worse ones were gone.
+        let mut held = HashMap::<_, usize>::new();
+        for (_, bytes, account) in &mut ranked {
+            let sum = held.entry(account.connection.upgrade().map(|it| it.holder())).or_default();
+            *sum += *bytes;
+            *bytes = *sum;
+        }
+        ranked.sort_unstable_by_key(|(_, held, _)| Reverse(*held));
+        for (.., account) in ranked {
+            if self.bytes.load(Relaxed) <= self.max_bytes - self.max_bytes / CUT_ONE_PART_IN {
+                break;
+            }
+            account.close();
             metrics::counter!("roost_connections_cut_total").increment(1);
-            worst.cut.cancel();
+            account.cut.cancel();
         }
     }
+}
+
+/// About how much memory a request keeps until its response begins. Its head is kept twice: as it
+/// was parsed, and as it is passed on.
+pub fn request_bytes<B>(request: &Request<B>) -> usize {
+    let (uri, headers) = (request.uri(), request.headers());
+    let line_bytes = request.method().as_str().len()
+        + uri.authority().map_or(0, |it| it.as_str().len())
+        + uri.path_and_query().map_or(0, |it| it.as_str().len());
+    REQUEST_BYTES + map_bytes(headers) + 2 * (line_bytes + text_bytes(headers))
+}
+
+fn map_bytes(headers: &HeaderMap) -> usize {
+    (headers.capacity() + headers.len() - headers.keys_len()) * HEADER_BYTES
+}
+
+fn text_bytes(headers: &HeaderMap) -> usize {
+    headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum()
 }
 
 impl BufferAccount {
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
         let mut usage = self.usage.lock();
         usage.charges += 1;
-        if usage.bytes == Some(0) {
-            usage.since = Instant::now();
-        }
-        let total_bytes = usage.bytes.as_mut().map_or(0, |total| {
-            *total += bytes;
-            self.budget.bytes.fetch_add(bytes, Relaxed) + bytes
-        });
+        usage.most_charges = usage.most_charges.max(usage.charges);
         drop(usage);
-        if total_bytes > self.budget.max_bytes {
-            self.budget.make_room();
+        let mut charge = Charge { account: self.clone(), bytes: 0 };
+        charge.resize(bytes);
+        charge
+    }
+
+    /// The most charges that it has had at once.
+    pub fn most_charges(&self) -> usize {
+        self.usage.lock().most_charges
+    }
+
+    /// Stops counting it against the budget.
+    pub fn close(&self) {
+        self.budget.bytes.fetch_sub(self.usage.lock().bytes.take().unwrap_or(0), Relaxed);
+    }
+
+    /// Charges for a head or for trailers until HTTP/2, which queues any number, has encoded them.
+    pub fn track_headers(self: &Arc<Self>, headers: &mut HeaderMap) {
+        let bytes = PIECE_OVERHEAD_BYTES + map_bytes(headers) + text_bytes(headers);
+        let mut charge = Some(self.charge(bytes));
+        // HPACK's table keeps values, and must keep neither the charge nor the buffer that a guest's
+        // head was read into. So each is a copy, and the one that has the charge is not indexed.
+        for value in headers.values_mut() {
+            let (bytes, is_sensitive) =
+                (Bytes::copy_from_slice(value.as_bytes()), charge.is_some());
+            let bytes = match charge.take() {
+                Some(_charge) => Bytes::from_owner(Piece { bytes, _charge }),
+                None => bytes,
+            };
+            *value = HeaderValue::from_maybe_shared(bytes).expect("it was a header's value");
+            value.set_sensitive(is_sensitive);
         }
-        Charge { account: self.clone(), bytes }
     }
 
     /// Whether some response has begun, and is not all written yet. A stream does not count:
@@ -119,6 +197,12 @@ impl BufferAccount {
     pub fn is_responding(&self) -> bool {
         let usage = self.usage.lock();
         usage.charges > 0 && !usage.is_stream
+    }
+
+    /// The bytes that it is charged.
+    #[cfg(test)]
+    pub fn bytes(&self) -> usize {
+        self.usage.lock().bytes.unwrap_or(0)
     }
 
     /// Runs `work`, which must own the connection, and drops it if the connection is cut off.
@@ -131,6 +215,30 @@ impl BufferAccount {
         self.usage.lock().is_stream = http_body::Body::size_hint(response.body()).exact().is_none()
             && !response.headers().contains_key(CONTENT_LENGTH);
         response.map(|body| AccountedBody { body, upstream: self.charge(0) })
+    }
+}
+
+impl Charge {
+    /// Makes it a charge of this many bytes.
+    pub fn resize(&mut self, bytes: usize) {
+        let (before, budget) = (std::mem::replace(&mut self.bytes, bytes), self.account.budget);
+        if bytes == before {
+            return;
+        }
+        let mut usage = self.account.usage.lock();
+        if usage.bytes == Some(0) {
+            usage.since = Instant::now();
+        }
+        let Some(held) = &mut usage.bytes else { return };
+        *held = *held + bytes - before;
+        if bytes < before {
+            budget.bytes.fetch_sub(before - bytes, Relaxed);
+        } else if budget.bytes.fetch_add(bytes - before, Relaxed) + bytes - before
+            > budget.max_bytes
+        {
+            drop(usage);
+            budget.make_room();
+        }
     }
 }
 
@@ -178,8 +286,12 @@ impl http_body::Body for AccountedBody {
         if bytes != upstream.bytes {
             *upstream = upstream.account.charge(bytes);
         }
-        polled.map_ok(|frame| {
+        polled.map_ok(|mut frame| {
+            frame.trailers_mut().into_iter().for_each(|it| upstream.account.track_headers(it));
             frame.map_data(|bytes| {
+                // A short piece would keep the whole buffer that it was read into.
+                let is_short = bytes.len() < BODY_READ_BYTES;
+                let bytes = if is_short { Bytes::copy_from_slice(&bytes) } else { bytes };
                 let _charge = upstream.account.charge(bytes.len() + PIECE_OVERHEAD_BYTES);
                 Bytes::from_owner(Piece { bytes, _charge })
             })
@@ -200,9 +312,12 @@ mod tests {
     use std::time::Duration;
 
     use futures::{FutureExt, StreamExt, stream};
+    use http::Extensions;
     use http_body_util::{BodyExt, StreamBody};
 
     use super::*;
+    use crate::auth::Caller;
+    use crate::connection::Connections;
 
     #[tokio::test(start_paused = true)]
     async fn a_client_that_has_stopped_reading_is_cut_before_a_slow_one_or_one_that_waits() {
@@ -229,5 +344,19 @@ mod tests {
         drop((waiting, slow, stopped, newcomer, unread.1, more));
         assert_eq!(ROOM_FOR_TWO.bytes.load(Relaxed), 0);
         assert!(accounts.iter().all(|account| account.usage.lock().charges == 0));
+    }
+
+    #[tokio::test]
+    async fn the_token_that_holds_the_most_is_cut_though_another_has_the_largest_connection() {
+        static BUDGET: BufferBudget = BufferBudget::new(1000);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (operators, mut request) = (Connections::new(1).admit(stream), Extensions::new());
+        operators.attach(&mut request);
+        Connection::attribute(&request, &Caller::Operator);
+        let large = BUDGET.open_account_of(Arc::downgrade(&operators)).charge(400);
+        let small: Vec<_> = (0..500).map(|_| BUDGET.open_account().charge(10)).collect();
+        assert!(!large.account.cut.is_cancelled());
+        assert!(small.iter().filter(|it| !it.account.cut.is_cancelled()).count() <= 60);
     }
 }

@@ -118,6 +118,11 @@ fn evict(connection: &Weak<Connection>, holder: Holder) {
 }
 
 impl Connection {
+    /// Whose it is.
+    pub fn holder(&self) -> Holder {
+        self.holder.load(Relaxed)
+    }
+
     /// Whether it has yet to show a genuine token.
     pub fn is_anonymous(&self) -> bool {
         self.holder.load(Relaxed) == ANONYMOUS

@@ -5,7 +5,9 @@ mod limit;
 mod socket_age;
 mod stream;
 
-pub use self::buffers::{AccountedBody, BufferAccount, SEND_BUFFERS};
+pub use self::buffers::{
+    AccountedBody, BufferAccount, Charge, RECEIVE_BUFFERS, SEND_BUFFERS, request_bytes,
+};
 pub use self::limit::{Connection, Connections};
 pub use self::socket_age::{PollClock, SocketAge};
 pub use self::stream::ClientStream;

@@ -21,10 +21,13 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep};
 
-use super::buffers::BufferAccount;
+use super::buffers::{BufferAccount, Charge};
 use super::limit::Connection;
 use super::socket_age::SocketAge;
-use crate::tuning::{CLIENT_STALL_TIMEOUT, HALF_CLOSE_TIMEOUT, LINGER_TIMEOUT, MAX_LINGERING};
+use crate::tuning::{
+    BACKED_UP_BYTES, CLIENT_STALL_TIMEOUT, CONNECTION_BYTES, HALF_CLOSE_TIMEOUT, LINGER_TIMEOUT,
+    MAX_LINGERING, MAX_TLS_INPUT_BYTES, TLS_BYTES,
+};
 
 /// Limits how many connections linger at once.
 static LINGERING: Semaphore = Semaphore::const_new(MAX_LINGERING);
@@ -34,6 +37,10 @@ pub struct ClientStream {
     connection: Arc<Connection>,
     age: Arc<SocketAge>,
     account: Arc<BufferAccount>,
+    /// The charge for the connection itself, and for the buffers that depend on its socket.
+    charge: Charge,
+    /// If it has TLS: how much has been read since that last had something to give.
+    undecrypted_bytes: Option<usize>,
     /// Whether the client was the last to say something.
     awaits_response: bool,
     /// Whether the last write found no room.
@@ -47,15 +54,30 @@ impl ClientStream {
         connection: Arc<Connection>,
         age: Arc<SocketAge>,
         account: Arc<BufferAccount>,
+        received: &Arc<BufferAccount>,
     ) -> Self {
         Self {
             connection,
             age,
             account,
+            charge: received.charge(CONNECTION_BYTES),
+            undecrypted_bytes: None,
             awaits_response: false,
             is_backed_up: false,
             half_closed: None,
         }
+    }
+
+    /// Notes that it carries TLS, which has passed on all that it could of what has been read.
+    pub fn mark_decrypted(&mut self) {
+        self.undecrypted_bytes = Some(0);
+        self.update_charge();
+    }
+
+    fn update_charge(&mut self) {
+        let tls = self.undecrypted_bytes.map_or(0, |it| TLS_BYTES + it.min(MAX_TLS_INPUT_BYTES));
+        let output = if self.is_backed_up { BACKED_UP_BYTES } else { 0 };
+        self.charge.resize(CONNECTION_BYTES + tls + output);
     }
 
     /// Each write postpones the end of input, so that a long response is not cut short. The timer
@@ -69,6 +91,7 @@ impl ClientStream {
         self.awaits_response = false;
         let written = self.connection.poll_write(cx, write);
         self.is_backed_up = written.is_pending();
+        self.update_charge();
         let half_close_timeout = self.half_close_timeout();
         if let Some(timer) = &mut self.half_closed {
             timer.as_mut().reset(Instant::now() + half_close_timeout);
@@ -122,6 +145,8 @@ impl AsyncRead for ClientStream {
         )))?;
         if buffer.filled().len() > before {
             self.awaits_response = true;
+            self.undecrypted_bytes.iter_mut().for_each(|it| *it += buffer.filled().len() - before);
+            self.update_charge();
         } else if self.awaits_response || self.half_closed.is_some() || self.account.is_responding()
         {
             let half_close_timeout = self.half_close_timeout();

@@ -25,11 +25,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
-use roost_node::{Credential, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target};
+use roost_node::{
+    Credential, FairLimit, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target,
+};
 use roost_peer::{Broken, Content, ContentStream, Message, PeerClient, Receipt, RequestBody};
 use roost_types::codec::Format;
 use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, TraceId};
-use tokio::sync::Semaphore;
 
 use self::forward::{Framing, GuestResponse, RequestHead};
 use self::grant::Grant;
@@ -42,7 +43,7 @@ use crate::auth::{Caller, Tokens, is_public};
 use crate::body::Body;
 use crate::connection::Connection;
 use crate::metrics::WaitHistograms;
-use crate::tuning::MAX_FORWARDED_BYTES;
+use crate::tuning::FORWARDED_BYTES;
 
 /// Takes requests to guests, on this host or another, and brings their responses back.
 pub struct Ingress {
@@ -52,15 +53,15 @@ pub struct Ingress {
     tokens: Arc<Tokens>,
     in_flight: InFlight,
     interruptions: agent::Interruptions,
-    forwarded_bytes: Semaphore,
+    /// Counted as the requests in flight are.
+    forwarded_bytes: FairLimit<(Name, bool)>,
     waits: WaitHistograms,
 }
 
 impl Ingress {
     /// Makes the ingress of the host whose decisions `node` makes.
     pub fn new(env: Env, node: Node, peer_client: Arc<PeerClient>, tokens: Arc<Tokens>) -> Self {
-        let (in_flight, forwarded_bytes) =
-            (InFlight::default(), Semaphore::new(MAX_FORWARDED_BYTES));
+        let (in_flight, forwarded_bytes) = (InFlight::default(), FairLimit::new(FORWARDED_BYTES));
         let (interruptions, waits) = (agent::Interruptions::default(), WaitHistograms::register());
         Self { env, node, peer_client, tokens, in_flight, interruptions, forwarded_bytes, waits }
     }
@@ -90,7 +91,7 @@ impl Ingress {
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
         self.node.check_pace()?;
-        let guard = self.in_flight.acquire(machine)?;
+        let guard = self.in_flight.acquire(machine, credential)?;
         if port == agent::PORT && request.uri.path() == "/health" {
             let Self { env, node, interruptions, .. } = self;
             let target = Target { life: credential.life(), ..machine.into() };
@@ -196,13 +197,18 @@ impl Ingress {
         deadline: Instant,
         receipt: Receipt<'_>,
     ) -> Result<GuestResponse, RouteError> {
-        let guard = self.in_flight.acquire(&head.machine).map_err(RouteError::Failed)?;
+        let guard =
+            self.in_flight.acquire(&head.machine, head.credential).map_err(RouteError::Failed)?;
         let bytes = if let Content::Whole(body) = &content { body.len() } else { 0 };
-        let _room = self.forwarded_bytes.try_acquire_many(bytes as u32).map_err(|_| {
-            RouteError::Failed(
-                Code::Overloaded.because("the machine's host has no room for the body"),
-            )
-        })?;
+        let holder = (head.machine.clone(), head.credential == Credential::None);
+        // The head is kept twice: as it came, and as it was decoded.
+        let _room = self.forwarded_bytes.acquire(holder, 2 * head.bytes.len() + bytes).ok_or_else(
+            || {
+                RouteError::Failed(
+                    Code::Overloaded.because("the machine's host has no room for the body"),
+                )
+            },
+        )?;
         let mut response =
             call_guest(&self.env, &self.node, head, &content.into(), deadline, Some(receipt))
                 .await?;

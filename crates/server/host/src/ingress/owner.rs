@@ -100,7 +100,8 @@ async fn send_request(
     receipt: Option<Receipt<'_>>,
 ) -> Result<Result<(GuestConnection, Head), NotListening>, RouteError> {
     let pool = permit.attachment::<GuestPool>();
-    let _concurrency = env.timeout_at(deadline, pool.admit(env, permit)).await.map_err(|_| {
+    let lane = pool.lane(request);
+    let _concurrency = env.timeout_at(deadline, lane.admit(env, permit)).await.map_err(|_| {
         RouteError::Failed(Code::Overloaded.because("the guest is busy with other requests"))
     })?;
     loop {
@@ -132,7 +133,7 @@ async fn send_request(
             () = permit.closed() => Err(Failure::Unanswered),
             // This host is well, so these must not look like its own failure to answer.
             () = permit.expired(&is_unread) => return Err(interrupted("the guest did not answer in time, and may be waiting for the bucket")),
-            () = pool.evicted(permit) => return Err(interrupted("the guest's volume is waiting for the bucket")),
+            () = lane.evicted(permit) => return Err(interrupted("the guest's volume is waiting for the bucket")),
             never = send_receipt(env, receipt, deadline, &is_unread) => match never {},
         };
         match outcome {

@@ -3,16 +3,27 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roost_node::Permit;
+use roost_node::{Credential, Permit};
 use roost_types::{Env, Instant, Task};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
+use super::agent;
+use super::forward::RequestHead;
 use super::guest_connection::GuestConnection;
 use crate::tuning::{EVICTION_INTERVAL, MAX_GUEST_CONCURRENCY, MAX_IDLE_GUEST_CONNECTIONS};
 
 /// The idle connections to one guest. They are dropped when the guest is.
+#[derive(Default)]
 pub struct GuestPool {
     idle: Mutex<Vec<IdleConnection>>,
+    agent: Lane,
+    with_token: Lane,
+    without_token: Lane,
+}
+
+/// The limit on one kind of a guest's requests. A long poll keeps its place for as long as it
+/// likes, so strangers must not share a limit with the machine's owner, nor a server with the agent.
+pub struct Lane {
     /// A request holds one of these until its response begins.
     concurrency: Semaphore,
     /// The requests that the guest has wait on this, oldest first.
@@ -26,7 +37,7 @@ struct IdleConnection {
     expiry: Option<(Instant, Task)>,
 }
 
-impl GuestPool {
+impl Lane {
     /// Waits until the guest may be given another request.
     ///
     /// Writes to a stalled volume would fill the limit, and shut out the requests that need no
@@ -54,6 +65,16 @@ impl GuestPool {
             if permit.is_volume_stalled() {
                 return;
             }
+        }
+    }
+}
+
+impl GuestPool {
+    pub fn lane(&self, request: &RequestHead) -> &Lane {
+        match (request.port, request.credential) {
+            (_, Credential::None) => &self.without_token,
+            (agent::PORT, _) => &self.agent,
+            _ => &self.with_token,
         }
     }
 
@@ -89,12 +110,8 @@ impl GuestPool {
     }
 }
 
-impl Default for GuestPool {
+impl Default for Lane {
     fn default() -> Self {
-        Self {
-            idle: Mutex::default(),
-            concurrency: Semaphore::new(MAX_GUEST_CONCURRENCY),
-            eviction: Notify::new(),
-        }
+        Self { concurrency: Semaphore::new(MAX_GUEST_CONCURRENCY), eviction: Notify::new() }
     }
 }

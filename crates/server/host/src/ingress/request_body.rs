@@ -16,9 +16,8 @@ use tokio_util::io::ReaderStream;
 
 use super::headers::write_trailers;
 use crate::auth::Tokens;
-use crate::tuning::{
-    CLIENT_STALL_TIMEOUT, MAX_BUFFERED_BODY_BYTES, MAX_COPIED_BODY_BYTES, TUNNEL_READ_BYTES,
-};
+use crate::body::gather;
+use crate::tuning::{CLIENT_STALL_TIMEOUT, MAX_BUFFERED_BODY_BYTES, TUNNEL_READ_BYTES};
 
 /// The room that is left for buffered bodies. When it runs out, small bodies are streamed too.
 static BUFFERED_BYTES: Semaphore = Semaphore::const_new(MAX_BUFFERED_BODY_BYTES);
@@ -46,10 +45,7 @@ where
     if room.is_none() {
         return Ok((Content::Stream(stream_of(body, tokens.clone())), None));
     }
-    let whole = body.collect().await.map_err(|_| Broken)?.to_bytes();
-    let whole =
-        if whole.len() <= MAX_COPIED_BODY_BYTES { Bytes::copy_from_slice(&whole) } else { whole };
-    Ok((Content::Whole(whole), room))
+    Ok((Content::Whole(gather(body).await.map_err(|_| Broken)?), room))
 }
 
 /// A body that has none of Roost's headers or tokens in its trailers, and that cannot stall for

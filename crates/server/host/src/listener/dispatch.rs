@@ -3,7 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use http::header::CONNECTION;
+use futures::FutureExt;
+use http::header::{CONNECTION, COOKIE};
 use http::{HeaderValue, Request, Response, Version};
 use http_body::Body as _;
 use hyper::body::Incoming;
@@ -12,12 +13,13 @@ use roost_types::{Code, Env, Instant, TraceId};
 use tower_service::Service;
 
 use super::request_log::{RequestLog, Subject};
-use crate::api::ArrivedAt;
+use crate::api::{ArrivedAt, CallRoom};
 use crate::auth::{Caller, is_public};
 use crate::body::{Body, boxed, whole};
 use crate::connection::PollClock;
 use crate::error::{Reason, error_response, starting};
 use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
+use crate::tuning::MAX_CALL_HEADERS;
 
 /// The service behind `--listen`. It responds from the start, before the host has a lease.
 pub struct Dispatcher {
@@ -93,10 +95,17 @@ impl Dispatcher {
         mut request: Request<Incoming>,
         arrived: Instant,
     ) -> Response<Body> {
+        // HTTP/2 may split the one `Cookie` header into many.
+        if request.headers().iter().filter(|(name, _)| *name != COOKIE).count() > MAX_CALL_HEADERS {
+            let why = format!("a call may have {MAX_CALL_HEADERS} headers");
+            return error_response(&Code::TooLarge.because(why)).map(whole);
+        }
         request.extensions_mut().insert(ArrivedAt(arrived));
         let (method, uri) = (request.method().clone(), request.uri().clone());
+        let room = CallRoom::attach(&mut request);
+        let call = id.follow(self.api.clone().call(request)).inspect(|_| drop(room));
         // The call has a task of its own, so that a client that hangs up cannot stop it halfway.
-        let mut response = match tokio::spawn(id.follow(self.api.clone().call(request))).await {
+        let mut response = match tokio::spawn(call).await {
             Ok(Ok(response)) => response.map(boxed),
             Err(error) => error_response(&Code::Interrupted.because(error)).map(whole),
         };

@@ -2,6 +2,8 @@
 //! idle.
 
 mod dispatch;
+mod header_table;
+mod meter;
 mod protocols;
 mod records;
 mod repoll;
@@ -19,17 +21,19 @@ use http::{Request, Version};
 use roost_types::tuning::PROMISED_WAIT;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio_rustls::{Accept, TlsAcceptor};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 pub use self::dispatch::Dispatcher;
+use self::meter::Meter;
 use self::records::RecordByRecord;
 use self::repoll::repoll_on_self_wake;
 pub use self::request_log::RequestLog;
 use self::shutdown::ShutdownQueue;
 use crate::connection::{
-    BufferAccount, ClientStream, Connection, Connections, SEND_BUFFERS, SocketAge,
+    BufferAccount, ClientStream, Connection, Connections, RECEIVE_BUFFERS, SEND_BUFFERS, SocketAge,
+    request_bytes,
 };
 use crate::tuning::{IDLE_TIMEOUT, OPENING_TIMEOUT};
 
@@ -50,12 +54,14 @@ pub async fn serve(
             shutdown_queue.shut_down_oldest();
         }
         let (socket, account) = (connections.admit(stream), SEND_BUFFERS.open_account());
-        let stream = ClientStream::new(socket.clone(), age.clone(), account.clone());
+        let received = RECEIVE_BUFFERS.open_account_of(Arc::downgrade(&socket));
+        let stream = ClientStream::new(socket.clone(), age.clone(), account.clone(), &received);
         let shutdown = shutdown_queue.register(&socket, &stop, tasks.len());
-        let accepted = Accepted { socket, account, age, shutdown, dispatcher: dispatcher.clone() };
+        let dispatcher = dispatcher.clone();
+        let accepted = Accepted { socket, account, received, age, shutdown, dispatcher };
         match &tls {
             None => tasks.spawn(serve_http(stream, accepted)),
-            Some(tls) => tasks.spawn(serve_https(tls.accept(stream), accepted)),
+            Some(tls) => tasks.spawn(serve_https(tls.clone(), stream, accepted)),
         };
     }
     drop(listener);
@@ -68,16 +74,21 @@ pub async fn serve(
 /// What the task that serves one connection needs, beside its byte stream.
 struct Accepted {
     socket: Arc<Connection>,
+    /// What the client has yet to read.
     account: Arc<BufferAccount>,
+    /// The connection itself, and what the client has sent.
+    received: Arc<BufferAccount>,
     age: Arc<SocketAge>,
     /// Its token is cancelled when the connection should finish its responses and close.
     shutdown: DropGuard,
     dispatcher: Arc<Dispatcher>,
 }
 
-async fn serve_https(handshake: Accept<ClientStream>, accepted: Accepted) {
-    let handshake = tokio::time::timeout(OPENING_TIMEOUT, handshake);
-    match accepted.shutdown.token().run_until_cancelled(handshake).await {
+async fn serve_https(tls: TlsAcceptor, mut stream: ClientStream, accepted: Accepted) {
+    stream.mark_decrypted();
+    let handshake = Box::pin(tokio::time::timeout(OPENING_TIMEOUT, tls.accept(stream)));
+    let handshake = accepted.received.unless_cut(handshake);
+    match accepted.shutdown.token().run_until_cancelled(handshake).await.flatten() {
         Some(Ok(Ok(stream))) => serve_http(RecordByRecord(stream), accepted).await,
         _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
     }
@@ -87,7 +98,7 @@ async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     accepted: Accepted,
 ) {
-    let Accepted { socket, account, age, shutdown, dispatcher } = accepted;
+    let Accepted { socket, account, received, age, shutdown, dispatcher } = accepted;
     let stop = shutdown.token();
     // A flag that is looked at now and then is cheaper than a timer for every request.
     let used = AtomicBool::new(false);
@@ -97,13 +108,20 @@ async fn serve_http(
         let (dispatcher, account) = (dispatcher.clone(), account.clone());
         let arrived = age.arrived_at();
         let unframed = (request.version() < Version::HTTP_11).then(|| socket.clone());
-        async move {
+        let is_http2 = request.version() == Version::HTTP_2;
+        let charge = received.charge(request_bytes(&request));
+        // In a box, this is freed once the response begins, however long that then waits.
+        Box::pin(async move {
             let mut response = dispatcher.respond(request, arrived).await;
+            drop(charge);
             if let Some(socket) = unframed {
                 response = response.map(|body| socket.reset_if_broken(body));
             }
+            if is_http2 {
+                account.track_headers(response.headers_mut());
+            }
             Ok::<_, Infallible>(account.track(response))
-        }
+        })
     };
     let closing = async {
         stop.run_until_cancelled(tokio::time::sleep(OPENING_TIMEOUT)).await;
@@ -111,11 +129,14 @@ async fn serve_http(
             stop.run_until_cancelled(tokio::time::sleep(IDLE_TIMEOUT)).await;
         }
     };
-    let mut serving = pin!(protocols::serve(stream, respond, closing));
+    let meter = Meter::new(&received, account.clone());
+    let mut serving = pin!(protocols::serve(stream, meter, respond, closing));
     // Each poll hands every request that it has parsed to `respond` before it returns.
     let serving = poll_fn(|context| {
         age.begin_batch();
         serving.as_mut().poll(context)
     });
-    account.unless_cut(repoll_on_self_wake(serving)).await;
+    received.unless_cut(account.unless_cut(repoll_on_self_wake(serving))).await;
+    // A WebSocket outlives this task, which alone could cut it. It counts as a request in flight.
+    received.close();
 }

@@ -26,6 +26,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
+use super::meter::Meter;
 use crate::connection::AccountedBody;
 use crate::tuning::{HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES, MAX_STREAMS_PER_CONNECTION};
 
@@ -33,6 +34,7 @@ use crate::tuning::{HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES, MAX_STREAMS_P
 /// under way are finished and the connection is closed. Errors are the client's, and are not logged.
 pub async fn serve<I, F>(
     io: I,
+    meter: Meter,
     respond: impl Fn(Request<Incoming>) -> F,
     closing: impl Future<Output = ()>,
 ) where
@@ -46,7 +48,7 @@ pub async fn serve<I, F>(
     });
     let mut settings = http1::Builder::new();
     settings.max_buf_size(MAX_HEAD_BYTES).timer(BetweenRequests(progress.clone()));
-    let mut stream = Stream { io, unread: Bytes::new(), progress: progress.clone() };
+    let mut stream = Stream { io, meter, unread: Bytes::new(), progress: progress.clone() };
     let (mut closing, mut is_new) = (pin!(closing), true);
     loop {
         tokio::select! {
@@ -64,6 +66,7 @@ pub async fn serve<I, F>(
         let Some(parts) = connection.into_parts() else { return };
         stream = parts.io.into_inner();
         stream.put_back(&parts.read_buf);
+        stream.meter.rest();
         let has_served = progress.has_request.swap(false, Relaxed);
         if progress.is_between_requests.swap(false, Relaxed) {
             is_new = false;
@@ -73,6 +76,7 @@ pub async fn serve<I, F>(
             return;
         }
     }
+    stream.meter.begin_http2();
     let mut connection =
         Box::new(http2_settings().serve_connection(TokioIo::new(stream), &service));
     progress.drive(&mut *connection, closing, http2::Connection::graceful_shutdown).await;
@@ -155,6 +159,7 @@ impl Future for BetweenRequests {
 /// A connection's bytes, with those in front that have been read for hyper.
 struct Stream<I> {
     io: I,
+    meter: Meter,
     unread: Bytes,
     progress: Arc<Progress>,
 }
@@ -183,11 +188,14 @@ impl<I: AsyncRead + Unpin> AsyncRead for Stream<I> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
         if self.unread.is_empty() {
-            return Pin::new(&mut self.io).poll_read(context, buffer);
+            ready!(Pin::new(&mut self.io).poll_read(context, buffer))?;
+        } else {
+            let count = buffer.remaining().min(self.unread.len());
+            buffer.put_slice(&self.unread.split_to(count));
         }
-        let count = buffer.remaining().min(self.unread.len());
-        buffer.put_slice(&self.unread.split_to(count));
+        self.meter.read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
 }
@@ -203,7 +211,9 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         self.progress.is_unflushed.store(true, Relaxed);
-        Pin::new(&mut self.io).poll_write_vectored(context, slices)
+        let count = ready!(Pin::new(&mut self.io).poll_write_vectored(context, slices))?;
+        self.meter.wrote(slices, count);
+        Poll::Ready(Ok(count))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -232,7 +242,7 @@ mod tests {
 
     use super::*;
     use crate::body::whole;
-    use crate::connection::SEND_BUFFERS;
+    use crate::connection::{RECEIVE_BUFFERS, SEND_BUFFERS};
 
     /// A connection to a server that answers `/early` before it has read the body, and any other
     /// request with its path and body. The pipe holds only so many `bytes`.
@@ -249,7 +259,8 @@ mod tests {
             let text = format!("[{path} {}]", String::from_utf8_lossy(&body));
             Ok(SEND_BUFFERS.open_account().track(Response::new(whole(text))))
         };
-        tokio::spawn(serve(server, respond, closing));
+        let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), SEND_BUFFERS.open_account());
+        tokio::spawn(serve(server, meter, respond, closing));
         client
     }
 
@@ -298,5 +309,31 @@ mod tests {
         client.write_all(b"GET /a HTTP/1.1\r\n\r\nGET /b HT").await.unwrap();
         tokio::time::sleep(Duration::from_secs(2)).await;
         assert!(client.read_to_end(&mut Vec::new()).now_or_never().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn heads_with_no_body_are_charged_for_exactly_as_long_as_they_are_unread() {
+        let ((mut client, server), account) = (duplex(4096), SEND_BUFFERS.open_account());
+        let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), account.clone());
+        let charged = account.clone();
+        let respond = move |_| {
+            let response = Response::builder().header("a", "b").header("x", "~".repeat(60_000));
+            let mut response = response.body(whole("")).unwrap();
+            charged.track_headers(response.headers_mut());
+            std::future::ready(Ok(charged.track(response)))
+        };
+        tokio::spawn(serve(server, meter, respond, pending()));
+        client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+        for stream in (1..200_u32).step_by(2) {
+            let get = [&b"\0\0\x06\x01\x05"[..], &stream.to_be_bytes(), b"\x82\x86\x84\x01\x01x"];
+            client.write_all(&get.concat()).await.unwrap();
+        }
+        settle().await;
+        assert!(account.bytes() > 98 * 60_000, "{}", account.bytes());
+        while tokio::time::timeout(Duration::from_secs(1), client.read(&mut [0; 4096]))
+            .await
+            .is_ok_and(|read| read.unwrap() > 0)
+        {}
+        assert_eq!(account.bytes(), 0);
     }
 }

@@ -9,11 +9,14 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio_rustls::server::TlsStream;
+
+use crate::connection::ClientStream;
 
 /// A TLS stream that reads its socket only when it has nothing to give.
-pub struct RecordByRecord<S>(pub S);
+pub struct RecordByRecord(pub TlsStream<ClientStream>);
 
-impl<S: AsyncBufRead + Unpin> AsyncRead for RecordByRecord<S> {
+impl AsyncRead for RecordByRecord {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
@@ -23,11 +26,12 @@ impl<S: AsyncBufRead + Unpin> AsyncRead for RecordByRecord<S> {
         let length = record.len().min(buffer.remaining());
         buffer.put_slice(&record[..length]);
         Pin::new(&mut self.0).consume(length);
+        self.0.get_mut().0.mark_decrypted();
         Poll::Ready(Ok(()))
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for RecordByRecord<S> {
+impl AsyncWrite for RecordByRecord {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context,

@@ -8,6 +8,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use roost_init::protocol::HOST;
+use roost_types::Settings;
 use serde::{Deserialize, Serialize};
 use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
 use smoltcp::socket::tcp::{Socket, SocketBuffer, State};
@@ -16,7 +17,7 @@ use smoltcp::wire::{HardwareAddress, IpCidr, TcpSeqNumber};
 
 use super::delivery::{Delivery, Step};
 use super::ethernet::{self, Device, Flow, SendQueue};
-use crate::tuning::{LINGER, MAX_CONNECTIONS};
+use crate::tuning::{AGENT_CONNECTIONS, LINGER, MAX_CONNECTIONS};
 
 /// The size of each connection's buffer in each direction. smoltcp takes a handshake's window of
 /// 65,535 bytes for a scaled one, and panics if more comes than there is room for. This is that
@@ -225,7 +226,8 @@ impl Stack {
                 break flow;
             }
         };
-        let mut socket = self.new_socket()?;
+        let reserved = if port == Settings::AGENT_PORT { AGENT_CONNECTIONS } else { 0 };
+        let mut socket = self.new_socket(MAX_CONNECTIONS + reserved)?;
         socket.connect(self.interface.context(), flow.guest, flow.far).ok()?;
         Some(self.add(socket, flow))
     }
@@ -250,7 +252,7 @@ impl Stack {
     /// Makes ready for a connection that the guest is opening, and holds its answer back. The
     /// next packet received must be the one that opens it.
     pub fn listen(&mut self, flow: Flow) -> Option<SocketHandle> {
-        let mut socket = self.new_socket().filter(|_| !self.has(flow))?;
+        let mut socket = self.new_socket(MAX_CONNECTIONS).filter(|_| !self.has(flow))?;
         socket.listen(flow.far).ok()?;
         socket.pause_synack(true);
         Some(self.add(socket, flow))
@@ -260,9 +262,9 @@ impl Stack {
         self.entries.iter().any(|entry| entry.flow == flow)
     }
 
-    fn new_socket(&self) -> Option<Socket<'static>> {
+    fn new_socket(&self, max_connections: usize) -> Option<Socket<'static>> {
         let buffer = || SocketBuffer::new(vec![0; BUFFER_BYTES]);
-        (self.entries.len() < MAX_CONNECTIONS && !self.is_closed).then(|| {
+        (self.entries.len() < max_connections && !self.is_closed).then(|| {
             let mut socket = Socket::new(buffer(), buffer());
             socket.set_nagle_enabled(false);
             socket.set_ack_delay(None);

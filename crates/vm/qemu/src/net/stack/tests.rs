@@ -133,6 +133,13 @@ fn a_guest_cannot_acknowledge_a_syn_that_has_not_been_sent() {
     assert_eq!(stack.socket(handle).state(), State::SynSent);
 }
 
+#[test]
+fn connections_to_other_ports_do_not_shut_out_the_agent() {
+    let mut stack = Stack::default();
+    while stack.connect(80).is_some() {}
+    assert!(stack.connect(Settings::AGENT_PORT).is_some());
+}
+
 /// A connection that the guest has begun to open, and the number that it is to acknowledge.
 fn half_open() -> (Stack, SocketHandle, u32) {
     let (mut stack, mut expected) = (Stack::default(), (0, 0));
