@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
@@ -14,7 +15,7 @@ use roost_init::accounts::Accounts;
 
 const ATTRIBUTE_PREFIX: &str = "user.e2b.";
 /// All of a file's attributes fit in one block of its file system.
-const MAX_ATTRIBUTE_BYTES: usize = 4096;
+pub const MAX_ATTRIBUTE_BYTES: usize = 4096;
 /// The end of the year 9999, after which RFC 3339 has no dates.
 const LAST_SECOND: i64 = 253_402_300_799;
 
@@ -71,9 +72,9 @@ fn metadata(path: &Path) -> Pairs {
     names[..length].split(|byte| *byte == 0).filter_map(pair).collect()
 }
 
-/// Replaces the metadata of `file`, which is at `path`.
-pub fn set_metadata(file: &File, path: &Path, new: &Pairs) -> io::Result<()> {
-    for key in metadata(path).keys() {
+/// Replaces the metadata of `file`, which need not have a name.
+pub fn set_metadata(file: &File, new: &Pairs) -> io::Result<()> {
+    for key in metadata(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref()).keys() {
         fremovexattr(file, format!("{ATTRIBUTE_PREFIX}{key}"))?;
     }
     for (key, value) in new {

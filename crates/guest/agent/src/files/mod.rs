@@ -2,9 +2,14 @@
 //! what is allowed: whoever may call the agent may call it as root.
 
 mod entry;
+mod form;
+mod staging;
+#[cfg(test)]
+mod tests;
 pub mod transfer;
 pub mod watch;
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::{fs, io};
 
@@ -38,12 +43,18 @@ pub fn stat(user: &User, At { path, .. }: At) -> Result<Found, RpcError> {
     found(&path)
 }
 
-pub fn make_directory(user: &User, At { path, .. }: At) -> Result<Found, RpcError> {
+pub fn make_directory(user: &User, At { path, mode, .. }: At) -> Result<Found, RpcError> {
     let path = user.resolve(&path);
     if path.is_dir() {
         return Err(at(&path)(io::ErrorKind::AlreadyExists));
     }
     make_directories(user, &path)?;
+    if let Some(mode) = mode {
+        // It keeps the set-group-id bit that its parent may have given it.
+        let inherited = path.metadata().map_err(at(&path))?.permissions().mode() & 0o2000;
+        let permissions = fs::Permissions::from_mode(inherited | mode & 0o777);
+        fs::set_permissions(&path, permissions).map_err(at(&path))?;
+    }
     found(&path)
 }
 
@@ -86,7 +97,7 @@ pub fn remove(user: &User, At { path, .. }: At) -> Result<Empty, RpcError> {
     Ok(Empty {})
 }
 
-pub fn list(user: &User, At { path, depth }: At) -> Result<Listing, RpcError> {
+pub fn list(user: &User, At { path, depth, .. }: At) -> Result<Listing, RpcError> {
     let (accounts, mut entries) = (Accounts::read(), Vec::new());
     let path = user.resolve(&path);
     let mut unseen = children(&path, 1).map_err(at(&path))?;

@@ -18,7 +18,8 @@ use tokio::sync::mpsc;
 use tokio_util::io::ReaderStream;
 
 use super::entry::{name_of, set_metadata};
-use super::{at, in_thread_pool, make_directories};
+use super::staging::Staged;
+use super::{at, form, in_thread_pool, make_directories};
 use crate::protocol::filesystem::Written;
 use crate::protocol::{Code, RpcError};
 use crate::tuning::{PIECE_BYTES, PIECES_AHEAD};
@@ -69,7 +70,8 @@ pub async fn download(
     Ok((first.len() as u64 + rest_bytes, futures::stream::iter([Ok(first.into())]).chain(rest)))
 }
 
-/// Writes the one file that `body` is, or each file of the form that it is.
+/// Writes the one file that `body` is, or each file of the form that it is. A file changes only once
+/// all of it has arrived.
 pub async fn upload(
     user: &User,
     path: Option<&str>,
@@ -95,10 +97,11 @@ pub async fn upload(
         let path = path.ok_or_else(|| bad("the query has no path"))?;
         return Ok(vec![upload.save(user.resolve(path), body.map_err(bad)).await?]);
     };
-    let (mut form, mut written) = (multer::Multipart::new(body, boundary), Vec::new());
-    while let Some(field) = form.next_field().await.map_err(bad)? {
+    let (mut parts, mut written) = (multer::Multipart::new(body, boundary), Vec::new());
+    while let Some(field) = parts.next_field().await.map_err(bad)? {
         if field.name() == Some("file") {
-            let path = path.or(field.file_name()).ok_or_else(|| bad("a file has no name"))?;
+            let name = form::file_name(field.headers());
+            let path = path.or(name.as_deref()).ok_or_else(|| bad("a file has no name"))?;
             let path = user.resolve(path);
             written.push(upload.clone().save(path, field.map_err(bad)).await?);
         }
@@ -123,42 +126,50 @@ impl Upload {
         let (sender, receiver) = mpsc::channel(PIECES_AHEAD);
         let writing = in_thread_pool(move || {
             make_directories(&self.user, path.parent().unwrap_or(&path))?;
-            let file = open(&path, File::options().write(true).create(true).truncate(true))?;
-            self.fill(&file, &path, receiver).map_err(at(&path))?;
+            let old = match open(&path, File::options().write(true)) {
+                Err(error) if error.code == Code::NotFound => None,
+                old => Some(old?),
+            };
+            let staged = Staged::new(&path, old).map_err(at(&path))?;
+            self.fill(&staged.file, receiver).map_err(at(&path))?;
+            // On a volume this is what makes an answered upload an acknowledged write.
+            staged.commit(|file| self.describe(file)).map_err(at(&path))?;
             let (name, metadata) = (name_of(&path), self.metadata);
             Ok(Written { name, kind: "file", path: path.display().to_string(), metadata })
         });
         // The body is read to its end even if the write fails, so that the client hears why.
         let reading = async move {
             while let Some(piece) = pieces.try_next().await? {
-                drop(sender.send(piece).await);
+                drop(sender.send(Some(piece)).await);
             }
+            drop(sender.send(None).await);
             Ok(())
         };
         let (written, read) = tokio::join!(writing, reading);
         read.and(written)
     }
 
-    fn fill(
-        &self,
-        mut file: &File,
-        path: &Path,
-        mut pieces: mpsc::Receiver<Bytes>,
-    ) -> io::Result<()> {
+    /// The pieces end with None. If they only stop, the upload has broken off.
+    fn fill(&self, mut file: &File, mut pieces: mpsc::Receiver<Option<Bytes>>) -> io::Result<()> {
+        let mut copy_to = |out: &mut dyn Write| -> io::Result<()> {
+            while let Some(piece) = pieces.blocking_recv().ok_or(io::ErrorKind::UnexpectedEof)? {
+                out.write_all(&piece)?;
+            }
+            Ok(())
+        };
+        if !self.is_gzip {
+            return copy_to(&mut file);
+        }
+        let mut decoder = MultiGzDecoder::new(file);
+        copy_to(&mut decoder)?;
+        decoder.finish().map(drop)
+    }
+
+    fn describe(&self, file: &File) -> io::Result<()> {
         std::os::unix::fs::fchown(file, Some(self.user.uid), Some(self.user.gid))?;
         if let Some(mode) = self.mode {
             file.set_permissions(Permissions::from_mode(mode & 0o777))?;
         }
-        set_metadata(file, path, &self.metadata)?;
-        let mut pieces = std::iter::from_fn(|| pieces.blocking_recv());
-        if self.is_gzip {
-            let mut decoder = MultiGzDecoder::new(file);
-            pieces.try_for_each(|piece| decoder.write_all(&piece))?;
-            decoder.finish()?;
-        } else {
-            pieces.try_for_each(|piece| file.write_all(&piece))?;
-        }
-        // On a volume this is what makes an answered upload an acknowledged write.
-        file.sync_all()
+        set_metadata(file, &self.metadata)
     }
 }

@@ -15,6 +15,7 @@ use tokio::io::unix::AsyncFd;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::entry::describe;
+use super::staging::TEMPORARY_PREFIX;
 use super::{at, in_thread_pool};
 use crate::protocol::filesystem::{Change, Changes, Watch, Watched, Watcher};
 use crate::protocol::{Code, Empty, RpcError};
@@ -22,9 +23,10 @@ use crate::tuning::{MAX_POLLED_WATCHERS, MAX_UNREAD_CHANGES};
 use roost_init::accounts::{Accounts, User};
 
 const CREATE: &str = "EVENT_TYPE_CREATE";
+const WRITE: &str = "EVENT_TYPE_WRITE";
 const KINDS: [(ReadFlags, &str); 5] = [
     (ReadFlags::CREATE.union(ReadFlags::MOVED_TO), CREATE),
-    (ReadFlags::MODIFY, "EVENT_TYPE_WRITE"),
+    (ReadFlags::MODIFY, WRITE),
     (ReadFlags::DELETE, "EVENT_TYPE_REMOVE"),
     (ReadFlags::MOVED_FROM, "EVENT_TYPE_RENAME"),
     (ReadFlags::ATTRIB, "EVENT_TYPE_CHMOD"),
@@ -44,6 +46,8 @@ struct Seen {
     directories: BTreeMap<i32, PathBuf>,
     unread: VecDeque<Change>,
     has_lost_some: bool,
+    /// The kernel's number for the last rename by which an upload replaced a file.
+    upload_cookie: Option<u32>,
 }
 
 impl DirectoryWatch {
@@ -111,6 +115,19 @@ impl DirectoryWatch {
                 continue;
             };
             let path = directory.join(OsStr::from_bytes(name.to_bytes()));
+            if name.to_bytes().starts_with(TEMPORARY_PREFIX.as_bytes()) {
+                if flags.contains(ReadFlags::MOVED_FROM) {
+                    seen.upload_cookie = Some(event.cookie());
+                }
+                continue;
+            }
+            if flags.contains(ReadFlags::MOVED_TO) && seen.upload_cookie == Some(event.cookie()) {
+                self.note(seen, &path, WRITE);
+                continue;
+            }
+            if flags.intersects(ReadFlags::MODIFY | ReadFlags::ATTRIB) && is_unnamed(&path) {
+                continue;
+            }
             for (_, kind) in KINDS.into_iter().filter(|(these, _)| flags.intersects(*these)) {
                 self.note(seen, &path, kind);
                 if kind == CREATE && flags.contains(ReadFlags::ISDIR) && self.watch.recursive {
@@ -141,6 +158,12 @@ impl DirectoryWatch {
         let count = most.min(seen.unread.len());
         Ok(seen.unread.drain(..count).collect())
     }
+}
+
+/// The kernel calls a file that has no name, such as an upload under way, `#` and its inode's number.
+fn is_unnamed(path: &Path) -> bool {
+    let number = path.file_name().and_then(|name| name.to_str()?.strip_prefix('#'));
+    number.is_some_and(|it| it.parse::<u64>().is_ok()) && path.symlink_metadata().is_err()
 }
 
 /// A directory's changes, for as long as the stream is kept.

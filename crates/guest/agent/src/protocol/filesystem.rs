@@ -13,6 +13,9 @@ pub struct At {
     pub path: String,
     /// How many levels to list; 0 counts as 1.
     pub depth: u32,
+    /// The permissions of a directory that is made. This is Roost's own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mode: Option<u32>,
 }
 
 /// `Move`.

@@ -3,7 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,6 +15,9 @@ use rustix::io::{Errno, ReadWriteFlags};
 
 use super::record::{FRAME_BYTES, Head, MAGIC, MAX_HEAD_BYTES, Place, Record};
 use crate::tuning::{HEAD_GUESS_BYTES, LOCK_TIMEOUT, SCAN_BYTES};
+
+/// Segments hold guests' memory and disks, which are for no other account to read.
+const MODE: u32 = 0o600;
 
 /// The directory of segments, locked against other processes.
 pub(super) struct Directory {
@@ -93,7 +96,8 @@ impl Directory {
 
     pub fn create(&self) -> io::Result<Arc<Segment>> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let file = File::create_new(self.path_of(id))?;
+        let path = self.path_of(id);
+        let file = File::options().read(true).write(true).create_new(true).mode(MODE).open(path)?;
         self.handle.sync_all()?;
         Ok(Arc::new(Segment { id, file, end: Mutex::new(Some(0)) }))
     }
@@ -110,6 +114,8 @@ impl Directory {
     pub fn recover(&self, id: u64) -> io::Result<(Arc<Segment>, Vec<Placed>)> {
         let path = self.path_of(id);
         let file = File::options().read(true).write(true).open(&path)?;
+        // Earlier releases left segments readable by all. Another user's cannot be changed.
+        let _ = file.set_permissions(fs::Permissions::from_mode(MODE));
         let segment = Segment { id, file, end: Mutex::new(None) };
         let (mut records, durable_before) = segment.scan()?;
         let size = segment.size()?;

@@ -189,3 +189,16 @@ fn a_file_that_only_resembles_a_segment_is_left_alone() {
     put(&Store::open(dir.path()).unwrap(), "key", b"body");
     assert_eq!(std::fs::read(theirs).unwrap(), b"not Roost's");
 }
+
+#[test]
+fn only_its_user_can_read_what_is_stored() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let (dir, segment, _) = three_records();
+    let mode = || fs::metadata(&segment).unwrap().permissions().mode() & 0o777;
+    assert_eq!(mode(), 0o600);
+    // As an earlier release left it.
+    fs::set_permissions(&segment, fs::Permissions::from_mode(0o644)).unwrap();
+    let _store = Store::open(dir.path()).unwrap();
+    assert_eq!(mode(), 0o600);
+}

@@ -1,8 +1,8 @@
 //! `roost cp`.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -81,8 +81,17 @@ impl Agent<'_> {
         call: &str,
         path: &Path,
     ) -> anyhow::Result<T> {
-        self.call(&format!("/filesystem.Filesystem/{call}"), &At { path: text(path)?, depth: 1 })
-            .await
+        let at = At { path: text(path)?, depth: 1, mode: None };
+        self.call(&format!("/filesystem.Filesystem/{call}"), &at).await
+    }
+
+    /// Makes a directory, unless it is there already.
+    async fn make_directory(&self, path: &Path, mode: u32) -> anyhow::Result<()> {
+        let at = At { path: text(path)?, depth: 1, mode: Some(mode) };
+        match self.call::<Found>("/filesystem.Filesystem/MakeDir", &at).await {
+            Err(error) if is_fault(&error, Code::AlreadyExists) => Ok(()),
+            made => made.map(drop),
+        }
     }
 
     fn file_url(&self, path: &Path, mode: Option<u32>) -> anyhow::Result<String> {
@@ -102,10 +111,7 @@ impl Agent<'_> {
         while let Some((from, to, metadata)) = unseen.pop() {
             let cannot_read = || format!("cannot read {}", from.display());
             if metadata.is_dir() {
-                match self.at::<Found>("MakeDir", &to).await {
-                    Err(error) if is_fault(&error, Code::AlreadyExists) => {}
-                    made => drop(made?),
-                }
+                self.make_directory(&to, metadata.permissions().mode()).await?;
                 for child in fs::read_dir(&from).with_context(cannot_read)? {
                     let child = child.with_context(cannot_read)?;
                     unseen.push((child.path(), to.join(child.file_name()), child.metadata()?));
@@ -126,13 +132,22 @@ impl Agent<'_> {
     }
 
     async fn download(&self, from: &str, to: &Path) -> anyhow::Result<()> {
-        let Found { entry } = self.at("Stat", from.as_ref()).await?;
+        let Found { mut entry } = self.at("Stat", from.as_ref()).await?;
+        // A link's own mode allows everything.
+        if let Some(target) = entry.symlink_target.take() {
+            entry.mode = self.at::<Found>("Stat", target.as_ref()).await?.entry.mode;
+        }
         let mut unseen =
             vec![(PathBuf::from(from), destination(from.as_ref(), to, to.is_dir()), entry)];
-        while let Some((from, to, Entry { kind, mode, is_symlink, .. })) = unseen.pop() {
+        while let Some((from, to, Entry { kind, mode, .. })) = unseen.pop() {
+            // A machine may not make a file here set-user-id, or open to others' writes.
+            let mode = mode & 0o755;
             let cannot_write = || format!("cannot write {}", printable(&to.to_string_lossy()));
             if kind == Kind::Directory {
-                fs::create_dir_all(&to).with_context(cannot_write)?;
+                fs::create_dir_all(to.parent().unwrap_or(&to)).with_context(cannot_write)?;
+                // Its owner must be able to fill it.
+                let made = DirBuilder::new().recursive(true).mode(mode | 0o700).create(&to);
+                made.with_context(cannot_write)?;
                 for entry in self.at::<Listing>("ListDir", &from).await?.entries {
                     let name = plain(&entry.name)?;
                     match entry.permissions.starts_with(['-', 'd']) {
@@ -145,13 +160,14 @@ impl Agent<'_> {
             let url = self.file_url(&from, None)?;
             let answer = self.send(Method::GET, &url, BYTES_TYPE, || Ok(Body::default())).await?;
             let mut pieces = answer.into_body().into_data_stream();
-            let mut file = File::create(&to).with_context(cannot_write)?;
+            let file = File::options().write(true).create(true).truncate(true).mode(mode).open(&to);
+            let mut file = file.with_context(cannot_write)?;
+            // A file that was there has another mode, and the umask may have narrowed a new one's.
+            if file.metadata()?.is_file() {
+                file.set_permissions(Permissions::from_mode(mode))?;
+            }
             while let Some(piece) = pieces.try_next().await.context("the download broke off")? {
                 file.write_all(&piece).with_context(cannot_write)?;
-            }
-            // A machine may not make a file here set-user-id, or open to others' writes.
-            if !is_symlink && file.metadata()?.is_file() {
-                file.set_permissions(Permissions::from_mode(mode & 0o755))?;
             }
         }
         Ok(())

@@ -187,6 +187,39 @@ async fn cp_copies_files_and_directories_both_ways() {
 }
 
 #[tokio::test]
+async fn cp_keeps_private_directories_and_linked_files_private() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let make = "mkdir -m 700 theirs; echo >key; chmod 600 key; ln -s key link; ln -s theirs way";
+    lab.sh("vole", make).await;
+    fs::create_dir(lab.dir().join("ours")).unwrap();
+    fs::set_permissions(lab.dir().join("ours"), fs::Permissions::from_mode(0o700)).unwrap();
+    for words in ["ours vole:", "vole:theirs .", "vole:link .", "vole:way ."] {
+        text(&lab, &format!("cp {words}")).await;
+    }
+    let mode = |name| fs::metadata(lab.dir().join(name)).unwrap().permissions().mode() & 0o777;
+    let there = lab.sh("vole", "stat -c %a ours").await;
+    assert_eq!((&*there, ["theirs", "link", "way"].map(mode)), ("700", [0o700, 0o600, 0o700]));
+}
+
+#[tokio::test]
+async fn an_upload_that_fills_the_disk_leaves_the_old_file() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let prepare = "sudo mount -t tmpfs -o size=1m none /mnt; echo old >/mnt/file";
+    lab.sh("vole", prepare).await;
+    fs::write(lab.dir().join("large"), vec![7; 2 << 20]).unwrap();
+    assert!(fails(&mut lab.cli("cp large vole:/mnt/file")).await.contains("No space"));
+    assert_eq!(lab.sh("vole", "head -c 9 /mnt/file; ls -A /mnt").await, "old\nfile");
+
+    // A file that is mounted by itself cannot be renamed over.
+    lab.sh("vole", "echo longer >real; touch bound; sudo mount --bind real bound").await;
+    fs::write(lab.dir().join("small"), "new").unwrap();
+    text(&lab, "cp small vole:bound").await;
+    assert_eq!(lab.sh("vole", "cat real; ls -A | grep upload; :").await, "new");
+}
+
+#[tokio::test]
 async fn a_hostile_agent_gets_clear_errors_and_harms_nothing_else() {
     let lab = lab("--idle-timeout-ms 0").await;
     text(&lab, "create neighbour --image base").await;

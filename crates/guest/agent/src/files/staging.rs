@@ -1,0 +1,148 @@
+//! Replacing a file whole, or not at all.
+//!
+//! The new contents are written to a file that has no name, so nothing is left of them if an upload
+//! breaks off, the disk fills or the machine crashes. That file then takes the old one's place.
+
+use std::fs::{self, File};
+use std::io::{self, Seek};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use rustix::fs::{
+    AtFlags, CWD, FallocateFlags, OFlags, XattrFlags, fallocate, fgetxattr, flistxattr,
+    fremovexattr, fsetxattr, linkat,
+};
+use rustix::io::Errno;
+
+use super::entry::MAX_ATTRIBUTE_BYTES;
+
+/// A file needs a name before it can be renamed over another. It has one like this for a moment.
+pub const TEMPORARY_PREFIX: &str = ".roost-upload-";
+/// As many as the kernel follows.
+const MAX_LINKS: usize = 40;
+
+/// The new contents of a file.
+pub struct Staged {
+    pub file: File,
+    /// The path to replace, which is not a symbolic link.
+    target: PathBuf,
+    old: Option<File>,
+    /// Whether `file` is on the target's filesystem.
+    is_beside: bool,
+}
+
+impl Staged {
+    /// `old` is the file at `path`, open for writing, if there is one.
+    pub fn new(path: &Path, old: Option<File>) -> io::Result<Self> {
+        let target = follow_links(path)?;
+        let unnamed = |directory: &Path| {
+            let flags = OFlags::TMPFILE.bits().cast_signed();
+            File::options().read(true).write(true).custom_flags(flags).open(directory)
+        };
+        let (file, is_beside) = match unnamed(directory_of(&target)) {
+            // Such filesystems as /proc have no files without names.
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                (unnamed(&std::env::temp_dir())?, false)
+            }
+            file => (file?, true),
+        };
+        if let Some(old) = old.as_ref().filter(|_| is_beside) {
+            inherit(&file, old)?;
+        }
+        Ok(Self { file, target, old, is_beside })
+    }
+
+    /// Puts the contents in place, durably. `describe` gives a file its owner, mode and metadata.
+    pub fn commit(self, describe: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
+        let has_one_name = match &self.old {
+            Some(old) => old.metadata()?.nlink() == 1,
+            None => true,
+        };
+        if self.is_beside && has_one_name {
+            describe(&self.file)?;
+            // Otherwise a crash could leave the name without the contents.
+            self.file.sync_all()?;
+            match self.take_name() {
+                // The target is a mount point.
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+                taken => return taken.and_then(|()| self.announce()),
+            }
+        }
+        self.copy_in_place(describe)
+    }
+
+    fn take_name(&self) -> io::Result<()> {
+        let own = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+        let link = |path: &Path| linkat(CWD, &own, CWD, path, AtFlags::SYMLINK_FOLLOW);
+        match link(&self.target) {
+            Err(Errno::EXIST) => {}
+            linked => return Ok(linked?),
+        }
+        let name = format!("{TEMPORARY_PREFIX}{}", self.file.metadata()?.ino());
+        let temporary = self.target.with_file_name(name);
+        link(&temporary)?;
+        fs::rename(&temporary, &self.target).inspect_err(|_| drop(fs::remove_file(&temporary)))
+    }
+
+    /// Makes the name durable, and has whoever watches it see what a plain write would show.
+    fn announce(&self) -> io::Result<()> {
+        let own = self.file.metadata()?;
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY).bits().cast_signed();
+        // Another program may have replaced or removed the file already.
+        if let Ok(named) = File::options().write(true).custom_flags(flags).open(&self.target)
+            && named.metadata()?.ino() == own.ino()
+        {
+            named.set_permissions(own.permissions())?;
+            named.set_modified(SystemTime::now())?;
+        }
+        File::open(directory_of(&self.target))?.sync_all()
+    }
+
+    /// For a file that must keep its inode. Only a crash during this copy can tear it.
+    fn copy_in_place(mut self, describe: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
+        let mut old = self.old.map_or_else(|| File::create_new(&self.target), Ok)?;
+        let length = self.file.metadata()?.len();
+        // If there is no room, that must show before the first byte is overwritten.
+        if let Err(full @ (Errno::NOSPC | Errno::DQUOT)) =
+            fallocate(&old, FallocateFlags::KEEP_SIZE, 0, length)
+        {
+            return Err(full.into());
+        }
+        describe(&old)?;
+        self.file.rewind()?;
+        io::copy(&mut self.file, &mut old)?;
+        old.set_len(length)?;
+        old.sync_all()
+    }
+}
+
+fn directory_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+/// Where `path` leads, even if nothing is there.
+fn follow_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = path.to_owned();
+    for _ in 0..=MAX_LINKS {
+        match path.read_link() {
+            Ok(target) => path = directory_of(&path).join(target),
+            Err(_) => return Ok(path),
+        }
+    }
+    Err(Errno::LOOP.into())
+}
+
+/// Gives `new` the mode and the extended attributes of `old`, among which is its access list.
+fn inherit(new: &File, old: &File) -> io::Result<()> {
+    // The directory may have given it a list.
+    let _ = fremovexattr(new, "system.posix_acl_access");
+    let (mut names, mut value) = ([0; MAX_ATTRIBUTE_BYTES], [0; MAX_ATTRIBUTE_BYTES]);
+    let length = flistxattr(old, &mut names).unwrap_or(0);
+    for name in names[..length].split(|byte| *byte == 0).filter(|name| !name.is_empty()) {
+        let length = fgetxattr(old, name, &mut value)?;
+        fsetxattr(new, name, &value[..length], XattrFlags::empty())?;
+    }
+    new.set_permissions(old.metadata()?.permissions())
+}

@@ -1,0 +1,138 @@
+//! Uploads, into a directory of this computer.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, symlink};
+
+use bytes::Bytes;
+use futures::stream;
+use http::HeaderMap;
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use roost_init::accounts::User;
+use rustix::fs::{CWD, FileType, Mode};
+use tempfile::TempDir;
+
+use super::transfer::upload;
+use super::watch::Watchers;
+use crate::protocol::RpcError;
+
+struct Home(TempDir);
+
+impl Home {
+    /// It has `file`, which holds "old contents".
+    fn new() -> Self {
+        let home = Self(tempfile::tempdir().unwrap());
+        fs::write(home.path("file"), "old contents").unwrap();
+        home
+    }
+
+    fn user(&self) -> User {
+        let (home, own) = (self.0.path().to_owned(), self.0.path().metadata().unwrap());
+        let (name, shell, groups) = Default::default();
+        User { name, uid: own.uid(), gid: own.gid(), groups, home, shell }
+    }
+
+    fn path(&self, name: &str) -> std::path::PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    fn names(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.0.path()).unwrap();
+        let mut names =
+            Vec::from_iter(entries.map(|it| it.unwrap().file_name().display().to_string()));
+        names.sort();
+        names
+    }
+
+    async fn send(
+        &self,
+        path: Option<&str>,
+        headers: HeaderMap,
+        body: Bytes,
+    ) -> Result<(), RpcError> {
+        upload(&self.user(), path, None, &headers, stream::iter([Ok(body)])).await.map(drop)
+    }
+
+    async fn write(&self, path: &str) -> Result<(), RpcError> {
+        self.send(Some(path), HeaderMap::new(), "new".into()).await
+    }
+
+    /// Sends a form with one file, of which `rest` is the contents and all that follows them.
+    async fn send_form(&self, parameters: &str, rest: &str) -> Result<(), RpcError> {
+        let kind = (CONTENT_TYPE, "multipart/form-data; boundary=edge".parse().unwrap());
+        let form = format!("--edge\r\nContent-Disposition: form-data; {parameters}\r\n\r\n{rest}");
+        self.send(None, HeaderMap::from_iter([kind]), form.into()).await
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_breaks_off_changes_nothing() {
+    let home = Home::new();
+    fs::write(home.path("linked"), "old contents").unwrap();
+    fs::hard_link(home.path("linked"), home.path("other")).unwrap();
+    for name in ["file", "linked", "new"] {
+        let parameters = format!(r#"name="file"; filename="{name}""#);
+        home.send_form(&parameters, &"cut short".repeat(100)).await.unwrap_err();
+        let gzip = HeaderMap::from_iter([(CONTENT_ENCODING, "gzip".parse().unwrap())]);
+        let cut_short = Bytes::from_static(b"\x1f\x8b\x08\0\0\0\0\0\0\x03\xcb\x4b\x2d\x07\0");
+        home.send(Some(name), gzip, cut_short).await.unwrap_err();
+    }
+    assert_eq!([home.read("file"), home.read("linked")], ["old contents"; 2]);
+    assert_eq!(home.names(), ["file", "linked", "other"]);
+}
+
+#[tokio::test]
+async fn an_upload_keeps_links_and_modes_and_refuses_a_special_file() {
+    let home = Home::new();
+    fs::set_permissions(home.path("file"), Permissions::from_mode(0o710)).unwrap();
+    symlink("file", home.path("link")).unwrap();
+    symlink("missing", home.path("dangling")).unwrap();
+    fs::write(home.path("linked"), "old contents").unwrap();
+    fs::hard_link(home.path("linked"), home.path("other")).unwrap();
+    for (sent, written) in [("link", "file"), ("dangling", "missing"), ("linked", "other")] {
+        home.write(sent).await.unwrap();
+        assert_eq!([home.read(sent), home.read(written)], ["new"; 2]);
+    }
+    assert_eq!(home.path("file").metadata().unwrap().mode() & 0o7777, 0o710);
+
+    rustix::fs::mknodat(CWD, home.path("pipe"), FileType::Fifo, Mode::RWXU, 0).unwrap();
+    symlink("loop", home.path("loop")).unwrap();
+    for name in ["pipe", "loop", "."] {
+        home.write(name).await.unwrap_err();
+    }
+    assert!(home.path("pipe").metadata().unwrap().file_type().is_fifo());
+    let names = ["dangling", "file", "link", "linked", "loop", "missing", "other", "pipe"];
+    assert_eq!(home.names(), names);
+}
+
+#[tokio::test]
+async fn a_watcher_sees_an_upload_as_changes_of_that_file_alone() {
+    let (home, watchers) = (Home::new(), Watchers::default());
+    let watch = serde_json::from_str(r#"{"path": "."}"#).unwrap();
+    let watcher = watchers.create(&home.user(), watch).await.unwrap();
+    for (name, first) in [("new", "CREATE"), ("file", "WRITE")] {
+        home.write(name).await.unwrap();
+        let events = watchers.poll(&watcher).unwrap().events;
+        let seen = Vec::from_iter(events.iter().map(|it| format!("{} {}", it.name, it.kind)));
+        assert_eq!(seen, [first, "CHMOD", "WRITE"].map(|kind| format!("{name} EVENT_TYPE_{kind}")));
+    }
+}
+
+#[tokio::test]
+async fn the_name_of_a_file_in_a_form_is_unquoted() {
+    for (parameter, name) in [
+        (r#"filename="my\\x2ddisk""#, r"my\x2ddisk"),
+        (r#"filename="last\\"; more="x""#, r"last\"),
+        (r#"filename="a \"b\"; c""#, r#"a "b"; c"#),
+        (r#"filename="as\a browser sends it""#, r"as\a browser sends it"),
+        ("filename=bare ; more=x", "bare"),
+    ] {
+        let home = Home::new();
+        let parameters = format!(r#"name="file"; {parameter}"#);
+        home.send_form(&parameters, "new\r\n--edge--\r\n").await.unwrap();
+        assert!(home.names().contains(&name.into()), "{parameter}: {:?}", home.names());
+    }
+}
