@@ -91,6 +91,11 @@ impl Driver for SimDriver {
             GuestIo { world: world.clone(), env: self.env.clone(), address: self.address, launch };
         spend(costs::WAKE).await;
         io.take_time(0..5, costs::GUEST_WAKE).await;
+        let (disk, zeroes) =
+            (&io.launch.disk, std::mem::take(&mut *world.next_start_zeroes.lock()));
+        for page in disk.pages() - zeroes..disk.pages() {
+            disk.write(page, &[0; PAGE_BYTES]).await.map_err(GuestError::unavailable)?;
+        }
         let found = io.look_around().await.map_err(|error| GuestError::Unavailable(error.0))?;
         let (id, moment) = world.oracle().guest_started(&io.launch, self.process, found);
         let mut state = GuestState { moment, dirty: BTreeMap::new(), touched: BTreeSet::new() };

@@ -155,6 +155,8 @@ pub struct Shared {
     pub(crate) next_writer: Mutex<Option<oneshot::Sender<ProcessId>>>,
     /// Has the next guest write to its root disk, and then fail to start.
     pub next_start_fails: Mutex<bool>,
+    /// Has the next guest write this many pages of zeros at the end of its root disk as it starts.
+    pub next_start_zeroes: Mutex<u64>,
     /// Has the next guest do this work, and then take two seconds to finish starting.
     pub next_start_lingers: Mutex<Option<crate::guest::Work>>,
     /// For how long such a start lingers.
@@ -216,6 +218,7 @@ impl World {
             network_faults: Mutex::default(),
             next_writer: Mutex::default(),
             next_start_fails: Mutex::default(),
+            next_start_zeroes: Mutex::default(),
             next_start_lingers: Mutex::default(),
             start_lingers_for: Mutex::new(Duration::from_secs(2)),
             guests: Mutex::default(),

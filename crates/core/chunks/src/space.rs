@@ -107,6 +107,12 @@ impl Space {
         self.0.state.lock().manifest.clone()
     }
 
+    /// Whether every page is zeros. This reads nothing.
+    pub fn is_blank(&self) -> bool {
+        let state = self.0.state.lock();
+        state.manifest.live_bytes() == 0 && state.unsaved.values().all(|(_, page)| page.is_none())
+    }
+
     /// Fills `out` with the pages of `runs`, in their order, as they were at one moment.
     ///
     /// Cached pages are verified on the caller's thread, some 2 µs each. Read many thousands in

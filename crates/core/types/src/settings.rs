@@ -53,6 +53,11 @@ impl Settings {
     /// How many `public_ports` there may be. Every host's replica holds them.
     pub const MAX_PUBLIC_PORTS: usize = 64;
 
+    /// The least memory with which Linux boots on one processor. Each further one takes 1 MiB.
+    pub const MIN_LINUX_MEMORY_MIB: u32 = 96;
+    /// The smallest volume on which ext4 has a journal, without which a crash corrupts it.
+    pub const MIN_LINUX_VOLUME_MIB: u32 = 8;
+
     /// Refuses sizes and ports that are out of range.
     pub fn validate(&self) -> Result<()> {
         let listed = self.public_ports.listed();
@@ -69,6 +74,27 @@ impl Settings {
         Self::validate_size("cpus", self.cpus, Self::CPUS)?;
         Self::validate_size("memory_mib", self.memory_mib, Self::MEMORY_MIB)?;
         Self::validate_size("disk_mib", self.disk_mib, Self::DISK_MIB)
+    }
+
+    /// Refuses memory that is too small for its image to boot.
+    pub fn check_memory(&self) -> Result<()> {
+        let (cpus, least_mib) = (self.cpus, Self::MIN_LINUX_MEMORY_MIB - 1 + self.cpus);
+        if self.needs() == Drivers::LINUX && self.memory_mib < least_mib {
+            let why =
+                format!("with cpus of {cpus}, Linux needs a memory_mib of {least_mib} or more");
+            return Err(Code::Unprocessable.because(why));
+        }
+        Ok(())
+    }
+
+    /// Refuses a volume that is too small for its image to use safely.
+    pub fn check_volume(&self, size_mib: u32) -> Result<()> {
+        let least_mib = Self::MIN_LINUX_VOLUME_MIB;
+        if self.needs() == Drivers::LINUX && size_mib < least_mib {
+            let why = format!("a Linux machine needs a volume of {least_mib} MiB or more");
+            return Err(Code::Unprocessable.because(why));
+        }
+        Ok(())
     }
 
     /// Refuses a `size` outside `range`, naming the `field` that it came from.
@@ -147,13 +173,17 @@ impl Update {
         self.over(Settings::default()).validate()
     }
 
-    /// What becomes of a machine's settings, unless its disk would shrink.
+    /// What becomes of a machine's settings, unless its disk would shrink or it could not boot.
     pub fn apply(&self, old: &Settings) -> Result<Settings> {
         if self.disk_mib.is_some_and(|mib| mib < old.disk_mib) {
             let why = format!("a root disk can only grow, and this one has {} MiB", old.disk_mib);
             return Err(Code::Unprocessable.because(why));
         }
-        Ok(self.over(old.clone()))
+        let new = self.over(old.clone());
+        if (new.memory_mib, new.cpus) != (old.memory_mib, old.cpus) {
+            new.check_memory()?;
+        }
+        Ok(new)
     }
 
     /// These values, and `rest` for the others.

@@ -4,8 +4,11 @@
 //! It is the `roost` binary itself, which every image carries in [`HOME`] with the libraries that
 //! it needs, so it asks nothing of the image's own files.
 
+#![deny(clippy::print_stderr, clippy::print_stdout, reason = "see `console`")]
+
 pub mod accounts;
 pub mod cgroups;
+mod console;
 mod oom;
 mod parking;
 pub mod protocol;
@@ -25,6 +28,7 @@ use anyhow::Context;
 use roost_types::Settings;
 use rustix::process::Pid;
 
+pub use self::console::report;
 use self::service::Supervisor;
 pub use self::setup::{AWAKE_LOCK, USER};
 pub use self::sys::{become_on_exec, keep_code_resident};
@@ -48,7 +52,7 @@ pub fn main_if_init() {
     {
         let Err(error) = run();
         // The kernel then panics, and the host reports the end of the console.
-        eprintln!("roost-init: {error:#}");
+        report(format_args!("roost-init: {error:#}"));
         std::process::exit(1);
     }
 }
@@ -95,7 +99,7 @@ fn run_start_script() {
     let mut script = command(START_SCRIPT);
     match cgroups::confine(&mut script).and_then(|()| script.spawn()) {
         Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
-            eprintln!("roost-init: cannot run {START_SCRIPT}: {error}");
+            report(format_args!("roost-init: cannot run {START_SCRIPT}: {error}"));
         }
         _ => {}
     }

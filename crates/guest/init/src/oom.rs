@@ -13,11 +13,11 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Pid;
 
 use crate::cgroups::{COMMANDS, MACHINE, command_cgroups, field};
-use crate::sys;
 use crate::tuning::{
     CACHE_SHARE, EXIT_TIMEOUT, MAX_CACHE_BYTES, OOM_CHECK_INTERVAL, PINNED_BYTES_PER_FILE,
     USUAL_DESCRIPTORS,
 };
+use crate::{report, sys};
 
 /// Starts to watch the commands, which may use `limit_bytes`.
 pub fn watch(limit_bytes: u64) -> io::Result<()> {
@@ -80,7 +80,7 @@ fn free(mut bytes: u64) {
     {
         if let Ok(pidfd) = sys::kill_and_free(process.pid) {
             let (pid, kib) = (process.pid, process.bytes() >> 10);
-            eprintln!("roost-init: out of memory: killed process {pid}, of {kib} KiB");
+            report(format_args!("roost-init: out of memory: killed process {pid}, of {kib} KiB"));
             // Its buffers are freed only as it exits. Until then another would be blamed for them.
             if process.kernel_bytes > 0 {
                 let _ = poll(&mut [PollFd::new(&pidfd, PollFlags::IN)], Some(&EXIT_TIMEOUT));

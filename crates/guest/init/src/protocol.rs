@@ -26,6 +26,11 @@ pub const LISTENING: u32 = u32::MAX;
 pub const KERNEL_STARTED: &str = "roost: the kernel has started";
 /// The level from which init knows [`Call::Park`]. An image keeps the init that it was made with.
 pub const PARKS: u64 = 2;
+/// While a guest boots with a volume that is blank, its host shows it this at the start of
+/// [`BLANK_MARK_PAGE`]. Init formats no other volume.
+pub const BLANK_MARK: &[u8] = b"roost: this volume is blank";
+/// It is not the first page, since the init of an older image formats a volume only if that is zeros.
+pub const BLANK_MARK_PAGE: u64 = 1;
 
 /// A datagram from the host.
 #[derive(Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatu
 use crate::accounts::Accounts;
 use crate::cgroups::{self, SERVICE};
 use crate::tuning::{MAX_RESTART_DELAY, MIN_RESTART_DELAY, STOP_CHECK_INTERVAL, STOP_TIMEOUT};
+use crate::{console, report};
 
 /// The handle of the thread that starts and stops the service.
 #[derive(Clone)]
@@ -87,7 +88,7 @@ impl Supervisor {
                 }
                 (Err(RecvTimeoutError::Disconnected), _) => return,
             };
-            eprintln!("roost-init: the service {failure}; it starts again in {delay:?}");
+            report(format_args!("roost-init: the service {failure}; it starts again in {delay:?}"));
             stop(None);
             start_at = Some(Instant::now() + delay);
             delay = MAX_RESTART_DELAY.min(2 * delay);
@@ -98,6 +99,10 @@ impl Supervisor {
         let user = Accounts::read().user(None).ok_or(io::ErrorKind::NotFound)?;
         let mut command = crate::command("/bin/sh");
         command.args(["-c", script]).envs(user.environment()).stdin(Stdio::null());
+        // Root may have removed the device, and the service then writes where init would.
+        if let Ok(console) = console::open() {
+            command.stdout(console.try_clone()?).stderr(console);
+        }
         command.current_dir(if user.home.is_dir() { &user.home } else { Path::new("/") });
         // If the agent removes the cgroup while it is still empty, this fails and is tried again.
         cgroups::confine_to(&mut command, SERVICE.as_ref())?;

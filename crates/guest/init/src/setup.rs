@@ -3,7 +3,7 @@
 use std::ffi::CStr;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Seek, SeekFrom, Write};
-use std::os::unix::fs::{PermissionsExt, chown, symlink};
+use std::os::unix::fs::{FileExt, PermissionsExt, chown, symlink};
 use std::path::Path;
 
 use anyhow::Context;
@@ -11,12 +11,14 @@ use roost_types::PAGE_BYTES;
 use rustix::mount::MountFlags;
 
 use crate::protocol::{GUEST, HOST};
-use crate::{sys, volume};
+use crate::{report, sys, volume};
 
 /// While any process holds a `flock` on this, the machine does not count as idle.
 pub const AWAKE_LOCK: &str = "/run/roost/awake";
 const HOSTS: &str = "/run/roost/hosts";
 const ROOT_DEVICE: &str = "/dev/vda";
+/// Where ext4's superblock has its count of blocks. The largest disk needs only these 32 bits.
+const BLOCK_COUNT_AT: u64 = 0x404;
 /// The account that commands run as, unless they ask for another.
 pub const USER: &str = "user";
 const FIRST_USER_ID: u32 = 1000;
@@ -84,7 +86,7 @@ pub fn system() -> anyhow::Result<()> {
 pub fn disks() {
     // A machine whose disk is full or damaged must still boot, so that it can be put right.
     for step in [grow_root, prepare_image, volume::format_and_mount] {
-        step().unwrap_or_else(|error| eprintln!("roost-init: {error:#}"));
+        step().unwrap_or_else(|error| report(format_args!("roost-init: {error:#}")));
     }
 }
 
@@ -108,8 +110,20 @@ pub(crate) fn mount(
 
 /// A machine's root disk may be larger than its image's.
 fn grow_root() -> anyhow::Result<()> {
-    let blocks = File::open(ROOT_DEVICE)?.seek(SeekFrom::End(0))? / PAGE_BYTES as u64;
-    sys::grow_filesystem(&File::open("/")?, blocks).context("cannot grow the root filesystem")
+    let mut device = File::open(ROOT_DEVICE)?;
+    let blocks = device.seek(SeekFrom::End(0))? / PAGE_BYTES as u64;
+    let mut has = [0; 4];
+    device.read_exact_at(&mut has, BLOCK_COUNT_AT)?;
+    if u64::from(u32::from_le_bytes(has)) == blocks {
+        return Ok(());
+    }
+    let remount = |options| rustix::mount::mount_remount("/", MountFlags::NOATIME, options);
+    // With `noinit_itable`, the kernel would zero every new table of inodes now: 16 GiB for 1 TiB.
+    // With `init_itable` it leaves that to a thread, which the second remount calls off.
+    remount(c"init_itable").context("cannot remount the root filesystem")?;
+    let grown = sys::grow_filesystem(&File::open("/")?, blocks);
+    remount(c"noinit_itable").context("cannot remount the root filesystem")?;
+    grown.context("cannot grow the root filesystem")
 }
 
 /// Adds what a root filesystem from elsewhere lacks. This happens once, while the image is built.

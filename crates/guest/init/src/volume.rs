@@ -6,12 +6,15 @@
 
 use std::ffi::CStr;
 use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::process::Stdio;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use roost_types::PAGE_BYTES;
 use rustix::mount::MountFlags;
 
+use crate::protocol::{BLANK_MARK, BLANK_MARK_PAGE};
 use crate::setup::mount;
 
 const DEVICE: &str = "/dev/vdb";
@@ -20,13 +23,15 @@ pub const MOUNT_POINT: &str = "/volume";
 /// Without `metadata_csum`, one checksum covers a whole transaction, and recovery ignores one that
 /// a crash has torn. With it each block has its own, and such a transaction would fail the mount.
 /// The host checks every block against its hash in any case.
-const FEATURES: &str = "^metadata_csum,^metadata_csum_seed,uninit_bg";
+const FEATURES: &str = "has_journal,^metadata_csum,^metadata_csum_seed,uninit_bg";
 /// The kernel allows asynchronous commits only with `data=writeback`. A file still never shows
 /// another's old blocks, because with `dioread_nolock` a block reads as zeros until it is written.
 const ONE_FLUSH: &CStr = c"noinit_itable,journal_async_commit,data=writeback,dioread_nolock";
 const TWO_FLUSHES: &CStr = c"noinit_itable";
 
-/// Features in the superblock, each as a byte of the device and a bit of that byte.
+/// Flags in the superblock, each as a byte of the device and a bit of that byte.
+const WAS_UNMOUNTED: (usize, u8) = (0x43a, 0x01);
+const HAS_ERRORS: (usize, u8) = (0x43a, 0x02);
 const HAS_JOURNAL: (usize, u8) = (0x45c, 0x04);
 const EXTENTS: (usize, u8) = (0x460, 0x40);
 const METADATA_CSUM: (usize, u8) = (0x465, 0x04);
@@ -37,20 +42,48 @@ pub fn format_and_mount() -> anyhow::Result<()> {
     // Should the rest fail, writes must fail too, and not land on the root disk as if they were
     // safe.
     mount("tmpfs", "tmpfs", MOUNT_POINT, MountFlags::RDONLY, c"")?;
-    // The superblock is here, and is the last thing that mke2fs writes.
-    let mut first = [0; PAGE_BYTES];
-    device.read_exact_at(&mut first, 0)?;
-    if first == [0; PAGE_BYTES] {
-        let lazily = "nodiscard,lazy_itable_init=1,lazy_journal_init=1";
-        let mut format = crate::own_program("mke2fs");
-        format.args(["-q", "-t", "ext4", "-b", "4096", "-m", "0", "-O", FEATURES, "-E", lazily]);
-        ensure!(format.arg(DEVICE).status()?.success(), "cannot make a filesystem on the volume");
-        device.read_exact_at(&mut first, 0)?;
+    let read = |number: u64| {
+        let mut page = [0; PAGE_BYTES];
+        device.read_exact_at(&mut page, number * PAGE_BYTES as u64).map(|()| page)
+    };
+    let is_blank = read(0)? == [0; PAGE_BYTES] && read(BLANK_MARK_PAGE)?.starts_with(BLANK_MARK);
+    if is_blank {
+        format()?;
     }
-    // A tiny volume has no journal, and a user may have made the filesystem in another way.
+    // A user may have made the filesystem in another way.
+    let first = read(0)?;
     let has = |(byte, bit): (usize, u8)| first[byte] & bit != 0;
+    if !has(HAS_JOURNAL) && (!has(WAS_UNMOUNTED) || has(HAS_ERRORS)) {
+        // Its bitmaps may be stale, so new files could be given the blocks of old ones.
+        mount(DEVICE, "ext4", MOUNT_POINT, MountFlags::NOATIME | MountFlags::RDONLY, c"")?;
+        bail!(
+            "{MOUNT_POINT} is read-only, since it has no journal and was not unmounted; \
+             unmount it, and run `e2fsck` and `tune2fs -j` on {DEVICE}"
+        );
+    }
     let is_suited = has(HAS_JOURNAL) && has(EXTENTS) && !has(METADATA_CSUM);
     let options = if is_suited { ONE_FLUSH } else { TWO_FLUSHES };
     mount(DEVICE, "ext4", MOUNT_POINT, MountFlags::NOATIME, options)?;
-    Ok(fs::set_permissions(MOUNT_POINT, Permissions::from_mode(0o1777))?)
+    // A crash may have come between an earlier boot's format and this step.
+    if is_blank || is_suited && is_untouched(&fs::metadata(MOUNT_POINT)?) {
+        fs::set_permissions(MOUNT_POINT, Permissions::from_mode(0o1777))?;
+    }
+    Ok(())
+}
+
+fn format() -> anyhow::Result<()> {
+    let lazily = "nodiscard,lazy_itable_init=1,lazy_journal_init=1";
+    let mut format = crate::own_program("mke2fs");
+    format.args(["-q", "-t", "ext4", "-b", "4096", "-m", "0", "-O", FEATURES, "-E", lazily]);
+    // With a terminal it might ask a question, which nobody would answer.
+    let status = format.arg(DEVICE).stdin(Stdio::null()).status()?;
+    ensure!(status.success(), "cannot make a filesystem on the volume");
+    Ok(())
+}
+
+/// Whether a filesystem's top directory is still as mke2fs makes it by default.
+fn is_untouched(top: &fs::Metadata) -> bool {
+    let changed = Duration::new(top.ctime().unsigned_abs(), top.ctime_nsec() as u32);
+    top.created().is_ok_and(|created| created.duration_since(UNIX_EPOCH).ok() == Some(changed))
+        && (top.uid(), top.mode() & 0o7777) == (0, 0o755)
 }

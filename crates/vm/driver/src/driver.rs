@@ -22,6 +22,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Its size.
     fn pages(&self) -> u64;
 
+    /// Whether it is known to hold nothing but zeros.
+    fn is_blank(&self) -> bool {
+        false
+    }
+
     /// Fills `out` with the runs' pages, one after another.
     async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError>;
 

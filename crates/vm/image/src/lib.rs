@@ -108,6 +108,7 @@ impl Make {
         let settings =
             Settings { image: name.clone(), memory_mib, disk_mib, cpus, ..Settings::default() };
         settings.validate()?;
+        settings.check_memory()?;
         ensure!(disk_mib > BOOT_AREA_MIB, "the kernel alone takes {BOOT_AREA_MIB} MiB of the disk");
         let driver = QemuDriver::new(flags.accel, Arc::default())
             .context("an image is booted as it is made, which cannot be done here")?;

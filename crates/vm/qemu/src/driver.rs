@@ -6,7 +6,7 @@
 //! another copy of the image is resumed, runs a command, and is parked. The next machine of that
 //! image carries on from there. Until then the copy has no disk, no outbound network and no name.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Weak};
 
 use async_trait::async_trait;
 use futures::FutureExt;
@@ -18,6 +18,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::blank_volume::BlankVolume;
 use crate::boot::{self, Boot};
 use crate::jail;
 use crate::kernel_snapshot::{KernelSnapshot, KernelSnapshots, start_kernel};
@@ -26,6 +27,7 @@ use crate::platform::{Accel, Installed, cores};
 use crate::process::{Qemu, VmConfig};
 use crate::tuning::{
     BOOT_TIMEOUT, KVM_TRIAL_TIMEOUT, MAX_WARM_GUESTS, MAX_WARM_PROCESSES, RESUME_TIMEOUT,
+    UPGRADE_CHECK_INTERVAL,
 };
 use crate::vm::{DeviceState, ImageId, Vm};
 use crate::warm_pool::WarmPool;
@@ -62,7 +64,7 @@ impl QemuDriver {
     pub fn new(accel: Accel, policy: Arc<Policy>) -> anyhow::Result<Self> {
         let installed = Installed::find()?;
         jail::self_test()?;
-        Ok(Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             installed,
             accel,
             kvm_boots: OnceCell::new(),
@@ -70,7 +72,21 @@ impl QemuDriver {
             warm_processes: WarmPool::new(MAX_WARM_PROCESSES),
             warm_guests: WarmPool::new(MAX_WARM_GUESTS),
             kernel_snapshots: KernelSnapshots::default(),
-        })))
+        });
+        RUNTIME.spawn(watch_for_upgrades(Arc::downgrade(&shared)));
+        Ok(Self(shared))
+    }
+}
+
+/// Other hosts send a machine here by what this one says that it can resume, so that must follow an
+/// upgrade of QEMU even while no guest starts.
+async fn watch_for_upgrades(shared: Weak<Shared>) {
+    while let Some(shared) = shared.upgrade() {
+        if let Err(error) = shared.installed.current_version().await {
+            tracing::debug!(%error, "cannot tell QEMU's version");
+        }
+        drop(shared);
+        tokio::time::sleep(UPGRADE_CHECK_INTERVAL).await;
     }
 }
 
@@ -90,6 +106,7 @@ impl Driver for QemuDriver {
         }
         let shared = self.0.clone();
         let started = AbortOnDropHandle::new(RUNTIME.spawn(async move {
+            shared.installed.current_version().await.map_err(GuestError::unavailable)?;
             match &launch.resume {
                 Some(state) => shared.resume(DeviceState::read(state)?, launch).await,
                 None => shared.boot(launch).await,
@@ -108,7 +125,7 @@ impl Shared {
         })
     }
 
-    async fn boot(self: &Arc<Self>, launch: Launch) -> Result<Vm, GuestError> {
+    async fn boot(self: &Arc<Self>, mut launch: Launch) -> Result<Vm, GuestError> {
         let boot = Boot::read(&*launch.disk).await?;
         let under_kvm = match self.accel {
             Accel::Auto if self.installed.may_have_kvm => {
@@ -116,12 +133,17 @@ impl Shared {
             }
             accel => accel == Accel::Kvm,
         };
-        let config = config_of(&launch, under_kvm);
+        let platform = self.installed.platform(under_kvm);
+        let config = config_of(&launch, platform);
+        let blank = launch.volume.take_if(|volume| volume.is_blank()).map(BlankVolume::new);
+        if let Some(blank) = &blank {
+            launch.volume = Some(blank.clone());
+        }
         let read_ahead = boot::read_ahead(launch.disk.clone(), boot.reads.clone());
         let booted = async {
             let deadline = Instant::now() + BOOT_TIMEOUT;
             let qemu = self.started_kernel(boot, config, &launch.memory, deadline).await?;
-            let saved = DeviceState::for_boot(self.installed.platform(under_kvm));
+            let saved = DeviceState::for_boot(platform);
             let vm = Vm::new(qemu, saved, launch.memory.clone());
             vm.assign(launch, &self.policy).boot(deadline).await
         };
@@ -129,6 +151,9 @@ impl Shared {
             booted = booted => booted?,
             never = read_ahead.then(|()| std::future::pending()) => never,
         };
+        if let Some(blank) = blank {
+            blank.end().await.map_err(GuestError::unavailable)?;
+        }
         self.prestart_process(config);
         Ok(vm)
     }
@@ -171,7 +196,7 @@ impl Shared {
         if let Some(conflict) = saved.platform.conflict(&self.platform()) {
             return Err(GuestError::CannotResume(conflict.to_string()));
         }
-        let config = config_of(&launch, saved.platform.has_kvm());
+        let config = config_of(&launch, saved.platform);
         // A warm guest saves only translation, and under KVM there is none.
         let Some(image) = saved.image.filter(|_| !config.under_kvm) else {
             return self.wake(config, saved, launch.memory.clone(), Some(launch)).await;
@@ -250,8 +275,15 @@ impl Shared {
     /// hosts KVM opens and starts well, and then never gets there.
     async fn try_kvm(&self, boot: Boot) -> bool {
         let (memory_pages, disk_pages) = (256 * PAGES_PER_MIB, boot::AREA_PAGES + PAGES_PER_MIB);
-        let config =
-            VmConfig { under_kvm: true, cpus: 1, memory_pages, disk_pages, volume_pages: None };
+        let qemu = self.installed.version();
+        let config = VmConfig {
+            qemu,
+            under_kvm: true,
+            cpus: 1,
+            memory_pages,
+            disk_pages,
+            volume_pages: None,
+        };
         let boot = Boot { initrd: vec![0; 512].into(), ..boot };
         let trial = async {
             let qemu = Qemu::start(&self.installed, config, Some(boot)).await.ok()?;
@@ -265,9 +297,10 @@ impl Shared {
     }
 }
 
-fn config_of(launch: &Launch, under_kvm: bool) -> VmConfig {
+fn config_of(launch: &Launch, platform: Platform) -> VmConfig {
     VmConfig {
-        under_kvm,
+        qemu: platform.qemu,
+        under_kvm: platform.has_kvm(),
         cpus: launch.settings.cpus,
         memory_pages: launch.memory.pages(),
         disk_pages: launch.disk.pages(),

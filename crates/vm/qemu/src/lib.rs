@@ -10,6 +10,7 @@
 //!
 //! `driver` chooses between a boot and a resume, and keeps the warm pools.
 
+mod blank_volume;
 mod boot;
 mod driver;
 mod jail;

@@ -1,10 +1,13 @@
 //! What this host can run: its QEMU, and its processor.
 
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 use roost_types::Platform;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::sys::timestamp_counter;
@@ -27,12 +30,38 @@ pub enum Accel {
 /// What is installed here.
 pub struct Installed {
     pub program: PathBuf,
-    qemu: (u16, u16),
+    qemu: Mutex<Release>,
     /// A hash of the processor's model and features.
     processor: [u8; 4],
     pub counter_khz: u32,
     /// Whether KVM is worth a try.
     pub may_have_kvm: bool,
+}
+
+/// QEMU's program, as it was when it was last asked for its version.
+#[derive(Clone, Copy)]
+struct Release {
+    file: FileId,
+    version: (u16, u16),
+}
+
+/// A device, an inode and its time of change.
+type FileId = (u64, u64, i64, i64);
+
+fn file_id(path: &Path) -> std::io::Result<FileId> {
+    path.metadata().map(|it| (it.dev(), it.ino(), it.ctime(), it.ctime_nsec()))
+}
+
+impl Release {
+    fn ask(program: &Path) -> anyhow::Result<Self> {
+        // This comes first, so that a program that is replaced meanwhile is asked again.
+        let file = file_id(program)?;
+        let output = std::process::Command::new(program).arg("--version").output()?;
+        let version = parse_version(&String::from_utf8_lossy(&output.stdout))
+            .with_context(|| format!("{PROGRAM} does not tell its version"))?;
+        ensure!(version.0 >= OLDEST_MAJOR, "QEMU {} is older than {OLDEST_MAJOR}", version.0);
+        Ok(Self { file, version })
+    }
 }
 
 impl Installed {
@@ -44,10 +73,7 @@ impl Installed {
             .with_context(|| format!("{PROGRAM} is not installed"))?;
         ensure!(program.starts_with("/usr"), "{PROGRAM} must be installed under /usr");
         let began = read_clocks().context("Linux guests need an x86-64 host")?;
-        let output = std::process::Command::new(&program).arg("--version").output()?;
-        let qemu = parse_version(&String::from_utf8_lossy(&output.stdout))
-            .with_context(|| format!("{PROGRAM} does not tell its version"))?;
-        ensure!(qemu.0 >= OLDEST_MAJOR, "QEMU {} is older than {OLDEST_MAJOR}", qemu.0);
+        let qemu = Mutex::new(Release::ask(&program)?);
         std::thread::sleep(Duration::from_millis(10));
         let ended = read_clocks().unwrap_or(began);
         let counter_khz = (ended.1 - began.1) as f64 / (ended.0 - began.0).as_secs_f64() / 1e3;
@@ -61,11 +87,31 @@ impl Installed {
         Ok(Self { program, qemu, processor, counter_khz: counter_khz as u32, may_have_kvm })
     }
 
+    /// QEMU's major and minor version, as last seen.
+    pub fn version(&self) -> (u16, u16) {
+        self.qemu.lock().version
+    }
+
+    /// The same, after asking again if the program has been replaced. If not, this takes some
+    /// microseconds.
+    pub async fn current_version(&self) -> anyhow::Result<(u16, u16)> {
+        let known = *self.qemu.lock();
+        if file_id(&self.program)? == known.file {
+            return Ok(known.version);
+        }
+        let program = self.program.clone();
+        let release = tokio::task::spawn_blocking(move || Release::ask(&program)).await??;
+        if std::mem::replace(&mut *self.qemu.lock(), release).version != release.version {
+            tracing::warn!(version = ?release.version, "QEMU has been replaced by another version");
+        }
+        Ok(release.version)
+    }
+
     /// What a guest that boots here runs on.
     pub fn platform(&self, under_kvm: bool) -> Platform {
         let counter_mhz = ((self.counter_khz + 500) / 1000) as u16;
         Platform {
-            qemu: self.qemu,
+            qemu: self.version(),
             kvm_processor: under_kvm.then_some(self.processor),
             counter_mhz,
         }
@@ -85,10 +131,12 @@ pub fn cores() -> usize {
 }
 
 /// The clock and the counter at one moment: of several tries, the one least interrupted.
-fn read_clocks() -> Option<(Instant, u64)> {
+fn read_clocks() -> Option<(Duration, u64)> {
+    // The usual steady clock runs several percent off while a time daemon slews it.
+    let now = || Duration::try_from(clock_gettime(ClockId::MonotonicRaw)).unwrap_or_default();
     let tries = (0..8).map(|_| {
-        let (before, counter) = (Instant::now(), timestamp_counter()?);
-        Some((before.elapsed(), before, counter))
+        let (before, counter) = (now(), timestamp_counter()?);
+        Some((now() - before, before, counter))
     });
     tries.min()?.map(|(_, time, counter)| (time, counter))
 }

@@ -22,11 +22,16 @@ pub const MAX_WARM_GUESTS: usize = 2;
 pub const MAX_KERNEL_SNAPSHOTS: usize = 3;
 /// A kernel that has written more memory than this (192 MiB) as it starts gets no snapshot.
 pub const MAX_KERNEL_SNAPSHOT_PAGES: usize = 3 << 14;
+/// How much of a new filesystem (48 MiB) is held back until it is whole. The largest has a quarter
+/// of this.
+pub const MAX_FORMAT_PAGES: usize = 3 << 12;
 
 const _: () = assert!(is_shorter(RESUME_TIMEOUT, BOOT_TIMEOUT));
 
 // The QEMU process.
 
+/// How often a host looks whether QEMU's program has been replaced.
+pub const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Room for translated code. When it is full, all is translated again. A boot needs some 90 MiB,
 /// and gets twice this.
 pub const TRANSLATION_MIB: u32 = 64;

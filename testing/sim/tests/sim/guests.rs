@@ -519,3 +519,14 @@ fn a_host_that_stops_waiting_for_a_guest_still_waits_for_a_slow_bucket() {
         assert!(complaint.contains("their disks are saved"), "{complaint}");
     });
 }
+
+#[test]
+fn a_guest_boots_though_it_first_writes_more_than_its_host_would_hold_unflushed() {
+    scenario_times(2, hosts(2), async |world| {
+        let (name, settings) = (name("m"), Settings { disk_mib: 1024, ..Settings::default() });
+        world.call(Ask::Create { settings, is_named: true }.of(&name)).await.expect("it is free");
+        *world.next_start_zeroes.lock() = 300 * roost_types::PAGES_PER_MIB;
+        count(world, &name).await.expect("its writes are flushed while it boots");
+        world.settle(true).await;
+    });
+}

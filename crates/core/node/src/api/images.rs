@@ -120,6 +120,10 @@ impl Node {
         if settings.disk_mib < least_mib {
             return refuse(format!("image {name} needs a disk_mib of {least_mib} or more"));
         }
+        // The image has booted with its own sizes, whatever they are.
+        if (settings.memory_mib, settings.cpus) != (image.shape.memory_mib, image.shape.cpus) {
+            settings.check_memory()?;
+        }
         // A host that has not been heard from yet has no slots either.
         let members = self.host.gossip.members();
         let lacks =

@@ -96,7 +96,8 @@ impl ActorContext {
         let mut volume = None;
         if let Some(name) = &create.settings.volume {
             let holder = Holder { machine: self.name.clone(), birth };
-            volume = Some(Box::new(machines.reserve_volume(name, holder, epoch).await?));
+            let reserved = machines.reserve_volume(name, holder, &create.settings, epoch);
+            volume = Some(Box::new(reserved.await?));
         }
         // The deadline is checked on every attempt. Once the caller has given up, it may create the
         // machine elsewhere and delete it again. A birth whose position was chosen before then will

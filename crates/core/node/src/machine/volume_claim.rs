@@ -7,7 +7,7 @@ use roost_fence::index::{BirthOutcome, Intent};
 use roost_fence::log::{Fenced, Log, Tail, Writer};
 use roost_fence::record::{Holder, Machine, State, Volume};
 use roost_store::Class;
-use roost_types::{Code, Epoch, LogName, Name, Result};
+use roost_types::{Code, Epoch, LogName, Name, Result, Settings};
 
 use super::table::Machines;
 use crate::calls::RouteError;
@@ -20,11 +20,13 @@ impl Machines {
         &self,
         name: &Name,
         holder: Holder,
+        settings: &Settings,
         epoch: Epoch,
     ) -> Result<Writer, RouteError> {
         let log = self.fence.log(LogName::volume(name));
         log.retry_claim(|| async {
             let (tail, volume) = self.unattached(&log).await.map_err(RouteError::from)?;
+            settings.check_volume(volume.size_mib).map_err(RouteError::Failed)?;
             log.check_packs(&tail, volume.data.packs(), Class::Waiting).await?;
             let volume = Volume { holder: Some(holder.clone()), ..volume };
             Ok(self.seize(&log, &tail, volume, epoch, Class::Waiting).await)

@@ -221,6 +221,7 @@ impl Api {
     responses(
         (status = 201, description = "It is durable, and boots at its first request", body = Machine),
         (status = 409, description = "The name is taken, or the volume attached", body = ErrorBody),
+        (status = 422, description = "There is no such image, or it cannot run safely with this size or volume", body = ErrorBody),
         (status = 507, description = "No slot is free", body = ErrorBody)))]
 pub async fn create(
     State(api): State<Arc<Api>>,
@@ -268,7 +269,7 @@ pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Respo
     params(Named, IfEpoch), request_body = MachineUpdate,
     responses(
         (status = 200, description = "The change is durable. Sizes take effect at its next boot, and the rest at once", body = Machine),
-        (status = 422, description = "The root disk would shrink", body = ErrorBody)))]
+        (status = 422, description = "The root disk would shrink, or the memory is too small to boot", body = ErrorBody)))]
 pub async fn update(
     State(api): State<Arc<Api>>,
     call: MachineCall,

@@ -24,6 +24,8 @@ const KERNEL_ARGUMENTS: &str = "console=ttyS0 quiet panic=-1 oops=panic reboot=t
 /// process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VmConfig {
+    /// The major and minor version, which an upgrade may change under a running host.
+    pub qemu: (u16, u16),
     pub under_kvm: bool,
     pub cpus: u32,
     pub memory_pages: u64,

@@ -128,6 +128,9 @@ impl Qemu {
             servers.spawn(network.clone().serve(register(ends.network)?));
             drop(hand_over.send(servers));
             let mut qmp = Qmp::open(qmp).await?;
+            if installed.current_version().await.map_err(io::Error::other)? != config.qemu {
+                return Err(io::Error::other("QEMU has just been upgraded"));
+            }
             if let [only] = qmp.processor_threads().await?[..] {
                 files.pinning.processor.get_or_init(|| only);
             }

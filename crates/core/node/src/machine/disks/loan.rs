@@ -36,6 +36,10 @@ impl<D: Disk> Disk for LentDisk<D> {
         self.disk.pages()
     }
 
+    fn is_blank(&self) -> bool {
+        self.disk.is_blank()
+    }
+
     async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
         self.disk.read(runs, out).await
     }

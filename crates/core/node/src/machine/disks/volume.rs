@@ -195,6 +195,10 @@ impl Disk for Volume {
         self.space.pages()
     }
 
+    fn is_blank(&self) -> bool {
+        self.space.is_blank()
+    }
+
     async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
         Ok(self.space.read_or_stall(runs, out).await?)
     }

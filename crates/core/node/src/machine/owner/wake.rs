@@ -198,7 +198,13 @@ impl Owner<'_> {
         };
         let disk_writes = self.spaces.disk_writes();
         let starting = async {
-            let mut starting = machines.host.parts.driver.start(launch);
+            let starting = machines.host.parts.driver.start(launch);
+            // A boot may write more than the root disk holds unflushed. A flush would void the
+            // memory of a guest that is resuming, which has only to be refreshed.
+            let mut starting = match is_resuming {
+                true => starting,
+                false => Box::pin(self.while_flushing(starting)),
+            };
             match env.timeout_at(deadline, &mut starting).await {
                 // The guest has written to its disks, so the saved memory no longer goes with them
                 // and this guest has the only copy.

@@ -14,6 +14,7 @@ mod sizes;
 mod state;
 mod thawing;
 mod trouble;
+mod volumes;
 mod working;
 
 use serde::Deserialize;

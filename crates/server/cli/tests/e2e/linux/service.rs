@@ -46,3 +46,27 @@ async fn a_service_comes_back_after_a_failure_and_a_boot_until_it_is_replaced_or
     succeeds(&mut lab.cli("service rm vole")).await;
     prints("cat runs; pgrep -c sleep; true", "user\n0").await;
 }
+
+#[tokio::test]
+async fn a_service_that_jams_the_console_is_started_again_and_harms_nothing_else() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let jam = "import os, sys, termios
+print('run', sys.argv[1], flush=True)
+termios.tcflow(1, termios.TCOOFF)
+os.set_blocking(1, False)
+try:
+    while True: os.write(1, b'.')
+except BlockingIOError:
+    os.set_blocking(1, sys.argv[1] != '1')
+    os._exit(1)";
+    std::fs::write(lab.dir().join("jam.py"), jam).unwrap();
+    succeeds(&mut lab.cli("cp jam.py vole:jam.py")).await;
+    let service = "echo >>runs; python3 jam.py $(wc -l <runs)";
+    succeeds(lab.cli("service set vole").arg(service)).await;
+    until("it has run three times", async || {
+        assert_eq!(lab.client(0).machine("vole").await.unwrap().epoch, 1);
+        succeeds(&mut lab.cli("logs vole")).await.contains("run 3")
+    })
+    .await;
+}

@@ -69,3 +69,31 @@ async fn new_sizes_wait_for_a_boot_and_saved_memory_keeps_the_old_ones() {
     assert_eq!(lab.sh("vole", "cat /dev/shm/file").await, "kept");
     assert_eq!(sizes(&lab, "vole").await, old);
 }
+
+#[tokio::test]
+async fn the_largest_disks_boot_in_the_least_memory() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    client.create_volume("data", 1 << 20).await.unwrap();
+    lab.create_linux("vole", "--volume data --disk-mib 1048576 --memory-mib 96").await;
+    retried(async || client.wake("vole").await).await;
+    let sizes_gib = lab.sh("vole", "df --block-size=1G --output=size / /volume | tail -2").await;
+    let sizes_gib = sizes_gib.split_whitespace().map(|size| size.parse::<u32>().unwrap());
+    assert_eq!(sizes_gib.filter(|&size| size > 1000).count(), 2);
+}
+
+#[tokio::test]
+async fn memory_too_small_to_boot_is_refused() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let create = |memory_mib| {
+        post("/v1/machines")
+            .json(&json!({"name": "vole", "image": "base", "memory_mib": memory_mib}))
+    };
+    assert_eq!(refusal(client.call(&create(64)).await), 422);
+    client.call(&create(96)).await.unwrap();
+    for change in [json!({"memory_mib": 64}), json!({"cpus": 32})] {
+        assert_eq!(refusal(client.call(&update("vole", change)).await), 422);
+    }
+    client.call(&update("vole", json!({"memory_mib": 128, "cpus": 32}))).await.unwrap();
+}

@@ -118,6 +118,54 @@ async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epo
 }
 
 #[tokio::test]
+async fn a_host_whose_qemu_has_been_upgraded_reports_memory_from_another_qemu() {
+    let lab = Lab::start(0).await;
+    let host = add_host_with_another_qemu(&lab).await;
+    lab.add_base_image().await;
+    lab.create_linux("vole", "--memory-mib 192").await;
+    retried(async || lab.client(host).wake("vole").await).await;
+    lab.sh("vole", "echo disk >file").await;
+    lab.client(host).suspend("vole").await.unwrap();
+
+    let qemu = format!("/proc/{}/root/usr/local/bin/qemu-system-x86_64", lab.pid(host).unwrap());
+    let newer = std::fs::read_to_string(&qemu).unwrap().replace("99.0.0", "99.1.0");
+    std::fs::write(qemu, newer).unwrap();
+    retried(async || lab.client(host).wake("vole").await).await;
+    assert!(lab.log_tail(host, 50).contains("saved by QEMU 99.0, not 99.1"));
+    assert_eq!(lab.sh("vole", "cat file").await, "disk");
+}
+
+#[tokio::test]
+async fn a_host_that_starts_while_its_clock_is_slewed_resumes_the_image() {
+    const SLEW: &str = "
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int failed = syscall(SYS_clock_gettime, clock, time);
+            if (failed || clock != CLOCK_MONOTONIC) return failed;
+            static long first;
+            long now = time->tv_sec * 1000000000 + time->tv_nsec;
+            if (!first) first = now;
+            now += (now - first < 3000000000 ? now - first : 3000000000) / 100;
+            time->tv_sec = now / 1000000000, time->tv_nsec = now % 1000000000;
+            return 0;
+        }";
+    let lab = Lab::start(0).await;
+    std::fs::write(lab.dir().join("slew.c"), SLEW).unwrap();
+    let mut compile = tokio::process::Command::new("cc");
+    succeeds(compile.args(["-shared", "-fPIC", "slew.c", "-o", "slew.so"]).current_dir(lab.dir()))
+        .await;
+    let library = lab.dir().join("slew.so").display().to_string();
+    let host = add_host(&lab, |host| host.env.push(("LD_PRELOAD".into(), library))).await;
+    lab.add_base_image().await;
+    lab.create_linux("vole", "").await;
+    retried(async || lab.client(host).wake("vole").await).await;
+    let log = lab.log_tail(host, 50);
+    assert!(!log.contains("cannot be resumed"), "{log}");
+}
+
+#[tokio::test]
 async fn a_request_that_woke_a_guest_says_so_even_if_its_server_listens_only_later() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "").await;

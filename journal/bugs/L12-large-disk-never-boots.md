@@ -1,0 +1,40 @@
+# L12. A machine with a large root disk never booted
+
+**State:** fixed
+
+## How it showed
+
+A machine was given a root disk of 20 GiB and rebooted. It never booted again, and a disk cannot shrink.
+A machine with 64 MiB of memory was accepted too, and could not boot.
+
+## Cause
+
+The root filesystem is mounted with `noinit_itable`, with which the kernel zeroes each new table of
+inodes as it grows the filesystem: 16 MiB for each GiB, or 16 GiB for the largest disk. A root disk holds
+256 MiB unflushed and then makes writes wait, and nothing flushed a guest that was still starting.
+
+## Fix
+
+- An owner flushes the root disk while its guest boots. It does not while a guest resumes, since that
+  would void the saved memory.
+- Init remounts with `init_itable` while it grows the filesystem, so no table is zeroed. Flushing alone
+  would have left 16 GiB of writes for the 28 s that a boot has.
+- Creating or changing a Linux machine gets 422, and `roost image` refuses, if it would have less than
+  96 MiB of memory and 1 MiB for each further processor. That leaves a margin: 80 MiB boots on one
+  processor, but 96 MiB on 32 processors can run no command.
+
+## Tests
+
+- Simulator: `guests::a_guest_boots_though_it_first_writes_more_than_its_host_would_hold_unflushed`.
+  Without the fix: "machine m did not wake in time".
+- `linux::sizes::the_largest_disks_boot_in_the_least_memory`, with a root disk and a volume of 1 TiB each.
+  Without the fix it had not booted after 90 s.
+- `linux::sizes::memory_too_small_to_boot_is_refused`. Without the fix: 201.
+
+The reproduction on real processes now boots with 20 GiB in 4 s. Under emulation the first boot with 1 TiB
+took 10 s, and 16 s with 32 processors, 127 MiB and a new volume of 1 TiB. An image of 128 MiB grew to 1 TiB
+too. With an image from before the fix, whose init still zeroes the tables, it took 19 s.
+
+## Cost
+
+A few sizes of memory that could just boot are refused, unless they are the image's own.
