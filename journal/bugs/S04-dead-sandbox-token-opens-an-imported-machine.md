@@ -1,6 +1,6 @@
 # S4. A deleted sandbox's token opened an imported machine of that name
 
-**State:** partly fixed
+**State:** fixed
 
 ## How it showed
 
@@ -10,29 +10,35 @@ another tenant's later machine of that name.
 ## Cause
 
 The token was a name and a first epoch, under a tag made from `ROOST_TOKEN` alone. Epochs begin
-again in another fleet. They also began again when a machine was imported into its own fleet after
-its log had been lost, which revived machine tokens too.
+again in another fleet. They do in the same fleet too, if its bucket is put back from a copy or a
+log is lost.
 
 ## Fix
 
 - The tag's key now covers the fleet's identity and its prefix.
+- If a machine's name was not generated by E2B's API, and so may be used again, half of the tag also
+  covers when the machine was created. The host that a client comes to asks about that, and believes
+  the answer for 30 s. Having the owner compare it would have changed the forwarded request, and so
+  the fleet's format.
 - A machine that is imported into the fleet that it came from begins above the epoch that it was
-  exported in.
+  exported in, even if its log was lost. That keeps old machine tokens out of it too.
 
-**What is left.** Within one fleet a life is still only an epoch. If the bucket forgets a name's
-epochs, because it is put back from a copy or a lost log's intent record is deleted by hand, a
-machine that is then *created* under that name repeats an earlier life, and that life's tokens open
-it. Generated names are not used again. To close this, the owner would have to compare something
-random from the birth, which changes the tokens and the forwarded request.
+A *machine* token still names only an epoch, since it may be made before its machine. So if an
+operator deletes a lost log's intent record by hand and then creates a machine of that name, a token
+for the name's first life opens it until that token expires or is revoked. `roost token ls` shows
+such tokens.
 
 ## Tests
 
 `an_access_token_is_good_in_no_other_fleet_nor_in_a_copy_of_its_own`, in `roost-host`, found the
 token good in another fleet without the fix.
-`recoveries::a_deleted_machines_token_does_not_open_one_that_is_imported_after_its_log_was_lost` got
-200. The reproduction on real processes now holds.
+`linux::e2b::an_access_token_does_not_open_a_later_machine_though_the_bucket_has_forgotten_its_own`
+and `recoveries::a_deleted_machines_token_does_not_open_one_that_is_imported_after_its_log_was_lost`
+each got 200. The reproduction on real processes now holds.
 
 ## Cost
 
 Access tokens that earlier builds gave out no longer work, and during an upgrade old and new hosts
-refuse each other's. A client gets a new one when it connects. Machine tokens are not affected.
+refuse each other's. A client gets a new one when it connects. Machine tokens are not affected. An
+access token for a machine that was made through Roost's own API costs each host that sees it a call
+to the owner every 30 s.

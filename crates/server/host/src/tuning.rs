@@ -161,6 +161,13 @@ pub const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub const MAX_SEARCH_CANDIDATES: usize = 1000;
 pub const SEARCH_CONCURRENCY: usize = 32;
 
+// Access tokens.
+
+/// For how long a host believes that an access token fits the machine that has its name and life.
+pub const ACCESS_TOKEN_TRUST: Duration = Duration::from_secs(30);
+/// How many such tokens it remembers.
+pub const MAX_CONFIRMED_ACCESS_TOKENS: usize = 1 << 14;
+
 // The request log.
 
 /// Limits the lines about failed or slow requests, so that a flood of failures does not become a

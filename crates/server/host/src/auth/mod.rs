@@ -10,10 +10,12 @@
 //! record, and is good by its tag, which is made with the operator's token and the fleet's identity.
 //! `journal/decisions/tokens.md` says why.
 
+mod access;
 mod redact;
 
 use std::sync::OnceLock;
 
+use constant_time_eq::constant_time_eq;
 use roost_node::{Credential, Node, TokenInfo};
 use roost_types::codec::Format;
 use roost_types::tuning::SHORT_PAUSE;
@@ -24,6 +26,7 @@ const PREFIX: &str = "e2b_";
 /// About 180 machines with the longest names, and 450 with generated ones.
 const MAX_TOKEN_BYTES: usize = 24 << 10;
 const ID_BYTES: usize = 16;
+const HALF_TAG_BYTES: usize = blake3::OUT_LEN / 2;
 
 /// What a request's token is good for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -94,6 +97,7 @@ pub struct Tokens {
     tag_keys: Vec<[u8; 32]>,
     /// What tags sandboxes' access tokens, once this host has joined a fleet.
     sandbox_key: OnceLock<[u8; 32]>,
+    confirmed: access::Confirmed,
 }
 
 impl Tokens {
@@ -103,7 +107,8 @@ impl Tokens {
         let tag_keys = [cluster_key].iter().chain(also).map(derive).collect();
         let operators_text = operator.as_bytes().into();
         let operator = blake3::hash(operator.as_bytes());
-        Self { operator, operators_text, tag_keys, sandbox_key: OnceLock::new() }
+        let (sandbox_key, confirmed) = Default::default();
+        Self { operator, operators_text, tag_keys, sandbox_key, confirmed }
     }
 
     /// Binds access tokens to one fleet, because another has the same names and lives for other
@@ -176,16 +181,6 @@ impl Tokens {
         Ok((TokenInfo { id: id_of(token.as_bytes()), expires_unix_ms }, token))
     }
 
-    /// The token that the holder of `token` is given for working in `machine`. It never grants more
-    /// than `token` does.
-    pub fn for_sandbox(&self, machine: &Name, life: Life, token: &[u8]) -> String {
-        if self.is_operators(token) {
-            self.write(&Claims::Sandbox(machine.clone(), life))
-        } else {
-            String::from_utf8_lossy(token).into_owned()
-        }
-    }
-
     /// The keys that may have tagged `claims`. New tokens are tagged with the first.
     fn keys_for(&self, claims: &Claims) -> &[[u8; 32]] {
         match claims {
@@ -209,8 +204,11 @@ impl Tokens {
         let bytes = hex::decode(digits).ok()?;
         let (encoded, tag) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
         let claims = Claims::decode(encoded).ok()?;
-        let has_our_tag =
-            self.keys_for(&claims).iter().any(|key| blake3::keyed_hash(key, encoded) == *tag);
+        // The rest of an access token's tag is for `Tokens::fits_machine` to check.
+        let known = if matches!(claims, Claims::Sandbox(..)) { HALF_TAG_BYTES } else { tag.len() };
+        let has_our_tag = self.keys_for(&claims).iter().any(|key| {
+            constant_time_eq(&blake3::keyed_hash(key, encoded).as_bytes()[..known], &tag[..known])
+        });
         Some(UnverifiedToken { claims, has_our_tag })
     }
 }
@@ -256,7 +254,7 @@ mod tests {
     #[test]
     fn an_access_token_is_good_in_no_other_fleet_nor_in_a_copy_of_its_own() {
         let ours = in_fleet("op", "ours", "here");
-        let token = ours.for_sandbox(&"vole".parse().unwrap(), Life(Epoch(1)), b"op");
+        let token = ours.access_token(&"vole".parse().unwrap(), Life(Epoch(1)), None);
         for (id, prefix, is_good) in
             [("ours", "here", true), ("theirs", "here", false), ("ours", "there", false)]
         {
@@ -284,7 +282,7 @@ mod tests {
     #[test]
     fn an_access_token_ends_with_the_operators_token_and_is_kept_from_guests() {
         let tokens = in_fleet("op", "fleet", "prefix");
-        let token = tokens.for_sandbox(&"vole".parse().unwrap(), Life(Epoch(1)), b"op");
+        let token = tokens.access_token(&"vole".parse().unwrap(), Life(Epoch(1)), None);
         assert!(tokens.read(token.as_bytes()).unwrap().has_our_tag);
         assert!(!in_fleet("new", "fleet", "prefix").read(token.as_bytes()).unwrap().has_our_tag);
         let mut headers = http::HeaderMap::new();

@@ -154,7 +154,14 @@ impl Ingress {
         deadline: Instant,
     ) -> Result<(Credential, Option<Box<Grant>>)> {
         let token = request.headers.get(TOKEN).map(HeaderValue::as_bytes);
-        let caller = self.tokens.identify(token, Some(&self.node), deadline).await?;
+        let Self { env, node, tokens, .. } = self;
+        let mut caller = tokens.identify(token, Some(node), deadline).await?;
+        if let (Caller::Sandbox(name, life), Some(token)) = (&caller, token)
+            && name == machine
+            && !tokens.fits_machine(env, node, token, (name, *life), deadline).await?
+        {
+            caller = Caller::Stranger;
+        }
         Connection::attribute(&request.extensions, &caller);
         let credential = caller.at_address(machine);
         let grant = |token| {

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Stdio;
 
+use roost_store::Backend;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
@@ -154,4 +155,24 @@ async fn an_access_token_ends_with_its_sandbox_though_the_name_is_used_again() {
     let new = connect().await;
     assert_eq!(status(&old).await, 403);
     assert_eq!(status(&new).await, 200);
+}
+
+#[tokio::test]
+async fn an_access_token_does_not_open_a_later_machine_though_the_bucket_has_forgotten_its_own() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    lab.create_linux("vole", "").await;
+    let connected = call(&client, post("/sandboxes/vole/connect")).await;
+    let request = get("/files?path=/etc/passwd").header("e2b-sandbox-id", "vole");
+    let request = request.header("x-access-token", connected["envdAccessToken"].as_str().unwrap());
+    assert_eq!(client.without_token().send(&request).await.unwrap().status, 200);
+
+    // This is what putting the bucket back from an earlier copy does.
+    lab.cut_power(0).await;
+    let keys = lab.objects("").await.into_iter().map(|(key, _)| key);
+    lab.store.delete(&Vec::from_iter(keys.filter(|key| key.contains("vole")))).await.unwrap();
+    lab.wipe_cache(0).unwrap();
+    lab.restart(0).await.unwrap();
+    lab.create_linux("vole", "").await;
+    assert_eq!(lab.client(0).without_token().send(&request).await.unwrap().status, 401);
 }

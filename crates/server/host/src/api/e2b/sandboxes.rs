@@ -133,7 +133,7 @@ impl Api {
     pub(super) fn introduce(&self, machine: &MachineInfo, headers: &HeaderMap) -> Value {
         let key = bearer(headers).unwrap_or_default();
         // The life is known of every machine that has been made, or found to be a sandbox.
-        let token = machine.life.map(|life| self.tokens.for_sandbox(&machine.name, life, key));
+        let token = self.tokens.for_sandbox(machine, key);
         json!({
             "sandboxID": machine.name,
             "templateID": machine.settings.image,
