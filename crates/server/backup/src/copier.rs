@@ -80,8 +80,9 @@ impl<'a> Copier<'a> {
             };
             if !is_held {
                 let (key, size) = (copies.name(copies.count).key(), bytes.len());
-                // If another export was first, its copy is verified in place of this one.
-                self.backup.create(&key, bytes).await.context("cannot write to the backup")?;
+                // If another export or attempt was first, its copy is verified in place of this one.
+                let write = async || Ok(self.backup.create(&key, bytes.clone()).await?);
+                crate::retried(write).await.context("cannot write to the backup")?;
                 self.progress.add_copied(size);
                 copies.count += 1;
             }
