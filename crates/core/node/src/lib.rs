@@ -73,8 +73,8 @@ mod tuning;
 
 pub use admission::{Access, Credential};
 pub use api::{
-    Extras, HostInfo, HostStatus, ImageInfo, MachineInfo, MachineState, Node, Target, TokenInfo,
-    VolumeInfo,
+    Extras, HostInfo, HostStatus, ImageInfo, MachineInfo, MachineState, Naming, Node, Target,
+    TokenInfo, VolumeInfo,
 };
 pub use background::Unsaved;
 pub use calls::{CheckpointInfo, Route, RouteError, Timeout};

@@ -15,8 +15,9 @@ use crate::tuning::api::PLACE_WITHIN;
 /// A new machine and, for a fork, the epoch that its parent was in.
 type Made = (MachineInfo, Epoch);
 
-/// The name that a request for a new machine takes.
-struct Naming {
+/// The name that a request for a new machine takes, and what tells a repeat of that request.
+pub struct Naming {
+    began: Instant,
     request: RequestId,
     call: u32,
     name: Name,
@@ -27,6 +28,11 @@ struct Naming {
 }
 
 impl Naming {
+    /// The new machine's name.
+    pub fn name(&self) -> &Name {
+        &self.name
+    }
+
     fn create(&self, settings: Settings, profile: Profile, forked: Option<Forked>) -> Create {
         let Self { request, call, life, .. } = *self;
         Create { request, call, life, settings, profile: profile.into(), forked }
@@ -48,16 +54,41 @@ impl Node {
     pub async fn create_with(
         &self,
         name: Option<Name>,
-        mut settings: Settings,
+        settings: Settings,
         extras: &Extras,
         idempotency_key: Option<&str>,
     ) -> Result<MachineInfo> {
+        let naming = self.naming(name, idempotency_key, &("create", &settings, extras))?;
+        self.or_first_answer(&naming, self.create_named(&naming, settings, extras).await).await
+    }
+
+    /// Creates a machine. Pass the outcome through [`Node::or_first_answer`].
+    pub async fn create_named(
+        &self,
+        naming: &Naming,
+        mut settings: Settings,
+        extras: &Extras,
+    ) -> Result<MachineInfo> {
         settings.validate()?;
         let profile = extras.apply(&Profile::default(), &mut settings, self.unix_time_ms())?;
-        let deadline = self.env().now() + REQUEST_DEADLINE;
-        let naming = self.naming(name, idempotency_key, &("create", &settings, extras))?;
         let create = naming.create(settings, profile, None);
-        Ok(self.place_new(&naming, create, deadline).await?.0)
+        Ok(self.place_new(naming, create, naming.began + REQUEST_DEADLINE).await?.0)
+    }
+
+    /// Replaces a final refusal with the first answer, if the request is a repeat and what it made
+    /// exists. Its image or its parent may be gone by now, or the fleet full.
+    pub async fn or_first_answer(
+        &self,
+        naming: &Naming,
+        outcome: Result<MachineInfo>,
+    ) -> Result<MachineInfo> {
+        match outcome {
+            Err(refusal) if !refusal.code.is_retryable() => {
+                let made = self.already_made(naming, naming.began + REQUEST_DEADLINE).await?;
+                made.map(|(machine, _)| machine).ok_or(refusal)
+            }
+            outcome => outcome,
+        }
     }
 
     /// Creates a machine with the memory and root disk of `parent`, now or at a checkpoint.
@@ -82,10 +113,21 @@ impl Node {
         extras: &Extras,
         idempotency_key: Option<&str>,
     ) -> Result<(MachineInfo, Epoch)> {
-        let began = self.env().now();
         let what = ("fork", parent.name, &checkpoint, extras);
         let naming = Naming { life: extras.life, ..self.naming(name, idempotency_key, &what)? };
-        if let Some(made) = self.already_made(&naming, began + REQUEST_DEADLINE).await? {
+        self.fork_named(&naming, parent, checkpoint, extras).await
+    }
+
+    /// The same as [`Node::fork_with`], under a name that has been worked out.
+    pub async fn fork_named(
+        &self,
+        naming: &Naming,
+        parent: Target<'_>,
+        checkpoint: Option<String>,
+        extras: &Extras,
+    ) -> Result<(MachineInfo, Epoch)> {
+        let began = naming.began;
+        if let Some(made) = self.already_made(naming, began + REQUEST_DEADLINE).await? {
             return Ok(made);
         }
         let share_by = began + REQUEST_DEADLINE - PLACE_WITHIN;
@@ -102,7 +144,7 @@ impl Node {
             let create = naming.create(settings, profile, Some(*forked));
             // A large parent may have used up the time in moving data, which is allowed for.
             let deadline = (began + REQUEST_DEADLINE).max(self.env().now() + PLACE_WITHIN);
-            match self.place_under_a_name(&naming, create, deadline).await {
+            match self.place_under_a_name(naming, create, deadline).await {
                 // The share closed before it was pinned. The parent opens another, or is gone.
                 Err(error) if error.code == Code::Unavailable && self.env().now() < share_by => {}
                 placed => return placed,
@@ -140,7 +182,9 @@ impl Node {
         RequestId(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
-    fn naming(
+    /// Names a new machine. A request is a repeat if its `name`, its `key` and `what` it asks for
+    /// are all the same, so `what` must hold nothing that can change in between.
+    pub fn naming(
         &self,
         name: Option<Name>,
         key: Option<&str>,
@@ -151,7 +195,8 @@ impl Node {
         let name = name.unwrap_or_else(|| names::for_request(fleet_id, request));
         name.validate_for_machine()?;
         let call = self.env().random() as u32;
-        Ok(Naming { request, call, name, life: None, may_be_repeat: key.is_some() })
+        let began = self.env().now();
+        Ok(Naming { began, request, call, name, life: None, may_be_repeat: key.is_some() })
     }
 
     async fn already_made(&self, naming: &Naming, deadline: Instant) -> Result<Option<Made>> {

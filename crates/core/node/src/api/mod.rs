@@ -29,6 +29,7 @@ use parking_lot::RwLock;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 
+pub use self::create::Naming;
 pub use self::hosts::{HostInfo, HostStatus};
 pub use self::images::ImageInfo;
 use self::images::KnownImages;

@@ -61,14 +61,7 @@ impl Node {
         let log = LogName::machine(target.name);
         let info = self.status(&log).await?;
         let info = info.ok_or_else(|| not_found(&log))?;
-        match info.life {
-            Some(life) => life.check(target.life)?,
-            None if target.life.is_some() => {
-                let why = format!("neither the host of {log} nor the bucket can be reached");
-                return Err(Code::Unavailable.because(why));
-            }
-            None => {}
-        }
+        info.life.map_or(Ok(()), |life| life.check(target.life))?;
         if target.if_epoch.is_some_and(|expected| expected != info.epoch) {
             return Err(Code::EpochMismatch.because(format!("{log} is in epoch {}", info.epoch)));
         }
@@ -98,6 +91,11 @@ impl Node {
         self.env().offload(scan).await
     }
 
+    /// Whether this host's replica has a machine of this name.
+    pub fn has_heard_of(&self, name: &Name) -> bool {
+        self.host.gossip.get(&LogName::machine(name)).is_some_and(|row| row.machine().is_some())
+    }
+
     /// How many machines this host's replica has, and a digest of their settings, owners and
     /// epochs.
     pub fn replica(&self) -> (usize, String) {
@@ -124,15 +122,10 @@ impl Node {
         if let Some(Answer::Report(report)) = answer {
             return Ok(from_report(*report));
         }
-        let (row, stored) = match (local.replica.look_up(log, deadline).await, known.clone()) {
-            (Ok(record), _) => {
-                (record.row(log), record.machine().map(|it| (it.life(), it.profile.clone())))
-            }
-            (Err(error), Some(known)) if !matches!(error.code, Code::NotFound | Code::Damaged) => {
-                (known, None)
-            }
-            (Err(error), _) => return Err(error),
-        };
+        // The replica cannot stand in for both: this host may have been out of touch for long.
+        let record = local.replica.look_up(log, deadline).await?;
+        let (row, stored) =
+            (record.row(log), record.machine().map(|it| (it.life(), it.profile.clone())));
         if known.is_none_or(|known| known.stamp != row.stamp) {
             answer = ask_owner(local, Some(&row)).await;
         }

@@ -19,7 +19,7 @@ use super::extract::{
 use crate::error::ErrorBody;
 
 /// What to make a machine with.
-#[derive(Deserialize, ToSchema)]
+#[derive(Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewMachine {
     /// A DNS label, but not `api` nor one that starts with a port and a hyphen. By default, one
@@ -229,12 +229,16 @@ pub async fn create(
     IdempotencyKey(key): IdempotencyKey,
     Input(new): Input<NewMachine>,
 ) -> Reply<Response> {
-    let settings = new.settings(match &new.image {
-        Some(image) => call.node.default_settings(image).await?,
-        None => Settings::default(),
-    });
-    let extras = Extras { service: new.service, ..Extras::default() };
-    let machine = call.node.create_with(new.name, settings, &extras, key.as_deref()).await?;
+    let naming = call.node.naming(new.name.clone(), key.as_deref(), &("create", &new))?;
+    let made = async {
+        let settings = new.settings(match &new.image {
+            Some(image) => call.node.default_settings(image).await?,
+            None => Settings::default(),
+        });
+        let extras = Extras { service: new.service.clone(), ..Extras::default() };
+        call.node.create_named(&naming, settings, &extras).await
+    };
+    let machine = call.node.or_first_answer(&naming, made.await).await?;
     Ok(api.present(StatusCode::CREATED, machine))
 }
 

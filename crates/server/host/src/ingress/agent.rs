@@ -91,9 +91,11 @@ pub fn adopt_token(headers: &mut HeaderMap) {
 
 /// Whether E2B would call this sandbox running. In E2B a sandbox runs until it is paused or its
 /// timeout comes, so one that is only waiting to be woken after a crash or a move counts too.
-pub fn counts_as_running(env: &Env, machine: &MachineInfo) -> bool {
+///
+/// A timeout is a date on the bucket's clock, so `now_unix_ms` must be one too.
+pub fn counts_as_running(machine: &MachineInfo, now_unix_ms: u64) -> bool {
     let timeout_unix_ms = machine.profile.as_ref().and_then(|profile| profile.timeout_unix_ms);
-    let has_time_left = timeout_unix_ms.is_some_and(|at| at > env.unix_time_ms());
+    let has_time_left = timeout_unix_ms.is_some_and(|at| at > now_unix_ms);
     machine.state == MachineState::Running || (has_time_left && !machine.was_suspended)
 }
 
@@ -161,7 +163,7 @@ pub async fn health(
                 _ => error,
             })?;
             let was_cut_off = interruptions.is_recent(name, env.now()) && !machine.was_suspended;
-            if was_cut_off || counts_as_running(env, &machine) {
+            if was_cut_off || counts_as_running(&machine, node.unix_time_ms()) {
                 return Ok(());
             }
             if matches!(machine.state, MachineState::Asleep | MachineState::Paused) {

@@ -2,6 +2,7 @@
 
 mod console;
 mod e2b;
+mod e2b_control;
 mod exhaustion;
 mod flushing;
 mod images;

@@ -8,8 +8,8 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use chrono::{DateTime, SecondsFormat};
 use http::{HeaderMap, StatusCode};
-use roost_node::{Extras, MachineInfo, MachineState, Node, Target, Timeout};
-use roost_types::{Code, Name, OnTimeout, Pairs, Profile, Purpose, Result, Settings};
+use roost_node::{Extras, MachineInfo, MachineState, Naming, Node, Target, Timeout};
+use roost_types::{Code, Error, Name, OnTimeout, Pairs, Purpose, Result, Settings};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -101,21 +101,34 @@ impl NewSandbox {
         }
     }
 
-    /// Makes it from the image, or else from the snapshot, that its template names.
     async fn make(&self, node: &Node, key: Option<&str>) -> Result<MachineInfo> {
         let (template, extras) = (snapshots::untagged(&self.template)?, self.extras());
         refuse_any([(template.as_str() == Settings::PROBE_IMAGE, "`probe` as a template")])?;
-        let no_image = match node.default_settings(&template).await {
+        let what = ("sandbox", &template, self.memory_mib, self.cpu_count, self.volume()?, &extras);
+        let naming = node.naming(None, key, &what)?;
+        node.or_first_answer(&naming, self.make_from(&template, node, &naming).await).await
+    }
+
+    /// Makes it from the image, or else from the snapshot, that `template` names.
+    async fn make_from(
+        &self,
+        template: &Name,
+        node: &Node,
+        naming: &Naming,
+    ) -> Result<MachineInfo> {
+        let extras = self.extras();
+        let no_image = match node.default_settings(template).await {
             Err(error) if error.code == Code::Unprocessable => error,
             usual => {
                 let usual = usual?;
+                snapshots::refuse_namesake(node, template).await?;
                 let memory_mib = self.memory_mib.unwrap_or(usual.memory_mib);
                 let cpus = self.cpu_count.unwrap_or(usual.cpus);
                 let settings = Settings { memory_mib, cpus, volume: self.volume()?, ..usual };
-                return node.create_with(None, settings, &extras, key).await;
+                return node.create_named(naming, settings, &extras).await;
             }
         };
-        let snapshot = match snapshots::find(node, (&template).into()).await {
+        let snapshot = match snapshots::find(node, template.into()).await {
             Err(error) if error.code == Code::NotFound => return Err(no_image),
             snapshot => snapshot?,
         };
@@ -124,7 +137,7 @@ impl NewSandbox {
             (self.memory_mib.is_some_and(|mib| mib != snapshot.settings.memory_mib), "resizing"),
             (self.cpu_count.is_some_and(|cpus| cpus != snapshot.settings.cpus), "resizing"),
         ])?;
-        Ok(node.fork_with((&template).into(), None, None, &extras, key).await?.0)
+        Ok(node.fork_named(naming, template.into(), None, &extras).await?.0)
     }
 }
 
@@ -148,7 +161,8 @@ impl Api {
     }
 
     /// All that E2B shows of a sandbox, but its token.
-    pub(super) fn detail(&self, machine: &MachineInfo, profile: &Profile) -> Value {
+    pub(super) fn detail(&self, node: &Node, machine: &MachineInfo) -> Result<Value> {
+        let (profile, now_unix_ms) = (profile_of(machine)?, node.unix_time_ms());
         let MachineInfo { name, settings, .. } = machine;
         let date = |unix_ms: u64| {
             let date = DateTime::from_timestamp_millis(unix_ms.cast_signed()).unwrap_or_default();
@@ -156,7 +170,7 @@ impl Api {
         };
         let mounts = settings.volume.iter().map(|name| json!({"name": name, "path": VOLUME_PATH}));
         let on_timeout = if profile.on_timeout == OnTimeout::Delete { "kill" } else { "pause" };
-        json!({
+        Ok(json!({
             "sandboxID": name,
             "templateID": settings.image,
             "alias": settings.image,
@@ -166,9 +180,9 @@ impl Api {
             "cpuCount": settings.cpus,
             "memoryMB": settings.memory_mib,
             "diskSizeMB": settings.disk_mib,
-            "state": self.state_name(machine),
+            "state": state_name(machine, now_unix_ms)?,
             "startedAt": date(profile.created_unix_ms),
-            "endAt": date(profile.timeout_unix_ms.unwrap_or_else(|| self.env.unix_time_ms())),
+            "endAt": date(profile.timeout_unix_ms.unwrap_or(now_unix_ms)),
             "metadata": profile.labels,
             "allowInternetAccess": settings.outbound,
             "network": {"allowPublicTraffic": settings.public},
@@ -176,14 +190,18 @@ impl Api {
             "volumeMounts": mounts.collect::<Vec<_>>(),
             "pausedRetentionSeconds": null,
             "expiresAt": null,
-        })
+        }))
     }
+}
 
-    pub(super) fn state_name(&self, machine: &MachineInfo) -> &'static str {
-        // E2B has no word for a state that is not known, and `paused` would say that it has been
-        // saved.
-        let is_unknown = machine.state == MachineState::Unknown;
-        if is_unknown || counts_as_running(&self.env, machine) { "running" } else { "paused" }
+/// E2B has no word for a state that is not known, so a call that needs one is refused.
+fn state_name(machine: &MachineInfo, now_unix_ms: u64) -> Result<&'static str> {
+    if counts_as_running(machine, now_unix_ms) {
+        Ok("running")
+    } else if machine.state == MachineState::Unknown {
+        Err(Code::Unavailable.because(format!("the host of {} cannot be reached", machine.name)))
+    } else {
+        Ok("paused")
     }
 }
 
@@ -223,7 +241,7 @@ pub async fn create(
 
 pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Json<Value>> {
     let machine = find(&call.node, call.target()).await?;
-    Ok(Json(api.detail(&machine, profile_of(&machine)?)))
+    Ok(Json(api.detail(&call.node, &machine)?))
 }
 
 pub async fn kill(call: MachineCall) -> Reply<StatusCode> {
@@ -256,38 +274,65 @@ pub async fn connect(
     // A machine that came through Roost's own API keeps to its idle timeout, unless told otherwise.
     let usual = (profile_of(&machine)?.purpose == Purpose::Sandbox).then_some(DEFAULT_TIMEOUT_S);
     let extending = async {
-        let Some(seconds) = connect.timeout.or(usual) else { return Ok(()) };
-        call.node.set_timeout(call.target(), Timeout::InAtLeast(seconds)).await
+        let seconds = connect.timeout.or(usual)?;
+        Some(call.node.set_timeout(call.target(), Timeout::InAtLeast(seconds)).await)
     };
-    tokio::try_join!(extending, call.node.wake(call.target()))?;
+    match tokio::join!(extending, call.node.wake(call.target())) {
+        (None | Some(Ok(())), Ok(_)) => {}
+        (None, Err(error)) => return Err(error.into()),
+        (Some(Err(one)), Err(other)) if ![one.code, other.code].contains(&Code::Interrupted) => {
+            return Err(other.into());
+        }
+        (Some(Err(error)), _) | (_, Err(error)) => return Err(after_a_step(error).into()),
+    }
     Ok(Json(api.introduce(&machine, &headers)))
 }
 
-#[derive(Deserialize)]
-pub struct Pause {
-    memory: Option<bool>,
+/// The error of a call of which another step may have had effect. That is of no account if the
+/// sandbox is gone.
+fn after_a_step(error: Error) -> Error {
+    if error.code == Code::NotFound { error } else { error.after_possible_effect() }
 }
 
-pub async fn pause(
-    State(api): State<Arc<Api>>,
-    call: MachineCall,
-    Input(pause): Input<Pause>,
-) -> Reply<Response> {
-    refuse_any([(pause.memory == Some(false), "pausing without memory")])?;
-    let machine = find(&call.node, call.target()).await?;
-    let was_running = counts_as_running(&api.env, &machine);
-    // As in E2B, a paused sandbox is kept until it is killed, whatever its timeout would have done.
-    if profile_of(&machine)?.timeout_unix_ms.is_some() {
-        call.node.set_timeout(call.target(), Timeout::Never).await?;
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Pause {
+    memory: Option<bool>,
+    require_healthy_guest: Option<bool>,
+}
+
+pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Response> {
+    refuse_any([
+        (pause.memory == Some(false), "pausing without memory"),
+        (pause.require_healthy_guest == Some(true), "a strict pause"),
+    ])?;
+    let (node, target) = (&call.node, call.target());
+    let machine = find(node, target).await?;
+    let timeout_unix_ms = profile_of(&machine)?.timeout_unix_ms;
+    let is_saved = matches!(machine.state, MachineState::Asleep | MachineState::Paused);
+    if is_saved && timeout_unix_ms.is_none_or(|at| at <= node.unix_time_ms()) {
+        let why = "it is paused already";
+        return Ok(error_response_as(StatusCode::CONFLICT, "paused", why, false).into_response());
     }
-    call.node.suspend(call.target()).await?;
-    Ok(match machine.state {
-        MachineState::Asleep | MachineState::Paused if !was_running => {
-            error_response_as(StatusCode::CONFLICT, "paused", "it is paused already", false)
-                .into_response()
+    let Some(timeout_unix_ms) = timeout_unix_ms else {
+        node.suspend(target).await?;
+        return Ok(StatusCode::NO_CONTENT.into_response());
+    };
+    // As in E2B, a paused sandbox is kept until it is killed. The timeout goes first, since it could
+    // otherwise destroy the sandbox while that is being saved.
+    node.set_timeout(target, Timeout::Never).await?;
+    let Err(error) = node.suspend(target).await else {
+        return Ok(StatusCode::NO_CONTENT.into_response());
+    };
+    // A suspend that may have had effect may have left a paused sandbox, which has no timeout.
+    if error.code != Code::Interrupted {
+        let left_s = timeout_unix_ms.saturating_sub(node.unix_time_ms()).div_ceil(1000);
+        let left = Timeout::InAtLeast(left_s.try_into().unwrap_or(u32::MAX));
+        if let Err(error) = node.set_timeout(target, left).await {
+            tracing::warn!(machine = %target.name, %error, "a failed pause has removed its timeout");
         }
-        _ => StatusCode::NO_CONTENT.into_response(),
-    })
+    }
+    Err(after_a_step(error).into())
 }
 
 #[derive(Deserialize)]
@@ -299,4 +344,30 @@ pub async fn set_timeout(call: MachineCall, Input(new): Input<NewTimeout>) -> Re
     find(&call.node, call.target()).await?;
     call.node.set_timeout(call.target(), Timeout::In(new.timeout)).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_types::{Epoch, Profile};
+
+    use super::*;
+
+    #[test]
+    fn a_sandbox_whose_owner_cannot_be_asked_is_called_running_only_while_it_has_time_left() {
+        let state_with = |timeout_unix_ms| {
+            let machine = MachineInfo {
+                name: "vole".parse().unwrap(),
+                settings: Settings::default(),
+                state: MachineState::Unknown,
+                was_suspended: false,
+                host: None,
+                epoch: Epoch(1),
+                life: None,
+                profile: Some(Profile { timeout_unix_ms, ..Profile::default() }.into()),
+            };
+            state_name(&machine, 1000).map_err(|error| error.code)
+        };
+        assert_eq!(state_with(Some(2000)), Ok("running"));
+        assert_eq!(state_with(None), Err(Code::Unavailable));
+    }
 }

@@ -68,7 +68,7 @@ impl Search {
         api: &Api,
         node: &Node,
         wanted: Sketch,
-        show: impl Fn(&MachineInfo, &Profile) -> Option<Value>,
+        show: impl Fn(&MachineInfo, &Profile) -> Result<Option<Value>>,
     ) -> Result<Response> {
         let limit = self.limit.unwrap_or(MAX_PAGE).clamp(1, MAX_PAGE);
         let names = node.candidates(wanted, self.next_token.as_ref(), MAX_SEARCH_CANDIDATES + 1);
@@ -79,7 +79,7 @@ impl Search {
         let (mut found, mut asked) = (Vec::new(), 0);
         while found.len() < limit && asked < MAX_SEARCH_CANDIDATES {
             match api.env.timeout_at(deadline, answers.next()).await {
-                Ok(Some(Ok(machine))) => found.extend(show(&machine, profile_of(&machine)?)),
+                Ok(Some(Ok(machine))) => found.extend(show(&machine, profile_of(&machine)?)?),
                 Ok(Some(Err(error))) if error.code == Code::NotFound => {}
                 Ok(Some(Err(error))) => return Err(error),
                 Err(late) if asked == 0 => return Err(Code::Unavailable.because(late)),
@@ -96,16 +96,20 @@ pub async fn sandboxes(State(api): State<Arc<Api>>, call: Call, uri: Uri) -> Rep
     let search = Search::read(&uri)?;
     let (labels, started_after) = (search.labels()?, search.started_after_unix_ms()?);
     let show = |machine: &MachineInfo, profile: &Profile| {
-        let has_state = |wanted: &String| wanted.split(',').any(|s| s == api.state_name(machine));
         let fits = !matches!(profile.purpose, Purpose::SnapshotOf(_))
             && labels.iter().all(|(name, value)| profile.labels.get(name) == Some(value))
-            && search.state.as_ref().is_none_or(has_state)
             && search
                 .template
                 .as_ref()
                 .is_none_or(|image| image == machine.settings.image.as_str())
             && started_after.is_none_or(|after| profile.created_unix_ms.cast_signed() >= after);
-        fits.then(|| api.detail(machine, profile))
+        let has_state = |shown: &Value| {
+            search
+                .state
+                .as_ref()
+                .is_none_or(|wanted| wanted.split(',').any(|it| shown["state"] == it))
+        };
+        Ok(fits.then(|| api.detail(&call.node, machine)).transpose()?.filter(has_state))
     };
     Ok(search.page(&api, &call.node, Sketch::of_labels(&labels), show).await?)
 }
@@ -114,10 +118,10 @@ pub async fn snapshots(State(api): State<Arc<Api>>, call: Call, uri: Uri) -> Rep
     let search = Search::read(&uri)?;
     let name = search.name.as_deref().map(snapshots::untagged).transpose()?;
     let show = |machine: &MachineInfo, profile: &Profile| {
-        let Purpose::SnapshotOf(parent) = &profile.purpose else { return None };
+        let Purpose::SnapshotOf(parent) = &profile.purpose else { return Ok(None) };
         let fits = search.parent.as_ref().is_none_or(|wanted| wanted == parent)
             && name.as_ref().is_none_or(|wanted| *wanted == machine.name);
-        fits.then(|| snapshots::describe(machine))
+        Ok(fits.then(|| snapshots::describe(machine)))
     };
     Ok(search.page(&api, &call.node, Sketch::of_snapshots(search.parent.as_ref()), show).await?)
 }

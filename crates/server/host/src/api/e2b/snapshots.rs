@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use super::sandboxes::{self, DEFAULT_TIMEOUT_S};
 use super::{profile_of, refuse_any};
 use crate::api::Api;
-use crate::api::extract::{Call, InPath, Input, MachineCall, Reply};
+use crate::api::extract::{Call, IdempotencyKey, InPath, Input, MachineCall, Reply};
 
 /// E2B's own limit.
 const MAX_FORKS: u32 = 20;
@@ -31,35 +31,49 @@ pub async fn fork(
     _may_create: Call,
     call: MachineCall,
     headers: HeaderMap,
+    IdempotencyKey(key): IdempotencyKey,
     Input(forks): Input<Forks>,
 ) -> Reply<(StatusCode, Json<Vec<Value>>)> {
     let count = forks.count.unwrap_or(1);
     Settings::validate_size("count", count, 1..=MAX_FORKS)?;
-    sandboxes::find(&call.node, call.target()).await?;
+    let (node, parent) = (&call.node, call.target());
     let timeout_s = Some(forks.timeout.unwrap_or(DEFAULT_TIMEOUT_S));
     let extras = Extras { purpose: Purpose::Sandbox, timeout_s, ..Extras::default() };
-    // Several forks are all of one moment, which a checkpoint holds still meanwhile.
-    let moment = match count {
-        1 => None,
-        _ => Some(call.node.checkpoint(call.target(), None).await?.id),
+    let moment = async {
+        sandboxes::find(node, parent).await?;
+        // Several forks are all of one moment, which a checkpoint holds still meanwhile.
+        Ok(if count == 1 { None } else { Some(node.checkpoint(parent, None).await?.id) })
     };
-    let one = async |_| match call
-        .node
-        .fork_with(call.target(), None, moment.clone(), &extras, None)
-        .await
-    {
-        Ok((machine, _)) => {
-            sandboxes::start(&call.node, &machine).await;
-            json!({"sandbox": api.introduce(&machine, &headers)})
+    let moment: Result<_> = moment.await;
+    let one = async |index| {
+        let what = ("forks", parent.name, count, index, &extras);
+        let naming = node.naming(None, key.as_deref(), &what)?;
+        let machine = match moment.clone() {
+            Ok(moment) => node.fork_named(&naming, parent, moment, &extras).await?.0,
+            Err(error) => node.or_first_answer(&naming, Err(error)).await?,
+        };
+        sandboxes::start(node, &machine).await;
+        Ok(machine)
+    };
+    let made: Vec<Result<_>> = join_all((0..count).map(one)).await;
+    match moment {
+        Ok(Some(id)) => {
+            if let Err(error) = node.delete_checkpoint(parent, id.clone()).await {
+                tracing::warn!(machine = %parent.name, id, %error, "a fork's checkpoint may be left");
+            }
         }
+        Err(_) if made.iter().all(Result::is_err) => {
+            let errors = made.into_iter().filter_map(Result::err);
+            let worst = errors.max_by_key(|error| error.code.is_retryable());
+            return Err(worst.expect("there is at least one fork").into());
+        }
+        _ => {}
+    }
+    let show = |made: Result<MachineInfo>| match made {
+        Ok(machine) => json!({"sandbox": api.introduce(&machine, &headers)}),
         Err(error) => json!({"error": {"code": error.code.status(), "message": error.message}}),
     };
-    let made = join_all((0..count).map(one)).await;
-    if let Some(id) = moment
-        && let Err(error) = call.node.delete_checkpoint(call.target(), id.clone()).await
-    {
-        tracing::warn!(machine = %call.target().name, id, %error, "a fork's checkpoint may be left");
-    }
+    let made = made.into_iter().map(show).collect();
     Ok((StatusCode::CREATED, Json(made)))
 }
 
@@ -70,23 +84,58 @@ pub struct NewSnapshot {
 }
 
 pub async fn create(
-    State(api): State<Arc<Api>>,
     _may_create: Call,
     call: MachineCall,
+    IdempotencyKey(key): IdempotencyKey,
     Input(new): Input<NewSnapshot>,
 ) -> Reply<(StatusCode, Json<Value>)> {
     refuse_any([(new.memory == Some(false), "snapshots without memory")])?;
-    let name =
-        untagged(&new.name.unwrap_or_else(|| format!("snapshot-{:016x}", api.env.random())))?;
-    let parent = sandboxes::find(&call.node, call.target()).await?;
-    let extras = Extras {
-        purpose: Purpose::SnapshotOf(parent.name),
-        on_timeout: Some(OnTimeout::Sleep),
-        public: Some(false),
-        ..Extras::default()
+    let (node, parent) = (&call.node, call.target());
+    let naming = |name| node.naming(name, key.as_deref(), &("snapshot", parent.name));
+    let name = match &new.name {
+        Some(name) => untagged(name)?,
+        None => format!("snapshot-{}", naming(None)?.name()).parse()?,
     };
-    let (snapshot, _) = call.node.fork_with(call.target(), Some(name), None, &extras, None).await?;
+    let naming = naming(Some(name))?;
+    let made = async {
+        sandboxes::find(node, parent).await?;
+        if new.name.is_some() {
+            refuse_an_images_name(node, naming.name()).await?;
+        }
+        let extras = Extras {
+            purpose: Purpose::SnapshotOf(parent.name.clone()),
+            on_timeout: Some(OnTimeout::Sleep),
+            public: Some(false),
+            ..Extras::default()
+        };
+        Ok(node.fork_named(&naming, parent, None, &extras).await?.0)
+    };
+    let snapshot = node.or_first_answer(&naming, made.await).await?;
     Ok((StatusCode::CREATED, Json(describe(&snapshot))))
+}
+
+/// A template's name is an image's or a snapshot's, so the two cannot share one.
+async fn refuse_an_images_name(node: &Node, name: &Name) -> Result<()> {
+    match node.image(name).await {
+        Err(error) if error.code != Code::NotFound => Err(error),
+        Err(_) if name.as_str() != Settings::PROBE_IMAGE => Ok(()),
+        _ => Err(Code::NameTaken.because(format!("there is an image named {name}"))),
+    }
+}
+
+/// Refuses to choose between `image` and a snapshot that had its name first.
+pub async fn refuse_namesake(node: &Node, image: &Name) -> Result<()> {
+    if !node.has_heard_of(image) {
+        return Ok(());
+    }
+    match find(node, image.into()).await {
+        Err(error) if error.code == Code::NotFound => Ok(()),
+        Err(error) => Err(error),
+        Ok(_) => {
+            let why = format!("{image} is both an image and a snapshot; delete one of them");
+            Err(Code::NameTaken.because(why))
+        }
+    }
 }
 
 pub async fn delete(call: Call, InPath(name): InPath<String>) -> Reply<StatusCode> {

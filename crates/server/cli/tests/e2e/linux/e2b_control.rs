@@ -1,0 +1,120 @@
+//! E2B's control API over plain HTTP: repeats, refusals, and states that are hard to know.
+
+use crate::harness::processes::{freeze, signal, succeeds};
+use crate::harness::*;
+
+async fn make(client: &Client, body: Value) -> String {
+    let made: Value = client.call_json(&post("/v2/sandboxes").json(&body)).await.unwrap();
+    made["sandboxID"].as_str().unwrap().to_owned()
+}
+
+async fn show(client: &Client, name: &str) -> Result<Value, CallError> {
+    client.call_json(&get(format!("/sandboxes/{name}"))).await
+}
+
+/// The status of a call's answer, whatever that is.
+async fn status(client: &Client, request: Request) -> u16 {
+    match client.call(&request).await {
+        Ok(answer) => answer.status.as_u16(),
+        Err(CallError::Refused(answer)) => answer.status.as_u16(),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+fn pause(name: &str) -> Request {
+    post(format!("/sandboxes/{name}/pause")).json(&json!({}))
+}
+
+#[tokio::test]
+async fn a_repeat_gets_its_first_answer_in_a_drain_and_after_its_source_is_gone() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let parent = make(&client, json!({"templateID": "base"})).await;
+    let calls = [
+        ("/v1/machines".to_owned(), json!({"image": "base"})),
+        ("/v2/sandboxes".to_owned(), json!({"templateID": "base"})),
+        (format!("/sandboxes/{parent}/fork"), json!({})),
+        (format!("/sandboxes/{parent}/fork"), json!({"count": 2})),
+        (format!("/sandboxes/{parent}/snapshots"), json!({})),
+    ];
+    let call_each = async || {
+        let mut answers = Vec::new();
+        for (path, body) in &calls {
+            let call = post(path).header("idempotency-key", "key").json(body);
+            answers.push(retried(async || client.call_json::<Value>(&call).await).await);
+        }
+        answers
+    };
+    let first = call_each().await;
+    assert_eq!(call_each().await, first);
+    lab.converged(7).await;
+    succeeds(&mut lab.cli("drain host-0")).await;
+    assert_eq!(call_each().await, first);
+    succeeds(&mut lab.cli("drain host-0 --undo")).await;
+    client.delete(&parent).await.unwrap();
+    succeeds(&mut lab.cli("image rm base")).await;
+    assert_eq!(call_each().await, first);
+}
+
+#[tokio::test]
+async fn a_pause_that_fails_keeps_the_timeout_and_one_that_is_refused_changes_nothing() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let name = make(&client, json!({"templateID": "base", "timeout": 3000})).await;
+    lab.sh(&name, "true").await;
+    let ends_at = async || show(&client, &name).await.unwrap()["endAt"].to_string();
+    let set_timeout = async |seconds: u32| {
+        let call = post(format!("/sandboxes/{name}/timeout")).json(&json!({"timeout": seconds}));
+        client.call(&call).await.unwrap();
+        ends_at().await
+    };
+    let [sooner, later, _] =
+        [set_timeout(2995).await, set_timeout(3060).await, set_timeout(3000).await];
+
+    let guests = super::qemus(&lab, 0);
+    futures::future::join_all(guests.iter().map(|&pid| freeze(pid))).await;
+    let failed = status(&client, pause(&name)).await;
+    guests.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    assert!((sooner..later).contains(&ends_at().await), "the timeout is gone, after a {failed}");
+    assert_eq!(failed, 502);
+
+    let past_end = set_timeout(0).await;
+    retried(async || client.suspend(&name).await).await;
+    assert_eq!(status(&client, pause(&name)).await, 409);
+    assert_eq!(ends_at().await, past_end);
+}
+
+#[tokio::test]
+async fn a_strict_pause_is_refused() {
+    let lab = Lab::start(1).await;
+    let strict = pause("any").json(&json!({"requireHealthyGuest": true}));
+    assert_eq!(status(&lab.client(0), strict).await, 422);
+}
+
+#[tokio::test]
+async fn a_name_that_is_both_an_images_and_a_snapshots_makes_no_sandbox() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let parent = make(&client, json!({"templateID": "base"})).await;
+    let snapshot =
+        |name| post(format!("/sandboxes/{parent}/snapshots")).json(&json!({"name": name}));
+    assert_eq!(status(&client, snapshot("base")).await, 409);
+
+    retried(async || client.call(&snapshot("mine")).await).await;
+    super::make_tar(&lab, "true").await;
+    succeeds(&mut lab.image_command("import mine root.tar --memory-mib 128 --disk-mib 200")).await;
+    let create = post("/v2/sandboxes").json(&json!({"templateID": "mine"}));
+    assert_eq!(status(&client, create).await, 409);
+}
+
+#[tokio::test]
+async fn a_sandboxs_time_is_the_buckets_and_not_its_hosts() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    lab.create_linux("vole", "").await;
+    client.call(&post("/sandboxes/vole/timeout").json(&json!({"timeout": 600}))).await.unwrap();
+    let state = async || show(&client, "vole").await.unwrap()["state"].clone();
+    assert_eq!(state().await, "running");
+    lab.tap.set(Mode::Ahead(std::time::Duration::from_hours(1)));
+    until("its timeout has come", async || state().await == "paused").await;
+}

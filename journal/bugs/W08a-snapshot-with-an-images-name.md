@@ -1,0 +1,27 @@
+# W8a. A sandbox made from a snapshot with an image's name was blank
+
+**State:** fixed
+
+## How it showed
+
+A snapshot named `base` was accepted. A sandbox made from its id came from the image `base`, with
+201.
+
+## Cause
+
+E2B has one kind of name for both, and Roost looked among images first.
+
+## Fix
+
+A snapshot may not take an image's name, and gets 409. If an image is built later under a snapshot's
+name, a sandbox of that name gets 409 until one of the two is deleted. That second check asks the
+host's replica first, so an ordinary create reads nothing more.
+
+## Tests
+
+`linux::e2b_control::a_name_that_is_both_an_images_and_a_snapshots_makes_no_sandbox` got 201 without
+the fix.
+
+## Cost
+
+A named snapshot reads the bucket once more.

@@ -1,0 +1,24 @@
+# W8b. A strict pause was accepted and ignored
+
+**State:** fixed
+
+## How it showed
+
+`pause(strict=True)` asks for a refusal if the guest's agent does not answer. With the agent stopped
+it succeeded.
+
+## Cause
+
+The field `requireHealthyGuest` was not read.
+
+## Fix
+
+It gets the 422 of whatever else Roost does not support, and the guide lists it.
+
+## Tests
+
+`linux::e2b_control::a_strict_pause_is_refused` failed without the fix.
+
+## Cost
+
+Callers that ask for a strict pause must ask for a plain one.
