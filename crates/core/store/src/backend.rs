@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -81,6 +82,22 @@ impl PartialBody {
     }
 }
 
+/// How many bytes a call has moved, in either direction. Clones share the count.
+#[derive(Clone, Debug, Default)]
+pub struct Progress(Arc<AtomicU64>);
+
+impl Progress {
+    /// Counts bytes that have moved.
+    pub fn add(&self, bytes: usize) {
+        self.0.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// How many have moved.
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
 /// One object in a listing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {
@@ -151,6 +168,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Deletes objects, not atomically. A missing key is fine.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+
+    /// The same store, which counts in `progress` what its calls move. None if it cannot tell.
+    fn counting_in(&self, _progress: &Progress) -> Option<Arc<dyn Backend>> {
+        None
+    }
 
     /// The same store one folder up, and the name that this prefix has there. None at the top.
     fn parent(&self) -> Option<(Arc<dyn Backend>, String)> {

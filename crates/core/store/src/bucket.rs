@@ -12,20 +12,22 @@ use roost_types::{Env, Instant};
 use crate::clock::Clock;
 use crate::health::{Health, Outage};
 use crate::meters::{Meters, Operation};
+use crate::timeouts::{Allowances, usual_allowance};
 use crate::tuning::{
     LEASE_CALL_TIMEOUT, MAX_BACKGROUND_WAIT, MAX_FAILURES, MAX_HEDGED_WRITE_BYTES,
     MAX_REQUEST_WAIT, MIN_PROGRESS_BYTES, READ_TIMEOUT, RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES,
-    TIMEOUT_PER_KIB,
+    TINY_CALL_BYTES,
 };
 use crate::{
     Backend, Class, Condition, ETag, Limiter, Listed, MAX_PAGE_OBJECTS, Object, Page, Part,
-    PartialBody, Permit, StoreError, Work,
+    PartialBody, Permit, Progress, StoreError, Work,
 };
 
 /// A host's client for the bucket. Clones share one limiter, and any call may be dropped.
 ///
-/// Reads, lists and deletes are retried for a bounded time. A write is retried only after
-/// [`StoreError::Busy`], so a refusal is never caused by an earlier attempt of the same call.
+/// Reads, lists, deletes and uploads with no condition are retried for a bounded time. Any other
+/// write is retried only after [`StoreError::Busy`], so a refusal is never caused by an earlier
+/// attempt of the same call.
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) env: Env,
@@ -38,6 +40,8 @@ pub struct Bucket {
     health: Arc<Health>,
     /// How long the last write of a lease took to be acknowledged.
     lease_latency_nanos: Arc<AtomicU64>,
+    /// Of reads, and of writes.
+    allowances: Arc<[Allowances; 2]>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,17 +50,41 @@ struct Call<'a> {
     class: Class,
     /// How much it will move, if that is known.
     size_bytes: u64,
-    /// Shows how far it has got, if that can be seen.
+    /// Shows how far a streamed read has got.
     received: Option<&'a PartialBody>,
+    /// Shows how far any other call has got, if that can be seen.
+    progress: Option<&'a Progress>,
+    /// Whether it may be sent again after an attempt that had no clear answer.
+    is_repeatable: bool,
 }
 
-impl Call<'_> {
+impl<'a> Call<'a> {
     fn new(operation: Operation, class: Class, size_bytes: u64) -> Self {
-        Self { operation, class, size_bytes, received: None }
+        let is_repeatable = operation != Operation::Put;
+        Self { operation, class, size_bytes, received: None, progress: None, is_repeatable }
+    }
+
+    fn counted_in(self, progress: &'a Progress) -> Self {
+        Self { progress: Some(progress), ..self }
     }
 
     fn progress_bytes(self) -> u64 {
-        self.received.map_or(0, PartialBody::bytes)
+        self.received.map_or(0, PartialBody::bytes) + self.progress.map_or(0, Progress::bytes)
+    }
+
+    /// Whether it takes a while on a narrow link, and cannot resume if it is cut off.
+    fn is_transfer(self) -> bool {
+        self.size_bytes > TINY_CALL_BYTES && self.received.is_none() && self.class != Class::Lease
+    }
+
+    /// The concurrency limit that it waits for, if any.
+    fn work(self) -> Option<Work> {
+        match (self.operation, self.size_bytes > SMALL_CALL_BYTES) {
+            _ if !self.is_transfer() => None,
+            (Operation::Put, true) => Some(Work::Upload),
+            (Operation::Put, false) => Some(Work::SmallUpload),
+            (_, is_large) => is_large.then_some(Work::Download),
+        }
     }
 
     /// For how long it may queue and be retried. An attempt in flight is not cut short by this.
@@ -67,13 +95,12 @@ impl Call<'_> {
         }
     }
 
-    fn timeout(self, failures: u32) -> Duration {
+    fn timeout(self, failures: u32, doublings: u32) -> Duration {
         let base = match self.operation {
             Operation::Get | Operation::List => READ_TIMEOUT,
             Operation::Put | Operation::Delete => 2 * READ_TIMEOUT,
         };
-        let size_kib = u32::try_from(self.size_bytes >> 10).unwrap_or(u32::MAX);
-        base * (1 << failures) + TIMEOUT_PER_KIB * size_kib
+        base * (1 << failures) + usual_allowance(self.size_bytes) * (1 << doublings)
     }
 }
 
@@ -82,7 +109,7 @@ type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;
 impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
-        let (meters, outage, clock, health, lease_latency_nanos) = Default::default();
+        let (meters, outage, clock, health, lease_latency_nanos, allowances) = Default::default();
         let (limiter, for_leases) = (Limiter::new(env.clone()), backend.clone());
         Self {
             env,
@@ -94,6 +121,7 @@ impl Bucket {
             clock,
             health,
             lease_latency_nanos,
+            allowances,
         }
     }
 
@@ -110,8 +138,19 @@ impl Bucket {
         Some((Self { for_leases: backend.clone(), backend, ..self.clone() }, folder))
     }
 
-    fn backend(&self, class: Class) -> &dyn Backend {
-        if class == Class::Lease { &*self.for_leases } else { &*self.backend }
+    /// The backend for a call. It counts the call's progress, if there may be much to count.
+    fn backend(&self, call: Call<'_>) -> Arc<dyn Backend> {
+        let is_long =
+            call.is_transfer() || call.size_bytes == 0 && call.operation != Operation::Put;
+        match call.progress {
+            _ if call.class == Class::Lease && call.operation != Operation::List => {
+                self.for_leases.clone()
+            }
+            Some(progress) if is_long => {
+                self.backend.counting_in(progress).unwrap_or_else(|| self.backend.clone())
+            }
+            _ => self.backend.clone(),
+        }
     }
 
     /// The date by the bucket's clock, to within two seconds however wrong this host's own is.
@@ -147,9 +186,10 @@ impl Bucket {
             Part::Range(range) => range.end.saturating_sub(range.start),
             Part::Suffix(length) => *length,
         };
-        let call = Call::new(Operation::Get, class, size_bytes);
-        let object =
-            self.call_with_retries(call, || self.backend(class).get(key, part.clone())).await?;
+        let progress = Progress::default();
+        let call = Call::new(Operation::Get, class, size_bytes).counted_in(&progress);
+        let (_permit, backend) = (self.admit_transfer(call).await, self.backend(call));
+        let object = self.call_with_retries(call, || backend.get(key, part.clone())).await?;
         self.meters.of(Operation::Get, class).bytes.increment(object.bytes.len() as u64);
         Ok(object)
     }
@@ -187,16 +227,12 @@ impl Bucket {
         class: Class,
     ) -> Result<ETag, StoreError> {
         let size_bytes = body.iter().map(|piece| piece.len() as u64).sum();
-        let call = Call::new(Operation::Put, class, size_bytes);
-        let _permit = match size_bytes > SMALL_CALL_BYTES {
-            true => Some(self.limiter.admit_eventually(Work::Upload, class, size_bytes).await),
-            false => None,
-        };
-        let etag = self
-            .call_with_retries(call, || {
-                self.backend(class).put(key, body.clone(), condition.clone())
-            })
-            .await?;
+        let progress = Progress::default();
+        let mut call = Call::new(Operation::Put, class, size_bytes).counted_in(&progress);
+        call.is_repeatable = call.is_transfer() && condition == Condition::None;
+        let (_permit, backend) = (self.admit_transfer(call).await, self.backend(call));
+        let attempt = || backend.put(key, body.clone(), condition.clone());
+        let etag = self.call_with_retries(call, attempt).await?;
         self.meters.of(Operation::Put, class).bytes.increment(size_bytes);
         Ok(etag)
     }
@@ -243,13 +279,16 @@ impl Bucket {
         after: Option<&str>,
         class: Class,
     ) -> Result<(Page, Instant), StoreError> {
+        let progress = Progress::default();
+        let call = Call::new(Operation::List, class, 0).counted_in(&progress);
+        let backend = &self.backend(call);
         let attempt = || -> Attempt<'_, _> {
             Box::pin(async move {
                 let sent = self.env.now();
-                Ok((self.backend.list(prefix, after).await?, sent))
+                Ok((backend.list(prefix, after).await?, sent))
             })
         };
-        self.call_with_retries(Call::new(Operation::List, class, 0), attempt).await
+        self.call_with_retries(call, attempt).await
     }
 
     /// Lists every key under `prefix`.
@@ -298,6 +337,19 @@ impl Bucket {
         Ok(())
     }
 
+    /// Waits until the link has room for a call, if it is one that takes much.
+    async fn admit_transfer(&self, call: Call<'_>) -> Option<Permit> {
+        let work = call.work()?;
+        let permit = self.limiter.admit_eventually(work, call.class, call.size_bytes).await;
+        // This one was made before the link proved narrow, and will hold up the lease. So the link
+        // is left free for a renewal first.
+        let is_too_large = |max_bytes| call.size_bytes > 2 * max_bytes;
+        if work == Work::Upload && self.limiter.max_upload_bytes().is_some_and(is_too_large) {
+            self.env.sleep(SLOW_CALL).await;
+        }
+        Some(permit)
+    }
+
     /// Makes attempts, each with a permit, until one is final or the call's deadline passes.
     async fn call_with_retries<'a, T>(
         &self,
@@ -308,9 +360,11 @@ impl Bucket {
             return self.call_for_lease(call.operation, attempt()).await;
         }
         let meter = self.meters.of(call.operation, call.class);
-        let deadline = self.env.now() + call.max_wait();
+        let mut deadline = self.env.now() + call.max_wait();
         let priority = self.limiter.next_priority(call.class);
         let mut failures = 0;
+        // Once a write may have landed, no later attempt can say that the call had no effect.
+        let mut doubt: Option<StoreError> = None;
         loop {
             let queued = self.env.now();
             let admitted = self.env.timeout_at(deadline, self.limiter.admit_call(priority)).await;
@@ -318,25 +372,36 @@ impl Bucket {
             meter.queued_us.increment((sent - queued).as_micros() as u64);
             let Ok(Ok(permit)) = admitted else {
                 meter.shed.increment(1);
-                return Err(StoreError::Busy);
+                return Err(doubt.unwrap_or(StoreError::Busy));
             };
             let outcome = self.run_attempt(permit, call, failures, attempt()).await;
             self.record(call, outcome.as_ref().err(), sent, self.env.now());
+            if let (Operation::Put, Err(error @ StoreError::Unknown(_))) =
+                (call.operation, &outcome)
+            {
+                doubt = Some(error.clone());
+            }
+            let give_up =
+                |outcome: Result<T, _>| outcome.map_err(|error| doubt.clone().unwrap_or(error));
             let pause = match &outcome {
                 Ok(_) | Err(StoreError::NotFound | StoreError::Refused) => return outcome,
                 Err(StoreError::Busy) => RETRY_BACKOFF / 10,
                 Err(error @ (StoreError::Unreachable(_) | StoreError::Unknown(_))) => {
                     tracing::debug!(?call.operation, ?call.class, %error, "a bucket call failed");
                     failures += 1;
-                    if call.operation == Operation::Put || failures == MAX_FAILURES {
-                        return outcome;
+                    if !call.is_repeatable || failures == MAX_FAILURES {
+                        return give_up(outcome);
+                    }
+                    // One attempt at a transfer may take longer than any call may wait.
+                    if call.work().is_some() {
+                        deadline = self.env.now() + call.max_wait();
                     }
                     RETRY_BACKOFF * failures
                 }
             };
             let retry_at = self.env.now() + self.env.jitter(pause);
             if retry_at >= deadline {
-                return outcome;
+                return give_up(outcome);
             }
             self.env.sleep_until(retry_at).await;
         }
@@ -391,15 +456,18 @@ impl Bucket {
         if call.class == Class::Lease {
             self.outage.record(error);
         }
+        if (call.operation, call.class) == (Operation::Put, Class::Lease) {
+            self.limiter.record_renewal(sent, now);
+        }
         let is_silence = matches!(error, Some(StoreError::Unknown(_) | StoreError::Unreachable(_)));
         self.limiter.record_answer(!is_silence);
         match (call.operation, error) {
             (Operation::Put, None) if call.class == Class::Lease => {
                 self.limiter.record_latency(true, now - sent);
             }
-            // Streamed reads are left out of the baseline. They are what overloads a bucket, and
-            // may have done so ever since this host started.
-            (Operation::Get, None) if call.received.is_none() => {
+            // Streamed and large reads are left out of the baseline. They are what overloads a
+            // bucket, and may have done so ever since this host started.
+            (Operation::Get, None) if call.received.is_none() && call.work().is_none() => {
                 self.limiter.record_latency(false, now - sent);
             }
             _ => {}
@@ -418,35 +486,63 @@ impl Bucket {
     ) -> Result<T, StoreError> {
         // No call is quicker than a write of a lease, so on a slow link a fixed timeout would pass none.
         let least = 2 * Duration::from_nanos(self.lease_latency_nanos.load(Relaxed));
-        let (sent, timeout) = (self.env.now(), call.timeout(failures).max(least));
+        let allowances = &self.allowances[usize::from(call.operation == Operation::Put)];
+        let doublings = if call.is_transfer() { allowances.doublings(call.size_bytes) } else { 0 };
+        let (sent, timeout) = (self.env.now(), call.timeout(failures, doublings).max(least));
         let outage_ended = self.outage.ended();
         let (mut permit, progress_bytes) = (Some(permit), call.progress_bytes());
         let mut outcome = self.env.timeout_at(sent + SLOW_CALL.min(timeout), &mut attempt).await;
         if outcome.is_err() {
             permit.take();
-            let while_progressing = async {
-                let (mut until, mut before) = (sent + timeout, progress_bytes);
-                loop {
-                    let outcome = self.env.timeout_at(until, &mut attempt).await;
-                    if outcome.is_ok() || call.progress_bytes() < before + MIN_PROGRESS_BYTES {
-                        break outcome;
-                    }
-                    (until, before) = (self.env.now() + READ_TIMEOUT, call.progress_bytes());
+            // A call that is still unanswered when an outage ends is lost, not slow, unless it is
+            // large. Then it loses only the time that the outage has added to its timeout.
+            let is_lost = async {
+                outage_ended.await;
+                if call.size_bytes > SMALL_CALL_BYTES {
+                    let usual_end = sent + call.timeout(0, 0);
+                    let until = usual_end.max(self.env.now() + READ_TIMEOUT);
+                    self.stall(call, call.progress_bytes(), until, call.timeout(0, 0)).await;
                 }
             };
             outcome = tokio::select! {
                 biased;
-                outcome = while_progressing => outcome,
-                // A small call that is still unanswered when an outage ends is lost, not slow.
-                () = outage_ended, if call.size_bytes <= SMALL_CALL_BYTES => {
+                outcome = &mut attempt => Ok(outcome),
+                () = self.stall(call, progress_bytes, sent + timeout, timeout) => outcome,
+                () = is_lost => {
                     return Err(StoreError::Unknown("it was sent while the bucket was away".into()));
                 }
             };
+        }
+        if call.is_transfer() && !matches!(outcome, Ok(Err(_))) {
+            let used = (self.env.now() - sent).div_duration_f64(timeout);
+            allowances.record(call.size_bytes, doublings, used);
         }
         // This comes before the permit is dropped, or the next call would start at the old rate.
         if matches!(outcome, Ok(Err(StoreError::Busy))) {
             self.limiter.record_throttling(sent);
         }
         outcome.unwrap_or_else(|_| Err(StoreError::Unknown(format!("timed out after {timeout:?}"))))
+    }
+
+    /// Completes at `until`, which is put off for as long as the call gets past `seen_bytes`.
+    async fn stall(
+        &self,
+        call: Call<'_>,
+        mut seen_bytes: u64,
+        mut until: Instant,
+        timeout: Duration,
+    ) {
+        // What an upload has handed over may lie in buffers for long yet.
+        let grace = if call.received.is_some() { READ_TIMEOUT } else { timeout };
+        loop {
+            let now = self.env.now();
+            if call.progress_bytes() >= seen_bytes + MIN_PROGRESS_BYTES {
+                (seen_bytes, until) = (call.progress_bytes(), until.max(now + grace));
+            }
+            if now >= until {
+                return;
+            }
+            self.env.sleep_until(until.min(now + SLOW_CALL)).await;
+        }
     }
 }

@@ -13,6 +13,7 @@ mod limiter;
 mod memory;
 mod meters;
 mod s3;
+mod timeouts;
 mod tuning;
 
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use std::sync::Arc;
 use roost_types::Env;
 
 pub use backend::{
-    Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, StoreError,
+    Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, Progress,
+    StoreError,
 };
 pub use bucket::Bucket;
 pub use conditions::ConditionsError;

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "the simulator has a backend of its own")]
 
 mod answers;
+mod counted;
 mod signing;
 mod transport;
 
@@ -15,18 +16,24 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{GetOptions, GetRange, ObjectStore, PutMode, RetryConfig, UpdateVersion};
+use object_store::{
+    GetOptions, GetRange, ObjectStore, PutMode, PutOptions, RetryConfig, UpdateVersion,
+};
 
 use crate::{
-    Backend, Condition, ETag, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, StoreError,
+    Backend, Condition, ETag, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, Progress,
+    StoreError,
 };
 
 /// A bucket, or a prefix within one, on an S3 server.
+#[derive(Clone)]
 pub struct S3Backend {
     store: AmazonS3,
     /// Empty, or ends in `/`.
     prefix: String,
     last_date: transport::LastDate,
+    /// What goes along with each call to the transport: a [`Progress`], or nothing.
+    extensions: http::Extensions,
 }
 
 /// The bucket's address or credentials are wrong on their face.
@@ -108,7 +115,7 @@ impl S3Backend {
             .with_unsigned_payload(true)
             .build()
             .map_err(|error| ConnectError::Settings(error.to_string()))?;
-        Ok(Self { store, prefix, last_date })
+        Ok(Self { store, prefix, last_date, extensions: http::Extensions::new() })
     }
 
     fn path(&self, key: &str) -> Result<Path, StoreError> {
@@ -164,7 +171,8 @@ impl Backend for S3Backend {
             Part::Range(range) => Some(GetRange::Bounded(range)),
             Part::Suffix(length) => Some(GetRange::Suffix(length)),
         };
-        let options = GetOptions { range, ..GetOptions::default() };
+        let options =
+            GetOptions { range, extensions: self.extensions.clone(), ..GetOptions::default() };
         let mut found = match self.store.get_opts(&self.path(key)?, options).await {
             // An empty object has no suffix. Some stores then answer 416, and others answer 200,
             // which the client turns into an error of its own.
@@ -216,7 +224,8 @@ impl Backend for S3Backend {
             }
         };
         let payload = body.into_iter().filter(|piece| !piece.is_empty()).collect();
-        match self.store.put_opts(&self.path(key)?, payload, mode.into()).await.map_err(sort) {
+        let options = PutOptions { extensions: self.extensions.clone(), ..mode.into() };
+        match self.store.put_opts(&self.path(key)?, payload, options).await.map_err(sort) {
             Ok(written) => etag(written.e_tag),
             Err(StoreError::NotFound) => Err(StoreError::Refused),
             Err(error) => Err(error),
@@ -228,6 +237,7 @@ impl Backend for S3Backend {
         let mut options = PaginatedListOptions {
             offset: after.map(|after| format!("{}{after}", self.prefix)),
             max_keys: Some(MAX_PAGE_OBJECTS),
+            extensions: self.extensions.clone(),
             ..PaginatedListOptions::default()
         };
         // S3 may send an empty page that is not the last, and our caller could not go on from it.
@@ -256,11 +266,16 @@ impl Backend for S3Backend {
         deletions.try_for_each(|_| async { Ok(()) }).await.map_err(sort)
     }
 
+    fn counting_in(&self, progress: &Progress) -> Option<Arc<dyn Backend>> {
+        let mut counting = self.clone();
+        counting.extensions.insert(progress.clone());
+        Some(Arc::new(counting))
+    }
+
     fn parent(&self) -> Option<(Arc<dyn Backend>, String)> {
         let path = self.prefix.strip_suffix('/')?;
         let (prefix, folder) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
-        let (store, last_date) = (self.store.clone(), self.last_date.clone());
-        Some((Arc::new(Self { store, prefix: prefix.into(), last_date }), folder.into()))
+        Some((Arc::new(Self { prefix: prefix.into(), ..self.clone() }), folder.into()))
     }
 
     fn last_date_unix_ms(&self) -> Option<u64> {

@@ -16,7 +16,10 @@ pub const LEASE_CALL_TIMEOUT: Duration = MAX_REQUEST_WAIT;
 pub const READ_TIMEOUT: Duration = fraction(SLOW_CALL, 3, 2);
 /// The time that is added to a timeout for the size of the transfer: about a second for each MiB.
 pub const TIMEOUT_PER_KIB: Duration = Duration::from_millis(1);
-/// A streamed read does not time out while it receives this much in each [`READ_TIMEOUT`].
+/// That time may double this many times, for a link that is narrow and shows no progress.
+pub const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
+/// A call's timeout begins again when it has moved this much. A streamed read, which can resume, is
+/// then given only [`READ_TIMEOUT`].
 pub const MIN_PROGRESS_BYTES: u64 = 16 << 10;
 /// How many times something may fail before the store is taken to be at fault: a call gives up, the
 /// start-up test gives up, and the operator is warned. A request to slow down is not a failure.
@@ -36,7 +39,10 @@ const _: () = assert!(is_shorter(MAX_REQUEST_WAIT, REQUEST_DEADLINE));
 
 // Sizes of calls.
 
-/// A larger write counts as an upload, and waits for the concurrency limit of uploads.
+/// A larger call is a transfer: its time depends on the link. A write of this kind is an upload, and
+/// waits for a concurrency limit.
+pub const TINY_CALL_BYTES: u64 = 16 << 10;
+/// A larger transfer waits for a limit that the smaller ones do not, so that it holds up none of them.
 pub const SMALL_CALL_BYTES: u64 = 512 << 10;
 /// A larger write is never hedged.
 pub const MAX_HEDGED_WRITE_BYTES: usize = 64 << 10;
@@ -84,9 +90,10 @@ pub struct Bounds {
     pub max: u64,
 }
 
-/// Large writes, in bytes. Their progress cannot be seen, so they must stay far from their timeout.
-pub const UPLOADS: Bounds =
-    Bounds { target: SLOW_CALL, min: 2 << 20, initial: 16 << 20, max: 512 << 20 };
+/// Transfers of one kind, in bytes. Their progress cannot always be seen, so they must stay far from
+/// their timeout.
+pub const TRANSFERS: Bounds =
+    Bounds { target: SLOW_CALL, min: 1 << 20, initial: 16 << 20, max: 512 << 20 };
 /// The reads of cold wakes, in bytes. A higher maximum would only take memory, and let the wakes
 /// evict each other's chunks from a small cache.
 pub const WAKES: Bounds =
@@ -94,7 +101,7 @@ pub const WAKES: Bounds =
 /// Takeovers, which are counted. Each is four calls in a row.
 pub const TAKEOVERS: Bounds = Bounds { target: SLOW_CALL, min: 4, initial: 32, max: 256 };
 /// This many units of work are admitted whatever they weigh, so that one which is stuck does not
-/// block the rest.
+/// block the rest. Only one upload is, while they may be holding up the lease.
 pub const MIN_ADMITTED: usize = 2;
 /// The time constant of the moving average of throughput, from which a wait is foretold.
 pub const THROUGHPUT_AVERAGE: Duration = fraction(MAX_REQUEST_WAIT, 1, 4);
@@ -108,8 +115,21 @@ pub const NOMINAL_LATENCY: Duration = Duration::from_millis(40);
 /// See [`NOMINAL_LATENCY`].
 pub const MAX_TARGET_SCALE: f64 = 8.0;
 
-// An upload that meets its target must not time out.
-const _: () = assert!(is_shorter(UPLOADS.target, fraction(READ_TIMEOUT, 2, 1)));
+// A transfer that meets its target must not time out.
+const _: () = assert!(is_shorter(TRANSFERS.target, READ_TIMEOUT));
+
+// Uploads give way to the lease.
+
+/// A link is narrow if uploads add more than this to a renewal of the lease.
+pub const MAX_LEASE_DELAY: Duration = fraction(SLOW_CALL, 2, 5);
+/// A host that keeps a lease begins each burst of uploads with this limit.
+pub const UNTRIED_LINK_BYTES: u64 = 4 << 20;
+/// Over a narrow link, whoever can choose writes objects no larger than this.
+pub const NARROW_LINK_OBJECT_BYTES: u64 = TRANSFERS.min;
+/// A link is no longer narrow once it carries this much within its target.
+pub const WIDE_LINK_BYTES: u64 = 8 << 20;
+/// Nor is it at the next burst, if it has held up no renewal for this long.
+pub const NARROW_LASTS: Duration = Duration::from_secs(300);
 
 // The fixed limits on speculative work.
 
@@ -137,6 +157,8 @@ pub const MIN_IDLE_CONNECTIONS: usize = 4;
 /// The size of a connection's buffer, which it keeps for life, and the most that is read of an
 /// error's body.
 pub const BUFFER_BYTES: usize = 32 << 10;
+/// The progress of an upload is counted in pieces of this size.
+pub const COUNTED_PIECE_BYTES: usize = 128 << 10;
 /// The most that is read of a listing. A full page of the longest keys, all escaped, has less.
 pub const MAX_DOCUMENT_BYTES: usize = 8 << 20;
 

@@ -58,6 +58,13 @@ impl Draft {
         Self { writer, advances: Vec::new() }
     }
 
+    /// Has each side pack sent again until it lands, so that one which fails does not waste those
+    /// that have landed. The draft then lasts as long as an outage does.
+    pub fn keep_trying(mut self) -> Self {
+        self.writer.keeps_trying = true;
+        self
+    }
+
     /// Adds a space, once. Add the one that changes most first: a space knows how much of a shared
     /// pack lies before its own part, and moves out when that is much.
     pub async fn add(&mut self, frozen: &Frozen) -> Result<Added, DraftError> {

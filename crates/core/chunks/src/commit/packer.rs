@@ -24,6 +24,8 @@ pub(super) struct Packer<'a> {
     batch: Batch,
     /// How many chunks the open pack may take.
     pub capacity: usize,
+    /// It takes no more than this either, which is less while the link to the bucket is narrow.
+    max_for_link: usize,
 }
 
 impl<'a> Packer<'a> {
@@ -31,7 +33,8 @@ impl<'a> Packer<'a> {
         let (pushed, released, batch) = Default::default();
         let (least, most) = (SIDE_PACK_CHUNKS.into(), MAX_PACK_CHUNKS.into());
         let capacity = (space_pages / BULK_WRITE_ONE_IN).clamp(least, most) as usize;
-        Self { writer, layout: old.clone(), pushed, released, open: 0, batch, capacity }
+        let (layout, max_for_link) = (old.clone(), writer.max_pack_chunks());
+        Self { writer, layout, pushed, released, open: 0, batch, capacity, max_for_link }
     }
 
     /// Makes room for about this many chunks, and a little map. It comes before the first push.
@@ -40,12 +43,13 @@ impl<'a> Packer<'a> {
         if expected > self.capacity {
             self.capacity = self.capacity.min(LONG_READ_CHUNKS as usize);
         }
-        self.batch.pages.reserve_exact(expected.min(self.capacity));
+        self.max_for_link = self.writer.max_pack_chunks();
+        self.batch.pages.reserve_exact(expected.min(self.capacity).min(self.max_for_link));
     }
 
     /// Stores a chunk, with one reference to it.
     pub async fn push(&mut self, hash: Hash, bytes: &Page) -> Result<Chunk, DraftError> {
-        if self.batch.pages.len() == self.capacity {
+        if self.batch.pages.len() >= self.capacity.min(self.max_for_link) {
             let (id, frames) = self.writer.upload(std::mem::take(&mut self.batch)).await?;
             self.layout
                 .packs

@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use metrics::counter;
 use roost_store::{Class, Condition, StoreError};
-use roost_types::Task;
+use roost_types::tuning::RETRY_INTERVAL;
+use roost_types::{PAGE_BYTES, Task};
 use tokio::sync::oneshot;
 
 use crate::cache::Segment;
@@ -31,6 +32,8 @@ pub(super) struct PackWriter {
     /// The entry that this will be.
     pub entry: PackId,
     pub class: Class,
+    /// Whether a side pack that fails is sent again until it lands.
+    pub keeps_trying: bool,
     body: Vec<Bytes>,
     body_end: Offset,
     next_tag: u64,
@@ -45,12 +48,19 @@ impl PackWriter {
             chunks: chunks.clone(),
             entry,
             class,
+            keeps_trying: false,
             body: Vec::new(),
             body_end: Offset::default(),
             next_tag: chunks.0.env.random(),
             uploads: VecDeque::new(),
             failure: None,
         }
+    }
+
+    /// The most chunks that a pack should have for the link's sake, as things stand.
+    pub fn max_pack_chunks(&self) -> usize {
+        let max_bytes = self.chunks.0.bucket.limiter().max_upload_bytes();
+        max_bytes.map_or(usize::MAX, |bytes| bytes as usize / PAGE_BYTES)
     }
 
     /// Waits until the side packs are durable, and returns the entry's body.
@@ -79,12 +89,14 @@ impl PackWriter {
         let (bytes, frames) = self.encode(batch, Offset::default(), Segment::Probationary).await;
         let (bucket, key, class) = (self.chunks.0.bucket.clone(), id.key(), self.class);
         let (sender, receiver) = oneshot::channel();
+        let (env, keeps_trying) = (self.chunks.0.env.clone(), self.keeps_trying);
         let task = self.chunks.0.env.spawn_owned(async move {
-            // The key is this draft's alone and always gets these bytes, so trying twice is safe.
-            let put = || bucket.put(&key, vec![bytes.clone()], Condition::None, class);
-            let outcome = match put().await {
-                Err(StoreError::Unknown(_)) => put().await,
-                outcome => outcome,
+            // The key is this draft's alone and always gets these bytes, so trying again is safe.
+            let outcome = loop {
+                match bucket.put(&key, vec![bytes.clone()], Condition::None, class).await {
+                    Err(_) if keeps_trying => env.sleep(env.jitter(RETRY_INTERVAL)).await,
+                    outcome => break outcome,
+                }
             };
             let _ = sender.send(outcome.map(drop));
         });

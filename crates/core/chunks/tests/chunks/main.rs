@@ -11,3 +11,4 @@ mod readahead;
 mod recovery;
 mod rig;
 mod shared;
+mod uploads;

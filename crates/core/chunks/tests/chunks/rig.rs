@@ -66,6 +66,8 @@ pub struct Meter {
     pub written_bytes: u64,
     pub sizes: BTreeMap<String, u64>,
     pub is_down: bool,
+    /// Every write takes this long.
+    pub write_time: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -91,6 +93,10 @@ impl Backend for Metered {
     async fn put(&self, key: &str, body: Vec<Bytes>, when: Condition) -> Result<ETag, StoreError> {
         if self.meter.lock().is_down {
             return Err(StoreError::Unreachable("down".into()));
+        }
+        let write_time = self.meter.lock().write_time;
+        if !write_time.is_zero() {
+            tokio::time::sleep_until(tokio::time::Instant::now() + write_time).await;
         }
         let size = body.iter().map(|bytes| bytes.len() as u64).sum();
         let etag = self.objects.put(key, body, when).await?;

@@ -10,13 +10,14 @@ use roost_types::Instant;
 use roost_types::tuning::PROMISED_WAIT;
 use tokio::sync::oneshot;
 
+use super::link::Link;
 use super::queue::{Load, Priority, Queue};
 use crate::tuning::{
     Bounds, IDLE_RESET, MAX_REQUEST_WAIT, MAX_TARGET_SCALE, MIN_ADMITTED, NOMINAL_LATENCY,
-    THROUGHPUT_AVERAGE,
+    THROUGHPUT_AVERAGE, UNTRIED_LINK_BYTES, WIDE_LINK_BYTES,
 };
 
-fn moving_average(average: Duration, sample: Duration) -> Duration {
+pub(super) fn moving_average(average: Duration, sample: Duration) -> Duration {
     (average * 3 + sample) / 4
 }
 
@@ -79,6 +80,8 @@ pub(super) struct ConcurrencyLimit {
     /// When the queue was last empty.
     queued_since: Instant,
     last_completed: Option<Instant>,
+    /// Only the limits on uploads hear of renewals.
+    link: Link,
 }
 
 impl ConcurrencyLimit {
@@ -92,11 +95,24 @@ impl ConcurrencyLimit {
             queue: Queue::default(),
             queued_since: Instant::default(),
             last_completed: None,
+            link: Link::default(),
         }
     }
 
     pub fn scale_target(&mut self, scale: f64) {
         self.target = self.bounds.target.mul_f64(scale);
+    }
+
+    /// Learns from a renewal of the lease that was sent at `sent`, and has lasted until `ended`.
+    pub fn record_renewal(&mut self, sent: Instant, ended: Instant) {
+        let met_work = self.queue.admitted().count > 0 || self.last_completed > Some(sent);
+        self.link.record_renewal(ended - sent, met_work, ended);
+        self.admit();
+    }
+
+    /// Whether this work has been seen to hold up the lease.
+    pub fn is_link_narrow(&self) -> bool {
+        self.link.is_narrow()
     }
 
     /// Whether nothing is queued, and work has lately ended well within its target.
@@ -129,9 +145,14 @@ impl ConcurrencyLimit {
     pub fn push(&mut self, priority: Priority, weight: u64, now: Instant) -> oneshot::Receiver<()> {
         if self.is_idle(now) {
             self.throughput = Throughput::default();
-            // It takes more in flight to keep a distant bucket busy.
-            let scale = self.target.div_duration_f64(self.bounds.target);
-            self.limit = (self.bounds.initial as f64 * scale).min(self.bounds.max as f64);
+            self.link.begin_burst(now);
+            if self.link.is_untried() {
+                self.limit = UNTRIED_LINK_BYTES as f64;
+            } else if !self.link.is_narrow() {
+                // It takes more in flight to keep a distant bucket busy.
+                let scale = self.target.div_duration_f64(self.bounds.target);
+                self.limit = (self.bounds.initial as f64 * scale).min(self.bounds.max as f64);
+            }
             self.latency = Duration::ZERO;
         }
         if self.queue.is_empty() {
@@ -178,8 +199,12 @@ impl ConcurrencyLimit {
     }
 
     fn admit(&mut self) {
-        let has_room = |load: Load| load.count < MIN_ADMITTED || (load.weight as f64) < self.limit;
-        while !self.queue.is_empty() && has_room(self.queue.admitted()) {
+        let gives_way = self.link.is_untried() || self.link.is_narrow();
+        let has_room = |load: Load, next: u64| match gives_way {
+            true => load.count == 0 || (load.weight + next) as f64 <= self.limit,
+            false => load.count < MIN_ADMITTED || (load.weight as f64) < self.limit,
+        };
+        while self.queue.first_weight().is_some_and(|next| has_room(self.queue.admitted(), next)) {
             self.queue.admit_first();
         }
     }
@@ -188,12 +213,19 @@ impl ConcurrencyLimit {
     /// low latency raises it to as much as double. Each round also adds half of the minimum. As in
     /// AIMD, that additive increase brings the hosts towards equal shares.
     fn adapt(&mut self, weight: u64, latency: Duration) {
-        let [latency_s, target_s] = [latency, self.target].map(|time| time.as_secs_f64());
+        let target = match self.link.is_narrow() {
+            true => self.link.tolerable_latency(),
+            false => self.target.max(self.link.tolerable_latency()),
+        };
+        let [latency_s, target_s] = [latency, target].map(|time| time.as_secs_f64());
         let (min, max) = (self.bounds.min as f64, self.bounds.max as f64);
         let gain = (target_s - latency_s) / latency_s.max(target_s) + min / 2.0 / self.limit;
         // A limit that is hardly used has not been tested, so it does not rise.
         if gain < 0.0 || 4.0 * self.queue.admitted().weight as f64 > self.limit {
             self.limit = (self.limit + gain * weight as f64).clamp(min, max);
+        }
+        if latency < target && self.limit >= WIDE_LINK_BYTES as f64 {
+            self.link.record_wide();
         }
         self.latency = moving_average(self.latency, latency);
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! a wake, a takeover,  ─► adaptive concurrency limit ─► its calls ─► rate limit, by ─► the store
-//! a large upload          (sheds what would be late)    other calls ┘  priority class
+//! a transfer              (sheds what would be late)    other calls ┘  priority class
 //! ```
 //!
 //! A store shows in two ways that it is overloaded, and each has its control law:
@@ -12,11 +12,13 @@
 //!   some of it ends in time rather than all of it late.
 //!
 //! Both wait in the same kind of `queue`, and both give a [`Permit`]. [`Speculative`] work never
-//! waits, and runs only while there is headroom. Lease calls pass the limiter by.
+//! waits, and runs only while there is headroom. Lease calls pass the limiter by, and uploads give
+//! way to them (`link`).
 //! `journal/decisions/limiter.md` says why one law is not enough.
 
 mod calls;
 mod concurrency;
+mod link;
 mod queue;
 mod rate;
 
@@ -32,8 +34,8 @@ use self::concurrency::{Baseline, ConcurrencyLimit};
 pub use self::queue::Class;
 use self::queue::Priority;
 use crate::tuning::{
-    MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, OVERLOAD_LASTS, RATE_INTERVAL, TAKEOVERS,
-    UPLOADS, WAKES,
+    MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, NARROW_LINK_OBJECT_BYTES, OVERLOAD_LASTS,
+    RATE_INTERVAL, TAKEOVERS, TRANSFERS, WAKES,
 };
 
 /// A kind of work that is admitted whole. Each has its own adaptive concurrency limit.
@@ -41,6 +43,10 @@ use crate::tuning::{
 pub enum Work {
     /// A large write, weighed in bytes. [`crate::Bucket::put`] takes this permit itself.
     Upload,
+    /// The same for a write of middling size.
+    SmallUpload,
+    /// The same for a large read by [`crate::Bucket::get`].
+    Download,
     /// The reads of one cold wake, weighed in bytes.
     Wake,
     /// The calls that take over one machine for a request. Each takeover weighs 1.
@@ -76,7 +82,7 @@ struct State {
     /// Whether a task is sleeping until the rate limit lets the next call start.
     timer_is_set: bool,
     /// One for each kind of [`Work`].
-    work: [ConcurrencyLimit; 3],
+    work: [ConcurrencyLimit; 5],
     /// The weight that each kind of [`Speculative`] work may still take.
     speculative_room: [u64; 2],
     /// Of reads, and of writes.
@@ -113,7 +119,7 @@ impl Limiter {
         let state = Mutex::new(State {
             calls: CallScheduler::default(),
             timer_is_set: false,
-            work: [UPLOADS, WAKES, TAKEOVERS].map(ConcurrencyLimit::new),
+            work: [TRANSFERS, TRANSFERS, TRANSFERS, WAKES, TAKEOVERS].map(ConcurrencyLimit::new),
             speculative_room: [MAX_HEDGES, MAX_PREFETCH_BYTES],
             baselines: Default::default(),
             overloaded_until: Instant::default(),
@@ -135,6 +141,12 @@ impl Limiter {
     pub fn is_queueing(&self, work: Work) -> bool {
         let (state, now) = self.lock();
         now < state.overloaded_until || state.work[work as usize].is_queueing()
+    }
+
+    /// How large an object should be at most, while larger ones would hold up the lease.
+    pub fn max_upload_bytes(&self) -> Option<u64> {
+        let is_narrow = self.0.state.lock().work[Work::Upload as usize].is_link_narrow();
+        is_narrow.then_some(NARROW_LINK_OBJECT_BYTES)
     }
 
     /// Waits until work that a request needs may start. Fails at once if the wait would be too
@@ -230,6 +242,14 @@ impl Limiter {
         state.baselines[usize::from(is_write)].record(latency);
         let [reads, writes] = state.baselines.each_ref().map(Baseline::target_scale);
         state.work.iter_mut().for_each(|limit| limit.scale_target(reads.max(writes)));
+    }
+
+    /// Records that a renewal of the lease was sent at `sent`, and had no answer before `ended`.
+    pub(crate) fn record_renewal(&self, sent: Instant, ended: Instant) {
+        let mut state = self.0.state.lock();
+        for work in [Work::Upload, Work::SmallUpload] {
+            state.work[work as usize].record_renewal(sent, ended);
+        }
     }
 
     /// The time is read under the lock, so that the state never sees it go backwards.

@@ -49,6 +49,11 @@ impl Queue {
         Load { count: self.waiters.len(), weight: self.waiting_weight }
     }
 
+    /// The weight of the most urgent waiter.
+    pub fn first_weight(&self) -> Option<u64> {
+        self.waiters.first_key_value().map(|(_, (weight, _))| *weight)
+    }
+
     pub fn admitted(&self) -> Load {
         self.admitted
     }

@@ -20,13 +20,14 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 
+use super::counted::Counted;
 use super::signing::{Signer, are_far_apart};
 use super::{answers, causes};
-use crate::StoreError;
 use crate::tuning::{
     BUFFER_BYTES, CONNECT_TIMEOUT, IDLE_TIMEOUT, MAX_DOCUMENT_BYTES, MAX_IDLE_CONNECTIONS,
     MIN_IDLE_CONNECTIONS,
 };
+use crate::{Progress, StoreError};
 
 /// The `Date` of the latest successful answer, in milliseconds of Unix time.
 pub(super) type LastDate = Arc<Mutex<Option<u64>>>;
@@ -48,11 +49,12 @@ impl HttpConnector for Connector {
     }
 }
 
-type SecureClient = Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>;
+type Outgoing = Counted<HttpRequestBody>;
+type SecureClient = Client<HttpsConnector<connect::HttpConnector>, Outgoing>;
 
 #[derive(Debug)]
 struct Transport {
-    plain: Client<connect::HttpConnector, HttpRequestBody>,
+    plain: Client<connect::HttpConnector, Outgoing>,
     /// Made at first use, so that a host on a plain endpoint never loads root certificates.
     secure: OnceLock<Result<SecureClient, StoreError>>,
     last_date: LastDate,
@@ -67,7 +69,7 @@ fn tcp() -> connect::HttpConnector {
     tcp
 }
 
-fn pool<C: connect::Connect + Clone>(connector: C, idle: usize) -> Client<C, HttpRequestBody> {
+fn pool<C: connect::Connect + Clone>(connector: C, idle: usize) -> Client<C, Outgoing> {
     Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
@@ -86,6 +88,8 @@ fn secure_pool() -> Result<SecureClient, StoreError> {
 
 impl Transport {
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, StoreError> {
+        let progress = request.extensions().get::<Progress>().cloned();
+        let request = request.map(|body| Counted::new(body, progress.clone()));
         let sending = if request.uri().scheme_str() == Some("https") {
             self.secure.get_or_init(secure_pool).as_ref().map_err(Clone::clone)?.request(request)
         } else {
@@ -93,6 +97,7 @@ impl Transport {
         };
         let response = sending.await.map_err(|error| classify_failure(&error))?;
         let cut_short = |error| HttpError::new(HttpErrorKind::Interrupted, error);
+        let response = response.map(|body| Counted::new(body, progress));
         Ok(response.map(|body| HttpResponseBody::new(body.map_err(cut_short))))
     }
 

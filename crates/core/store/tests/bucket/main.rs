@@ -4,6 +4,7 @@
 mod conditions;
 mod distant;
 mod limiter;
+mod narrow;
 mod s3;
 mod signing;
 mod stampede;

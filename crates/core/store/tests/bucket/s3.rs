@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
-use roost_store::{Backend, Condition, Part, S3Backend, StoreError};
+use roost_store::{Backend, Condition, Part, Progress, S3Backend, StoreError};
 
 /// A client of a server that makes its answer to each call from the call's head.
 pub fn client_of(answer: impl Fn(&str) -> String + Send + Sync + 'static) -> S3Backend {
@@ -118,4 +118,15 @@ async fn odd_keys_are_listed_as_they_are_and_never_stand_for_others() {
     assert_eq!(Vec::from_iter(page.objects.iter().map(|object| &object.key)), keys);
     let outcome = store.delete(&["leases/a/".into()]).await;
     assert!(matches!(outcome, Err(StoreError::Unreachable(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn the_bytes_of_writes_and_of_reads_count_as_progress() {
+    let body = |head: &str| if head.starts_with("GET") { "abc" } else { "" };
+    let store = client_of(move |head| answer(200, "etag: \"e\"\r\n", body(head)));
+    let progress = Progress::default();
+    let store = store.counting_in(&progress).unwrap();
+    store.put("a", vec![vec![0; 1 << 20].into(), "b".into()], Condition::None).await.unwrap();
+    store.get("a", Part::Whole).await.unwrap();
+    assert_eq!(progress.bytes(), (1 << 20) + 1 + 3);
 }

@@ -33,7 +33,8 @@ pub async fn draft(
         let attempt = async {
             let log = writer.log().name().clone();
             let mut draft =
-                Draft::new(&machines.host.parts.chunks, log, writer.last().next(), class);
+                Draft::new(&machines.host.parts.chunks, log, writer.last().next(), class)
+                    .keep_trying();
             let mut added = Vec::new();
             for frozen in spaces {
                 added.push(draft.add(frozen).await?);

@@ -1,0 +1,65 @@
+//! Side packs on their way to a bucket that fails now and then, or lies behind a narrow link.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join;
+use roost_chunks::{Draft, Manifest, Space, verify};
+use roost_store::{Class, Condition};
+use roost_types::Position;
+
+use crate::rig::{Rig, fill, log, run};
+
+#[test]
+fn a_draft_that_keeps_trying_stores_each_pack_once() {
+    run(async {
+        let rig = Rig::new();
+        let host = rig.host();
+        let space = Space::open(&host, Manifest::default(), 1 << 14);
+        fill(&space, 0..1 << 14, 1);
+        rig.meter().write_time = Duration::from_millis(100);
+        let position = Position { generation: 1, index: 0 };
+        let mut draft = Draft::new(&host, log("vole"), position, Class::Suspend).keep_trying();
+        let commit = async {
+            let added = draft.add(&space.freeze()).await.unwrap();
+            drop(draft.finish().await.unwrap());
+            added.manifest
+        };
+        let outage = async {
+            while rig.meter().puts == 0 {
+                rig.env.sleep(Duration::from_millis(10)).await;
+            }
+            rig.meter().is_down = true;
+            rig.env.sleep(Duration::from_secs(20)).await;
+            rig.meter().is_down = false;
+        };
+        let (manifest, ()) = join(commit, outage).await;
+        let side_packs = manifest.packs().filter(|pack| pack.side.is_some());
+        let stored = BTreeSet::from_iter(rig.meter().sizes.keys().cloned());
+        assert_eq!(stored, side_packs.map(|pack| pack.key()).collect());
+    });
+}
+
+#[test]
+fn packs_are_small_once_an_upload_has_held_up_the_lease() {
+    run(async {
+        let mut rig = Rig::new();
+        let write = |key, bytes: usize, class| {
+            rig.bucket.put(key, vec![vec![0; bytes].into()], Condition::None, class)
+        };
+        write("lease", 1, Class::Lease).await.unwrap();
+        rig.meter().write_time = Duration::from_millis(900);
+        let both = join(write("pack", 1 << 20, Class::Suspend), write("lease", 1, Class::Lease));
+        assert!(matches!(both.await, (Ok(_), Ok(_))));
+        rig.env.sleep(Duration::from_millis(10)).await;
+
+        let host = rig.host();
+        let space = Space::open(&host, Manifest::default(), 1 << 18);
+        fill(&space, 0..4000, 1);
+        let manifest = rig.commit(&host, "vole", &space).await.manifest;
+        let largest = *rig.meter().sizes.values().max().unwrap();
+        assert!(largest < 1100 << 10, "{largest}");
+        let report = verify(&rig.bucket, &manifest).await.unwrap();
+        assert_eq!((report.pages, report.problems), (4000, Vec::new()));
+    });
+}

@@ -1,0 +1,158 @@
+//! A healthy store behind a narrow link, which may show nothing of how far a transfer has got.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use roost_store::{
+    Backend, Bucket, Class, Condition, ETag, MemoryBackend, Object, Page, Part, Progress,
+    StoreError,
+};
+use roost_types::{Env, Instant, TokioTimeRuntime};
+
+use crate::distant::ms;
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone)]
+struct Narrow {
+    env: Env,
+    objects: MemoryBackend,
+    bytes_per_s: usize,
+    /// Transfers take turns by pieces of this size.
+    piece_bytes: usize,
+    free_at: Arc<Mutex<Instant>>,
+    shows_progress: bool,
+    progress: Progress,
+}
+
+impl Narrow {
+    fn new(bytes_per_s: usize, piece_bytes: usize) -> Self {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        let (objects, free_at, shows_progress, progress) = Default::default();
+        Self { env, objects, bytes_per_s, piece_bytes, free_at, shows_progress, progress }
+    }
+
+    fn bucket(self) -> (Env, MemoryBackend, Bucket) {
+        (self.env.clone(), self.objects.clone(), Bucket::new(self.env.clone(), Arc::new(self)))
+    }
+
+    async fn carry(&self, bytes: usize) {
+        for start in (0..bytes).step_by(self.piece_bytes) {
+            let piece = (bytes - start).min(self.piece_bytes);
+            let through_at = {
+                let mut free_at = self.free_at.lock();
+                let time = Duration::from_secs_f64(piece as f64 / self.bytes_per_s as f64);
+                *free_at = self.env.now().max(*free_at) + time;
+                *free_at
+            };
+            self.env.sleep_until(through_at).await;
+            self.progress.add(piece);
+        }
+        self.env.sleep(ms(30)).await;
+    }
+}
+
+#[async_trait]
+impl Backend for Narrow {
+    async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        let object = self.objects.get(key, part).await?;
+        self.carry(object.bytes.len()).await;
+        Ok(object)
+    }
+
+    async fn put(&self, key: &str, body: Vec<Bytes>, when: Condition) -> Result<ETag, StoreError> {
+        self.carry(body.iter().map(Bytes::len).sum()).await;
+        self.objects.put(key, body, when).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
+        self.objects.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.objects.delete(keys).await
+    }
+
+    fn counting_in(&self, progress: &Progress) -> Option<Arc<dyn Backend>> {
+        self.shows_progress
+            .then(|| Arc::new(Self { progress: progress.clone(), ..self.clone() }) as _)
+    }
+}
+
+/// Writes objects all at once, each until it has landed, as commits do.
+async fn write_all(bucket: &Bucket, count: usize, size: usize) {
+    let body = Bytes::from(vec![0; size]);
+    let write = async |number: usize| {
+        let key = number.to_string();
+        while bucket.put(&key, vec![body.clone()], Condition::Absent, Class::Suspend).await.is_err()
+        {
+        }
+    };
+    join_all((0..count).map(write)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_land_however_narrow_the_link() {
+    for (count, size, rate) in [(8, 4 * MIB, MIB), (8, 4 * MIB, MIB / 8), (120, 440 << 10, 5 * MIB)]
+    {
+        let (env, _, bucket) = Narrow::new(rate, 32 << 10).bucket();
+        let twice_the_work = Duration::from_secs((2 * count * size / rate) as u64);
+        let outcome = env.timeout(twice_the_work, write_all(&bucket, count, size)).await;
+        assert!(outcome.is_ok(), "{count} writes of {size} bytes at {rate} bytes a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whole_packs_are_copied_however_many_are_asked_for_at_once() {
+    for rate in [12 * MIB, MIB] {
+        let (_, objects, bucket) = Narrow::new(rate, 32 << 10).bucket();
+        let pack = vec![Bytes::from(vec![0; 4 * MIB])];
+        objects.put("pack", pack.clone(), Condition::None).await.unwrap();
+        let read = |_| bucket.get("pack", Part::Suffix(5 << 20), Class::Waiting);
+        let failed = join_all((0..64).map(read)).await.into_iter().find_map(Result::err);
+        assert_eq!(failed, None, "reading at {rate} bytes a second");
+        let write = |_| bucket.put("copy", pack.clone(), Condition::None, Class::Waiting);
+        let failed = join_all((0..64).map(write)).await.into_iter().find_map(Result::err);
+        assert_eq!(failed, None, "writing at {rate} bytes a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_leave_time_for_the_lease_on_a_link_that_keeps_their_order() {
+    let (env, _, bucket) = Narrow::new(4 * MIB, usize::MAX).bucket();
+    let mut longest_gap = Duration::ZERO;
+    let keep_lease = async {
+        let mut renewed = env.now();
+        loop {
+            let sent = env.now();
+            let outcome =
+                bucket.put("lease", vec!["l".into()], Condition::None, Class::Lease).await;
+            longest_gap = longest_gap.max(env.now() - renewed);
+            if outcome.is_ok() {
+                renewed = sent;
+            }
+            env.sleep_until(sent + ms(700)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = keep_lease => {}
+        () = env.sleep(ms(2000)).then(|()| write_all(&bucket, 60, 3 * MIB)) => {}
+    }
+    assert!(longest_gap < roost_types::tuning::LEASE_TERM, "{longest_gap:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_that_is_seen_to_move_is_never_cut_off() {
+    let (env, _, bucket) =
+        Narrow { shows_progress: true, ..Narrow::new(16 << 10, 32 << 10) }.bucket();
+    let (began, pack) = (env.now(), vec![Bytes::from(vec![0; 4 * MIB])]);
+    bucket.put("pack", pack, Condition::Absent, Class::Suspend).await.unwrap();
+    bucket.get("pack", Part::Suffix(5 << 20), Class::Waiting).await.unwrap();
+    assert!(env.now() - began < Duration::from_secs(2 * 256 + 1));
+}
