@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use roost_types::PAGE_BYTES;
+use roost_types::tuning::{LEASE_TERM, fraction};
 
 // Threads.
 
@@ -145,6 +146,22 @@ pub const PROBATIONARY_ONE_IN: usize = 10;
 pub const MAX_SUPERSEDED_CHUNKS: usize = 4096;
 /// After a failed write, this many chunks replace others before the file may try to grow again.
 pub const DISK_FULL_INSERTS: u32 = 1024;
+
+/// A batch that takes the cache's disk longer than this is a miss, or is not kept there.
+pub const DISK_TIMEOUT: Duration = fraction(LEASE_TERM, 1, 5);
+/// That time is waited in this many steps, so that a pause of the whole host uses up only one.
+pub const DISK_TIMEOUT_STEPS: u32 = 10;
+/// A disk that was late is left alone for this many times as long as it took.
+pub const REST_PER_DISK_DELAY: u32 = 4;
+/// But for no longer than this, which is also its rest after it has failed a read.
+pub const MAX_DISK_REST: Duration = Duration::from_secs(10);
+/// How many threads read the cache's file.
+pub const DISK_READERS: usize = 8;
+/// How many write it. Linux lets one at a time write to a file.
+pub const DISK_WRITERS: usize = 2;
+/// While the disk fails, this much is cached in memory. It holds the working sets of a few Linux
+/// guests, and what they read ahead.
+pub const FALLBACK_CACHE_BYTES: u64 = 256 << 20;
 
 // Compaction. `commit::compaction` explains the three rules.
 

@@ -4,20 +4,36 @@
 //! kills its reader with SIGBUS.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, IoSlice, IoSliceMut};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use roost_types::PAGE_BYTES;
+use rustix::fs::{AtFlags, StatxFlags};
+
+use super::index::Block;
+use super::workers::Workers;
+use crate::tuning::{DISK_READERS, DISK_WRITERS, MAX_DISK_REST};
+use crate::{Page, ZERO_PAGE};
 
 pub(super) trait Medium: Send + Sync {
-    /// Fills the buffers as far as it can. The caller's hashes tell whether it did.
-    fn read(&self, offset: u64, buffers: &mut [IoSliceMut<'_>]);
-    /// Whether all was written.
-    fn write(&self, offset: u64, buffers: &[IoSlice<'_>]) -> bool;
+    /// Fills each page from its block, as far as it can. The caller's hashes tell whether it did.
+    /// False if the medium failed or was late, which says nothing about the blocks.
+    fn read(&self, blocks: &[Block], pages: &mut [&mut Page]) -> bool;
+    /// Says of each page whether it was written.
+    fn write(&self, blocks: &[Block], pages: &[&Page]) -> Vec<bool>;
+    /// Whether a read would be tried.
+    fn is_readable(&self) -> bool {
+        true
+    }
+    /// Whether a write would be tried.
+    fn is_writable(&self) -> bool {
+        true
+    }
     /// True, once, if what was written is gone. Tries to be ready for writes again.
     fn renew_if_lost(&self) -> bool;
 }
@@ -28,18 +44,28 @@ const NAME_PREFIX: &str = "roost-chunks-";
 const NAME_SUFFIX: &str = ".cache";
 const NAME_RANDOM_CHARS: usize = 16;
 
+/// Only its workers wait for the disk. A disk that is slow to write may still be quick to read.
 pub(super) struct FileMedium {
+    place: Arc<Place>,
+    readers: Workers,
+    writers: Workers,
+}
+
+struct Place {
     dir: PathBuf,
-    /// None while the file cannot be made.
+    /// None while the file cannot be made. The lock is never held across a wait for the disk.
     open: RwLock<Option<Arc<OpenFile>>>,
+    /// One thread at a time makes a new file.
+    renewing: Mutex<()>,
+    /// A test holds this to stall the disk.
+    #[cfg(test)]
+    gate: Arc<RwLock<()>>,
 }
 
 struct OpenFile {
     /// It is locked, which tells other hosts with the same directory that it is in use.
     file: File,
     path: PathBuf,
-    /// Its device and inode, which no other file can have while this one is open.
-    identity: (u64, u64),
     written_bytes: AtomicU64,
 }
 
@@ -57,16 +83,46 @@ impl OpenFile {
         let _ = file.try_lock();
         // Neighbouring blocks have nothing to do with each other, so reading ahead is a waste.
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-        let metadata = file.metadata()?;
-        let identity = (metadata.dev(), metadata.ino());
-        Ok(Self { file, path, identity, written_bytes: AtomicU64::new(0) })
+        Ok(Self { file, path, written_bytes: AtomicU64::new(0) })
     }
 
+    /// Asks only what the kernel knows of the open file, which takes no wait for the disk.
     fn is_intact(&self) -> bool {
         let written_bytes = self.written_bytes.load(Ordering::Acquire);
-        fs::metadata(&self.path)
-            .is_ok_and(|it| (it.dev(), it.ino()) == self.identity && it.len() >= written_bytes)
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        rustix::fs::statx(&self.file, "", flags, StatxFlags::NLINK | StatxFlags::SIZE)
+            .is_ok_and(|it| it.stx_nlink > 0 && it.stx_size >= written_bytes)
     }
+
+    fn read(&self, blocks: &[Block]) -> io::Result<Vec<Page>> {
+        let mut pages = vec![ZERO_PAGE; blocks.len()];
+        for (offset, run) in runs(blocks) {
+            self.file.read_at(pages[run].as_flattened_mut(), offset)?;
+        }
+        Ok(pages)
+    }
+
+    fn write(&self, blocks: &[Block], pages: &[Page]) -> Vec<bool> {
+        let mut written = vec![false; blocks.len()];
+        for (offset, run) in runs(blocks) {
+            let bytes = pages[run.clone()].as_flattened();
+            if rustix::io::pwritev(&self.file, &[io::IoSlice::new(bytes)], offset)
+                == Ok(bytes.len())
+            {
+                self.written_bytes.fetch_max(offset + bytes.len() as u64, Ordering::Release);
+                written[run].fill(true);
+            }
+        }
+        written
+    }
+}
+
+/// The runs of neighbouring blocks: where each begins in the medium, and its indexes in `blocks`.
+fn runs(blocks: &[Block]) -> impl Iterator<Item = (u64, Range<usize>)> {
+    blocks.chunk_by(|a, b| a + 1 == *b).scan(0, |end, run| {
+        *end += run.len();
+        Some((u64::from(run[0]) * PAGE_BYTES as u64, *end - run.len()..*end))
+    })
 }
 
 /// Removes the cache files in `dir` that no running host has locked.
@@ -86,57 +142,102 @@ fn remove_abandoned(dir: &Path) {
     }
 }
 
+impl Place {
+    /// The file, for a caller that may wait for the disk.
+    fn current(&self) -> Option<Arc<OpenFile>> {
+        #[cfg(test)]
+        drop(self.gate.read());
+        self.open.read().clone()
+    }
+
+    fn is_intact(&self) -> bool {
+        self.open.read().as_ref().is_some_and(|open| open.is_intact())
+    }
+
+    /// Makes a new file if there is none, and removes the `lost` one.
+    fn renew(&self, lost: Option<Arc<OpenFile>>) {
+        let _alone = self.renewing.lock();
+        if let Some(lost) = &lost {
+            let _ = fs::remove_file(&lost.path);
+        }
+        if self.current().is_none() {
+            let created = OpenFile::create(&self.dir).ok().map(Arc::new);
+            *self.open.write() = created;
+        }
+    }
+}
+
 impl FileMedium {
     pub fn create(dir: PathBuf) -> io::Result<Self> {
         // That may be damage, which must not cost the host; or a slip, which must not cost the
         // file.
-        if dir.is_file() {
-            tracing::error!(cache = %dir.display(), "not a directory; going without a cache");
-            return Ok(Self { dir, open: RwLock::new(None) });
-        }
-        let open = RwLock::new(Some(Arc::new(OpenFile::create(&dir)?)));
-        Ok(Self { dir, open })
+        let open = if dir.is_file() {
+            tracing::error!(cache = %dir.display(), "not a directory; going without a cache on disk");
+            None
+        } else {
+            Some(Arc::new(OpenFile::create(&dir)?))
+        };
+        let place = Place {
+            dir,
+            open: RwLock::new(open),
+            renewing: Mutex::default(),
+            #[cfg(test)]
+            gate: Arc::default(),
+        };
+        Ok(Self {
+            place: Arc::new(place),
+            readers: Workers::start("cache-read", DISK_READERS)?,
+            writers: Workers::start("cache-write", DISK_WRITERS)?,
+        })
     }
 
-    fn current(&self) -> Option<Arc<OpenFile>> {
-        self.open.read().clone()
+    #[cfg(test)]
+    pub fn gate(&self) -> Arc<RwLock<()>> {
+        self.place.gate.clone()
     }
 }
 
 impl Medium for FileMedium {
-    fn read(&self, offset: u64, buffers: &mut [IoSliceMut<'_>]) {
-        let Some(open) = self.current() else { return };
-        let _ = match buffers {
-            [buffer] => rustix::io::pread(&open.file, &mut **buffer, offset),
-            _ => rustix::io::preadv(&open.file, buffers, offset),
-        };
+    fn read(&self, blocks: &[Block], pages: &mut [&mut Page]) -> bool {
+        let (place, blocks) = (self.place.clone(), blocks.to_vec());
+        match self.readers.run(move || place.current().map(|open| open.read(&blocks))).flatten() {
+            Some(Ok(read)) => {
+                pages.iter_mut().zip(&read).for_each(|(page, read)| page.copy_from_slice(read));
+                true
+            }
+            Some(Err(_)) => {
+                self.readers.rest_after(|| MAX_DISK_REST);
+                false
+            }
+            None => false,
+        }
     }
 
-    fn write(&self, offset: u64, buffers: &[IoSlice<'_>]) -> bool {
-        let Some(open) = self.current() else { return false };
-        let bytes = buffers.len() * PAGE_BYTES;
-        let written = rustix::io::pwritev(&open.file, buffers, offset) == Ok(bytes);
-        if written {
-            open.written_bytes.fetch_max(offset + bytes as u64, Ordering::Release);
-        }
-        written
+    fn write(&self, blocks: &[Block], pages: &[&Page]) -> Vec<bool> {
+        let (place, owned) = (self.place.clone(), blocks.to_vec());
+        let pages: Vec<Page> = pages.iter().map(|page| **page).collect();
+        let written =
+            self.writers.run(move || place.current().map(|open| open.write(&owned, &pages)));
+        written.flatten().unwrap_or_else(|| vec![false; blocks.len()])
+    }
+
+    fn is_readable(&self) -> bool {
+        !self.readers.is_resting()
+    }
+
+    fn is_writable(&self) -> bool {
+        !self.writers.is_resting() && self.place.open.read().is_some()
     }
 
     fn renew_if_lost(&self) -> bool {
-        if self.current().is_some_and(|open| open.is_intact()) {
+        if self.place.is_intact() || self.writers.is_resting() {
             return false;
         }
-        let mut open = self.open.write();
-        if open.as_ref().is_some_and(|open| open.is_intact()) {
-            return false;
-        }
-        if let Some(lost) = &*open {
-            let _ = fs::remove_file(&lost.path);
-        }
-        let lost = std::mem::replace(&mut *open, OpenFile::create(&self.dir).ok().map(Arc::new));
-        // Closing a large deleted file takes a while, and must not hold up readers.
-        drop(open);
-        lost.is_some()
+        // Closing a large deleted file takes a while, so that is left to a worker too.
+        let lost = self.place.open.write().take_if(|open| !open.is_intact());
+        let (place, was_lost) = (self.place.clone(), lost.is_some());
+        self.writers.run(move || place.renew(lost));
+        was_lost
     }
 }
 
@@ -188,26 +289,30 @@ impl MemoryMedium {
 }
 
 impl Medium for MemoryMedium {
-    fn read(&self, offset: u64, buffers: &mut [IoSliceMut<'_>]) {
+    fn read(&self, blocks: &[Block], pages: &mut [&mut Page]) -> bool {
         let memory = self.0.lock();
-        let stored = memory.bytes.get(offset as usize..).unwrap_or_default();
-        for (buffer, chunk) in buffers.iter_mut().zip(stored.chunks(PAGE_BYTES)) {
-            buffer.copy_from_slice(chunk);
+        let stored = memory.bytes.as_chunks::<PAGE_BYTES>().0;
+        for (page, &block) in pages.iter_mut().zip(blocks) {
+            page.copy_from_slice(stored.get(block as usize).unwrap_or(&ZERO_PAGE));
         }
+        true
     }
 
-    fn write(&self, offset: u64, buffers: &[IoSlice<'_>]) -> bool {
-        let mut memory = self.0.lock();
-        let end = offset as usize + buffers.len() * PAGE_BYTES;
-        if end > memory.bytes.len() {
-            if memory.full {
-                return false;
+    fn write(&self, blocks: &[Block], pages: &[&Page]) -> Vec<bool> {
+        let (mut memory, mut written) = (self.0.lock(), vec![false; blocks.len()]);
+        for (offset, run) in runs(blocks) {
+            let end = offset as usize + run.len() * PAGE_BYTES;
+            if end > memory.bytes.len() {
+                if memory.full {
+                    continue;
+                }
+                memory.bytes.resize(end, 0);
             }
-            memory.bytes.resize(end, 0);
+            let stored = memory.bytes[offset as usize..].chunks_mut(PAGE_BYTES);
+            stored.zip(&pages[run.clone()]).for_each(|(chunk, page)| chunk.copy_from_slice(*page));
+            written[run].fill(true);
         }
-        let stored = memory.bytes[offset as usize..].chunks_mut(PAGE_BYTES);
-        stored.zip(buffers).for_each(|(chunk, buffer)| chunk.copy_from_slice(buffer));
-        true
+        written
     }
 
     fn renew_if_lost(&self) -> bool {

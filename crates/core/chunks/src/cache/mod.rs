@@ -3,11 +3,18 @@
 //! Chunks lie in the blocks of one file, and which is where is known only in memory. So nothing in
 //! the file is ever parsed, and no lock is held while it is read: a block that was reused in the
 //! meantime fails its hash like any other damage.
+//!
+//! What is prefetched reaches a guest only through the cache. So while the disk is full, gone or
+//! late, chunks are also kept in a small tier in memory.
 
 mod index;
 mod medium;
+#[cfg(test)]
+mod tests;
+mod tier;
+mod workers;
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -16,76 +23,104 @@ use parking_lot::RwLock;
 use roost_types::PAGE_BYTES;
 
 pub(crate) use self::index::Segment;
-use self::index::{Block, Index};
 pub use self::medium::MemoryMedium;
 use self::medium::{FileMedium, Medium};
+use self::tier::{Tier, Wanted};
 use crate::Page;
-use crate::hash::{Hash, hash_pages};
-use crate::tuning::BATCH_PAGES;
+use crate::hash::Hash;
+use crate::tuning::{BATCH_PAGES, FALLBACK_CACHE_BYTES};
 
 /// A bounded, disposable store of chunks. Clones share it.
 #[derive(Clone)]
 pub struct Cache(Arc<Shared>);
 
 struct Shared {
-    medium: Box<dyn Medium>,
-    index: RwLock<Index>,
+    main: Tier,
+    /// There is one only from a failure of the main tier until that has worked for a while.
+    fallback: RwLock<Option<Fallback>>,
+    fallback_bytes: u64,
     hits: Counter,
     misses: Counter,
-    damaged: Counter,
     used_bytes: Gauge,
+}
+
+struct Fallback {
+    tier: Arc<Tier>,
+    /// How much the main tier has taken since it last failed.
+    recovered_bytes: u64,
 }
 
 impl Cache {
     /// An empty cache in `dir`, which is made if need be. Fails if it cannot be written now.
     pub fn on_disk(dir: impl Into<PathBuf>, capacity_bytes: u64) -> io::Result<Self> {
-        Ok(Self::new(Box::new(FileMedium::create(dir.into())?), capacity_bytes))
+        let medium = Box::new(FileMedium::create(dir.into())?);
+        Ok(Self::new(medium, capacity_bytes, capacity_bytes.min(FALLBACK_CACHE_BYTES)))
     }
 
-    /// An empty cache on a medium that the caller can damage, for tests and the simulator.
+    /// An empty cache on a medium that the caller can damage, for tests and the simulator. It has
+    /// nothing to fall back on.
     pub fn in_memory(medium: MemoryMedium, capacity_bytes: u64) -> Self {
-        Self::new(Box::new(medium), capacity_bytes)
+        Self::new(Box::new(medium), capacity_bytes, 0)
     }
 
-    fn new(medium: Box<dyn Medium>, capacity_bytes: u64) -> Self {
-        let blocks = Block::try_from(capacity_bytes / PAGE_BYTES as u64).unwrap_or(Block::MAX);
+    fn new(medium: Box<dyn Medium>, capacity_bytes: u64, fallback_bytes: u64) -> Self {
         Self(Arc::new(Shared {
-            medium,
-            index: RwLock::new(Index::new(blocks)),
+            main: Tier::new(medium, capacity_bytes),
+            fallback: RwLock::default(),
+            fallback_bytes,
             hits: counter!("roost_cache_hits_total"),
             misses: counter!("roost_cache_misses_total"),
-            damaged: counter!("roost_cache_damaged_total"),
             used_bytes: gauge!("roost_cache_bytes"),
         }))
     }
 
-    /// How much it believes that it holds.
+    fn fallback(&self) -> Option<Arc<Tier>> {
+        self.0.fallback.read().as_ref().map(|fallback| fallback.tier.clone())
+    }
+
+    /// Visits the tiers that can be read now.
+    fn for_each_tier(&self, mut visit: impl FnMut(&Tier)) {
+        if let Some(fallback) = self.fallback() {
+            visit(&fallback);
+        }
+        if self.0.main.medium.is_readable() {
+            visit(&self.0.main);
+        }
+    }
+
+    /// How much it believes that it holds, apart from its fallback.
     pub fn used_bytes(&self) -> u64 {
-        self.0.index.read().len() as u64 * PAGE_BYTES as u64
+        self.0.main.index.read().len() as u64 * PAGE_BYTES as u64
     }
 
     /// How many chunks fit in blocks that nothing uses, and how many in the probationary segment.
     pub(crate) fn room_in_chunks(&self) -> (u64, u64) {
-        let (unused, probationary) = self.0.index.read().room();
+        let fallback = self.fallback();
+        let (unused, probationary) =
+            fallback.as_deref().unwrap_or(&self.0.main).index.read().room();
         (unused as u64, probationary as u64)
     }
 
     /// Whether it believes that it holds this chunk. Asking does not count as a use.
     pub(crate) fn holds(&self, hash: Hash) -> bool {
-        self.0.index.read().find(hash.prefix()).is_some()
+        let mut holds = false;
+        self.for_each_tier(|tier| holds |= tier.index.read().find(hash.prefix()).is_some());
+        holds
     }
 
     /// How many times it has started afresh.
     pub(crate) fn resets(&self) -> u64 {
-        self.0.index.read().resets()
+        self.0.main.index.read().resets()
     }
 
     /// Starts afresh if the file was deleted, replaced or cut short. Costs one `stat`.
     pub(crate) fn reset_if_lost(&self) {
-        if self.0.medium.renew_if_lost() {
+        if self.0.main.medium.renew_if_lost() {
             tracing::warn!("the cache's file was deleted, replaced or cut short; starting afresh");
             counter!("roost_cache_resets_total").increment(1);
-            self.0.index.write().clear();
+            self.0.main.index.write().clear();
+            // The cache may have been deleted to be rid of what was in it.
+            drop(self.0.fallback.write().take());
             self.0.used_bytes.set(0);
         }
     }
@@ -97,104 +132,83 @@ impl Cache {
 
     /// Like [`Cache::retain_absent`], but each item gives its [`Hash::prefix`].
     pub(crate) fn retain_absent_keys<T>(&self, items: &mut Vec<T>, key: impl Fn(&T) -> u64) {
-        let mut blocks = self.touch(&Vec::from_iter(items.iter().map(key))).into_iter();
-        items.retain(|_| blocks.next().flatten().is_none());
-    }
-
-    /// Finds chunks, and counts that as a use of each. The threads of one wake all do this at once,
-    /// and would block each other, so the write lock is taken only if a chunk is new or absent.
-    fn touch(&self, keys: &[u64]) -> Vec<Option<Block>> {
-        let index = self.0.index.read();
-        let mut blocks: Vec<_> = keys.iter().map(|&key| index.touch_protected(key)).collect();
-        drop(index);
-        if blocks.contains(&None) {
-            let mut index = self.0.index.write();
-            for (block, &key) in blocks.iter_mut().zip(keys) {
-                *block = block.or_else(|| index.touch(key));
-            }
-        }
-        blocks
+        self.for_each_tier(|tier| {
+            let mut blocks = tier.touch(&Vec::from_iter(items.iter().map(&key))).into_iter();
+            items.retain(|_| blocks.next().flatten().is_none());
+        });
     }
 
     /// Fills each page with the chunk of that hash. Returns the indexes of those that it could
     /// not, whose pages then hold anything.
     pub(crate) fn read(&self, hashes: &[Hash], pages: &mut [&mut Page]) -> Vec<usize> {
-        let (mut found, mut missed) = (Vec::with_capacity(hashes.len()), Vec::new());
-        let blocks = self.touch(&Vec::from_iter(hashes.iter().map(Hash::prefix)));
-        for (at, (block, page)) in blocks.into_iter().zip(pages).enumerate() {
-            match block {
-                Some(block) => found.push((block, at, &mut **page)),
-                None => missed.push(at),
-            }
-        }
-
-        found.sort_unstable_by_key(|(block, ..)| *block);
-        for batch in found.chunks_mut(BATCH_PAGES) {
-            for run in batch.chunk_by_mut(|a, b| a.0 + 1 == b.0) {
-                let first = run[0].0;
-                let mut buffers: Vec<_> = run.iter_mut().map(|it| IoSliceMut::new(it.2)).collect();
-                self.0.medium.read(offset(first), &mut buffers);
-            }
-            let actual = hash_pages(batch.iter().map(|(.., page)| &**page));
-            for (&(block, at, _), actual) in batch.iter().zip(actual) {
-                if actual != hashes[at] {
-                    self.0.index.write().discard(hashes[at].prefix(), block);
-                    self.0.damaged.increment(1);
-                    missed.push(at);
-                }
-            }
-        }
-        self.0.hits.increment((hashes.len() - missed.len()) as u64);
-        self.0.misses.increment(missed.len() as u64);
-        missed
+        let pages = pages.iter_mut().zip(hashes).enumerate();
+        let mut wanted: Vec<Wanted> =
+            pages.map(|(at, (page, &hash))| (&mut **page, at, hash)).collect();
+        self.for_each_tier(|tier| wanted = tier.read(std::mem::take(&mut wanted)));
+        self.0.hits.increment((hashes.len() - wanted.len()) as u64);
+        self.0.misses.increment(wanted.len() as u64);
+        wanted.into_iter().map(|(_, at, _)| at).collect()
     }
 
     /// Keeps these chunks, if it can.
     pub(crate) fn insert(&self, hashes: &[Hash], pages: &[Page], segment: Segment) {
         self.reset_if_lost();
+        let main = &self.0.main;
         for (hashes, pages) in hashes.chunks(BATCH_PAGES).zip(pages.chunks(BATCH_PAGES)) {
-            let mut index = self.0.index.write();
-            let resets = index.resets();
-            let reserve = |(hash, page): (&Hash, _)| Some((index.reserve(hash.prefix())?, page));
-            let mut reserved: Vec<_> = hashes.iter().zip(pages).filter_map(reserve).collect();
-            drop(index);
-
-            reserved.sort_unstable_by_key(|(block, _)| *block);
-            let mut outcomes = Vec::with_capacity(reserved.len());
-            for run in reserved.chunk_by(|a, b| a.0 + 1 == b.0) {
-                let buffers: Vec<_> = run.iter().map(|(_, page)| IoSlice::new(*page)).collect();
-                let written = self.0.medium.write(offset(run[0].0), &buffers);
-                outcomes.extend(run.iter().map(|(block, _)| (*block, written)));
+            let has_worked = main.medium.is_readable() && main.insert(hashes, pages, segment);
+            self.0.used_bytes.set(self.used_bytes() as f64);
+            if let Some(fallback) = self.fallback_after(has_worked, hashes.len()) {
+                fallback.insert(hashes, pages, segment);
             }
-
-            let mut index = self.0.index.write();
-            if index.resets() == resets {
-                for (block, written) in outcomes {
-                    if written { index.publish(block, segment) } else { index.abandon(block) }
-                }
-            }
-            self.0.used_bytes.set((index.len() * PAGE_BYTES) as f64);
         }
+    }
+
+    /// The tier that should also have the chunks which the main one has just been given, if any. A
+    /// disk that is nearly full takes some, only to drop them for the next.
+    fn fallback_after(&self, has_worked: bool, chunks: usize) -> Option<Arc<Tier>> {
+        let capacity_bytes = self.0.fallback_bytes;
+        if capacity_bytes == 0 || has_worked && self.0.fallback.read().is_none() {
+            return None;
+        }
+        let mut slot = self.0.fallback.write();
+        let is_new = slot.is_none() && !has_worked;
+        if is_new {
+            let tier = Arc::new(Tier::new(Box::new(MemoryMedium::default()), capacity_bytes));
+            *slot = Some(Fallback { tier, recovered_bytes: 0 });
+        }
+        let Fallback { tier, recovered_bytes } = slot.as_mut()?;
+        *recovered_bytes =
+            if has_worked { *recovered_bytes + (chunks * PAGE_BYTES) as u64 } else { 0 };
+        let tier = tier.clone();
+        // By then the main tier has all that this one could hold.
+        let has_ended = slot.take_if(|it| it.recovered_bytes >= capacity_bytes).is_some();
+        drop(slot);
+        if is_new {
+            tracing::warn!("the cache's disk is full, failing or late; caching a little in memory");
+        } else if has_ended {
+            tracing::info!("the cache's disk works again");
+        }
+        Some(tier)
     }
 
     /// Marks as shared those of these chunks that are cached already. A space is about to store
     /// them, so another must hold them too.
     pub(crate) fn share(&self, hashes: &[Hash]) {
         for batch in hashes.chunks(BATCH_PAGES) {
-            let mut index = self.0.index.write();
-            batch.iter().for_each(|hash| index.share(hash.prefix()));
+            self.for_each_tier(|tier| {
+                let mut index = tier.index.write();
+                batch.iter().for_each(|hash| index.share(hash.prefix()));
+            });
         }
     }
 
     /// Marks chunks as overwritten, so that they are evicted first unless someone reads them again.
     pub(crate) fn supersede(&self, hashes: &[Hash]) {
         for batch in hashes.chunks(BATCH_PAGES) {
-            let mut index = self.0.index.write();
-            batch.iter().for_each(|hash| index.supersede(hash.prefix()));
+            self.for_each_tier(|tier| {
+                let mut index = tier.index.write();
+                batch.iter().for_each(|hash| index.supersede(hash.prefix()));
+            });
         }
     }
-}
-
-fn offset(block: Block) -> u64 {
-    u64::from(block) * PAGE_BYTES as u64
 }

@@ -72,17 +72,24 @@ fn whatever_is_done_to_the_directory_costs_one_cold_wake() {
 }
 
 #[test]
-fn a_directory_that_cannot_be_made_is_only_slow_and_only_while_that_lasts() {
+fn a_directory_that_cannot_be_made_is_made_up_for_in_memory_while_that_lasts() {
     run(async {
         let (mut rig, scratch) = (Rig::new(), tempfile::tempdir().unwrap());
         let dir = scratch.path().join("cache");
         let host = rig.host_with(Cache::on_disk(&dir, 1 << 24).unwrap());
         fs::remove_dir_all(&dir).unwrap();
         fs::write(&dir, b"in the way").unwrap();
-        let space = sleeper(&mut rig, &host, "vole", 1).await;
-        assert!(!wakes_warm(&space, 1).await && !wakes_warm(&space, 1).await);
+        let elsewhere = rig.host();
+        let saved = sleeper(&mut rig, &elsewhere, "vole", 1).await.manifest();
+        let space = Space::open(&host, saved, 1 << 16);
+        space.prefetch().await.unwrap();
+        assert!(space.read_cached(&WORKING_SET, &mut buffer_for(&WORKING_SET)));
+        assert!(wakes_warm(&space, 1).await);
+
         fs::remove_file(&dir).unwrap();
-        assert!(!wakes_warm(&space, 1).await && wakes_warm(&space, 1).await);
+        let space = sleeper(&mut rig, &host, "wren", 1000).await;
+        assert!(wakes_warm(&space, 1000).await);
+        assert!(fs::metadata(file_in(&dir)).unwrap().len() >= pages(200));
     });
 }
 

@@ -1,0 +1,103 @@
+//! A medium, and the index of the chunks on it.
+
+use metrics::{Counter, counter};
+use parking_lot::RwLock;
+use roost_types::PAGE_BYTES;
+
+use super::index::{Block, Index, Segment};
+use super::medium::Medium;
+use crate::Page;
+use crate::hash::{Hash, hash_pages};
+use crate::tuning::BATCH_PAGES;
+
+pub(super) struct Tier {
+    pub medium: Box<dyn Medium>,
+    pub index: RwLock<Index>,
+    damaged: Counter,
+}
+
+/// A page to fill, its index among the caller's, and the hash of its chunk.
+pub(super) type Wanted<'a> = (&'a mut Page, usize, Hash);
+
+impl Tier {
+    pub fn new(medium: Box<dyn Medium>, capacity_bytes: u64) -> Self {
+        let blocks = Block::try_from(capacity_bytes / PAGE_BYTES as u64).unwrap_or(Block::MAX);
+        let index = RwLock::new(Index::new(blocks));
+        Self { medium, index, damaged: counter!("roost_cache_damaged_total") }
+    }
+
+    /// Finds chunks, and counts that as a use of each. The threads of one wake all do this at once,
+    /// and would block each other, so the write lock is taken only if a chunk is new or absent.
+    pub fn touch(&self, keys: &[u64]) -> Vec<Option<Block>> {
+        let index = self.index.read();
+        let mut blocks: Vec<_> = keys.iter().map(|&key| index.touch_protected(key)).collect();
+        drop(index);
+        if blocks.contains(&None) {
+            let mut index = self.index.write();
+            for (block, &key) in blocks.iter_mut().zip(keys) {
+                *block = block.or_else(|| index.touch(key));
+            }
+        }
+        blocks
+    }
+
+    /// Fills the pages that it can, and returns the others.
+    pub fn read<'a>(&self, wanted: Vec<Wanted<'a>>) -> Vec<Wanted<'a>> {
+        let (mut found, mut missed) = (Vec::with_capacity(wanted.len()), Vec::new());
+        let blocks = self.touch(&Vec::from_iter(wanted.iter().map(|(.., hash)| hash.prefix())));
+        for (block, wanted) in blocks.into_iter().zip(wanted) {
+            match block {
+                Some(block) => found.push((block, wanted)),
+                None => missed.push(wanted),
+            }
+        }
+
+        found.sort_unstable_by_key(|(block, _)| *block);
+        let mut found = found.into_iter().peekable();
+        while found.peek().is_some() {
+            let (blocks, mut batch): (Vec<_>, Vec<_>) = found.by_ref().take(BATCH_PAGES).unzip();
+            let mut pages = Vec::from_iter(batch.iter_mut().map(|(page, ..)| &mut **page));
+            if !self.medium.read(&blocks, &mut pages) {
+                missed.extend(batch);
+                continue;
+            }
+            let actual = hash_pages(batch.iter().map(|(page, ..)| &**page));
+            for ((block, (page, at, hash)), actual) in blocks.into_iter().zip(batch).zip(actual) {
+                if actual != hash {
+                    self.index.write().discard(hash.prefix(), block);
+                    self.damaged.increment(1);
+                    missed.push((page, at, hash));
+                }
+            }
+        }
+        missed
+    }
+
+    /// Keeps up to [`BATCH_PAGES`] chunks, as far as there is room. False if the medium failed.
+    pub fn insert(&self, hashes: &[Hash], pages: &[Page], segment: Segment) -> bool {
+        // Reserving blocks would evict chunks for nothing.
+        if !self.medium.is_writable() {
+            return false;
+        }
+        let mut index = self.index.write();
+        let resets = index.resets();
+        let reserve = |(hash, page): (&Hash, _)| Some((index.reserve(hash.prefix())?, page));
+        let mut reserved: Vec<_> = hashes.iter().zip(pages).filter_map(reserve).collect();
+        drop(index);
+        if reserved.is_empty() {
+            return true;
+        }
+
+        reserved.sort_unstable_by_key(|(block, _)| *block);
+        let (blocks, pages): (Vec<_>, Vec<_>) = reserved.into_iter().unzip();
+        let written = self.medium.write(&blocks, &pages);
+
+        let mut index = self.index.write();
+        if index.resets() == resets {
+            for (block, &written) in blocks.into_iter().zip(&written) {
+                if written { index.publish(block, segment) } else { index.abandon(block) }
+            }
+        }
+        !written.contains(&false)
+    }
+}
