@@ -1,0 +1,52 @@
+# H1. On a bucket that was short of bandwidth, nothing was ever saved
+
+**State:** fixed
+
+## How it showed
+
+Below about 1.1 MiB/s for each host, suspends and SIGTERM never ended, while the hosts uploaded the
+same packs for ever. `roost export` failed at 12 MiB/s. And on a link with a deep queue, a host's
+uploads held up its renewals until it lost its lease, which is a part of L14.
+
+## Cause
+
+A transfer was cut off after a fixed time, whether or not it was moving, and a repeat got no longer.
+Writes of up to 512 KiB, and reads of whole packs, passed no limit. Two failures of one pack threw
+its whole commit away. A burst of uploads began with 16 MiB, whatever that did to the lease.
+
+## Fix
+
+- The client counts the bytes of each body, and a call's timeout begins again while they move.
+- Buffers and proxies can hide progress. So the time for a size also doubles whenever it proves
+  short, up to 64 times, and halves when it proves ample (`crates/core/store/src/timeouts.rs`).
+- Writes of over 16 KiB and large reads pass concurrency limits of their own.
+- A side pack is sent again until it lands, and the others are kept.
+- A renewal that takes 400 ms longer beside uploads than alone marks the link as narrow
+  (`crates/core/store/src/limiter/link.rs`). Uploads then keep to that delay, one at a time if need
+  be, and commits cut packs of 1 MiB. Until a renewal has met a burst, it is held to 4 MiB or one pack.
+
+## Tests
+
+In `crates/core/store/tests/bucket/narrow.rs`, in virtual time:
+
+- `writes_land_however_narrow_the_link`: without the fix, 8 packs at 1 MiB/s did not land in twice
+  their time.
+- `whole_packs_are_copied_however_many_are_asked_for_at_once`: "timed out after 8.12s".
+- `uploads_leave_time_for_the_lease_on_a_link_that_keeps_their_order`: the gap between renewals passed
+  the term.
+- `a_transfer_that_is_seen_to_move_is_never_cut_off`, and for the real client
+  `the_bytes_of_writes_and_of_reads_count_as_progress`.
+
+The commit's part has `packs_are_small_once_an_upload_has_held_up_the_lease` and
+`a_draft_that_keeps_trying_stores_each_pack_once`.
+
+All five reproductions on real processes hold. 16 MiB at 1 MiB/s took 16.2 s, 120 machines at 5 MiB/s
+took 12 s, and four hosts at 3 MiB/s sent 96 MiB to store 64. Beside a suspend of 200 MiB at 4 MiB/s, no
+request for the neighbour was refused.
+
+## Cost
+
+A burst of large uploads takes a round trip or two longer to reach full speed. Packs that were cut for a narrow
+link take more reads at a cold wake. A transfer that is lost without a word is noticed later, if
+others of its size have just timed out. The first pack of a burst may still have 16 MiB, and holds up
+the lease once for as long as it takes.

@@ -1,0 +1,34 @@
+# L18. A cache disk that stalled cost running guests their state
+
+**State:** fixed
+
+## How it showed
+
+Each read and write of one host's cache was made to take 15 s. A few wakes stopped the whole host. It
+lost its lease, and a running machine that needed nothing of the cache went back to saved state.
+
+## Cause
+
+The threads that serve requests read and wrote the cache's file themselves.
+
+## Fix
+
+Only the cache's own threads touch the disk (`crates/core/chunks/src/cache/workers.rs`). A caller waits
+half a second for a batch, and then takes it for a miss. The disk is left alone until the late call has
+returned, and for up to 10 s more. Reads and writes are judged apart, and nothing that is on the disk is
+forgotten. Meanwhile chunks are cached in memory, as in H8. The check that the file is still there asks
+only what the kernel knows of the open file.
+
+Reading with `RWF_NOWAIT` on the caller's thread would be quicker. It was not used, because it may still
+start readahead, and wait for a place in a stalled device's queue.
+
+## Tests
+
+`a_disk_that_does_not_answer_costs_only_misses_and_only_while_that_lasts` got no answer when callers
+were made to wait for the disk as before. The reproduction on real processes now holds.
+
+## Cost
+
+Each batch of the cache costs a change of thread and a copy, and a host has ten more threads. A disk
+that stalls holds each caller up once, for half a second. A cache's directory that is renamed is no
+longer taken for deleted.
