@@ -216,6 +216,9 @@ impl Backend for Remote {
             } else if owned.starts_with("leases/") {
                 world.oracle().count("leases read");
             }
+            if world.unreadable_prefixes.lock().iter().any(|prefix| owned.starts_with(prefix)) {
+                return Err(StoreError::Unknown("it answered 500".into()));
+            }
             at_once(world.store.get(&owned, part))
         })
         .await

@@ -149,6 +149,8 @@ pub struct Shared {
     /// How many leases a listing leaves out. No store may do that, but no ownership rests on a
     /// listing, so this excuses only a 507 that overlooks the slots of a host that was left out.
     pub unlisted_lease_percent: Mutex<u64>,
+    /// The store fails every read of a key that begins with one of these. This excuses nothing.
+    pub unreadable_prefixes: Mutex<Vec<String>>,
     pub(crate) bucket_faults: Mutex<BTreeMap<u64, BucketFault>>,
     pub(crate) network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
     /// Is told of the next process that sends a write other than a lease.
@@ -214,6 +216,7 @@ impl World {
             store,
             throttle: Mutex::default(),
             unlisted_lease_percent: Mutex::default(),
+            unreadable_prefixes: Mutex::default(),
             bucket_faults: Mutex::default(),
             network_faults: Mutex::default(),
             next_writer: Mutex::default(),

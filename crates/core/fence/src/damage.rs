@@ -23,7 +23,7 @@ use crate::index::Intent;
 use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG};
 use crate::log::{Fenced, Log, Tail};
 use crate::record::{Birth, Record, Share, State, Tombstone};
-use crate::tuning::{CLAIM_ATTEMPTS, MAX_WARNINGS, WARN_INTERVAL};
+use crate::tuning::{CLAIM_ATTEMPTS, CONTROL_READS, MAX_WARNINGS, OBJECT_FAILURES, WARN_INTERVAL};
 use crate::{Fence, FenceError};
 
 /// A progress mark follows the entry with this index, and then each one with twice the index.
@@ -53,6 +53,33 @@ impl Fence {
         if warned.len() < MAX_WARNINGS && !warned.contains_key(key) {
             warned.insert(key.to_owned(), now);
             tracing::warn!(key, %why, "the bucket is damaged; `roost fsck` says what to do");
+        }
+    }
+
+    /// Does `reading`, of `what`. Gives None if the store keeps failing that while it serves other
+    /// reads, so that one object need not hold up work that has to get through many.
+    pub async fn unless_store_fails_it<T, F: Future<Output = Result<T, FenceError>>>(
+        &self,
+        what: impl std::fmt::Display,
+        class: Class,
+        reading: impl Fn() -> F,
+    ) -> Result<Option<T>, FenceError> {
+        let mut failures = 0;
+        loop {
+            let error = match reading().await {
+                Err(FenceError::Store(
+                    error @ (StoreError::Unknown(_) | StoreError::Unreachable(_)),
+                )) => error,
+                outcome => return outcome.map(Some),
+            };
+            for _ in 0..CONTROL_READS {
+                self.bucket.get(crate::fleet::KEY, Part::Whole, class).await?;
+            }
+            failures += 1;
+            if failures == OBJECT_FAILURES {
+                self.warn_of(&what.to_string(), error);
+                return Ok(None);
+            }
         }
     }
 

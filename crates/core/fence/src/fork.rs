@@ -16,6 +16,7 @@ use roost_types::{Kind, LogName, Name, Position};
 
 use crate::index::Intent;
 use crate::record::{Birth, Origin, Share, Snapshot};
+use crate::tuning::{LATE_PIN_INTERVAL, LATE_PIN_LOOKS};
 use crate::{Fence, FenceError};
 
 /// An open share, made by the entry at `id`, of a snapshot of what had its `birth` in `log`.
@@ -61,6 +62,25 @@ impl Fence {
         class: Class,
     ) -> Result<bool, FenceError> {
         self.bucket.put(&pin_key(origin, child, birth), Vec::new(), Condition::None, class).await?;
+        let is_open = self.is_open(origin, class).await?;
+        if !is_open {
+            self.env.spawn(self.clone().remove_late_pins(origin.clone()));
+        }
+        Ok(is_open)
+    }
+
+    /// Nobody may look at a closed share's pins again. But a late pin cannot simply be removed:
+    /// another attempt at the same birth may have come in time, and rely on it.
+    async fn remove_late_pins(self, origin: Origin) {
+        for _ in 0..LATE_PIN_LOOKS {
+            self.env.sleep(LATE_PIN_INTERVAL).await;
+            if self.is_pinned(&origin.parent, origin.share).await == Ok(false) {
+                return;
+            }
+        }
+    }
+
+    async fn is_open(&self, origin: &Origin, class: Class) -> Result<bool, FenceError> {
         if origin.parent.kind == Kind::Image {
             return self.image_lives(&origin.parent, origin.parent_birth, class).await;
         }

@@ -152,3 +152,13 @@ pub const MAX_QUEUED_DELETES: usize = 250_000;
 pub const WARN_INTERVAL: Duration = Duration::from_secs(600);
 /// It warns of at most this many objects in that time.
 pub const MAX_WARNINGS: usize = 100;
+/// A failure is put down to one object when reading it has failed this many times in a row.
+pub const OBJECT_FAILURES: u32 = 4;
+/// After each of those, this many reads of the fleet record must succeed. A store that fails calls
+/// at random hardly ever does both.
+pub const CONTROL_READS: u32 = 8;
+/// A pin that came too late is looked at this often, until its fork's birth has been aborted.
+pub const LATE_PIN_INTERVAL: Duration = Duration::from_secs(30);
+/// It is looked at this many times. A share that is still pinned then has a fork that lives, and
+/// whoever collects the share removes the pin.
+pub const LATE_PIN_LOOKS: u32 = 20;

@@ -22,4 +22,5 @@ mod second_claim;
 mod slow_bucket;
 mod syncing;
 mod tokens;
+mod unreadable;
 mod witnesses;

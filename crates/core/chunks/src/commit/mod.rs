@@ -77,6 +77,11 @@ impl Draft {
         Ok(Added { manifest, changed })
     }
 
+    /// Gives the draft up. Returns its side packs, which nothing will ever refer to.
+    pub async fn abandon(self) -> Vec<PackId> {
+        self.writer.abandon().await
+    }
+
     /// Waits until the side packs are durable. The entry's object must begin with these bytes.
     pub async fn finish(self) -> Result<(Vec<Bytes>, Staged), DraftError> {
         let chunks = self.writer.chunks.clone();

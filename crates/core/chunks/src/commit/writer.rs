@@ -37,6 +37,8 @@ pub(super) struct PackWriter {
     body: Vec<Bytes>,
     body_end: Offset,
     next_tag: u64,
+    /// The side packs that it has begun to write.
+    side_packs: Vec<PackId>,
     uploads: VecDeque<(Task, oneshot::Receiver<Result<(), StoreError>>)>,
     /// Once an upload has failed, manifests given out earlier may name a pack that is not there.
     failure: Option<StoreError>,
@@ -52,6 +54,7 @@ impl PackWriter {
             body: Vec::new(),
             body_end: Offset::default(),
             next_tag: chunks.0.env.random(),
+            side_packs: Vec::new(),
             uploads: VecDeque::new(),
             failure: None,
         }
@@ -67,6 +70,12 @@ impl PackWriter {
     pub async fn finish(mut self) -> Result<Vec<Bytes>, DraftError> {
         self.await_uploads(0).await?;
         Ok(self.body)
+    }
+
+    /// Waits for its uploads, which could otherwise land at any time, and names the side packs.
+    pub async fn abandon(mut self) -> Vec<PackId> {
+        drop(self.await_uploads(0).await);
+        self.side_packs
     }
 
     /// Puts chunks into the entry itself, and says how many are there before them.
@@ -100,6 +109,7 @@ impl PackWriter {
             };
             let _ = sender.send(outcome.map(drop));
         });
+        self.side_packs.push(id.clone());
         self.uploads.push_back((task, receiver));
         counter!("roost_chunks_side_packs_total").increment(1);
         Ok((id, frames))

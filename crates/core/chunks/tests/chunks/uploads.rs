@@ -63,3 +63,18 @@ fn packs_are_small_once_an_upload_has_held_up_the_lease() {
         assert_eq!((report.pages, report.problems), (4000, Vec::new()));
     });
 }
+
+#[test]
+fn a_draft_that_is_given_up_names_every_pack_that_it_has_stored() {
+    run(async {
+        let rig = Rig::new();
+        let host = rig.host();
+        let space = Space::open(&host, Manifest::default(), 1 << 12);
+        fill(&space, 0..1 << 12, 1);
+        rig.meter().write_time = Duration::from_millis(100);
+        let mut draft = Draft::new(&host, log("vole"), Position::default(), Class::Suspend);
+        draft.add(&space.freeze()).await.unwrap();
+        let named = BTreeSet::from_iter(draft.abandon().await.iter().map(|pack| pack.key()));
+        assert!(!named.is_empty() && rig.meter().sizes.keys().eq(&named));
+    });
+}

@@ -15,10 +15,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use roost_store::{Class, ETag};
+use roost_types::codec::DecodeError;
 use roost_types::{FleetFormat, HostName, IncarnationId};
 use tokio::sync::watch;
 
-use super::{FleetError, FleetRecord, LEASES_READ_AT_ONCE};
+use super::{FleetError, FleetRecord, KEY, LEASES_READ_AT_ONCE};
 use crate::lease::{Lease, LeaseState};
 use crate::{Fence, FenceError};
 
@@ -83,6 +84,14 @@ impl FleetMember {
         loop {
             match self.confirm_once().await {
                 Err(error) if error.is_transient() => self.fence.back_off(failures).await,
+                // Nobody can change the keys or the format of a record that is spoilt, so this host
+                // goes on by what it last read.
+                Err(FleetError::Fence(
+                    error @ FenceError::Unreadable { cause: DecodeError::Malformed(_), .. },
+                )) => {
+                    self.fence.warn_of(KEY, error);
+                    return Ok(());
+                }
                 outcome => return outcome,
             }
             failures += 1;

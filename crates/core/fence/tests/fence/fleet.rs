@@ -168,3 +168,12 @@ async fn an_entry_of_format_2_is_read_only_under_its_own_name_and_by_a_host_that
         assert!(matches!(read, Err(FenceError::Unreadable { .. })), "{read:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn junk_in_the_record_does_not_stop_a_host_that_has_joined() {
+    let store = MemoryBackend::default();
+    let (_, fence) = process(&store, 1, NEW);
+    let member = join(&fence, "k").await.unwrap();
+    store.put(KEY, vec!["junk".into()], Condition::None).await.unwrap();
+    assert_eq!(take_lease(&fence, &member).await.err(), None);
+}

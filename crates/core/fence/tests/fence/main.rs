@@ -486,3 +486,20 @@ async fn nothing_is_born_in_the_place_of_a_log_that_was_lost() {
     let again = host.log.claim_for_birth(None, |_| state(0), CLASS).await;
     assert!(matches!(again, Err(FenceError::Incomplete { .. })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_that_came_too_late_is_removed_once_its_fork_cannot_be_born() {
+    let [host] = hosts();
+    let (parent, position) = (LogName::machine(&"gone".parse().unwrap()), Position::default());
+    let origin = Origin { parent, parent_birth: position, share: position };
+    let pins = async || host.link.list("forks/", None).await.unwrap().objects.len();
+    let birth = Birth { position, nonce: 1 };
+    assert_eq!(host.fence.pin(&origin, &name(), birth, CLASS).await, Ok(false));
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(pins().await, 1);
+
+    let intent = Intent { log: LogName::machine(&name()), position };
+    host.fence.abort_birth(&intent, CLASS).await.unwrap();
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(pins().await, 0);
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roost_fence::FenceError;
-use roost_fence::lease::LeaseState;
+use roost_fence::lease::{LeaseState, LeaseVersion};
 use roost_gossip::Status;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
@@ -28,7 +28,7 @@ struct Discovery {
     introduced: BTreeMap<IncarnationId, Incarnation>,
     /// When this host first saw that each lease had ended.
     ended_since: BTreeMap<IncarnationId, Instant>,
-    /// The leases that could not be parsed. They have not ended, and they give no address.
+    /// The leases that could not be read or parsed. They have not ended, and they give no address.
     unreadable: BTreeSet<IncarnationId>,
 }
 
@@ -70,10 +70,8 @@ impl Discovery {
         let leases = local.membership.list_leases(self.class()).await?;
         // A listing is only a hint: each lease that it lacks is read before anyone is told.
         for unlisted in authors.into_iter().filter(|author| !leases.contains_key(author)) {
-            match local.fence.read_lease(unlisted, self.class()).await {
-                Ok(None) => gossip.retire(unlisted),
-                Ok(Some(_)) | Err(FenceError::Unreadable { .. }) => {}
-                Err(error) => return Err(error),
+            if matches!(self.read_lease(unlisted).await?, Some(None)) {
+                gossip.retire(unlisted);
             }
         }
         self.introduced.retain(|id, _| leases.contains_key(id) && !gossip.has_ended(*id));
@@ -93,6 +91,19 @@ impl Discovery {
         if self.local.gossip().is_caught_up() { Class::Background } else { Class::Waiting }
     }
 
+    /// A lease, which may be gone. None if it cannot be read though the bucket works.
+    async fn read_lease(
+        &self,
+        id: IncarnationId,
+    ) -> Result<Option<Option<LeaseVersion>>, FenceError> {
+        let (fence, class) = (&self.local.fence, self.class());
+        let read = || fence.read_lease(id, class);
+        match fence.unless_store_fails_it(format!("the lease {id}"), class, read).await {
+            Err(error) if error.is_damage() => Ok(None),
+            outcome => outcome,
+        }
+    }
+
     /// Reads some of the `unknown` leases and gives gossip their addresses. Returns whether there
     /// were no new ones to read.
     async fn introduce(&mut self, unknown: &[IncarnationId]) -> Result<bool, FenceError> {
@@ -102,13 +113,13 @@ impl Discovery {
         let is_settled = unread.iter().all(|id| self.unreadable.contains(id));
         unread.sort_by_cached_key(|id| (self.unreadable.contains(id), local.env.random()));
         unread.truncate(LEASE_READS_AT_ONCE);
-        let reads = unread.iter().map(|&&id| local.fence.read_lease(id, self.class()));
+        let reads = unread.iter().map(|&&id| self.read_lease(id));
         for (&id, lease) in unread.iter().zip(join_all(reads).await) {
-            if lease.as_ref().is_err_and(FenceError::is_damage) {
+            let Some(lease) = lease? else {
                 self.unreadable.insert(*id);
                 continue;
-            }
-            match lease?.map(|lease| lease.record) {
+            };
+            match lease.map(|lease| lease.record) {
                 Some(lease) if lease.state != LeaseState::Ended => {
                     drop(self.introduced.insert(*id, lease.incarnation))
                 }

@@ -133,9 +133,16 @@ impl Reconciler {
     }
 
     /// Serves the queue now, for a host that is not ready until this is done. It stops after
-    /// `limit` lookups, and returns how many it made. It fails if any of them did.
+    /// `limit` lookups, and returns how many it made. It fails if any of them did, unless the store
+    /// fails only that log.
     pub async fn drain(&self, limit: usize) -> Result<usize, FenceError> {
-        let lookups = self.admitted().take(limit).map(|it| self.serve(it, Class::Suspend));
+        let serve = |lookup: Lookup| async move {
+            let (fence, class) = (&self.local.fence, Class::Suspend);
+            let attempt = || self.reconcile(&lookup, class);
+            let outcome = fence.unless_store_fails_it(lookup.log.prefix(), class, attempt).await;
+            self.close(&lookup, outcome.map(drop))
+        };
+        let lookups = self.admitted().take(limit).map(serve);
         let outcomes: Vec<_> = lookups.buffer_unordered(LOOKUPS_AT_ONCE).collect().await;
         outcomes.into_iter().try_fold(0, |made, outcome| outcome.map(|()| made + 1))
     }
@@ -179,7 +186,11 @@ impl Reconciler {
 
     async fn serve(&self, lookup: Lookup, class: Class) -> Result<(), FenceError> {
         let outcome = self.reconcile(&lookup, class).await;
-        let was_open = self.queue.lock().open.remove(&lookup);
+        self.close(&lookup, outcome)
+    }
+
+    fn close(&self, lookup: &Lookup, outcome: Result<(), FenceError>) -> Result<(), FenceError> {
+        let was_open = self.queue.lock().open.remove(lookup);
         assert!(was_open, "only a lookup that was queued is served");
         // Trying again does not mend damage, and the fence has already logged it.
         outcome.or_else(|error| if error.is_damage() { Ok(()) } else { Err(error) })

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use roost_fence::FenceError;
 use roost_fence::index::{Intent, Shard};
 use roost_fence::shard_snapshot::{Digest, ShardSnapshot};
+use roost_store::Class;
 use roost_store::ETag;
 use roost_types::{Kind, LogName, Position, Row};
 
@@ -48,7 +49,9 @@ pub(super) async fn restore(
     let restore_shard = async |(shard, indexed): (Shard, Indexed<'_>)| {
         let count = indexed.0.len();
         if count >= MIN_SNAPSHOT_ROWS && indexed.rows_in_replica(local).count() < count * 3 / 4 {
-            let mut rows = local.fence.shard_snapshot(shard).await?.0;
+            let (what, read) = ("a shard's snapshot", || local.fence.shard_snapshot(shard));
+            let snapshot = local.fence.unless_store_fails_it(what, Class::Suspend, read).await?;
+            let mut rows = snapshot.map_or_else(Vec::new, |snapshot| snapshot.0);
             rows.retain(|row| indexed.confirms(row));
             // An owner's id is nearly half of a compressed row, unless the row before has the same.
             rows.sort_by_key(|row| row.machine().map(|machine| machine.owner));

@@ -30,23 +30,26 @@ pub async fn draft(
     class: Class,
 ) -> Result<(Vec<roost_chunks::Added>, Vec<Bytes>, roost_chunks::Staged), CommitError> {
     loop {
-        let attempt = async {
-            let log = writer.log().name().clone();
-            let mut draft =
-                Draft::new(&machines.host.parts.chunks, log, writer.last().next(), class)
-                    .keep_trying();
+        let (chunks, log) = (&machines.host.parts.chunks, writer.log().name().clone());
+        let mut draft = Draft::new(chunks, log, writer.last().next(), class).keep_trying();
+        let adding = async {
             let mut added = Vec::new();
             for frozen in spaces {
                 added.push(draft.add(frozen).await?);
             }
-            let (pack, staged) = draft.finish().await?;
-            Ok::<_, roost_chunks::DraftError>((added, pack, staged))
+            Ok::<_, roost_chunks::DraftError>(added)
         };
-        match attempt.await {
-            Err(error) if error.is_retryable() => {
-                machines.env.sleep(machines.env.jitter(RETRY_INTERVAL)).await
+        let error = match adding.await {
+            Ok(added) => {
+                let (pack, staged) = draft.finish().await?;
+                return Ok((added, pack, staged));
             }
-            outcome => return Ok(outcome?),
+            Err(error) => error,
+        };
+        machines.host.delete_queue.discard(draft.abandon().await);
+        if !error.is_retryable() {
+            return Err(error.into());
         }
+        machines.env.sleep(machines.env.jitter(RETRY_INTERVAL)).await;
     }
 }

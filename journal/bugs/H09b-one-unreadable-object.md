@@ -1,0 +1,35 @@
+# H9b. One object that could not be read stopped hosts
+
+**State:** partly fixed
+
+## How it showed
+
+The store answered 500 to every read of one machine's entries. After a restart of the whole fleet, no
+host became healthy. With junk in `fleet.json`, a running host exited when it next needed a lease.
+
+## Cause
+
+A rebuild of the replica began again after any failed read, since it took each for an outage. Reading
+the leases and the shards' snapshots did the same. A running host treated a spoilt fleet record as a
+refusal.
+
+## Fix
+
+`Fence::unless_store_fails_it` tells the two apart. If a read fails four times in a row, and eight
+reads of the fleet record succeed after each, the host warns of that object and goes on, as it does for
+damage. Later scans try it again. A host that has joined goes by the fleet record that it last read
+while the record is junk, since nobody can change its keys or its format then.
+
+What is left: a host cannot start without `fleet.json`, and cannot take a new lease while the store
+fails every read of it. It cannot know then whether its key or its format is still the fleet's.
+
+## Tests
+
+`one_entry_or_lease_that_the_store_fails_keeps_no_host_from_becoming_ready` found no host ready after
+30 s without the fix, and `junk_in_the_record_does_not_stop_a_host_that_has_joined` got a refusal. The
+reproduction on real processes now holds.
+
+## Cost
+
+A rebuild that meets such an object takes about a second longer. Its machine is missing from lists until
+it can be read.
