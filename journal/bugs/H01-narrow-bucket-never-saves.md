@@ -24,6 +24,8 @@ its whole commit away. A burst of uploads began with 16 MiB, whatever that did t
 - A renewal that takes 400 ms longer beside uploads than alone marks the link as narrow
   (`crates/core/store/src/limiter/link.rs`). Uploads then keep to that delay, one at a time if need
   be, and commits cut packs of 1 MiB. Until a renewal has met a burst, it is held to 4 MiB or one pack.
+- That alone still lost the lease at 2 MiB/s, to the first pack. So if no upload has lately been quick,
+  a commit of over 4 MiB first sends 1 MiB alone. If that is slow, the link counts as narrow.
 
 ## Tests
 
@@ -37,7 +39,8 @@ In `crates/core/store/tests/bucket/narrow.rs`, in virtual time:
 - `a_transfer_that_is_seen_to_move_is_never_cut_off`, and for the real client
   `the_bytes_of_writes_and_of_reads_count_as_progress`.
 
-The commit's part has `packs_are_small_once_an_upload_has_held_up_the_lease` and
+The commit's part has `packs_are_small_once_an_upload_has_held_up_the_lease`,
+`one_small_pack_goes_ahead_to_find_out_whether_the_link_is_narrow` and
 `a_draft_that_keeps_trying_stores_each_pack_once`.
 
 All five reproductions on real processes hold. 16 MiB at 1 MiB/s took 16.2 s, 120 machines at 5 MiB/s
@@ -48,5 +51,5 @@ request for the neighbour was refused.
 
 A burst of large uploads takes a round trip or two longer to reach full speed. Packs that were cut for a narrow
 link take more reads at a cold wake. A transfer that is lost without a word is noticed later, if
-others of its size have just timed out. The first pack of a burst may still have 16 MiB, and holds up
-the lease once for as long as it takes.
+others of its size have just timed out. A link that turns narrow just after it was quick may still be
+given large packs, each of which holds up the lease for as long as it takes.

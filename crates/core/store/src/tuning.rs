@@ -128,8 +128,8 @@ pub const UNTRIED_LINK_BYTES: u64 = 4 << 20;
 pub const NARROW_LINK_OBJECT_BYTES: u64 = TRANSFERS.min;
 /// A link is no longer narrow once it carries this much within its target.
 pub const WIDE_LINK_BYTES: u64 = 8 << 20;
-/// Nor is it at the next burst, if it has held up no renewal for this long.
-pub const NARROW_LASTS: Duration = Duration::from_secs(300);
+/// For how long a link that has been seen to be narrow, or quick, is taken to stay so.
+pub const LINK_VERDICT_LASTS: Duration = Duration::from_secs(300);
 
 // The fixed limits on speculative work.
 

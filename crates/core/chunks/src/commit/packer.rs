@@ -33,7 +33,7 @@ impl<'a> Packer<'a> {
         let (pushed, released, batch) = Default::default();
         let (least, most) = (SIDE_PACK_CHUNKS.into(), MAX_PACK_CHUNKS.into());
         let capacity = (space_pages / BULK_WRITE_ONE_IN).clamp(least, most) as usize;
-        let (layout, max_for_link) = (old.clone(), writer.max_pack_chunks());
+        let (layout, max_for_link) = (old.clone(), writer.max_pack_chunks(0));
         Self { writer, layout, pushed, released, open: 0, batch, capacity, max_for_link }
     }
 
@@ -43,7 +43,7 @@ impl<'a> Packer<'a> {
         if expected > self.capacity {
             self.capacity = self.capacity.min(LONG_READ_CHUNKS as usize);
         }
-        self.max_for_link = self.writer.max_pack_chunks();
+        self.max_for_link = self.writer.max_pack_chunks(expected);
         self.batch.pages.reserve_exact(expected.min(self.capacity).min(self.max_for_link));
     }
 

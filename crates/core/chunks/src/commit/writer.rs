@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use crate::cache::Segment;
 use crate::frames::{self, Frames, Offset};
 use crate::hash::Hash;
+use crate::pack::SIDE_PACK_CHUNKS;
 use crate::tuning::PARALLEL_PACKS;
 use crate::{Chunks, DraftError, PackId, Page};
 
@@ -36,6 +37,8 @@ pub(super) struct PackWriter {
     pub keeps_trying: bool,
     body: Vec<Bytes>,
     body_end: Offset,
+    /// Whether the next side pack tests the link, so that the others must wait for its outcome.
+    is_testing_link: bool,
     next_tag: u64,
     /// The side packs that it has begun to write.
     side_packs: Vec<PackId>,
@@ -51,6 +54,7 @@ impl PackWriter {
             entry,
             class,
             keeps_trying: false,
+            is_testing_link: false,
             body: Vec::new(),
             body_end: Offset::default(),
             next_tag: chunks.0.env.random(),
@@ -60,9 +64,13 @@ impl PackWriter {
         }
     }
 
-    /// The most chunks that a pack should have for the link's sake, as things stand.
-    pub fn max_pack_chunks(&self) -> usize {
-        let max_bytes = self.chunks.0.bucket.limiter().max_upload_bytes();
+    /// The most chunks that the next pack should have for the link's sake, out of those `expected`.
+    pub fn max_pack_chunks(&mut self, expected: usize) -> usize {
+        let limiter = self.chunks.0.bucket.limiter();
+        let is_first_of_much = self.side_packs.is_empty() && expected > SIDE_PACK_CHUNKS as usize;
+        let test_bytes = is_first_of_much.then(|| limiter.test_upload_bytes()).flatten();
+        self.is_testing_link = test_bytes.is_some();
+        let max_bytes = test_bytes.or_else(|| limiter.max_upload_bytes());
         max_bytes.map_or(usize::MAX, |bytes| bytes as usize / PAGE_BYTES)
     }
 
@@ -112,6 +120,9 @@ impl PackWriter {
         self.side_packs.push(id.clone());
         self.uploads.push_back((task, receiver));
         counter!("roost_chunks_side_packs_total").increment(1);
+        if self.is_testing_link {
+            self.await_uploads(0).await?;
+        }
         Ok((id, frames))
     }
 

@@ -65,6 +65,24 @@ fn packs_are_small_once_an_upload_has_held_up_the_lease() {
 }
 
 #[test]
+fn one_small_pack_goes_ahead_to_find_out_whether_the_link_is_narrow() {
+    for (write_ms, is_narrow) in [(50, false), (600, true)] {
+        run(async {
+            let mut rig = Rig::new();
+            rig.bucket.put("lease", Vec::new(), Condition::None, Class::Lease).await.unwrap();
+            rig.env.sleep(Duration::from_millis(10)).await;
+            rig.meter().write_time = Duration::from_millis(write_ms);
+            let host = rig.host();
+            let space = Space::open(&host, Manifest::default(), 1 << 18);
+            fill(&space, 0..3000, 1);
+            rig.commit(&host, "vole", &space).await;
+            let largest = *rig.meter().sizes.values().max().unwrap();
+            assert_eq!(largest < 1100 << 10, is_narrow, "{largest}");
+        });
+    }
+}
+
+#[test]
 fn a_draft_that_is_given_up_names_every_pack_that_it_has_stored() {
     run(async {
         let rig = Rig::new();

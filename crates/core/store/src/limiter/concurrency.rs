@@ -110,9 +110,8 @@ impl ConcurrencyLimit {
         self.admit();
     }
 
-    /// Whether this work has been seen to hold up the lease.
-    pub fn is_link_narrow(&self) -> bool {
-        self.link.is_narrow()
+    pub fn link(&self) -> &Link {
+        &self.link
     }
 
     /// Whether nothing is queued, and work has lately ended well within its target.
@@ -185,6 +184,9 @@ impl ConcurrencyLimit {
             self.throughput
                 .record(weight, now - started.max(self.last_completed.unwrap_or(started)));
             if weight > 0 {
+                let was_alone =
+                    self.queue.admitted().count == 1 && self.last_completed <= Some(started);
+                self.link.record_upload(weight, now - started, was_alone, now);
                 self.adapt(weight, now - started);
             }
         }

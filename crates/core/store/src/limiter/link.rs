@@ -8,7 +8,7 @@ use std::time::Duration;
 use roost_types::Instant;
 
 use super::concurrency::moving_average;
-use crate::tuning::{MAX_LEASE_DELAY, NARROW_LASTS};
+use crate::tuning::{LINK_VERDICT_LASTS, MAX_LEASE_DELAY, NARROW_LINK_OBJECT_BYTES};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Verdict {
@@ -30,6 +30,8 @@ pub(super) struct Link {
     verdict: Verdict,
     /// The moving average of a renewal's latency while nothing is being uploaded.
     idle_latency: Option<Duration>,
+    /// When an upload last ended within the tolerable latency.
+    quick_upload_at: Option<Instant>,
 }
 
 impl Link {
@@ -60,6 +62,25 @@ impl Link {
         }
     }
 
+    /// Whether a lease is kept over it, and no upload has lately shown what it carries.
+    pub fn needs_test(&self, now: Instant) -> bool {
+        let is_known = self.quick_upload_at.is_some_and(|at| now - at < LINK_VERDICT_LASTS);
+        self.verdict != Verdict::Unshared && !self.is_narrow() && !is_known
+    }
+
+    /// Records how long an upload took. If one small pack alone is slow where renewals are quick, a
+    /// large one might hold them up for longer than a lease lasts.
+    pub fn record_upload(&mut self, bytes: u64, latency: Duration, was_alone: bool, now: Instant) {
+        if latency <= self.tolerable_latency() {
+            self.quick_upload_at = Some(now);
+        } else if was_alone
+            && bytes <= 2 * NARROW_LINK_OBJECT_BYTES
+            && self.idle_latency.is_some_and(|idle| idle < MAX_LEASE_DELAY)
+        {
+            self.verdict = Verdict::Narrow { seen: now };
+        }
+    }
+
     /// Records that the link has carried much, and quickly.
     pub fn record_wide(&mut self) {
         if self.is_narrow() {
@@ -71,7 +92,7 @@ impl Link {
     pub fn begin_burst(&mut self, now: Instant) {
         match self.verdict {
             Verdict::Unshared => {}
-            Verdict::Narrow { seen } if now - seen < NARROW_LASTS => {}
+            Verdict::Narrow { seen } if now - seen < LINK_VERDICT_LASTS => {}
             _ => self.verdict = Verdict::Untried,
         }
     }

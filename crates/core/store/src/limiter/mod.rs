@@ -145,8 +145,14 @@ impl Limiter {
 
     /// How large an object should be at most, while larger ones would hold up the lease.
     pub fn max_upload_bytes(&self) -> Option<u64> {
-        let is_narrow = self.0.state.lock().work[Work::Upload as usize].is_link_narrow();
+        let is_narrow = self.0.state.lock().work[Work::Upload as usize].link().is_narrow();
         is_narrow.then_some(NARROW_LINK_OBJECT_BYTES)
+    }
+
+    /// The size of an object to write alone before any large one, if nothing is known of the link.
+    pub fn test_upload_bytes(&self) -> Option<u64> {
+        let (state, now) = self.lock();
+        state.work[Work::Upload as usize].link().needs_test(now).then_some(NARROW_LINK_OBJECT_BYTES)
     }
 
     /// Waits until work that a request needs may start. Fails at once if the wait would be too
