@@ -9,14 +9,14 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, select_ok};
 use roost_types::{Env, Instant};
 
+use crate::call::Call;
 use crate::clock::Clock;
 use crate::health::{Health, Outage};
 use crate::meters::{Meters, Operation};
-use crate::timeouts::{Allowances, usual_allowance};
+use crate::timeouts::Allowances;
 use crate::tuning::{
-    LEASE_CALL_TIMEOUT, MAX_BACKGROUND_WAIT, MAX_FAILURES, MAX_HEDGED_WRITE_BYTES,
-    MAX_REQUEST_WAIT, MIN_PROGRESS_BYTES, READ_TIMEOUT, RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES,
-    TINY_CALL_BYTES,
+    LEASE_CALL_TIMEOUT, MAX_FAILURES, MAX_HEDGED_WRITE_BYTES, MIN_PROGRESS_BYTES, READ_TIMEOUT,
+    RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES,
 };
 use crate::{
     Backend, Class, Condition, ETag, Limiter, Listed, MAX_PAGE_OBJECTS, Object, Page, Part,
@@ -42,66 +42,6 @@ pub struct Bucket {
     lease_latency_nanos: Arc<AtomicU64>,
     /// Of reads, and of writes.
     allowances: Arc<[Allowances; 2]>,
-}
-
-#[derive(Clone, Copy)]
-struct Call<'a> {
-    operation: Operation,
-    class: Class,
-    /// How much it will move, if that is known.
-    size_bytes: u64,
-    /// Shows how far a streamed read has got.
-    received: Option<&'a PartialBody>,
-    /// Shows how far any other call has got, if that can be seen.
-    progress: Option<&'a Progress>,
-    /// Whether it may be sent again after an attempt that had no clear answer.
-    is_repeatable: bool,
-}
-
-impl<'a> Call<'a> {
-    fn new(operation: Operation, class: Class, size_bytes: u64) -> Self {
-        let is_repeatable = operation != Operation::Put;
-        Self { operation, class, size_bytes, received: None, progress: None, is_repeatable }
-    }
-
-    fn counted_in(self, progress: &'a Progress) -> Self {
-        Self { progress: Some(progress), ..self }
-    }
-
-    fn progress_bytes(self) -> u64 {
-        self.received.map_or(0, PartialBody::bytes) + self.progress.map_or(0, Progress::bytes)
-    }
-
-    /// Whether it takes a while on a narrow link, and cannot resume if it is cut off.
-    fn is_transfer(self) -> bool {
-        self.size_bytes > TINY_CALL_BYTES && self.received.is_none() && self.class != Class::Lease
-    }
-
-    /// The concurrency limit that it waits for, if any.
-    fn work(self) -> Option<Work> {
-        match (self.operation, self.size_bytes > SMALL_CALL_BYTES) {
-            _ if !self.is_transfer() => None,
-            (Operation::Put, true) => Some(Work::Upload),
-            (Operation::Put, false) => Some(Work::SmallUpload),
-            (_, is_large) => is_large.then_some(Work::Download),
-        }
-    }
-
-    /// For how long it may queue and be retried. An attempt in flight is not cut short by this.
-    fn max_wait(self) -> Duration {
-        match self.class {
-            Class::Lease | Class::Waiting => MAX_REQUEST_WAIT,
-            Class::Suspend | Class::Background => MAX_BACKGROUND_WAIT,
-        }
-    }
-
-    fn timeout(self, failures: u32, doublings: u32) -> Duration {
-        let base = match self.operation {
-            Operation::Get | Operation::List => READ_TIMEOUT,
-            Operation::Put | Operation::Delete => 2 * READ_TIMEOUT,
-        };
-        base * (1 << failures) + usual_allowance(self.size_bytes) * (1 << doublings)
-    }
 }
 
 type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;

@@ -6,6 +6,7 @@
 
 mod backend;
 mod bucket;
+mod call;
 mod clock;
 mod conditions;
 mod health;

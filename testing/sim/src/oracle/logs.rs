@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use roost_chunks::PackId;
 use roost_fence::lease::LeaseState;
+use roost_fence::listing::is_mark;
 use roost_fence::record::{Machine, Record, State};
 use roost_types::{Kind, LogName, Name, OnTimeout};
 
@@ -105,6 +106,11 @@ impl Oracle {
                 Some(is_counted_on) => *is_counted_on = true,
                 None => self.report("bucket-sound", format!("{entry} needs {pack}, which is gone")),
             }
+        }
+        // The side packs of attempts that came to nothing must be collected too.
+        let side_packs = entry.clone()..=PackId { side: Some(u64::MAX), ..entry.clone() };
+        for (pack, is_due) in self.objects.range_mut(side_packs) {
+            *is_due |= !is_mark(pack);
         }
         let born = last.as_ref().and_then(Record::birth);
         let is_same_life = born.is_none() || !is_alive || born == record.birth();
@@ -214,8 +220,8 @@ impl Oracle {
         }
     }
 
-    /// Objects that were once of use and are no longer, but are still there. What a writer left
-    /// that had already lost its log may leak, and so may what a living fork has pinned.
+    /// Objects that are of no use, but are still there. What landed after its position in the log
+    /// had been taken may leak, and so may what a living fork has pinned.
     pub fn garbage(&self) -> Vec<PackId> {
         let origins =
             self.living(Kind::Machine).filter_map(|(_, it)| it.machine()?.origin.as_ref());

@@ -92,7 +92,7 @@ pub struct Oracle {
     /// The entries that extended each log, in order.
     logs: BTreeMap<LogName, Vec<logs::Commit>>,
     commits: u64,
-    /// The logs' objects that exist, and whether a committed record ever counted on each.
+    /// The logs' objects that exist, and whether each was there when its entry was committed.
     objects: BTreeMap<PackId, bool>,
     chunks_read: BTreeSet<LogName>,
     epoch_states: BTreeMap<(Name, Epoch), epoch_state::EpochState>,
