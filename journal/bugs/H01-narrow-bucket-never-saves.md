@@ -26,6 +26,8 @@ its whole commit away. A burst of uploads began with 16 MiB, whatever that did t
   be, and commits cut packs of 1 MiB. Until a renewal has met a burst, it is held to 4 MiB or one pack.
 - That alone still lost the lease at 2 MiB/s, to the first pack. So if no upload has lately been quick,
   a commit of over 4 MiB first sends 1 MiB alone. If that is slow, the link counts as narrow.
+- A bucket that has only become slow also makes renewals late, and would be sent 1 MiB at a time for
+  ever. So after 4 s of late renewals, uploads pause until one has been timed alone.
 
 ## Tests
 
@@ -36,7 +38,8 @@ In `crates/core/store/tests/bucket/narrow.rs`, in virtual time:
 - `whole_packs_are_copied_however_many_are_asked_for_at_once`: "timed out after 8.12s".
 - `uploads_leave_time_for_the_lease_on_a_link_that_keeps_their_order`: the gap between renewals passed
   the term.
-- `a_transfer_that_is_seen_to_move_is_never_cut_off`, and for the real client
+- `a_bucket_that_has_only_become_slow_is_soon_sent_much_at_once_again` guards the fix itself.
+- `a_transfer_that_is_seen_to_move_is_never_cut_off`: "timed out after 7.096s". The real client has
   `the_bytes_of_writes_and_of_reads_count_as_progress`.
 
 The commit's part has `packs_are_small_once_an_upload_has_held_up_the_lease`,
@@ -49,7 +52,8 @@ request for the neighbour was refused.
 
 ## Cost
 
-A burst of large uploads takes a round trip or two longer to reach full speed. Packs that were cut for a narrow
+A burst of large uploads takes a round trip or two longer to reach full speed. On a bucket that
+suddenly takes seconds for every call, many saves at once take longer than they did. Packs that were cut for a narrow
 link take more reads at a cold wake. A transfer that is lost without a word is noticed later, if
 others of its size have just timed out. A link that turns narrow just after it was quick may still be
 given large packs, each of which holds up the lease for as long as it takes.

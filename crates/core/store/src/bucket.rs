@@ -375,6 +375,10 @@ impl Bucket {
         }
         let outcome = self.env.timeout_at(sent + LEASE_CALL_TIMEOUT, attempt).await;
         let outcome = outcome.unwrap_or_else(|_| late(LEASE_CALL_TIMEOUT));
+        if operation == Operation::Put && outcome.is_ok() {
+            let (limiter, now) = (self.limiter.clone(), self.env.now());
+            self.env.spawn(async move { limiter.record_renewal(sent, now, true) });
+        }
         self.learn_from_lease(operation, outcome.is_ok(), sent);
         outcome
     }
@@ -396,10 +400,10 @@ impl Bucket {
         if call.class == Class::Lease {
             self.outage.record(error);
         }
-        if (call.operation, call.class) == (Operation::Put, Class::Lease) {
-            self.limiter.record_renewal(sent, now);
-        }
         let is_silence = matches!(error, Some(StoreError::Unknown(_) | StoreError::Unreachable(_)));
+        if (call.operation, call.class) == (Operation::Put, Class::Lease) {
+            self.limiter.record_renewal(sent, now, !is_silence);
+        }
         self.limiter.record_answer(!is_silence);
         match (call.operation, error) {
             (Operation::Put, None) if call.class == Class::Lease => {

@@ -122,6 +122,8 @@ const _: () = assert!(is_shorter(TRANSFERS.target, READ_TIMEOUT));
 
 /// A link is narrow if uploads add more than this to a renewal of the lease.
 pub const MAX_LEASE_DELAY: Duration = fraction(SLOW_CALL, 2, 5);
+/// When renewals have been late for half this long, uploads pause for up to this long.
+pub const MAX_UPLOAD_PAUSE: Duration = MAX_REQUEST_WAIT;
 /// A host that keeps a lease begins each burst of uploads with this limit.
 pub const UNTRIED_LINK_BYTES: u64 = 4 << 20;
 /// Over a narrow link, whoever can choose writes objects no larger than this.

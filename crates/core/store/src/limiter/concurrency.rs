@@ -104,9 +104,20 @@ impl ConcurrencyLimit {
     }
 
     /// Learns from a renewal of the lease that was sent at `sent`, and has lasted until `ended`.
-    pub fn record_renewal(&mut self, sent: Instant, ended: Instant) {
+    /// Returns whether that begins a pause, which the caller must end in time.
+    pub fn record_renewal(&mut self, sent: Instant, ended: Instant, is_answered: bool) -> bool {
         let met_work = self.queue.admitted().count > 0 || self.last_completed > Some(sent);
-        self.link.record_renewal(ended - sent, met_work, ended);
+        let was_paused = self.link.is_paused();
+        match is_answered {
+            true => self.link.record_renewal(ended - sent, met_work, ended),
+            false => self.link.record_silence(ended - sent, met_work, ended),
+        }
+        self.admit();
+        self.link.is_paused() && !was_paused
+    }
+
+    pub fn end_pause(&mut self) {
+        self.link.end_pause();
         self.admit();
     }
 
@@ -203,6 +214,7 @@ impl ConcurrencyLimit {
     fn admit(&mut self) {
         let gives_way = self.link.is_untried() || self.link.is_narrow();
         let has_room = |load: Load, next: u64| match gives_way {
+            _ if self.link.is_paused() => false,
             true => load.count == 0 || (load.weight + next) as f64 <= self.limit,
             false => load.count < MIN_ADMITTED || (load.weight as f64) < self.limit,
         };

@@ -2,13 +2,17 @@
 //!
 //! A link with a deep queue carries bytes in order of arrival, so a renewal waits behind whatever
 //! the host has sent before it. That shows as a renewal that takes longer beside uploads than alone.
+//! A bucket that has merely become slow looks the same. So if renewals stay late, uploads pause
+//! until one has been timed alone.
 
 use std::time::Duration;
 
 use roost_types::Instant;
 
 use super::concurrency::moving_average;
-use crate::tuning::{LINK_VERDICT_LASTS, MAX_LEASE_DELAY, NARROW_LINK_OBJECT_BYTES};
+use crate::tuning::{
+    LINK_VERDICT_LASTS, MAX_LEASE_DELAY, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES,
+};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Verdict {
@@ -32,6 +36,9 @@ pub(super) struct Link {
     idle_latency: Option<Duration>,
     /// When an upload last ended within the tolerable latency.
     quick_upload_at: Option<Instant>,
+    /// Since when every renewal that was answered has been late beside uploads.
+    late_since: Option<Instant>,
+    is_paused: bool,
 }
 
 impl Link {
@@ -45,20 +52,42 @@ impl Link {
 
     /// The longest that a call should take beside uploads.
     pub fn tolerable_latency(&self) -> Duration {
-        self.idle_latency.unwrap_or_default() + MAX_LEASE_DELAY
+        let idle = self.idle_latency.unwrap_or_default();
+        idle + MAX_LEASE_DELAY.max(idle / 2)
     }
 
-    /// Records how long a renewal took, or had taken when it was found to be late.
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    pub fn end_pause(&mut self) {
+        (self.is_paused, self.late_since) = (false, None);
+    }
+
+    /// Records a renewal that has had no answer after `latency`.
+    pub fn record_silence(&mut self, latency: Duration, met_uploads: bool, now: Instant) {
+        if met_uploads && latency > self.tolerable_latency() {
+            self.verdict = Verdict::Narrow { seen: now };
+        }
+    }
+
+    /// Records how long a renewal took.
     pub fn record_renewal(&mut self, latency: Duration, met_uploads: bool, now: Instant) {
         if !met_uploads {
-            self.idle_latency = Some(moving_average(self.idle_latency.unwrap_or(latency), latency));
+            let before = self.idle_latency.filter(|_| !self.is_paused).unwrap_or(latency);
+            self.idle_latency = Some(moving_average(before, latency));
+            self.end_pause();
             if self.verdict == Verdict::Unshared {
                 self.verdict = Verdict::Untried;
             }
         } else if latency > self.tolerable_latency() {
             self.verdict = Verdict::Narrow { seen: now };
-        } else if !self.is_narrow() {
-            self.verdict = Verdict::Clear;
+            self.is_paused |= now - *self.late_since.get_or_insert(now) > MAX_UPLOAD_PAUSE / 2;
+        } else {
+            self.late_since = None;
+            if !self.is_narrow() {
+                self.verdict = Verdict::Clear;
+            }
         }
     }
 

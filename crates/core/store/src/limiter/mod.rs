@@ -34,8 +34,8 @@ use self::concurrency::{Baseline, ConcurrencyLimit};
 pub use self::queue::Class;
 use self::queue::Priority;
 use crate::tuning::{
-    MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, NARROW_LINK_OBJECT_BYTES, OVERLOAD_LASTS,
-    RATE_INTERVAL, TAKEOVERS, TRANSFERS, WAKES,
+    MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES,
+    OVERLOAD_LASTS, RATE_INTERVAL, TAKEOVERS, TRANSFERS, WAKES,
 };
 
 /// A kind of work that is admitted whole. Each has its own adaptive concurrency limit.
@@ -250,11 +250,16 @@ impl Limiter {
         state.work.iter_mut().for_each(|limit| limit.scale_target(reads.max(writes)));
     }
 
-    /// Records that a renewal of the lease was sent at `sent`, and had no answer before `ended`.
-    pub(crate) fn record_renewal(&self, sent: Instant, ended: Instant) {
-        let mut state = self.0.state.lock();
+    /// Records a renewal of the lease that was sent at `sent`, as it stood at `ended`.
+    pub(crate) fn record_renewal(&self, sent: Instant, ended: Instant, is_answered: bool) {
         for work in [Work::Upload, Work::SmallUpload] {
-            state.work[work as usize].record_renewal(sent, ended);
+            if self.0.state.lock().work[work as usize].record_renewal(sent, ended, is_answered) {
+                let limiter = self.clone();
+                self.0.env.spawn(async move {
+                    limiter.0.env.sleep(MAX_UPLOAD_PAUSE).await;
+                    limiter.0.state.lock().work[work as usize].end_pause();
+                });
+            }
         }
     }
 

@@ -26,6 +26,8 @@ struct Narrow {
     /// Transfers take turns by pieces of this size.
     piece_bytes: usize,
     free_at: Arc<Mutex<Instant>>,
+    /// What every call takes besides, however small.
+    delay: Arc<Mutex<Duration>>,
     shows_progress: bool,
     progress: Progress,
 }
@@ -33,8 +35,8 @@ struct Narrow {
 impl Narrow {
     fn new(bytes_per_s: usize, piece_bytes: usize) -> Self {
         let env = Env::new(TokioTimeRuntime::seeded(1));
-        let (objects, free_at, shows_progress, progress) = Default::default();
-        Self { env, objects, bytes_per_s, piece_bytes, free_at, shows_progress, progress }
+        let (objects, free_at, delay, shows_progress, progress) = Default::default();
+        Self { env, objects, bytes_per_s, piece_bytes, free_at, delay, shows_progress, progress }
     }
 
     fn bucket(self) -> (Env, MemoryBackend, Bucket) {
@@ -53,7 +55,8 @@ impl Narrow {
             self.env.sleep_until(through_at).await;
             self.progress.add(piece);
         }
-        self.env.sleep(ms(30)).await;
+        let delay = *self.delay.lock();
+        self.env.sleep(ms(30) + delay).await;
     }
 }
 
@@ -155,4 +158,28 @@ async fn a_transfer_that_is_seen_to_move_is_never_cut_off() {
     bucket.put("pack", pack, Condition::Absent, Class::Suspend).await.unwrap();
     bucket.get("pack", Part::Suffix(5 << 20), Class::Waiting).await.unwrap();
     assert!(env.now() - began < Duration::from_secs(2 * 256 + 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_has_only_become_slow_is_soon_sent_much_at_once_again() {
+    let link = Narrow::new(1000 * MIB, 32 << 10);
+    let delay = link.delay.clone();
+    let (env, _, bucket) = link.bucket();
+    let keep_lease = async {
+        loop {
+            let sent = env.now();
+            drop(bucket.put("lease", vec!["l".into()], Condition::None, Class::Lease).await);
+            env.sleep_until(sent + ms(700)).await;
+        }
+    };
+    let save = async {
+        env.sleep(ms(2000)).await;
+        *delay.lock() = ms(2000);
+        write_all(&bucket, 500, 400 << 10).await;
+    };
+    tokio::select! {
+        biased;
+        () = keep_lease => {}
+        outcome = env.timeout(ms(60_000), save) => assert!(outcome.is_ok()),
+    }
 }
