@@ -47,7 +47,7 @@ The commit's part has `packs_are_small_once_an_upload_has_held_up_the_lease`,
 `a_draft_that_keeps_trying_stores_each_pack_once`.
 
 All five reproductions on real processes hold. 16 MiB at 1 MiB/s took 16.2 s, 120 machines at 5 MiB/s
-took 12 s, and four hosts at 3 MiB/s sent 96 MiB to store 64. Beside a suspend of 200 MiB at 4 MiB/s, no
+took 11 s, and four hosts at 3 MiB/s sent no byte twice. Beside a suspend of 200 MiB at 4, 2 or 1 MiB/s, no
 request for the neighbour was refused.
 
 ## Cost
