@@ -31,7 +31,9 @@ stopped answering; see [flushing-memory.md](../decisions/flushing-memory.md).
 **What is left.** Expiry is a commit too. If the bucket takes no commit while the host's lease is live, as in
 an outage that it rides out, and the host crashes before one lands, the memory is older by as long as that
 lasted. To hold answers back instead, as for a late root disk, would stop every running Linux machine 20 to
-55 s into an outage, against `ride-out`.
+55 s into an outage, against `ride-out`. Holding them back only while renewals succeed would narrow this to
+outages, and has not been tried. `old_memory_is_not_resumed_after_a_crash_that_ends_a_time_without_commits`
+shows it, and is expected to fail.
 
 ## Tests
 

@@ -117,6 +117,23 @@ fn memory_that_cannot_be_saved_again_is_not_resumed_after_a_minute_or_an_acknowl
     }
 }
 
+/// This is a known issue: memory expires by a commit, and answers do not wait for that.
+#[test]
+#[should_panic(expected = "memory of over a minute ago was resumed")]
+fn old_memory_is_not_resumed_after_a_crash_that_ends_a_time_without_commits() {
+    scenario_times(1, fleet(), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+        let (owner, _) = owner_and_others(world, name);
+        let refused = bucket(Some(&owner), Symptom::Refused);
+        let _refused = world.break_bucket(BucketFault { spares_leases: true, ..refused });
+        world.pass_ms(70_000).await;
+        let has_answered = count(world, name).await.is_ok();
+        let is_resumed = outlives_its_host(world, name).await;
+        assert!(!(has_answered && is_resumed), "memory of over a minute ago was resumed");
+    });
+}
+
 #[test]
 fn a_machine_whose_volume_is_busy_is_not_paused_until_that_is_quiet() {
     scenario(fleet(), async |world| {
