@@ -115,7 +115,7 @@ fn fenced_garbage(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<Pac
 
 /// The objects after `birth` and up to the entry at `last` that are neither `kept` nor fence
 /// entries.
-fn unneeded(
+pub(crate) fn unneeded(
     objects: &[PackId],
     birth: Position,
     last: Position,
@@ -146,7 +146,7 @@ pub struct Collected {
 }
 
 impl Fence {
-    async fn delete(&self, packs: &[PackId]) -> Result<(), FenceError> {
+    pub(crate) async fn delete(&self, packs: &[PackId]) -> Result<(), FenceError> {
         for batch in packs.chunks(DELETE_BATCH) {
             let keys: Vec<_> = batch.iter().map(PackId::key).collect();
             self.bucket.delete(&keys, Class::Background).await?;
@@ -157,7 +157,7 @@ impl Fence {
 
     /// Deletes `packs`, which a fence entry follows. That may be so new that a listing which is
     /// under way misses it, and must then show the entry before it.
-    async fn delete_fenced(&self, packs: &[PackId]) -> Result<(), FenceError> {
+    pub(crate) async fn delete_fenced(&self, packs: &[PackId]) -> Result<(), FenceError> {
         if packs.iter().any(|pack| pack.side.is_none()) {
             self.env.sleep(DELETE_DELAY).await;
         }

@@ -26,6 +26,7 @@ pub mod log;
 mod packs;
 pub mod record;
 pub mod shard_snapshot;
+mod sweep;
 pub mod takeover;
 pub mod tuning;
 pub mod watch;
@@ -43,13 +44,20 @@ pub struct Fence {
     env: Env,
     bucket: Bucket,
     seen_ends: Arc<takeover::SeenEnds>,
+    sweeps: Arc<sweep::Sweeps>,
     warnings: Arc<damage::Warnings>,
 }
 
 impl Fence {
     /// The leases and logs in `bucket`.
     pub fn new(env: Env, bucket: Bucket) -> Self {
-        Self { env, bucket, seen_ends: Arc::default(), warnings: Arc::default() }
+        Self {
+            env,
+            bucket,
+            seen_ends: Arc::default(),
+            sweeps: Arc::default(),
+            warnings: Arc::default(),
+        }
     }
 
     /// Waits before trying the bucket again, for longer after more `failures`.

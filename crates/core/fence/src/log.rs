@@ -264,7 +264,8 @@ impl Log {
         // Where the log had no writer, only a fence entry can have come next, and none is ever
         // deleted.
         if last.is_some_and(Record::has_writer) {
-            self.confirm_is_last(position, class).await?;
+            let confirmed = self.confirm_is_last(position, class).await;
+            confirmed.inspect_err(|Fenced| self.sweep_after(&record))?;
         }
         if record.birth().is_some_and(|birth| birth.position == position) {
             self.fence.note_birth(self.name.clone(), position);
@@ -306,6 +307,10 @@ impl Log {
                 }
                 Err(error) => error,
             };
+            if matches!(error, StoreError::Unknown(_)) {
+                // That copy may land after the next has, and has been collected.
+                self.sweep_after(record);
+            }
             tracing::debug!(key, %error, failures, "writing a log entry again");
             self.fence.back_off(failures).await;
             failures += 1;
@@ -383,7 +388,9 @@ impl Writer {
         let revived = kept.iter().find(|pack| !is_new(pack) && !dropped.contains(pack));
         assert_eq!(revived, None, "{name} refers at {position} to a pack that it had let go of");
 
-        self.log.create(pack, &record, class, self.is_hedged).await?;
+        let created = self.log.create(pack, &record, class, self.is_hedged).await;
+        // The side packs cannot simply be deleted, since the entry may have landed all the same.
+        created.inspect_err(|Fenced| self.log.sweep_after(&record))?;
         let before = std::mem::replace(&mut self.last, record);
         let owns = |pack: &PackId| before.birth().is_some_and(|birth| birth.owns(name, pack));
         dropped.retain(|pack| owns(pack) && !kept.contains(pack));

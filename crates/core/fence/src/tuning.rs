@@ -145,6 +145,10 @@ pub const DELETE_WINDOW: Duration = Duration::from_secs(40);
 const _: () = assert!(allows_for_clocks(DELETE_DELAY) && allows_for_clocks(DELETE_WINDOW));
 /// Beyond this many, dropped packs are left for the sweep at their log's next change of owner.
 pub const MAX_QUEUED_DELETES: usize = 250_000;
+/// The pauses before each sweep of a log in which a write may yet land.
+pub const SWEEP_DELAYS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(120)];
+/// How many logs may be waiting for those sweeps. Any more are not swept.
+pub const MAX_SWEEPS: usize = 100_000;
 
 // Damage.
 

@@ -9,24 +9,14 @@ use roost_fence::{Fence, FenceError};
 use roost_store::Class;
 use roost_types::{Env, LogName, Position};
 
-use crate::tuning::reconcile::{LATE_PACK_DELAYS, MAX_ANCESTORS};
+use crate::tuning::reconcile::MAX_ANCESTORS;
 
 /// Begins to collect what was just deleted. If that is cut short, an index scan finishes it.
 pub(crate) fn collect_deleted(env: &Env, fence: &Fence, log: LogName, birth: Position) {
     let (fence, intent) = (fence.clone(), Intent { log, position: birth });
+    // A write that was abandoned or repeated may land after that.
+    fence.sweep_later(intent.clone());
     env.spawn(async move { collect_if_deleted(&fence, &intent).await });
-}
-
-/// Collects a machine a few more times, because its delete has abandoned an upload. A pack that had
-/// been sent may land after the first collection, and no index scan would find it then.
-pub(crate) fn collect_late_packs(env: &Env, fence: &Fence, log: LogName, birth: Position) {
-    let (clock, fence, intent) = (env.clone(), fence.clone(), Intent { log, position: birth });
-    env.spawn(async move {
-        for delay in LATE_PACK_DELAYS {
-            clock.sleep(delay).await;
-            collect_if_deleted(&fence, &intent).await;
-        }
-    });
 }
 
 async fn collect_if_deleted(fence: &Fence, intent: &Intent) {

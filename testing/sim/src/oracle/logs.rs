@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roost_chunks::PackId;
 use roost_fence::lease::LeaseState;
 use roost_fence::listing::is_mark;
-use roost_fence::record::{Machine, Record, State};
+use roost_fence::record::{Machine, Record, State, Tombstone};
 use roost_types::{Kind, LogName, Name, OnTimeout};
 
 use super::calls::Effect;
@@ -63,6 +63,7 @@ impl Oracle {
     pub(super) fn object_was_put(&mut self, pack: PackId, writer: ProcessId) {
         let existed = self.objects.contains_key(&pack);
         self.objects.entry(pack.clone()).or_insert(false);
+        self.writers.insert(pack.clone(), writer);
         if pack.side.is_some() {
             return self.count("side packs");
         }
@@ -213,6 +214,7 @@ impl Oracle {
     }
 
     pub(super) fn object_was_deleted(&mut self, pack: &PackId) {
+        self.writers.remove(pack);
         if self.objects.remove(pack).is_some() {
             self.count("objects collected");
             let need = self.need_for(pack);
@@ -220,8 +222,26 @@ impl Oracle {
         }
     }
 
-    /// Objects that are of no use, but are still there. What landed after its position in the log
-    /// had been taken may leak, and so may what a living fork has pinned.
+    /// Whether `pack` must be collected once nothing needs it. One that no record ever counted on
+    /// must be if it is in a deleted life, unless a host that would have swept it has ended.
+    fn must_be_collected(&self, pack: &PackId) -> bool {
+        let ends_its_life = |record: &&Record| {
+            matches!(&record.state, State::Tombstone(Tombstone { birth: Some(birth), .. })
+                if birth.owns(&pack.log, pack) && pack.position <= record.position)
+        };
+        let lives = |object: &PackId| {
+            self.writers.get(object).is_some_and(|writer| !self.ended_hosts.contains(writer))
+        };
+        let records = self.logs.get(&pack.log).into_iter().flatten().map(|it| &it.record);
+        let mut tombstones = records.filter(ends_its_life);
+        self.objects[pack]
+            || !is_mark(pack)
+                && lives(pack)
+                && tombstones
+                    .any(|it| lives(&PackId { position: it.position, side: None, ..pack.clone() }))
+    }
+
+    /// Objects that should have been collected, apart from what a living fork has pinned.
     pub fn garbage(&self) -> Vec<PackId> {
         let origins =
             self.living(Kind::Machine).filter_map(|(_, it)| it.machine()?.origin.as_ref());
@@ -238,14 +258,14 @@ impl Oracle {
                 }
             }
         }
-        let used = self.objects.iter().filter(|(_, was_used)| **was_used).map(|(pack, _)| pack);
-        used.filter(|pack| !pinned.contains(pack) && self.need_for(pack).is_none())
+        let owed = self.objects.keys().filter(|pack| self.must_be_collected(pack));
+        owed.filter(|pack| !pinned.contains(pack) && self.need_for(pack).is_none())
             .cloned()
             .collect()
     }
 
-    /// The objects among `contents` whose bytes have the secret of a deleted machine. As with
-    /// [`Oracle::garbage`], what landed after its writer had lost the log may leak.
+    /// The objects among `contents` whose bytes have the secret of a deleted machine. Only what
+    /// need not be collected is excused.
     pub fn secrets_kept(&self, contents: &[(String, Bytes)]) -> Vec<String> {
         let secret = |record: &Record| record.machine()?.profile.environment.get("SECRET").cloned();
         let records = self.logs.values().flatten().map(|commit| &commit.record);
@@ -253,7 +273,7 @@ impl Oracle {
         for living in self.living(Kind::Machine).filter_map(|(_, record)| secret(record)) {
             deleted.remove(&living);
         }
-        let is_late = |key| PackId::parse(key).is_some_and(|pack| !self.objects[&pack]);
+        let is_late = |key| PackId::parse(key).is_some_and(|pack| !self.must_be_collected(&pack));
         let has_one = |bytes: &[u8]| {
             let mut starts = memchr::memmem::find_iter(bytes, "<secret ");
             starts.any(|at| deleted.iter().any(|secret| bytes[at..].starts_with(secret.as_bytes())))

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use roost_fence::record::State;
 use roost_node::TokenInfo;
-use roost_sim::{Ask, Reply, Setup, Work, World, name};
+use roost_sim::{Ask, BucketFault, Reply, Setup, Symptom, Work, World, name};
 use roost_types::codec::Format;
 use roost_types::{LogName, Name, Settings};
 
@@ -163,5 +163,32 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
         ask(world, Ask::Restore(ids[0].clone()), &machine).await;
         ask(world, Ask::DropCheckpoint(ids[1].clone()), &machine).await;
         world.settle(true).await;
+    });
+}
+
+/// Demands that within five minutes only small entries are left in the log of a deleted machine.
+async fn demand_erased(world: &World, name: &Name) {
+    let left = || -> Vec<_> {
+        let prefix = LogName::machine(name).prefix();
+        let objects = world.store.contents().into_iter().filter(|it| it.0.starts_with(&prefix));
+        objects.filter(|(_, bytes)| bytes.len() > 100).map(|it| it.0).collect()
+    };
+    world.until(seconds(300), || left().is_empty()).await;
+    assert_eq!(left(), [""; 0]);
+}
+
+#[test]
+fn a_copy_of_a_commit_that_lands_after_its_machine_was_collected_is_swept() {
+    scenario(hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let late = bucket(Some(&world.hosts()[0]), Symptom::Late(60_000));
+        let late = world.break_bucket(BucketFault { spares_leases: true, ..late });
+        futures::join!(ask(world, Ask::Suspend, name), async {
+            world.pass_ms(300).await;
+            drop(late);
+        });
+        ask(world, Ask::Delete, name).await;
+        world.pass_ms(60_000).await;
+        demand_erased(world, name).await;
     });
 }

@@ -159,3 +159,54 @@ async fn a_base_that_has_gone_means_a_later_entry_or_else_damage() {
     let error = host.log.tail(CLASS).await.unwrap_err();
     assert!(matches!(&error, FenceError::Unreadable { key, .. } if *key == base), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_was_fenced_sweeps_the_side_packs_that_it_had_uploaded() {
+    for is_deleted in [false, true] {
+        let [old, new] = hosts();
+        let mut stale = old.claim(None).await.unwrap();
+        let owner = new.take_over().await;
+        if is_deleted {
+            new.delete_and_collect(owner).await;
+        }
+        let fence_entries = new.log.objects(Position::default(), CLASS).await.unwrap();
+        let side = roost_chunks::PackId { side: Some(7), ..old.log.entry(stale.last().next()) };
+        old.link.put(&side.key(), vec!["memory".into()], Condition::None).await.unwrap();
+        assert_eq!(commit(&mut stale, 1).await, Err(Fenced));
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(new.log.objects(Position::default(), CLASS).await.unwrap(), fence_entries);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_commit_is_swept_from_a_log_that_lives_on() {
+    let [host] = hosts();
+    let mut owner = host.claim(None).await.unwrap();
+    host.suffer(Fault::LoseOneAnswer);
+    commit(&mut owner, 1).await.unwrap();
+    let key = host.log.entry(owner.last().position).key();
+    let copy = host.link.get(&key, Part::Whole).await.unwrap().bytes;
+    host.append(&mut owner, state(2)).await;
+    sleep(Duration::from_secs(60)).await;
+    host.link.put(&key, vec![copy], Condition::Absent).await.unwrap();
+    sleep(Duration::from_secs(240)).await;
+    assert!(host.link.get(&key, Part::Whole).await.is_err());
+    assert_eq!(host.tail().await, *owner.last());
+}
+
+/// Expected to fail, until something sweeps the logs of all deleted names. This is bug S9.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late copy stays")]
+async fn known_bug_a_copy_that_lands_after_the_last_sweep_stays() {
+    let [host] = hosts();
+    let mut owner = host.claim(None).await.unwrap();
+    host.suffer(Fault::LoseOneAnswer);
+    commit(&mut owner, 1).await.unwrap();
+    let key = host.log.entry(owner.last().position).key();
+    let copy = host.link.get(&key, Part::Whole).await.unwrap().bytes;
+    host.delete_and_collect(owner).await;
+    sleep(Duration::from_secs(200)).await;
+    host.link.put(&key, vec![copy], Condition::Absent).await.unwrap();
+    sleep(Duration::from_secs(300)).await;
+    assert!(host.link.get(&key, Part::Whole).await.is_err(), "the late copy stays");
+}

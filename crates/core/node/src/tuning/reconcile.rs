@@ -46,9 +46,6 @@ pub const BIRTH_TIMEOUT: Duration = fraction(PROMISED_WAIT, 3, 2);
 const _: () = assert!(is_shorter(REQUEST_DEADLINE, BIRTH_TIMEOUT));
 /// How often a tombstone that forks pin is looked at. Normally the last of the forks clears it.
 pub const PINNED_RECHECK_INTERVAL: Duration = fraction(SCAN_INTERVAL, 6, 1);
-/// The pauses between the further collections of a machine whose delete abandoned an upload.
-pub const LATE_PACK_DELAYS: [Duration; 3] =
-    [fraction(SCAN_INTERVAL, 1, 5), SCAN_INTERVAL, PINNED_RECHECK_INTERVAL];
 /// How far a chain of deleted parents is followed at once.
 pub const MAX_ANCESTORS: usize = 1000;
 /// How many expired tokens the fleet deletes in a second. Each is about a dozen bucket calls.

@@ -26,7 +26,6 @@ use super::message::Reply;
 use super::status::MachineStatus;
 use crate::admission::{CommitQueue, QueuedCommit};
 use crate::calls::{Detail, Report, RouteError};
-use crate::gc::collect_late_packs;
 use crate::machine::table::Machines;
 use crate::tuning::machine::LARGE_COMMIT_PAGES;
 
@@ -201,12 +200,7 @@ impl WriterTask {
                     Ok(detail) => Ok(self.status.report(&self.name, writer.last(), detail)),
                     Err(refusal) => Err(RouteError::Failed(refusal)),
                 }),
-                Err(CommitError::Abandoned) => {
-                    let birth = writer.last().birth().expect("a machine's writer holds a machine");
-                    let (machines, log) = (&self.machines, writer.log().name().clone());
-                    collect_late_packs(&machines.env, &machines.fence, log, birth.position);
-                    answer(Err(preempted(&self.name)));
-                }
+                Err(CommitError::Abandoned) => answer(Err(preempted(&self.name))),
                 Err(CommitError::Fenced(_)) => {
                     tracing::error!(machine = %self.name, "the bucket refused a commit");
                     return answer(Err(RouteError::Unanswered));

@@ -136,6 +136,7 @@ impl<'a> Owner<'a> {
             tokio::task::coop::consume_budget().await;
             event = self.next_event().await;
         }
+        self.sweep_if_lost();
         let status = &self.context.status;
         // The log writer notes a fenced sleep before it drops it from the queue.
         let has_sleep = status.commits.has_sleeps() | status.has_fenced_sleep.swap(false, SeqCst);

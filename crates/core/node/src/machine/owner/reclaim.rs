@@ -8,7 +8,8 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 
-use roost_types::Code;
+use roost_fence::index::Intent;
+use roost_types::{Code, LogName};
 
 use super::roll_back::Loss;
 use super::{Guest, Owner, Step};
@@ -96,6 +97,15 @@ impl Owner<'_> {
         }
         self.context.mailbox.put_back(message);
         self.reclaim().await
+    }
+
+    /// Has the log swept if the machine was lost with state unsaved, which may be half uploaded.
+    pub(super) fn sweep_if_lost(&self) {
+        let (status, log) = (&self.context.status, LogName::machine(&self.context.name));
+        let birth = status.record.lock().as_ref().and_then(|record| record.birth());
+        if let Some(birth) = birth.filter(|_| status.is_awake()) {
+            self.context.machines.fence.sweep_later(Intent { log, position: birth.position });
+        }
     }
 
     /// The answer to a message that came under another lease than the machine's.

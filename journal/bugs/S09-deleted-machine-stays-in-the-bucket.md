@@ -1,0 +1,41 @@
+# S9. A deleted machine's memory and settings stayed in the bucket for ever
+
+**State:** partly fixed
+
+## How it showed
+
+A host that was cut off uploaded a guest's memory after the machine had been deleted and collected, and
+left it there. And a slow copy of a commit landed 10 s late, at a key that collection had freed.
+
+## Cause
+
+A log was collected once, and its intent record then removed. Only a delete that had abandoned an upload
+looked again. A writer that was fenced left its side packs.
+
+## Fix
+
+A host sweeps a log 20 s and 140 s after a delete, after an entry's write with no clear answer, after a
+commit or a claim that lost, and after losing a machine with unsaved state. A sweep that fails is repeated.
+It reads the log's tail and deletes what that has no use for. A fenced writer cannot simply delete its side
+packs, since its entry may have landed before the takeover.
+
+These still leak. `known_bug_a_copy_that_lands_after_the_last_sweep_stays`, which is expected to fail, shows
+the first.
+
+- a write that lands over 140 s after both its sending and the delete;
+- what a host left that ends before its sweeps, if the deleter's sweeps are over or it has ended too;
+- a volume's side packs, if its machine is lost in mid-upload and long after the delete.
+
+A sweep that needs no living host would take a pass over all deleted names, which was not tried.
+
+## Tests
+
+Without the sweeps, `a_writer_that_was_fenced_sweeps_the_side_packs_that_it_had_uploaded`,
+`a_late_copy_of_a_commit_is_swept_from_a_log_that_lives_on` and
+`a_copy_of_a_commit_that_lands_after_its_machine_was_collected_is_swept` each found the object still there.
+The simulator's `collected` and `erased` now count every object of a deleted life, unless its writer or the
+deleter has ended. Both reproductions on real processes hold.
+
+## Cost
+
+Two more listings for each delete, and a few more calls after each write in doubt.
