@@ -10,6 +10,7 @@
 TESTS_NEEDING=(
     'chromium              test(/^dashboard::/)'
     'linux_guests          test(/^linux::/)'
+    'high_priority         test(/^process::boost::/)'
     'kvm                   test(/^linux::kvm::/)'
     'memory_groups         test(/^linux::shortage::/)'
     'linux_guests_as_user  test(/^linux::/) & test(an_image_that_is_made_without_root)'
@@ -37,6 +38,10 @@ has_programs() {
 }
 
 has_chromium() { has_programs chromium; }
+
+has_high_priority() {
+    [[ $(nice -n -40 nice 2>/dev/null) -le -15 ]] || lack "the user $(id -un) cannot raise a thread's priority"
+}
 
 has_promtool() { has_programs promtool; }
 

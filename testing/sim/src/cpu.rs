@@ -80,9 +80,14 @@ impl Computer {
         self.scheduler.lock().used
     }
 
+    /// How many threads are waiting for a core.
+    pub(crate) fn waiting(&self) -> usize {
+        self.scheduler.lock().waiting.len()
+    }
+
     /// A new thread, which must be driven by a task that is not itself on a computer.
     pub(crate) fn thread(&self) -> Thread {
-        Thread { computer: self.clone(), has_run: Duration::ZERO, slice_left: None }
+        Thread { computer: self.clone(), has_run: Duration::ZERO, slice_left: None, max_wait: None }
     }
 }
 
@@ -92,24 +97,44 @@ pub struct Thread {
     has_run: Duration,
     /// None while it has no core.
     slice_left: Option<Duration>,
+    /// After waiting for so long it gets the next free core, as with a high priority.
+    max_wait: Option<Duration>,
 }
 
 impl Thread {
+    /// The same thread, but it goes ahead of the others once it has waited for `max_wait`.
+    pub(crate) fn waiting_at_most(mut self, max_wait: Option<Duration>) -> Self {
+        self.max_wait = max_wait;
+        self
+    }
+
     /// Waits until it has a core, and some of its time slice left.
     async fn take_core(&mut self) -> Duration {
         if let Some(left) = self.slice_left.filter(|left| !left.is_zero()) {
             return left;
         }
-        let (grant, granted) = oneshot::channel();
-        {
+        let (grant, mut granted) = oneshot::channel();
+        let place = {
             let mut scheduler = self.computer.scheduler.lock();
             self.has_run = self.has_run.max(scheduler.floor);
             scheduler.arrivals += 1;
             let place = (self.has_run, scheduler.arrivals);
             scheduler.waiting.insert(place, grant);
-        }
+            place
+        };
         self.rest();
-        let _ = holding_a_core(granted).await;
+        let waiting = async {
+            if let Some(max_wait) = self.max_wait {
+                if self.computer.executor.within(max_wait, &mut granted).await.is_some() {
+                    return;
+                }
+                let waiting = &mut self.computer.scheduler.lock().waiting;
+                let grant = waiting.remove(&place);
+                waiting.extend(grant.map(|grant| ((Duration::ZERO, place.1), grant)));
+            }
+            let _ = granted.await;
+        };
+        holding_a_core(waiting).await;
         *self.slice_left.insert(TIME_SLICE)
     }
 
@@ -211,9 +236,12 @@ mod tests {
         let (kernel, computer) =
             (executor.process(1_000_000, None), Computer::new(executor.clone(), 1));
         let process = executor.process(1_000_000, None);
-        let busy = process.on_threads(&computer, 1, &kernel);
-        let timed =
-            if has_own_thread { process.on_threads(&computer, 1, &kernel) } else { busy.clone() };
+        let busy = process.on_threads([computer.thread()], &kernel);
+        let timed = if has_own_thread {
+            process.on_threads([computer.thread()], &kernel)
+        } else {
+            busy.clone()
+        };
         let clock = executor.clone();
         let woke = timed.run(async move {
             clock.sleep_until(10 * MS).await;

@@ -17,7 +17,7 @@ use roost_types::{Instant, Runtime, Safeguard};
 use tokio::sync::oneshot;
 
 use crate::Chance;
-use crate::cpu::{Computer, Pool};
+use crate::cpu::{Pool, Thread};
 
 /// So many polls at one instant mean that something is spinning.
 const MAX_POLLS_AT_ONE_INSTANT: u64 = 1_000_000;
@@ -334,9 +334,13 @@ impl Process {
 
     /// The same process, as a runtime whose tasks share `count` new threads of `computer`. The
     /// threads are tasks of `kernel`, so that a pause or a kill does not leave one holding a core.
-    pub(crate) fn on_threads(&self, computer: &Computer, count: usize, kernel: &Self) -> Self {
+    pub(crate) fn on_threads(
+        &self,
+        threads: impl IntoIterator<Item = Thread>,
+        kernel: &Self,
+    ) -> Self {
         let pool = Arc::new(Pool::default());
-        (0..count).for_each(|_| kernel.spawn(Box::pin(pool.clone().serve(computer.thread()))));
+        threads.into_iter().for_each(|thread| kernel.spawn(Box::pin(pool.clone().serve(thread))));
         self.inner.tasks.lock().pools.push(pool.clone());
         Self { pool: Some(pool), ..self.clone() }
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_fence::tuning::{MAX_UNWITNESSED_RIDE_OUT, recorded_ride_out};
 use roost_types::tuning::SHORT_PAUSE;
 
 use crate::costs;
@@ -16,9 +17,8 @@ use crate::executor::{Executor, Process};
 use crate::oracle::Trouble;
 use crate::world::{Host, SERVING_THREADS, World};
 
-/// A write of a lease waits for a core up to four times. So a host whose threads wait this long
-/// may need a whole term for one, and counts as stopped.
-const AS_GOOD_AS_STOPPED: Duration = Duration::from_millis(625);
+/// How often a write of a lease may wait for a core.
+const WAITS_PER_WRITE: u32 = 4;
 
 /// How much a fleet has to run on. Without this, work takes no time.
 #[derive(Clone, Copy, Debug)]
@@ -72,15 +72,21 @@ impl World {
         self.computers().get(number.checked_rem(self.computers().len())?)
     }
 
-    /// The same process, but with tasks that run on `count` new threads of its computer.
+    /// The same process, but with tasks that run on `count` new threads of its computer. If hosts
+    /// have priority, those get it after waiting for `max_wait`.
     pub(crate) fn on_threads(
         &self,
         process: &Process,
         address: SocketAddr,
         count: usize,
+        max_wait: Duration,
     ) -> Process {
+        let max_wait = self.setup.has_priority.then_some(max_wait);
         match self.computer_at(address) {
-            Some(computer) => process.on_threads(computer, count, &self.process),
+            Some(computer) => process.on_threads(
+                (0..count).map(|_| computer.thread().waiting_at_most(max_wait)),
+                &self.process,
+            ),
             None => process.clone(),
         }
     }
@@ -109,25 +115,28 @@ impl World {
                 }
             })
         });
-        let cores = self.setup.hardware.map_or(1, |hardware| hardware.cores);
-        let wait = TIME_SLICE * threads as u32 / cores as u32;
         tokio::select! {
             biased;
             _ = futures::future::join_all(spinners) => {}
-            never = self.excuse_hosts_on(computer, wait) => match never {},
+            never = self.excuse_hosts_on(computer) => match never {},
         }
     }
 
-    /// Tells the oracle which hosts are on `computer`, where a thread now has to `wait` for a core.
-    async fn excuse_hosts_on(&self, computer: &Computer, wait: Duration) -> Infallible {
-        let trouble = if wait < AS_GOOD_AS_STOPPED { Trouble::Starved } else { Trouble::Paused };
+    /// Tells the oracle which hosts are on `computer`, where a thread now has to wait for a core.
+    async fn excuse_hosts_on(&self, computer: &Computer) -> Infallible {
+        // Without priority, a host that needs its whole ride-out for one write is as good as stopped.
+        let ride_out = recorded_ride_out(self.setup.ride_out).min(MAX_UNWITNESSED_RIDE_OUT);
+        let cores = self.setup.hardware.map_or(1, |hardware| hardware.cores) as u32;
         let is_on_it = |host: &Arc<Host>| {
             self.computer_at(host.address()).is_some_and(|it| std::ptr::eq(it, computer))
         };
         let mut troubles = BTreeMap::new();
         loop {
+            let wait = TIME_SLICE * computer.waiting() as u32 / cores;
+            let is_stopped = !self.setup.has_priority && wait * WAITS_PER_WRITE >= ride_out;
+            let trouble = if is_stopped { Trouble::Paused } else { Trouble::Starved };
             for id in self.hosts().into_iter().filter(is_on_it).map(|host| host.process.id()) {
-                troubles.entry(id).or_insert_with(|| self.trouble(trouble(id)));
+                troubles.entry(trouble(id)).or_insert_with(|| self.trouble(trouble(id)));
             }
             self.executor.sleep(SHORT_PAUSE).await;
         }

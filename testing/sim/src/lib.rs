@@ -82,6 +82,7 @@ pub fn simulate_fleet(seed: u64, hosts: Option<usize>, removed: Option<Safeguard
     let setup = Setup {
         hosts,
         hardware,
+        has_priority: seed % 11 < 5,
         is_measured: false,
         slots: if is_crowded { chance.within(1..5) as u32 } else { 1000 },
         is_crowded,

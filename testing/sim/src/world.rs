@@ -30,6 +30,8 @@ const LINGER_AFTER_LEAVING: Duration = Duration::from_millis(500);
 /// The threads that a real host has by default, for requests and for commits.
 pub(crate) const SERVING_THREADS: usize = 2;
 const COMMIT_THREADS: usize = 1;
+/// When a real host that has priority lends it to threads that get no core.
+const BOOSTED_AFTER: Duration = Duration::from_millis(1500);
 const TRUE_RATE_PPM: u64 = 1_000_000;
 
 /// What stays the same throughout a simulation.
@@ -39,6 +41,8 @@ pub struct Setup {
     pub hosts: usize,
     /// What they run on, unless work is to take no time.
     pub hardware: Option<Hardware>,
+    /// Whether they may raise the priority of their liveness threads, as with `CAP_SYS_NICE`.
+    pub has_priority: bool,
     /// Whether this is a measurement under heavy load. The oracle then lets it go on past a late
     /// answer or a lost lease, and leaves out the checks of names, forks and attachments that look
     /// through every call or every log.
@@ -74,6 +78,7 @@ impl Default for Setup {
         Self {
             hosts: 3,
             hardware: None,
+            has_priority: false,
             is_measured: false,
             slots: 1000,
             is_crowded: false,
@@ -326,8 +331,9 @@ impl World {
         let drift = self.chance.one_of([0, 2 * drift, self.chance.within(0..2 * drift + 1)]);
         let rate_ppm = TRUE_RATE_PPM - self.setup.drift_ppm + drift;
         let process = self.executor.process(rate_ppm, self.setup.removed);
-        let threads = |count| self.on_threads(&process, address, count);
-        let process = threads(SERVING_THREADS).with_others(threads(COMMIT_THREADS), threads(1));
+        let threads = |count, max_wait| self.on_threads(&process, address, count, max_wait);
+        let process = threads(SERVING_THREADS, BOOSTED_AFTER)
+            .with_others(threads(COMMIT_THREADS, BOOSTED_AFTER), threads(1, Duration::ZERO));
         let (world, env, id) = (self.clone(), Env::new(process.clone()), process.id());
         tracing::info!(%name, %address, process = id.0, rate_ppm, "starting a host");
 

@@ -186,3 +186,12 @@ pub const SLOW_WRITE: Duration = fraction(LEASE_TERM, 3, 25);
 
 /// Its priority, where the host may raise it. This weighs as much as 28 ordinary threads.
 pub const LIVENESS_NICE: i32 = -15;
+/// Its time slice, which is the shortest that Linux allows. Beside busy threads a thread waits in
+/// proportion to its slice, which is about 3 ms unless it asks.
+pub const LIVENESS_SLICE: Duration = Duration::from_micros(100);
+/// How often a host looks whether its threads get anything done.
+pub const BOOST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// If they have not at so many looks in a row, they are lent that priority. This is within a term.
+pub const BOOST_AFTER_CHECKS: u32 = 2;
+/// For how long they keep it.
+pub const BOOST_FOR: Duration = Duration::from_millis(250);

@@ -160,12 +160,23 @@ impl<H: Handler> Server<H> {
         let socket = UdpSocket::from_std(socket).expect("the runtime can watch one more socket");
         let mut buffer = [0; 1500];
         loop {
-            let Ok(length) = socket.recv(&mut buffer).await else { continue };
-            let datagram = &buffer[..length];
-            if datagram.first() != Some(&(Channel::Liveness as u8)) {
-                gossip.try_send(datagram.to_vec()).unwrap_or_else(|_| count_dropped("overload"));
-            } else if let Some(payload) = self.peer_client.decrypt(Channel::Liveness, datagram) {
-                self.handler.on_liveness_datagram(&payload);
+            let Ok(()) = socket.readable().await else { continue };
+            let turn_ends = self.peer_client.env.now() + GOSSIP_TURN;
+            while let Ok(length) = socket.try_recv(&mut buffer) {
+                let datagram = &buffer[..length];
+                if datagram.first() != Some(&(Channel::Liveness as u8)) {
+                    gossip
+                        .try_send(datagram.to_vec())
+                        .unwrap_or_else(|_| count_dropped("overload"));
+                } else if let Some(payload) = self.peer_client.decrypt(Channel::Liveness, datagram)
+                {
+                    self.handler.on_liveness_datagram(&payload);
+                }
+                // On a starved computer a backlog takes seconds, and a renewal must not wait for it.
+                if self.peer_client.env.now() > turn_ends {
+                    tokio::task::yield_now().await;
+                    break;
+                }
             }
         }
     }

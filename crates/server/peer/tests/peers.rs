@@ -64,6 +64,11 @@ impl Handler for Echo {
 
     fn on_liveness_datagram(&self, datagram: &[u8]) {
         self.datagrams.send([b"liveness: ", datagram].concat()).unwrap();
+        if datagram == b"starve" {
+            let datagrams = self.datagrams.clone();
+            tokio::spawn(async move { drop(datagrams.send(b"another task".into())) });
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     async fn on_call(&self, _: Service, request: Bytes, deadline: Instant) -> Bytes {
@@ -440,4 +445,18 @@ async fn a_call_does_not_fail_for_an_attempt_that_began_before_it() {
         drop(b);
     });
     assert_eq!(a.call(address, "healed").await.unwrap(), "healed");
+}
+
+/// The other task may be the one that renews the lease.
+#[tokio::test]
+async fn a_backlog_of_datagrams_does_not_hold_up_the_other_tasks_of_a_starved_thread() {
+    let (a, mut b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    // The first datagram makes the two known to each other.
+    for count in [1, 10] {
+        (0..count).for_each(|_| a.peer_client.send_liveness(b.address, "starve".into()));
+        for _ in 0..count {
+            assert_eq!(b.datagrams.recv().await.unwrap(), b"liveness: starve");
+            assert_eq!(b.datagrams.recv().await.unwrap(), b"another task");
+        }
+    }
 }

@@ -108,3 +108,34 @@ fn a_fleet_on_too_few_cores_loses_no_memory_when_a_third_is_cut_off() {
     let setup = Setup { hardware, ..fleet(24) };
     run(&Scenario { setup, load_percent: 24, ..at_peak(Fault::Cut, 8, 22) });
 }
+
+/// An ordinary thread waits 1.8 s for a core, or 9 s where hosts may raise their priority.
+#[test]
+fn a_host_whose_threads_wait_seconds_for_a_core_loses_no_memory() {
+    for (has_priority, spinners) in [(false, 600), (true, 3000)] {
+        let hardware = Some(Hardware { computers: 3, cores: 1, bucket_servers: 1 });
+        scenario_times(3, Setup { hardware, has_priority, ..hosts(3) }, async |world| {
+            let names = populate(world, "m", 3, 0).await;
+            world.pass_ms(3000).await;
+            let (owner, others) = owner_and_others(world, &names[0]);
+            let asking = traffic(world, &others[..1], &names, seconds(40));
+            futures::join!(world.starve(&owner, spinners, seconds(40)), asking);
+            assert_eq!(world.oracle().counted("memories lost on living hosts"), 0);
+        });
+    }
+}
+
+/// A known issue, so this is expected to fail. Each thread waits 9 s for a core.
+#[test]
+#[should_panic(expected = "a starved host lost memory")]
+fn a_host_without_priority_loses_no_memory_however_starved() {
+    let hardware = Some(Hardware { computers: 3, cores: 1, bucket_servers: 1 });
+    scenario_times(1, Setup { hardware, ..hosts(3) }, async |world| {
+        let names = populate(world, "m", 3, 0).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        let asking = traffic(world, &others[..1], &names, seconds(20));
+        futures::join!(world.starve(&owner, 3000, seconds(20)), asking);
+        let lost = world.oracle().counted("memories lost on living hosts");
+        assert_eq!(lost, 0, "a starved host lost memory");
+    });
+}

@@ -229,7 +229,17 @@ impl Lease {
     /// Waits for one interval, or until the lease has been written. A witness can count a version's
     /// term only from when it knows of it, so the sooner it is told, the sooner a failover can come.
     pub async fn heartbeats_are_due(&self) {
-        let _ = self.0.env.timeout(HEARTBEAT_INTERVAL, self.0.was_written.notified()).await;
+        let due = self.0.env.now() + HEARTBEAT_INTERVAL;
+        let _ = self.0.env.timeout_at(due, self.0.was_written.notified()).await;
+        self.excuse_stall(self.0.env.now() - due);
+    }
+
+    /// This thread has waited so long for a core. The others may have too, and that is no deadlock.
+    fn excuse_stall(&self, waited: Duration) {
+        let mut seen = self.0.polls_seen.lock();
+        seen.1 = seen.1 + waited;
+        let later = |since| Some((Instant::from_nanos(since) + waited).as_nanos());
+        let _ = self.0.checking_since_nanos.fetch_update(SeqCst, SeqCst, later);
     }
 
     /// Takes in the answer to a heartbeat.

@@ -1,6 +1,8 @@
 //! When a lease may be ended, and when it must not.
 
+use futures::future::BoxFuture;
 use roost_fence::lease::{LeaseListing, TERM};
+use roost_types::Runtime;
 
 use super::*;
 
@@ -157,4 +159,41 @@ async fn a_host_that_has_deadlocked_stops_renewing_but_not_at_once() {
     drop::<std::sync::mpsc::Sender<()>>(release);
     assert!(held.until_live().await);
     requests.shutdown_background();
+}
+
+/// A computer on which timers fire a second late, and the threads for requests never get a core.
+struct Starved(TokioTimeRuntime);
+
+impl Runtime for Starved {
+    fn now(&self) -> roost_types::Instant {
+        self.0.now()
+    }
+    fn sleep_until(&self, deadline: roost_types::Instant) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(deadline + Duration::from_secs(1))
+    }
+    fn spawn(&self, _: BoxFuture<'static, ()>) {}
+    fn spawn_liveness(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task);
+    }
+    fn offload(&self, _: Box<dyn FnOnce() + Send>) {}
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+    fn unix_time_ms(&self) -> u64 {
+        self.0.unix_time_ms()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_that_a_host_waits_for_a_core_does_not_count_towards_a_deadlock() {
+    let env = Env::new(Starved(TokioTimeRuntime::seeded(0)));
+    let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())));
+    let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
+    let held = fence.acquire_lease(host, address, DEFAULT_RIDE_OUT, || {}).await;
+    let began = Instant::now();
+    while held.is_live() && began.elapsed() < Duration::from_secs(60) {
+        held.heartbeats_are_due().await;
+    }
+    let kept_s = began.elapsed().as_secs();
+    assert!((15..40).contains(&kept_s), "the lease was kept for {kept_s} s");
 }

@@ -18,6 +18,7 @@ use roost_types::{Env, SystemRuntime};
 
 use crate::process::args::{Secrets, check_advertised, cluster_keys, resolve, secret};
 use crate::process::descriptors::{max_client_connections, raise_descriptor_limit};
+use crate::process::liveness_thread::hasten_this_thread;
 use crate::tuning::{BUCKET_STARTUP_TIMEOUT, EXPECTED_DESCRIPTORS, SLOW_WRITE, TIMED_WRITES};
 
 /// The flags of `roost doctor`: those of `roost host`, so one environment serves both.
@@ -106,6 +107,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     tell("kernel", runtime.block_on(kernel()));
     tell("QEMU", qemu());
     tell("open files", descriptors());
+    tell("priority", priority());
     tell("port", args.listen.map_or_else(|| without("--listen"), client_port));
     if let Some((chain, key)) = args.tls_cert.zip(args.tls_key) {
         tell("HTTPS", certificate(chain, key));
@@ -161,6 +163,15 @@ fn descriptors() -> Finding {
                 max_client_connections(limit)
             ))
             .fix("set LimitNOFILE=262144 in its systemd unit, or raise `ulimit -Hn`"),
+    }
+}
+
+fn priority() -> Finding {
+    match std::thread::spawn(hasten_this_thread).join().expect("it only makes system calls") {
+        Ok(()) => Fine.because("a host may favour the thread that keeps its lease"),
+        Err(error) => Weak
+            .because(format!("a host that is starved of CPU may lose its lease: {error}"))
+            .fix("add CAP_SYS_NICE to AmbientCapabilities in its systemd unit"),
     }
 }
 

@@ -3,23 +3,49 @@
 //! It has a runtime of its own. So the timers, the peer port's datagrams, and the connections to
 //! the bucket that its tasks make (with their look-ups in DNS) are all driven from here.
 
-use rustix::process::setpriority_process;
+use std::io;
+
+use rustix::thread::gettid;
 use tokio::runtime::{Builder, Handle};
 
-use crate::tuning::LIVENESS_NICE;
+use super::priority::Priority;
+use crate::tuning::{LIVENESS_NICE, LIVENESS_SLICE};
 
 /// Starts the thread, which runs until the process exits.
-pub fn start() -> std::io::Result<Handle> {
+pub fn start() -> io::Result<Handle> {
     let runtime =
         Builder::new_current_thread().thread_name("roost-liveness").enable_all().build()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new().name("roost-liveness".into()).spawn(move || {
-        // On Linux this applies to the one thread. It needs CAP_SYS_NICE, but even without that the
-        // kernel favours a thread that mostly sleeps.
-        if let Err(error) = setpriority_process(Some(rustix::thread::gettid()), LIVENESS_NICE) {
-            tracing::debug!(%error, "cannot raise the priority of the liveness thread");
+        if let Err(error) = hasten_this_thread() {
+            tracing::warn!(
+                %error,
+                "cannot raise the priority of the liveness thread, so a starved host may lose its \
+                 lease; grant CAP_SYS_NICE"
+            );
         }
         runtime.block_on(std::future::pending::<()>());
     })?;
     Ok(handle)
+}
+
+/// Has the calling thread wait as little for a core as the kernel allows. Even if this fails for
+/// lack of privilege, the thread has a short time slice.
+pub fn hasten_this_thread() -> io::Result<()> {
+    let priority = Priority::of(gettid())?.with_slice(LIVENESS_SLICE);
+    priority.give_to(gettid())?;
+    priority.raised_to(LIVENESS_NICE).give_to(gettid())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_thread_has_a_short_time_slice() {
+        let (sender, priority) = std::sync::mpsc::channel();
+        start().unwrap().spawn(async move { sender.send(Priority::of(gettid()).unwrap()) });
+        let slice = priority.recv().unwrap().slice();
+        assert!(slice <= LIVENESS_SLICE, "{slice:?}");
+    }
 }

@@ -1,12 +1,14 @@
 //! The host process, from its flags to its exit.
 
 pub mod args;
+mod boost;
 pub mod crash_monitor;
 pub mod descriptors;
 mod drivers;
 mod join;
-mod liveness_thread;
+pub(crate) mod liveness_thread;
 mod memory;
+mod priority;
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -77,6 +79,13 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
+fn environment(aside: Handle, liveness: Handle) -> std::io::Result<Env> {
+    let runtime = SystemRuntime::current().with_aside(aside).with_liveness(liveness);
+    let env = Env::new(runtime);
+    boost::start(&env)?;
+    Ok(env)
+}
+
 async fn serve(
     args: Args,
     secrets: Secrets,
@@ -86,8 +95,7 @@ async fn serve(
     let mut signals = Signals::catch()?;
     let limit = max_client_connections(raise_descriptor_limit());
     let metrics = crate::metrics::install()?;
-    let runtime = SystemRuntime::current().with_aside(aside).with_liveness(liveness);
-    let env = Env::new(runtime).with_max_format(args.max_format);
+    let env = environment(aside, liveness)?.with_max_format(args.max_format);
     let files = args.tls_cert.clone().zip(args.tls_key.clone());
     let tls = files.map(|(chain, key)| listener::tls::acceptor(&env, chain, key)).transpose()?;
     let poll_clock = PollClock::start(&env)?;
