@@ -43,3 +43,59 @@ This build has none of the fixes, so these runs show that the mixes can fail.
 | `commands-moves` | 1 | broken | `plain-http` (5). Uploads that broke off destroyed the file. |
 | `backups` | 2 | broken | `K1` (56). Later exports ruined earlier ones. |
 | `all-short-of-cpu` | 1 | held | It had three hosts, 150 actions a second and up to 6 busy loops, and was then made harder. |
+| `zombies` | 1 | held |  |
+| `crashes` | 1 | broken | `I26` (10). A host that had just become healthy listed too few machines. |
+| `linux-cache` | 2 | held | Commands failed with a full cache, which the verdict did not yet count. Judged again once it did, this run breaks `F10` (2), and `linux-gentle` breaks `all-answer` (1) too. |
+| `all-short-of-cpu` | 2 | broken | `answer-in-time` (27). Refusals took over 10.5 s. |
+| `moves` | 1 | broken | `I26` (1). The same, after the whole fleet had restarted. |
+| `minute` | 1 | held |  |
+| `starve` | 1 | held |  |
+| `single` | 1 | held |  |
+| `linux-with-backup` | 1 | held |  |
+
+## `cae29ee`
+
+This build has the first fixes, among them those for a slow bucket, bad listings, wrong clocks and backups.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `slow-link` | 7518 | held |  |
+| `listings` | 29326 | held |  |
+| `backups` | 7486 | held |  |
+| `clocks` | 11131 | held |  |
+| `storm` | 28790 | held |  |
+| `bucket` | 11065 | held |  |
+| `narrow-link` | 29745 | broken | `I9` (1). A save at 1 MiB/s never ended. |
+| `gentle` | 30129 | held |  |
+| `sandboxes` | 31093 | broken | `linux-memory` (27), `refusal-no-effect` (5), `own-writes` (1), `idempotency` (20). As before. And a running sandbox whose host had resigned was shown as paused with a minute left, which no known bug describes. |
+
+## `c87553f`
+
+This adds the fixes for Linux saves, slow listings and clients' use of memory. `selftest.py` caught 37 of 37 on a history of the build before.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `saves` | 6371 | held |  |
+| `narrow-link` | 1429 | broken | `I9` (1). A save at 1 MiB/s never ended. |
+| `floods` | 9362 | broken | `S16` (1). Forks with a key passed the budget for lookups. |
+| `commands` | 21256 | broken | `L14` (1), `plain-http` (10). As on `8c13f9e`. |
+| `sandboxes` | 1862 | broken | `refusal-no-effect` (6), `linux-memory` (16), `idempotency` (27). Refused pauses removed timeouts, guests had their host's wrong time, and keys were ignored. |
+| `disks` | 31851 | broken | `all-answer` (2). As on `8c13f9e`. |
+| `sick-cache` | 14960 | broken | `answer-in-time` (10), `I9` (7). A stalled cache made answers late, but cost no state. |
+| `zombies` | 32317 | held |  |
+
+## `1407678`
+
+This adds the fixes for a narrow link, a sick cache, large disks, uploads and E2B's calls.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `narrow-link` | 6398 | held |  |
+| `sick-cache` | 13239 | held |  |
+| `sandboxes` | 16572 | broken | `linux-memory` (19). Guests had their host's wrong time. |
+| `disks` | 29340 | held |  |
+| `listings` | 8601 | held |  |
+| `commands` | 9058 | held |  |
+| `linux-cache` | 18100 | held |  |
+| `slow-link` | 19477 | held |  |
+| `saves` | 9985 | held |  |

@@ -5,7 +5,7 @@ In each round a machine fsyncs a file on its volume, starts a large copy to that
 without syncing it. It is then saved. Whatever follows throws the saved memory away, so that only the disks can have the file.
 """
 import itertools, random, time
-from judge import INF, group
+from judge import HARMLESS, INF, group
 from rig import given, now
 from trial import Trial, Verdict, main
 
@@ -139,8 +139,17 @@ class SavesVerdict(Verdict):
             self.expect("all-answer", note.held, "it ran no command for 90 s", note, self.during(note.since - 10, note.until))
         for op in (op for op in self.of(None, "look", "write") if op.status == 503):
             self.expect("answer-in-time", op.done - op.sent < 10.5, "a refusal came late", op, self.during(op.sent, op.done))
+        for op in self.of(None, "look", "write") if not self.of(None, "reboot") and not self.during(-INF, INF, {"kill", "power"}) else ():
+            self.served(op)
         for op in self.of(None, "suspend", "flush", "checkpoint", "fork", "restore", "reboot"):
             self.expect("I9", op.done - op.sent < 89, "a save had no answer for 90 s", op)
+
+    def served(self, op):
+        """A machine that need not boot runs a command, unless a fault of the last 10 s excuses that. A full cache only makes wakes cold."""
+        faults = [fault for fault in self.during(op.sent - 10, op.done) if fault.fault not in HARMLESS]
+        if all(fault.fault == "drain" or fault.fault == "term" and op.via not in fault.hosts for fault in faults):
+            promise = "F10" if self.during(-INF, op.done, {"cache_full"}) else "drain" if faults else "all-answer"
+            self.expect(promise, op.ok, "a command failed with no fault to excuse it", op, faults)
 
     def sizes(self, look, size_mib):
         for grow in (op for op in self.of(look.name, "grow") if op.ok):
