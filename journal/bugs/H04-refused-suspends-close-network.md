@@ -27,3 +27,8 @@ the fix the guest was still hung up on a minute later. The reproduction on real 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Separately from the fix, every way out after the hang-up was read: a second sync that is refused or preempted, and a
+capture that is late, preempted or too large. Each resumes the guest while it holds the lock. Nothing was found.

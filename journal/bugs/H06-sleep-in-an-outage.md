@@ -27,3 +27,8 @@ the reproduction on real processes that shows the refusals. That now holds.
 ## Cost
 
 Such a machine stays awake until the bucket is back.
+
+## Attempts to break it
+
+Separately from the fix, the idle sleep was read for a way to close the gate or stop the guest before the sync is done.
+There is none. The write between the sync and the stop remains, and was not staged.

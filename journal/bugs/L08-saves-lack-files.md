@@ -29,7 +29,13 @@ order in which init syncs the two disks no longer matters.
 - Init made a second sync for the host's repeats of one call. It now makes one.
 
 To refuse to move a hung guest too would have let any tenant hold up a drain. So a move takes it as it is,
-with its memory, and the next host starts it. It is not left asleep.
+with its memory, and the next host starts it. A host that is resigning, or exiting with no peer, saves such a
+guest too, after the 5 s that a reboot would give it. That machine is left asleep with its cache in its memory
+alone. The alternative is that the host is killed, and the cache and the memory both lost.
+
+A restore and a delete drop the memory too, and keep the volume. They give a guest that has one up to 5 s to sync.
+They do not wait longer, even for progress, since they are the way out of any trouble. What is not written by then
+is lost, unless it had been fsynced.
 
 Two things are as before. A write that a background process makes during the sync may be in the saved
 memory alone. And after a crash a machine is asleep with the memory of its last periodic flush, which makes
@@ -57,6 +63,27 @@ and `a_call_that_had_effect_is_not_then_refused_as_if_it_had_none` cuts the netw
 
 A save or a reboot of a guest with much in its cache takes as long as the bucket needs for that, and may take
 over 10 s. Requests wait during a reboot's sync, and during a sleep's second one. A hung Linux guest can no
-longer be suspended, checkpointed or forked, and does not fall asleep. Like a hung probe, it holds up a host
-that is resigning, or that is leaving with no peer to take it. Its reboot takes 5 s and not 2. A reboot gets
+longer be suspended, checkpointed or forked, and does not fall asleep. Its reboot takes 5 s and not 2, and
+if it has a volume, so do its restore and its delete. A reboot gets
 503 while the guest's writes wait for a bucket that is away. No format changed.
+
+## Attempts to break it
+
+These were made separately from the fix. Three succeeded, and are fixed. Each has a test in `syncing` that failed first.
+
+- With a real guest, a file that had just been written to `/volume` was gone after a restore, and after a delete:
+  `a_restore_or_a_delete_lets_the_guest_sync_its_volume_but_does_not_wait_for_long`.
+- With a real guest that had hung, a lone host had not exited 40 s after SIGTERM. The fix had brought that:
+  `a_guest_that_never_syncs_holds_up_neither_a_resignation_nor_the_exit_of_a_lone_host`.
+- In the simulator, a drain whose sync outlasted one call left a machine that never sleeps asleep, because its taker
+  had stopped listening for the order to wake it. The taker now asks again for as long as data moves:
+  `a_machine_that_never_sleeps_runs_on_after_a_move_that_began_with_a_long_sync`.
+- A real guest that wrote to both disks and fsynced in a loop fell asleep 3 s after it was given an idle timeout of 1 s.
+- By reading, a tenant cannot put off a reboot or a move for ever, but can for long: a guest that holds its init and
+  writes 2 MiB a second earns a second for each MiB of its memory. A delete cuts that short.
+- By reading, a reboot that gets 503 because the bucket takes nothing could not have committed its new epoch either.
+
+Each of the four changed tests is as strict as before. The two with real guests relied on a save without a sync, which
+was the bug. They reach the same state by another way, and make the same assertions. The two in the simulator only
+make sure of a precondition that they had left to the schedule. The oracle's `answer-in-time` had excused every
+call during a sync. It now excuses only saves and reboots.

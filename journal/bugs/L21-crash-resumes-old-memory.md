@@ -22,18 +22,20 @@ a flush that a client had asked for could be acknowledged over older memory.
 - No entry overtakes another. So if a large one would not land in time at the rate of the last, the memory
   expires before it.
 - A flush that is acknowledged without the memory expires the older memory.
+- Expiry is a commit too. If none has landed 55 s after the guest ran on from the saved memory, the machine
+  stops answering until one does, as for a late root disk. Sleeps and wakes meanwhile do not restart that time.
 
 `linux-crash` has its earlier words again. The README's limit had never changed.
 
 A whole capture of any size was not built, since it would hold the root disk's flush up until the machine
 stopped answering; see [flushing-memory.md](../decisions/flushing-memory.md).
 
-**What is left.** Expiry is a commit too. If the bucket takes no commit while the host's lease is live, as in
-an outage that it rides out, and the host crashes before one lands, the memory is older by as long as that
-lasted. To hold answers back instead, as for a late root disk, would stop every running Linux machine 20 to
-55 s into an outage, against `ride-out`. Holding them back only while renewals succeed would narrow this to
-outages, and has not been tried. `old_memory_is_not_resumed_after_a_crash_that_ends_a_time_without_commits`
-shows it, and is expected to fail.
+**What is left.** Answers are not held back in an outage that began before the memory was due to expire. With
+the default ride-out they end within the minute anyway. With a longer one, a host that crashes before its next
+commit leaves memory that is older by as long as the outage lasted, up to the ride-out. To hold answers there too
+would stop every running Linux machine 25 to 55 s into an outage, against `ride-out`. Nor can the taker refuse
+old memory: a wake writes nothing, so the record of a machine that ran looks like that of one that slept.
+`old_memory_is_not_resumed_after_a_crash_that_ends_a_long_ride_out` shows it, and is expected to fail.
 
 ## Tests
 
@@ -49,5 +51,22 @@ guest that flushes it, and only when it is 48 s old or a flush has been asked fo
 ## Cost
 
 A guest that changes its memory fast pauses every 40 s, and uploads up to 256 MiB more each time. After a
-crash, a machine whose memory could not be saved boots where it used to be resumed from older memory. No
-format changed.
+crash, a machine whose memory could not be saved boots where it used to be resumed from older memory. A
+machine whose commits do not land, or are stuck behind a long upload such as a large checkpoint's, refuses requests
+from 55 s after its last capture that did land. No format changed.
+
+## Attempts to break it
+
+These were made separately from the fix.
+
+- In the simulator, with commits refused and renewals succeeding, a crash resumed memory that was 70 s old. That led
+  to holding answers back. By reading, a machine that slept and woke meanwhile escaped every limit, since each wake
+  restarted the clock. `old_memory_is_not_resumed_after_a_crash_that_ends_a_time_without_commits` covers both. It and
+  `a_machine_whose_memory_is_overdue_answers_again_once_commits_land` failed before.
+  `memory_that_grows_old_in_an_outage_does_not_cut_the_ride_out_short` guards `ride-out`. The hold was not staged with
+  a real guest.
+- The old `staging_leaves_the_saved_memory_whole` was wrong: it demanded the resume of memory a minute old, which the
+  promise forbids. Its replacement makes the same assertions, with staging under way.
+- The oracle's excuse for expiry is needed, and is a little wider than the code: it counts from when the memory last
+  changed, and not from its capture. `a_machine_is_resumed_after_a_crash_whenever_that_comes_and_whatever_it_wrote`
+  would show an early expiry. The oracle has no upper limit on the age of resumed memory; only the scenarios check that.

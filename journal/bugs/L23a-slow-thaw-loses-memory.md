@@ -28,3 +28,9 @@ no test covers the driver's limit.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Separately from the fix, by reading: the seal is lifted on every path, preemption included, and only once the guest's
+disk servers have ended, so no late write gets through and no later guest is refused. Nothing was found. The oracle now
+hears that a start was abandoned, which only stops it taking that guest for a rival of the next. It excuses no loss.

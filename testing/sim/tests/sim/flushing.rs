@@ -1,7 +1,7 @@
 //! Guests whose flushes save their memory: what a crash leaves of them, and what the root disk is
 //! promised when their memory cannot be kept up with.
 
-use roost_sim::{Ask, BucketFault, Call, Setup, Symptom, Work, World};
+use roost_sim::{Ask, BucketFault, Call, Fault, Setup, Symptom, Work, World};
 use roost_types::{LogName, Name, PAGES_PER_MIB};
 
 use crate::script::*;
@@ -117,20 +117,74 @@ fn memory_that_cannot_be_saved_again_is_not_resumed_after_a_minute_or_an_acknowl
     }
 }
 
-/// This is a known issue: memory expires by a commit, and answers do not wait for that.
+#[test]
+fn old_memory_is_not_resumed_after_a_crash_that_ends_a_time_without_commits() {
+    // A machine that sleeps and wakes meanwhile has no capture committed either.
+    for idle_timeout_ms in [0, 500] {
+        scenario(fleet(), async |world| {
+            let name = &populate(world, "m", 1, idle_timeout_ms).await[0];
+            world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+            let (owner, _) = owner_and_others(world, name);
+            let refused = bucket(Some(&owner), Symptom::Refused);
+            let _refused = world.break_bucket(BucketFault { spares_leases: true, ..refused });
+            keep_at(world, name, Work::Count, 45).await;
+            world.pass_ms(25_000).await;
+            let has_answered = count(world, name).await.is_ok();
+            let is_resumed = outlives_its_host(world, name).await;
+            assert!(!(has_answered && is_resumed), "memory of over a minute ago was resumed");
+        });
+    }
+}
+
+#[test]
+fn a_machine_whose_memory_is_overdue_answers_again_once_commits_land() {
+    for idle_timeout_ms in [0, 500] {
+        scenario(fleet(), async |world| {
+            let name = &populate(world, "m", 1, idle_timeout_ms).await[0];
+            world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+            let refused = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+            let refused = world.break_bucket(refused);
+            keep_at(world, name, Work::Count, 5).await;
+            world.pass_ms(120_000).await;
+            assert!(count(world, name).await.is_err());
+            drop(refused);
+            count(world, name).await.expect("it waits only for a commit");
+            keep_at(world, name, Work::Count, 70).await;
+        });
+    }
+}
+
+/// Has a machine's memory be 25 s old, and then 45 s more in an outage that its host rides out.
+fn after_a_long_outage(then: impl AsyncFn(&World, &Name, Fault)) {
+    scenario_times(2, Setup { ride_out: seconds(55), hosts: 6, ..fleet() }, async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.pass_ms(60_000).await;
+        world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+        keep_at(world, name, Work::Count, 25).await;
+        let outage = world.break_bucket(bucket(None, Symptom::Refused));
+        keep_at(world, name, Work::Count, 44).await;
+        then(world, name, outage).await;
+    });
+}
+
+#[test]
+fn memory_that_grows_old_in_an_outage_does_not_cut_the_ride_out_short() {
+    after_a_long_outage(async |world, name, outage| {
+        drop(outage);
+        for _ in 0..30 {
+            count(world, name).await.expect("it waits for a commit at most");
+            world.pass_ms(500).await;
+        }
+    });
+}
+
+/// This is a known issue: with a long ride-out, `ride-out` and `linux-crash` cannot both be kept.
 #[test]
 #[should_panic(expected = "memory of over a minute ago was resumed")]
-fn old_memory_is_not_resumed_after_a_crash_that_ends_a_time_without_commits() {
-    scenario_times(1, fleet(), async |world| {
-        let name = &populate(world, "m", 1, 0).await[0];
-        world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
-        let (owner, _) = owner_and_others(world, name);
-        let refused = bucket(Some(&owner), Symptom::Refused);
-        let _refused = world.break_bucket(BucketFault { spares_leases: true, ..refused });
-        world.pass_ms(70_000).await;
-        let has_answered = count(world, name).await.is_ok();
-        let is_resumed = outlives_its_host(world, name).await;
-        assert!(!(has_answered && is_resumed), "memory of over a minute ago was resumed");
+fn old_memory_is_not_resumed_after_a_crash_that_ends_a_long_ride_out() {
+    after_a_long_outage(async |world, name, outage| {
+        drop(outage);
+        assert!(!outlives_its_host(world, name).await, "memory of over a minute ago was resumed");
     });
 }
 

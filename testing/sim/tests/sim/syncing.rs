@@ -161,3 +161,64 @@ fn a_guest_takes_connections_again_after_any_number_of_refused_suspends() {
         assert!(!guest.is_hung_up());
     });
 }
+
+#[test]
+fn a_guest_that_never_syncs_holds_up_neither_a_resignation_nor_the_exit_of_a_lone_host() {
+    for is_alone in [true, false] {
+        scenario(hosts(if is_alone { 1 } else { 3 }), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, others) = owner_and_others(world, name);
+            let _hung = world.trouble(Trouble::Guest);
+            world.guests()[0].cache(Work::Disk, 1, FOR_EVER);
+            let is_saved = world.until(seconds(20), || world.guests().is_empty());
+            let (_cut, taker) = if is_alone {
+                let exits = async { assert!(is_saved.await, "the host waits for its guest") };
+                assert!(futures::join!(world.terminate(&owner), exits).0);
+                (None, world.add_host())
+            } else {
+                let cut = split(world, std::slice::from_ref(&owner), &others);
+                assert!(is_saved.await, "the host waits for its guest");
+                (Some(cut), others[0].clone())
+            };
+            world.pass_ms(5000).await;
+            count_at(world, &taker, name).await.expect("another host takes it");
+            assert_eq!(world.oracle().counted("boots"), 1);
+        });
+    }
+}
+
+#[test]
+fn a_restore_or_a_delete_lets_the_guest_sync_its_volume_but_does_not_wait_for_long() {
+    for (is_delete, time) in
+        [true, false].into_iter().flat_map(|it| [(it, seconds(1)), (it, FOR_EVER)])
+    {
+        scenario_times(2, hosts(2), async |world| {
+            let (name, _slow) = (&create_with_volume(world).await, world.trouble(Trouble::Guest));
+            count(world, name).await.expect("all is well");
+            let checkpoint = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+            let id = checkpoint.checkpoint.expect("it has made one");
+            let guest = world.guests().remove(0);
+            guest.cache(Work::Volume, 1, time);
+            let ask = if is_delete { Ask::Delete } else { Ask::Restore(id) };
+            world.call(ask.of(name)).await.expect("no guest can refuse that");
+            assert_eq!(guest.syncs_done(), u64::from(time != FOR_EVER));
+        });
+    }
+}
+
+#[test]
+fn a_machine_that_never_sleeps_runs_on_after_a_move_that_began_with_a_long_sync() {
+    for writes in [18, 24, 40] {
+        scenario_times(2, hosts(2), async |world| {
+            let (name, _slow) = (&name("m"), world.trouble(Trouble::Guest));
+            let settings = Settings { memory_mib: 128, idle_timeout_ms: 0, ..Settings::default() };
+            let create = Ask::Create { settings, is_named: true };
+            world.call(create.of(name)).await.expect("it is free");
+            count(world, name).await.expect("all is well");
+            world.guests()[0].cache(Work::Bulk, writes, BULK_TIME);
+            world.drain(&owner_and_others(world, name).0, true).await;
+            let runs_on = world.until(seconds(60), || world.oracle().counted("resumes") == 1);
+            assert!(runs_on.await, "it was left asleep");
+        });
+    }
+}

@@ -44,6 +44,8 @@ struct Shared {
     /// Only the liveness thread takes this lock. The others read `live_until_nanos`.
     state: Mutex<State>,
     live_until_nanos: AtomicU64,
+    /// When a write was last found to have landed.
+    renewed_at_nanos: AtomicU64,
     /// Whether the last write failed without the bucket's saying anything of the lease.
     is_bucket_away: AtomicBool,
     /// When the renewal that is under way will have taken half a ride-out, or else the end of time.
@@ -98,6 +100,7 @@ impl Lease {
             env: env.clone(),
             incarnation,
             live_until_nanos: live_until.as_nanos().into(),
+            renewed_at_nanos: now.as_nanos().into(),
             is_bucket_away: AtomicBool::new(false),
             at_risk_nanos: u64::MAX.into(),
             checking_since_nanos: u64::MAX.into(),
@@ -144,6 +147,11 @@ impl Lease {
         }
         let at_risk = Instant::from_nanos(self.0.at_risk_nanos.load(SeqCst));
         (at_risk <= self.0.env.now()).then_some(at_risk)
+    }
+
+    /// When the bucket was last found to have taken a write of the lease.
+    pub fn renewed_at(&self) -> Instant {
+        Instant::from_nanos(self.0.renewed_at_nanos.load(SeqCst))
     }
 
     /// When the lease lapses, or did, unless a renewal or a grant comes.

@@ -17,6 +17,7 @@ mod dispatch;
 mod gate;
 mod log_writer;
 mod mailbox;
+mod memory_age;
 mod message;
 mod owner;
 mod ownership;

@@ -9,11 +9,14 @@ use parking_lot::Mutex;
 use roost_chunks::Chunks;
 use roost_driver::Gate;
 use roost_fence::lease::Lease;
+use roost_fence::record::Record;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Env, Epoch, Life, Profile, Settings};
 
 use super::disks::RootDisk;
+use super::memory_age::MemoryAge;
 use super::status::LastCommit;
+use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, OVERDUE_AFTER};
 
 /// The lease under which a machine was claimed, and the epoch that it has under that lease.
 #[derive(Clone)]
@@ -33,6 +36,7 @@ pub(super) struct Ownership {
     pub record: LastCommit,
     /// The profile when this began. Only the fields that never change may be read from it.
     pub profile: Arc<Profile>,
+    pub memory_age: Arc<MemoryAge>,
     /// Set *before* the write that ends this is sent.
     pub is_over: AtomicBool,
 }
@@ -54,7 +58,23 @@ impl Ownership {
     /// Whether bytes that a guest with this root disk has *already* produced may leave the host
     /// now, under `claim`.
     pub fn is_clear(&self, claim: &Claim, disk: &RootDisk) -> bool {
-        !self.is_over.load(SeqCst) && claim.lease.is_live() && !disk.is_overdue(self.env.now())
+        !self.is_over.load(SeqCst)
+            && claim.lease.is_live()
+            && !disk.is_overdue(self.env.now())
+            && !self.is_memory_overdue(&claim.lease)
+    }
+
+    /// Whether a crash could resume memory that is older than was promised. An outage that began
+    /// before that memory was due to expire is ridden out all the same.
+    fn is_memory_overdue(&self, lease: &Lease) -> bool {
+        let is_old = self.memory_age.unsaved_since().is_some_and(|since| {
+            self.env.now() >= since + OVERDUE_AFTER
+                && lease.renewed_at() >= since + EXPIRE_MEMORY_AFTER
+        });
+        let is_resumable = |record: &Arc<Record>| {
+            record.machine().is_some_and(|machine| machine.saved.resume.is_some())
+        };
+        is_old && self.record.lock().as_ref().is_some_and(is_resumable)
     }
 
     /// Waits until such bytes may leave, through a lapse of the lease or a late flush. Returns

@@ -4,6 +4,7 @@ use roost_fence::gc::garbage;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Machine, Snapshot, State};
 use roost_store::Work;
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, Incarnation, Instant, Settings};
 
 use super::context::{ActorContext, lapsed};
@@ -12,6 +13,7 @@ use super::message::Message;
 use super::table::Slot;
 use crate::calls::{Answer, Call, Command, Detail, RouteError};
 use crate::tuning::admission::MAX_TAKEOVER_PERMIT_TIME;
+use crate::tuning::api::LONGEST_UPLOAD;
 
 /// What a successful takeover gives its actor.
 pub(super) struct Takeover {
@@ -32,13 +34,20 @@ impl ActorContext {
         &mut self,
         from: &Incarnation,
         even_if_awake: bool,
-        deadline: Instant,
+        mut deadline: Instant,
     ) -> Result<Option<Epoch>, RouteError> {
         self.take_slot(true)?;
-        let call = Call::command(&self.name, Command::Release { even_if_awake });
-        let Answer::Report(report) = self.machines.detector().call(from, call, deadline).await?
-        else {
-            return Ok(None);
+        let (env, began) = (&self.machines.env, self.machines.env.now());
+        let report = loop {
+            let call = Call::command(&self.name, Command::Release { even_if_awake });
+            match self.machines.detector().call(from, call, deadline).await? {
+                Answer::Report(report) => break report,
+                // The release goes on, and only its answer says whether to wake the machine.
+                Answer::Working if env.now() - began < LONGEST_UPLOAD => {
+                    deadline = env.now() + REQUEST_DEADLINE;
+                }
+                _ => return Ok(None),
+            }
         };
         self.machines.gossip().learn(report.row);
         Ok(matches!(report.detail, Detail::WakeIt).then(|| report.epoch.next()))

@@ -46,6 +46,8 @@ const _: () =
 pub const SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 1, 3);
 /// The same for a reboot, which then drops those caches.
 pub const REBOOT_SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 5, 9);
+/// How much of its time a restore or a delete keeps for its commit, however the sync is going.
+pub const TIME_AFTER_LAST_SYNC: Duration = fraction(REQUEST_DEADLINE, 4, 9);
 /// Fewer pages than this in a second are next to nothing. A program that logs writes fewer.
 pub const MIN_SYNCED_PAGES_PER_S: u32 = 2 * PAGES_PER_MIB as u32;
 /// A sync is stalled once the guest has written no page, and the bucket taken no pack, for this long.

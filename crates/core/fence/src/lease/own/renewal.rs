@@ -203,6 +203,7 @@ impl<'a> Renewal<'a> {
         let (lease, now) = (self.lease, self.fence.env.now());
         let has_lapsed = lease.live_until() <= now && now - self.began > SLOW_CALL;
         lease.0.is_bucket_away.store(false, SeqCst);
+        lease.0.renewed_at_nanos.store(now.as_nanos(), SeqCst);
         lease.update(|state| {
             if version.record.state == LeaseState::Held {
                 state.holder.on_landed(version.record.number);

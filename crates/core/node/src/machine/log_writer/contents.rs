@@ -5,6 +5,7 @@ use roost_fence::record::{Resume, Snapshot};
 use roost_types::Platform;
 
 use crate::machine::disks::{FrozenDisk, Spaces};
+use crate::machine::memory_age::CapturedRuns;
 
 /// The pages that an entry saves.
 pub enum Contents {
@@ -23,6 +24,7 @@ pub struct Capture {
     pub resume: Resume,
     platform: Option<Platform>,
     pub(super) spaces: Spaces,
+    pub(super) runs: CapturedRuns,
     /// Whether this is the first capture since the guest booted.
     pub(super) is_first: bool,
     /// Whether the guest ends or is frozen with this capture. The machine is asleep or paused once
@@ -33,6 +35,7 @@ pub struct Capture {
 impl Capture {
     pub fn new(
         spaces: &Spaces,
+        runs: CapturedRuns,
         resume: Resume,
         platform: Option<Platform>,
         is_first: bool,
@@ -46,6 +49,7 @@ impl Capture {
             resume,
             platform,
             spaces: spaces.clone(),
+            runs,
             is_first,
             is_sleep: false,
         })
@@ -114,6 +118,7 @@ impl Contents {
             Self::Disk(disk) => disk.mark_durable(),
             Self::All(capture) => {
                 capture.disk.mark_durable();
+                capture.runs.mark_durable();
                 if capture.is_sleep {
                     capture.spaces.rest();
                 }

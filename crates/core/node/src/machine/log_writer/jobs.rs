@@ -40,7 +40,8 @@ impl Jobs {
     }
 
     /// Holds a sleep back until admission control lets it go, or until it is needed: by a job
-    /// behind it, or by its root disk. A later sleep replaces it, and keeps its place.
+    /// behind it, by its root disk, or by a guest that has woken from it. A later sleep replaces it,
+    /// and keeps its place.
     async fn defer(
         &mut self,
         sleep: &mut Box<Job>,
@@ -56,6 +57,7 @@ impl Jobs {
                 later = self.receive() => later?,
                 permit = &mut admitted => return Some(permit),
                 () = capture.spaces.disk.flush_due() => break,
+                () = capture.runs.commit_due(env) => break,
             };
             if !later.is_sleep() {
                 self.waiting.push_front(later);

@@ -43,7 +43,7 @@ pub(super) type Pause = OwnedMutexGuard<()>;
 
 impl Owner<'_> {
     /// Ends the guest, if there is one and it pauses `by` then, and queues its state. Returns
-    /// whether it was too hung to sync, which only a move allows.
+    /// whether it was too hung to sync, which a client's suspend never allows.
     pub(super) async fn sleep(
         &mut self,
         purpose: SyncFor,
@@ -206,7 +206,8 @@ impl Owner<'_> {
                 let (volume_writes, shape) = (self.spaces.volume_writes(), self.spaces.shape);
                 let resume = Resume { devices, volume_writes, shape };
                 let is_first = std::mem::take(has_new_memory);
-                let capture = Capture::new(&self.spaces, resume, gate.guest.platform(), is_first);
+                let (runs, platform) = (self.ownership.memory_age.capture(), gate.guest.platform());
+                let capture = Capture::new(&self.spaces, runs, resume, platform, is_first);
                 Ok((capture, pause))
             }
             Err(why) => {
@@ -259,6 +260,7 @@ impl Owner<'_> {
 
     /// Lets the guest run on. The actor does not wait, since a guest may be slow at this too.
     pub(super) fn resume(&self, gate: &RequestGate, pause: Pause) {
+        self.begin_run();
         let guest = gate.guest.clone();
         self.context.machines.env.spawn(async move {
             tokio::select! {

@@ -39,13 +39,17 @@ impl Owner<'_> {
                 return answer(reply, woken.map(|()| self.report()));
             }
             Command::Restore { id } => {
+                self.sync_volume_briefly(by).await;
                 let restored = self.roll_back(Contents::None, Edit::RollBack(Some(id))).await;
                 let step = if restored.is_ok() { Continue(()) } else { Break(()) };
                 drop(reply.send(restored));
                 return step;
             }
             Command::Release { .. } => return self.release(by, reply).await,
-            Command::Delete => return self.delete(reply).await,
+            Command::Delete => {
+                self.sync_volume_briefly(by).await;
+                return self.delete(reply).await;
+            }
             Command::Reboot => return self.reboot(by, reply).await,
             Command::Kill => {
                 if matches!(self.guest, Guest::Running { .. }) {
@@ -53,7 +57,7 @@ impl Owner<'_> {
                 }
                 Edit::None
             }
-            Command::Suspend => match self.sleep(SyncFor::Save, by).await {
+            Command::Suspend => match self.sleep(suspend_for(call), by).await {
                 // No client wanted that, and the host may yet keep the machine.
                 Ok(_) if self.context.machines.is_resigning() => Edit::None,
                 Ok(_) => {
@@ -210,7 +214,16 @@ impl Owner<'_> {
         let _ = self.log_writer.commit(Edit::None).await;
         self.stop_answering().await;
         let released = self.log_writer.commit(Edit::Release).await;
-        drop(reply.send(released.map(|report| Report { detail, ..report })));
+        let released = released.map(|report| Report { detail, ..report });
+        // After a long sync or upload, the taker that has to wake the machine has asked again.
+        let is_repeat = |it: &Message| {
+            stays_awake && matches!(it, Message::Command { command: Command::Release { .. }, .. })
+        };
+        while let Some(repeat) = self.context.mailbox.take_if(is_repeat) {
+            let Message::Command { reply, .. } = *repeat else { unreachable!("it is a command") };
+            drop(reply.send(released.clone()));
+        }
+        drop(reply.send(released));
         Break(())
     }
 
@@ -235,6 +248,11 @@ impl Owner<'_> {
         drop(reply.send(deleted));
         Break(())
     }
+}
+
+/// A suspend that is no client's `call` comes from the host, as it exits or resigns.
+fn suspend_for(call: Option<u64>) -> SyncFor {
+    if call.is_some() { SyncFor::Save } else { SyncFor::Departure }
 }
 
 pub(super) fn answer(reply: Reply<Report>, outcome: Result<Report, RouteError>) -> Step {

@@ -6,7 +6,8 @@
 //! live migration. The root disk never waits long for that, and goes alone if it must.
 //!
 //! A crash must not resume memory that is over a minute old. So a guest that staging does not catch
-//! up with is captured whole, and if that cannot be done either, its saved memory *expires*.
+//! up with is captured whole, and if that cannot be done either, its saved memory *expires*. If no
+//! commit lands in time, the machine stops answering, as it does for a late root disk.
 
 use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
@@ -90,6 +91,13 @@ impl Owner<'_> {
 
     fn flushes_memory(&self) -> bool {
         matches!(&self.guest, Guest::Running { gate, .. } if gate.guest.flushes_memory())
+    }
+
+    /// Notes that the guest is leaving its last capture behind.
+    pub(super) fn begin_run(&self) {
+        if self.flushes_memory() {
+            self.ownership.memory_age.begin_run(self.context.machines.env.now());
+        }
     }
 
     /// Gives up saved memory that could not be replaced in time. Without a live lease the guest

@@ -321,6 +321,7 @@ fn ownership(context: &ActorContext, record: &Record) -> Arc<Ownership> {
         life: machine_of(record).life(),
         record: context.status.record.clone(),
         profile: machine_of(record).profile.clone(),
+        memory_age: Arc::default(),
         is_over: AtomicBool::new(false),
     })
 }

@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use roost_types::Instant;
 
-use super::Owner;
 use super::capture::Uncaptured;
 use super::sync_progress::{Progress, Sample, SyncProgress};
+use super::{Guest, Owner};
 use crate::calls::Priority;
 use crate::machine::gate::RequestGate;
 use crate::tuning::machine::{
     IDLE_PAUSE_TIMEOUT, MAX_SYNCED_CALLS, REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL,
-    SYNC_HUNG_AFTER,
+    SYNC_HUNG_AFTER, TIME_AFTER_LAST_SYNC,
 };
 
 /// What a sync is for, which decides how long it is waited for.
@@ -27,6 +27,9 @@ pub(super) enum SyncFor {
     Idleness,
     /// A move. It takes a hung guest as it is, and the next host keeps that guest running.
     Move,
+    /// A suspend by a host that is exiting or resigning. It takes a guest that a reboot would count
+    /// as hung, since the host would otherwise be killed, and that guest's memory with it.
+    Departure,
     /// A reboot. It goes ahead without a hung guest's caches.
     Reboot,
 }
@@ -93,11 +96,22 @@ impl Owner<'_> {
         Ok(synced)
     }
 
+    /// Lets a guest that is about to be ended write out its cache of its volume, which outlives it.
+    /// A restore and a delete are the ways out of any trouble, so no guest can put them off for long.
+    pub(super) async fn sync_volume_briefly(&self, by: Instant) {
+        if let (Guest::Running { gate, .. }, Some(_)) = (&self.guest, &self.spaces.volume) {
+            let synced = self.while_flushing(gate.guest.flush_caches());
+            let _ = self.context.machines.env.timeout_at(by - TIME_AFTER_LAST_SYNC, synced).await;
+        }
+    }
+
     /// Completes when a sync is no longer worth waiting for, and says whether to go on without it.
     async fn watch_sync(&self, synced: &mut Synced) -> Result<(), Uncaptured> {
         let (env, purpose, by) = (&self.context.machines.env, synced.purpose, synced.by);
-        let hung_after =
-            if purpose == SyncFor::Reboot { REBOOT_SYNC_HUNG_AFTER } else { SYNC_HUNG_AFTER };
+        let hung_after = match purpose {
+            SyncFor::Departure | SyncFor::Reboot => REBOOT_SYNC_HUNG_AFTER,
+            _ => SYNC_HUNG_AFTER,
+        };
         let mut progress = SyncProgress::new(self.sample(), hung_after, self.spaces.memory.pages());
         loop {
             env.sleep(SYNC_CHECK_INTERVAL).await;
@@ -106,7 +120,7 @@ impl Owner<'_> {
             match (progress.note(self.sample()), purpose) {
                 (_, SyncFor::Idleness) if is_late || !self.context.mailbox.is_empty() => break,
                 (_, SyncFor::Idleness) => {}
-                (Progress::Hung, SyncFor::Move | SyncFor::Reboot) => {
+                (Progress::Hung, SyncFor::Move | SyncFor::Departure | SyncFor::Reboot) => {
                     synced.is_hung = true;
                     return Ok(());
                 }

@@ -131,6 +131,7 @@ impl Owner<'_> {
             (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
         let flushes = FlushSchedule::new(gate.opened, self.spaces.volume_writes());
         self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory, flushes };
+        self.begin_run();
         self.declare_service();
         gate
     }
