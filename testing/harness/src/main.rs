@@ -22,6 +22,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // A run that has lost one of its tasks must not be judged as if it were whole.
+    if !cfg!(debug_assertions) {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            report(panic);
+            std::process::abort();
+        }));
+    }
     grow_descriptor_table();
     let outcome = match Command::parse() {
         Command::Bench(args) => bench::run(*args),

@@ -92,6 +92,7 @@ fn main() -> ExitCode {
     std::panic::set_hook(Box::new(move |panic| {
         println!("seed {}: panicked", SEED.get());
         report_panic(panic);
+        std::process::abort();
     }));
 
     let jobs = args.jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);

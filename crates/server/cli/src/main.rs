@@ -48,6 +48,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    if !cfg!(debug_assertions) {
+        roost_driver::panics::abort_unless_contained();
+    }
     // The helper programs are this same binary, so they are recognised before any flag, thread or
     // log exists.
     roost_host::main_if_crash_monitor();

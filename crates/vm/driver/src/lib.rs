@@ -5,6 +5,7 @@
 
 mod console;
 mod driver;
+pub mod panics;
 mod probe;
 mod tuning;
 

@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use roost_chunks::PageRun;
 use roost_driver::Disk;
+use roost_driver::panics::contain_async;
 use roost_types::PAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::SetOnce;
@@ -52,9 +53,9 @@ impl Export {
     pub async fn serve(self, socket: impl AsyncRead + AsyncWrite) -> io::Result<()> {
         let (input, mut output) = tokio::io::split(socket);
         let mut input = BufReader::new(input);
-        self.negotiate(&mut input, &mut output).await?;
+        contain_async(self.negotiate(&mut input, &mut output)).await?;
         let requests = stream::unfold(input, |mut input| async {
-            Some((self.read_request(&mut input).await, input))
+            Some((contain_async(self.read_request(&mut input)).await, input))
         });
         let mut requests = std::pin::pin!(requests);
         let mut in_flight = FuturesUnordered::new();
@@ -156,6 +157,27 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    /// The socket stands in for a bug, in the negotiation and then in a request.
+    #[tokio::test]
+    async fn a_panic_over_what_qemu_sends_only_ends_its_export() {
+        struct Bug;
+        impl AsyncRead for Bug {
+            fn poll_read(
+                self: std::pin::Pin<&mut Self>,
+                _: &mut std::task::Context<'_>,
+                _: &mut tokio::io::ReadBuf<'_>,
+            ) -> std::task::Poll<io::Result<()>> {
+                panic!("a bug");
+            }
+        }
+        let negotiation = [0, 0, 0, OPTION_GO, 0].map(u32::to_be_bytes);
+        for before in [&[], negotiation.as_flattened()] {
+            let export = Export { disk: Arc::default(), first_page: 0, pages: 8 };
+            let socket = tokio::io::join(before.chain(Bug), tokio::io::sink());
+            assert!(export.serve(socket).await.unwrap_err().to_string().contains("panic"));
+        }
+    }
 
     proptest! {
         #[test]

@@ -12,6 +12,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use roost_driver::Stream;
+use roost_driver::panics::contain;
 use roost_peer::{Broken, Content, ContentStream, Piece};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio_util::task::AbortOnDropHandle;
@@ -75,9 +76,9 @@ impl GuestConnection {
             if !matches!(self.fill(HEAD_READ_BYTES).await, Ok(1..)) {
                 return Err(Failure::Unanswered);
             }
-            if let Some(head) =
-                Head::take(&mut self.input, is_for_head).map_err(Failure::InvalidResponse)?
-            {
+            let taken = contain(|| Head::take(&mut self.input, is_for_head));
+            let taken = taken.unwrap_or(Err(InvalidResponse::Malformed));
+            if let Some(head) = taken.map_err(Failure::InvalidResponse)? {
                 break head;
             }
         };
@@ -141,7 +142,9 @@ impl GuestConnection {
     /// The next piece of the response's body.
     pub async fn next(&mut self) -> Result<Option<Piece>, Broken> {
         loop {
-            let piece = self.rest.take(&mut self.input).map_err(|_| Broken)?;
+            let Ok(Ok(piece)) = contain(|| self.rest.take(&mut self.input)) else {
+                return Err(Broken);
+            };
             if piece.is_some() || self.is_done() {
                 return Ok(piece);
             }

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use http::{HeaderValue, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::StreamBody;
+use roost_driver::panics::contain;
 use roost_peer::{Broken, Content, Piece};
 use roost_types::{Code, Result};
 use tokio::io::AsyncWriteExt;
@@ -29,7 +30,8 @@ pub fn to_client(
     upgrade: Option<Upgrade>,
 ) -> Result<Response<Body>> {
     let unreadable = || Code::Interrupted.because("the guest's answer cannot be passed on");
-    let (status, mut fields) = headers::read_response_head(&head.bytes).ok_or_else(unreadable)?;
+    let read = contain(|| headers::read_response_head(&head.bytes)).ok().flatten();
+    let (status, mut fields) = read.ok_or_else(unreadable)?;
     fields.insert(OWNER, head.host.as_str().try_into().expect("a host's name is checked"));
     fields.insert(EPOCH, head.epoch.0.into());
     fields.insert(WAKE, HeaderValue::from_static(head.wake.as_str()));
@@ -53,7 +55,10 @@ pub fn to_client(
 fn frame(piece: Piece) -> Result<Frame<Bytes>, Broken> {
     match piece {
         Piece::Data(bytes) => Ok(Frame::data(bytes)),
-        Piece::Trailers(bytes) => headers::read_trailers(&bytes).map(Frame::trailers).ok_or(Broken),
+        Piece::Trailers(bytes) => {
+            let read = contain(|| headers::read_trailers(&bytes)).ok().flatten();
+            read.map(Frame::trailers).ok_or(Broken)
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::io::unix::AsyncFd;
 
 use super::failure::Failure;
 use super::sys::watch;
+use crate::panics::contain;
 
 /// Two connected sockets that do not block.
 pub fn socket_pair(kind: SocketType) -> io::Result<(OwnedFd, OwnedFd)> {
@@ -66,8 +67,8 @@ impl Channel {
         mut descriptors: Option<&mut Vec<OwnedFd>>,
     ) -> Result<ToHost, Failure> {
         loop {
-            let taken =
-                inbox.take().map_err(|error| Failure::ProtocolViolation(error.to_string()))?;
+            let taken = contain(|| inbox.take())?
+                .map_err(|error| Failure::ProtocolViolation(error.to_string()))?;
             if let Some(message) = taken {
                 return Ok(message);
             }

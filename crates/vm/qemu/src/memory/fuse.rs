@@ -14,6 +14,7 @@ use fuser::{
 };
 use parking_lot::Mutex;
 use roost_chunks::{PageRun, PageSet, Space};
+use roost_driver::panics::{contain, uncontained};
 use roost_types::PAGE_BYTES;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -200,7 +201,7 @@ impl FuseFiles {
         let run = PageRun { first, count: count as u32 };
         let ahead = self.cache.lock().fault(run.pages(), self.memory_pages);
         let mut pages = vec![0; count as usize * PAGE_BYTES];
-        if source.read_cached(&[run], &mut pages) {
+        if uncontained(|| source.read_cached(&[run], &mut pages)) {
             if ahead.is_empty() {
                 return reply.data(&pages);
             }
@@ -263,6 +264,16 @@ impl FuseFiles {
 
 struct Server(Arc<FuseFiles>);
 
+impl Server {
+    /// Handles a request whose numbers QEMU chose. A panic ends QEMU, which cannot die while it waits
+    /// for a reply. But a reply that is dropped is sent as an error, and the session goes on.
+    fn contain(&self, handle: impl FnOnce()) {
+        if contain(handle).is_err() {
+            self.0.stop.cancel();
+        }
+    }
+}
+
 impl fuser::Filesystem for Server {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // QEMU empties the state file as it opens it, and this makes that one request.
@@ -310,11 +321,13 @@ impl fuser::Filesystem for Server {
     ) {
         if inode == MEMORY.0 {
             self.0.pinning.on_fault(asker.pid(), &self.0.runtime);
-            return self.0.read_memory(offset, size, reply);
+            return self.contain(|| self.0.read_memory(offset, size, reply));
         }
-        let contents = self.0.contents(inode);
-        let rest = contents.get(offset as usize..).unwrap_or_default();
-        reply.data(&rest[..rest.len().min(size as usize)]);
+        self.contain(|| {
+            let contents = self.0.contents(inode);
+            let rest = contents.get(offset as usize..).unwrap_or_default();
+            reply.data(&rest[..rest.len().min(size as usize)]);
+        });
     }
 
     fn write(
@@ -329,12 +342,14 @@ impl fuser::Filesystem for Server {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let mut state = self.0.state.lock();
-        let is_append = inode == STATE.0 && offset == state.len() as u64;
-        if !is_append || state.len() + data.len() > FuseFiles::MAX_STATE_BYTES {
-            return reply.error(Errno::EPERM);
-        }
-        state.extend(data);
-        reply.written(data.len() as u32);
+        self.contain(|| {
+            let mut state = self.0.state.lock();
+            let is_append = inode == STATE.0 && offset == state.len() as u64;
+            if !is_append || state.len() + data.len() > FuseFiles::MAX_STATE_BYTES {
+                return reply.error(Errno::EPERM);
+            }
+            state.extend(data);
+            reply.written(data.len() as u32);
+        });
     }
 }

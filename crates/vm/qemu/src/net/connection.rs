@@ -92,28 +92,29 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut stack = self.shared.stack.lock();
-        let is_closed = stack.is_closed;
-        let socket = stack.socket(self.handle);
-        let read = socket.recv(|bytes| {
-            let count = bytes.len().min(buffer.remaining());
-            buffer.put_slice(&bytes[..count]);
-            (count, count)
-        });
-        match read {
-            Ok(1..) => {
-                // The guest may be waiting for the room.
-                self.shared.changed.notify_one();
-                Poll::Ready(Ok(()))
+        self.shared.contain(|stack| {
+            let is_closed = stack.is_closed;
+            let socket = stack.socket(self.handle);
+            let read = socket.recv(|bytes| {
+                let count = bytes.len().min(buffer.remaining());
+                buffer.put_slice(&bytes[..count]);
+                (count, count)
+            });
+            match read {
+                Ok(1..) => {
+                    // The guest may be waiting for the room.
+                    self.shared.changed.notify_one();
+                    Poll::Ready(Ok(()))
+                }
+                Ok(0) if !is_closed => {
+                    socket.register_recv_waker(context.waker());
+                    Poll::Pending
+                }
+                // After the host has hung up, an end may be an answer cut short.
+                Err(RecvError::Finished) if !is_closed => Poll::Ready(Ok(())),
+                _ => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
             }
-            Ok(0) if !is_closed => {
-                socket.register_recv_waker(context.waker());
-                Poll::Pending
-            }
-            // After the host has hung up, an end may be an answer cut short.
-            Err(RecvError::Finished) if !is_closed => Poll::Ready(Ok(())),
-            _ => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
-        }
+        })?
     }
 }
 
@@ -123,7 +124,8 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let sent = self.shared.change(|stack| stack.write(self.handle, bytes, context.waker()));
+        let sent = self.shared.contain(|stack| stack.write(self.handle, bytes, context.waker()))?;
+        self.shared.changed.notify_one();
         sent.map(|sent| sent.ok_or_else(|| io::ErrorKind::BrokenPipe.into()))
     }
 

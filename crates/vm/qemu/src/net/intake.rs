@@ -1,5 +1,5 @@
-//! Takes in a guest's frames. This runs on the [`StackThread`](super::stack_thread::StackThread),
-//! and leaves whatever concerns more than the stack to its caller.
+//! Takes in a guest's frames. A panic here is contained, so whatever concerns more than this guest's
+//! stack is left to the caller.
 
 use std::io;
 use std::net::SocketAddrV4;

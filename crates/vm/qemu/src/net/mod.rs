@@ -12,7 +12,6 @@ mod intake;
 mod policy;
 mod shared_stack;
 mod stack;
-mod stack_thread;
 
 use std::io;
 use std::net::SocketAddrV4;
@@ -21,9 +20,11 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use roost_driver::panics::contain;
 use roost_driver::{Gate, GuestError};
 use roost_init::protocol::{BOOTED, Call, GUEST, LISTENING, PORT, Reply, Request};
 use roost_types::codec::Format;
+use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::sync::{SetOnce, oneshot};
 use tokio::task::JoinSet;
@@ -37,7 +38,6 @@ pub use self::policy::Policy;
 use self::shared_stack::SharedStack;
 pub use self::stack::NetworkState;
 use self::stack::Stack;
-use self::stack_thread::StackThread;
 use crate::tuning::{INIT_RESEND_INTERVAL, MAX_FRAME_BYTES, MAX_OUTBOUND};
 
 const INIT_ADDRESS: SocketAddrV4 = SocketAddrV4::new(GUEST, PORT);
@@ -57,36 +57,33 @@ struct Inner {
 
 impl Network {
     /// Carries frames until QEMU hangs up, or they cause a panic.
-    pub async fn serve(self, qemu: UnixStream) -> io::Result<()> {
+    pub async fn serve(self, mut qemu: UnixStream) -> io::Result<()> {
         struct CloseOnDrop<'a>(&'a SharedStack);
         impl Drop for CloseOnDrop<'_> {
             fn drop(&mut self) {
-                self.0.stack.lock().close();
+                drop(contain(|| self.0.stack.lock().close()));
             }
         }
         let _closer = CloseOnDrop(&self.0.shared);
-        let (qemu, thread) = (Arc::new(qemu), StackThread::start(self.0.shared.clone())?);
+        let (mut input, output) = qemu.split();
         let (mut frames, mut egress_tasks) = (BytesMut::new(), JoinSet::new());
         loop {
-            let (allowance, output) = (self.allowance(egress_tasks.len()), Arc::downgrade(&qemu));
-            let step = move |stack: &mut Stack| {
+            let allowance = self.allowance(egress_tasks.len());
+            let (events, next_timer, is_blocked) = self.0.shared.contain(|stack| {
                 let events = intake::take_frames(stack, &mut frames, allowance)?;
                 let next_timer = stack.poll();
-                let output = output.upgrade().ok_or(io::ErrorKind::BrokenPipe)?;
                 let is_blocked = stack.queue.write(|bytes| output.try_write(bytes))?;
-                io::Result::Ok((frames, events, next_timer, is_blocked))
-            };
-            let (events, next_timer, is_blocked);
-            (frames, events, next_timer, is_blocked) = thread.run(step).await??;
+                io::Result::Ok((events, next_timer, is_blocked))
+            })??;
             events.into_iter().for_each(|event| self.handle(event, &mut egress_tasks));
             frames.reserve(MAX_FRAME_BYTES);
             tokio::select! {
-                count = read(&qemu, &mut frames) => {
+                count = input.read_buf(&mut frames) => {
                     if count? == 0 {
                         return Ok(());
                     }
                 }
-                _ = qemu.writable(), if is_blocked => {}
+                _ = output.writable(), if is_blocked => {}
                 () = self.0.shared.changed.notified() => {}
                 () = tokio::time::sleep(next_timer.unwrap_or_default()), if next_timer.is_some() && !is_blocked => {}
                 Some(_) = egress_tasks.join_next() => {}
@@ -194,39 +191,17 @@ impl Network {
     }
 }
 
-async fn read(qemu: &UnixStream, frames: &mut BytesMut) -> io::Result<usize> {
-    loop {
-        qemu.readable().await?;
-        match qemu.try_read_buf(frames) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            read => return read,
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::task::{Context, Wake, Waker};
 
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncWriteExt;
 
     use super::*;
 
-    /// The test harness cannot end while a thread is in the panic hook, so a child does the work.
+    /// The guest refuses a connection, and the waker that smoltcp then calls stands in for a bug.
     #[tokio::test]
     async fn a_panic_over_a_guests_packet_ends_only_that_guests_network() {
-        const PASSED: i32 = 42;
-        if std::env::var_os("IS_CHILD").is_some() {
-            let outcome = tokio::spawn(panic_twice_and_then_serve()).await;
-            std::process::exit(if outcome.is_ok() { PASSED } else { 1 });
-        }
-        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
-        child.args(["a_panic_over_a_guests_packet", "--nocapture"]).env("IS_CHILD", "1");
-        assert_eq!(child.status().unwrap().code(), Some(PASSED));
-    }
-
-    /// The guest refuses a connection, and the waker that smoltcp then calls stands in for a bug.
-    async fn panic_twice_and_then_serve() {
         struct Bug;
         impl Wake for Bug {
             fn wake(self: Arc<Self>) {
@@ -252,6 +227,16 @@ mod tests {
             assert!(matches!(bystander.await, Err(GuestError::Gone)));
             guests.read_to_end(&mut Vec::new()).await.unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn a_panic_in_one_connection_ends_the_network_that_it_may_have_damaged() {
+        let (network, (ours, _guests)) = (Network::default(), UnixStream::pair().unwrap());
+        let mut serving = Box::pin(network.clone().serve(ours));
+        assert!(futures::poll!(&mut serving).is_pending());
+        assert!(network.0.shared.contain(|_| panic!("a bug")).is_err());
+        assert!(serving.await.is_err());
+        assert!(matches!(network.connect(80).await, Err(GuestError::Gone)));
     }
 
     /// The guest answers nothing, as when its server's queue is full.

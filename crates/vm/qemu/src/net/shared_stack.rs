@@ -1,10 +1,13 @@
 //! The stack, as it is shared by a guest's connections and the task that carries its frames.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use roost_driver::panics::contain;
 use tokio::sync::Notify;
 
 use super::stack::Stack;
@@ -14,6 +17,7 @@ pub struct SharedStack {
     pub stack: Mutex<Stack>,
     /// The stack has something to send.
     pub changed: Notify,
+    has_panicked: AtomicBool,
     handshakes: Mutex<BTreeMap<u16, Arc<tokio::sync::Mutex<()>>>>,
 }
 
@@ -23,6 +27,19 @@ impl SharedStack {
         let outcome = change(&mut self.stack.lock());
         self.changed.notify_one();
         outcome
+    }
+
+    /// Runs `work`, which acts on what the guest has sent. After a panic the stack runs no more
+    /// such work, so its next step fails, and that ends the guest.
+    pub fn contain<T>(&self, work: impl FnOnce(&mut Stack) -> T) -> io::Result<T> {
+        let mut stack = self.stack.lock();
+        if self.has_panicked.load(Relaxed) {
+            return Err(io::Error::other("the guest's network has panicked"));
+        }
+        contain(|| work(&mut stack)).inspect_err(|_| {
+            self.has_panicked.store(true, Relaxed);
+            self.changed.notify_one();
+        })
     }
 
     /// The lock that is held through each handshake with a port of the guest.

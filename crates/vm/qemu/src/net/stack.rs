@@ -1,7 +1,4 @@
 //! The host's end of a guest's TCP connections. There is no I/O here.
-//!
-//! Only the [`StackThread`](super::stack_thread::StackThread) may call [`Stack::receive`] and
-//! [`Stack::poll`], which are where smoltcp acts on what the guest has sent.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::task::{Poll, Waker};
@@ -310,16 +307,6 @@ impl Stack {
             let socket = self.sockets.get_mut::<Socket>(*handle);
             socket.abort();
         }
-    }
-
-    /// After a panic: closes every connection, and frees the buffers, since the stack is leaked.
-    pub fn discard(&mut self) {
-        self.close();
-        self.queue = SendQueue::default();
-        for (_, smoltcp::socket::Socket::Tcp(socket)) in self.sockets.iter_mut() {
-            *socket = Socket::new(SocketBuffer::new(Vec::new()), SocketBuffer::new(Vec::new()));
-        }
-        self.entries.iter_mut().for_each(|entry| entry.writer = None);
     }
 
     pub fn state(&self) -> NetworkState {

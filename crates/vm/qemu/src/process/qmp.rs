@@ -3,6 +3,7 @@
 use std::io;
 
 use futures::{SinkExt, StreamExt};
+use roost_driver::panics::contain;
 use rustix::process::Pid;
 use serde_json::{Value, json};
 use tokio::net::UnixStream;
@@ -58,7 +59,8 @@ impl Qmp {
 
     async fn next(&mut self) -> io::Result<Value> {
         let line = self.lines.next().await.ok_or_else(|| io::Error::other("QEMU has exited"))?;
-        let message: Value = serde_json::from_str(&line.map_err(io::Error::other)?)?;
+        let line = line.map_err(io::Error::other)?;
+        let message: Value = contain(|| serde_json::from_str(&line))??;
         match message["event"].as_str() {
             Some("RESUME") => self.is_running = true,
             Some("STOP") => self.is_running = false,
