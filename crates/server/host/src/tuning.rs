@@ -92,6 +92,10 @@ pub const MAX_BUFFERED_BODY_BYTES: usize = 32 << 20;
 /// The room for the heads and whole bodies that peers have forwarded, in all and for each machine.
 pub const FORWARDED_BYTES: Quota =
     Quota { total: 256 << 20, each: 64 << 20, each_when_crowded: 1 << 20 };
+/// The room for forwarded uploads and WebSockets whose guests are behind with reading: some 300 for
+/// each machine, which is more than the requests that it may have unanswered.
+pub const BACKLOG_BYTES: Quota =
+    Quota { total: 768 << 20, each: 96 << 20, each_when_crowded: 8 << 20 };
 /// The room for clients' connections and for what they have sent. It holds about as many ordinary
 /// requests as may be in flight, each on a connection of its own.
 pub const MAX_RECEIVED_BYTES: usize = 640 << 20;

@@ -65,6 +65,8 @@ pub struct ExchangeState {
     /// How much of the window the queued pieces take.
     pub queued_bytes: usize,
     pub has_all_pieces: bool,
+    /// Whether the pieces' reader has been dropped, so that none is kept.
+    pub is_unwanted: bool,
     /// How many more bytes this end may send.
     pub credit: i64,
     /// Until this time, the requester cannot have told its client that the request failed. After
@@ -154,7 +156,7 @@ impl State {
                 if exchange.queued_bytes > WINDOW_BYTES as usize + MAX_FRAME_BYTES {
                     return Err(Malformed);
                 }
-                exchange.pieces.push_back(piece);
+                exchange.pieces.extend((!exchange.is_unwanted).then_some(piece));
                 exchange.wake(Role::Reader);
             }
             Frame::End(id) => {
@@ -455,6 +457,21 @@ mod tests {
         assert!(!is_read(), "that confirmation was delayed too");
         arrive(Frame::Wanted(0));
         assert!(is_read());
+    }
+
+    #[tokio::test]
+    async fn a_body_that_has_been_dropped_keeps_no_pieces_though_its_exchange_goes_on() {
+        let env = Env::new(roost_types::TokioTimeRuntime::seeded(1));
+        let connection = Connection::new(env.clone(), None);
+        let arrive = |frame| connection.state.lock().handle_frame(frame, env.now()).unwrap();
+        let envelope = Envelope { purpose: Purpose::Forward, deadline: env.now(), onward: None };
+        let opening = Opening { head: Bytes::new(), whole: None };
+        let request = arrive(Frame::Request(0, envelope, opening)).unwrap();
+        let (_exchange, request) = Exchange::accept(connection.clone(), 0, request.opening);
+        arrive(Frame::Piece(0, Piece::Data("before".into())));
+        drop(request);
+        arrive(Frame::Piece(0, Piece::Data("after".into())));
+        assert!(connection.state.lock().exchanges[&0].pieces.is_empty());
     }
 
     proptest! {

@@ -1,5 +1,6 @@
 //! One request and its response, seen from either end. An exchange ends when its response does.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -265,6 +266,16 @@ struct IncomingStream {
     unreported_credit: u32,
     /// The exchange lasts for as long as its response is being read.
     requester: Option<Exchange>,
+}
+
+impl Drop for IncomingStream {
+    fn drop(&mut self) {
+        if let Some(exchange) =
+            self.handle.connection.state.lock().exchanges.get_mut(&self.handle.id)
+        {
+            (exchange.pieces, exchange.is_unwanted) = (VecDeque::new(), true);
+        }
+    }
 }
 
 impl Stream for IncomingStream {

@@ -7,7 +7,7 @@ use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::harness::*;
@@ -94,6 +94,46 @@ async fn a_tokens_calls_are_limited_in_number_and_in_headers_and_other_tokens_ar
     client.with_token(&tokens[1]).wake("pup").await.unwrap();
     client.wake("vole").await.unwrap();
     assert_eq!(flood(&client, 1, |_| waiting(1000)).await.next().await.unwrap(), "too_large");
+}
+
+#[tokio::test]
+async fn calls_that_wait_for_their_token_to_be_looked_up_end_when_their_client_hangs_up() {
+    let lab = Lab::start(1).await;
+    // Only the bucket can tell the host that a token with its own key's tag is another fleet's.
+    let cluster_key = lab.spec().cluster_key.clone();
+    let other = FleetSpec { cluster_key, ..FleetSpec::new(ROOST, 1) };
+    let other = Fleet::start(other).await.unwrap();
+    other.client(0).make("vole").await;
+    let token = other.client(0).create_token(&["vole"], 3600).await.unwrap().token;
+    let bearer = format!("Bearer {token}");
+    let length = u8::try_from(bearer.len()).unwrap();
+    let length = if length < 127 { vec![length] } else { vec![127, length - 127] };
+    let fields = [b"\x82\x86\x04\x09/v1/hosts\x01\x01x\x0f\x08", &length[..], bearer.as_bytes()];
+    let mut requests = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+    for stream in (1..2000_u32).step_by(2) {
+        let length = (fields.concat().len() as u32).to_be_bytes();
+        requests
+            .extend([&length[1..], b"\x01\x05", &stream.to_be_bytes(), &fields.concat()].concat());
+    }
+    // This one has no token, so its answer comes once the others have been read.
+    requests.extend(b"\0\0\x0f\x01\x05\0\0\x08\x01\x82\x86\x04\x08/nowhere\x01\x01x");
+
+    let lookups = lab.tap.hold_reads("tokens/");
+    let before_mib = resident_mib(lab.pid(0).unwrap());
+    for _ in 0..40 {
+        let mut stream = TcpStream::connect(lab.client(0).addr()).await.unwrap();
+        stream.write_all(&requests).await.unwrap();
+        let mut frame = [0; 9];
+        while frame[3] != 1 {
+            stream.read_exact(&mut frame).await.unwrap();
+            let length = u16::from_be_bytes([frame[1], frame[2]]);
+            stream.read_exact(&mut vec![0; length.into()]).await.unwrap();
+        }
+        stream.set_zero_linger().unwrap();
+        let grown_mib = resident_mib(lab.pid(0).unwrap()).saturating_sub(before_mib);
+        assert!(grown_mib < 200, "calls whose clients have gone took {grown_mib} MiB");
+    }
+    lookups.caught_one().await;
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 use utoipa::IntoParams;
 
-use super::Api;
+use super::{Api, CallRoom};
 use crate::auth::Caller;
 use crate::body::gather;
 use crate::connection::Connection;
@@ -98,7 +98,8 @@ async fn admit(
     may: impl FnOnce(&Caller) -> bool,
 ) -> Reply<(Node, Caller)> {
     let (node, deadline) = (api.node.get(), deadline(api, &parts.extensions));
-    let caller = api.tokens.identify(bearer(&parts.headers), node, deadline).await?;
+    let caller = api.tokens.identify(bearer(&parts.headers), node, deadline);
+    let caller = CallRoom::while_attended(&parts.extensions, caller).await?;
     Connection::attribute(&parts.extensions, &caller);
     if !may(&caller) {
         return Err(caller.refused(BEARER_HEADER).into());

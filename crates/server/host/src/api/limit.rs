@@ -1,6 +1,7 @@
 //! The limit on the API calls that are under way.
 //!
-//! A call goes on after its client has hung up, so cutting connections would not bound them.
+//! A call goes on after its client has hung up, so cutting connections would not bound them. One
+//! whose token is still being looked up has no room yet, and so ends when its client hangs up.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock};
@@ -8,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use http::{Extensions, Request};
 use roost_node::{FairLimit, Portion};
 use roost_types::{Code, Result};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::extract::MAX_BODY_BYTES;
 use crate::auth::Caller;
@@ -25,6 +27,7 @@ pub struct CallLimit {
 pub struct CallRoom {
     bytes: usize,
     portion: OnceLock<Portion<u64>>,
+    hung_up: CancellationToken,
 }
 
 impl CallRoom {
@@ -32,9 +35,28 @@ impl CallRoom {
     pub fn attach(call: &mut Request<impl http_body::Body>) -> Arc<Self> {
         let body_bytes = call.body().size_hint().upper().unwrap_or(u64::MAX);
         let bytes = request_bytes(call) + body_bytes.min(MAX_BODY_BYTES as u64) as usize;
-        let room = Arc::new(Self { bytes, portion: OnceLock::new() });
+        let room =
+            Arc::new(Self { bytes, portion: OnceLock::new(), hung_up: CancellationToken::new() });
         call.extensions_mut().insert(room.clone());
         room
+    }
+
+    /// The call's client counts as waiting until this is dropped.
+    pub fn attend(&self) -> DropGuard {
+        self.hung_up.clone().drop_guard()
+    }
+
+    /// Waits for `caller`, unless the client of `call` hangs up first.
+    pub async fn while_attended(
+        call: &Extensions,
+        caller: impl Future<Output = Result<Caller>>,
+    ) -> Result<Caller> {
+        let Some(room) = call.get::<Arc<Self>>() else { return caller.await };
+        tokio::select! {
+            biased;
+            caller = caller => caller,
+            () = room.hung_up.cancelled() => Err(Code::Unavailable.because("the client has hung up")),
+        }
     }
 }
 

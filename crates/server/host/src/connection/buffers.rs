@@ -3,7 +3,7 @@
 //! One request or response can keep only a little waiting, but a client may send thousands, finish
 //! none and read none. So each connection has two accounts: one for responses that it has not read
 //! yet, and one for itself and what it has sent. When the accounts of a kind together exceed their
-//! budget, the connections that have kept the most for the longest are cut off.
+//! budget, the connections that keep the most are cut off.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -29,12 +29,15 @@ use crate::tuning::{
 
 /// The budget for what this process's clients have yet to read.
 pub static SEND_BUFFERS: BufferBudget = BufferBudget::new(MAX_UNREAD_BYTES);
-/// The budget for their connections, and for what they have sent.
-pub static RECEIVE_BUFFERS: BufferBudget = BufferBudget::new(MAX_RECEIVED_BYTES);
+/// The budget for their connections, and for what they have sent. It is no fault of a long poll or
+/// a quiet stream to be old, and a flood's connections can always be new.
+pub static RECEIVE_BUFFERS: BufferBudget = BufferBudget::by_size_alone(MAX_RECEIVED_BYTES);
 
 /// A limit on buffered bytes, and the accounts that are charged against it.
 pub struct BufferBudget {
     max_bytes: usize,
+    /// Whether bytes count for more, the longer they have been kept.
+    counts_time: bool,
     bytes: AtomicUsize,
     accounts: Mutex<Vec<Weak<BufferAccount>>>,
 }
@@ -68,7 +71,18 @@ pub struct Charge {
 
 impl BufferBudget {
     const fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, bytes: AtomicUsize::new(0), accounts: Mutex::new(Vec::new()) }
+        Self {
+            max_bytes,
+            counts_time: true,
+            bytes: AtomicUsize::new(0),
+            accounts: Mutex::new(Vec::new()),
+        }
+    }
+
+    const fn by_size_alone(max_bytes: usize) -> Self {
+        let mut budget = Self::new(max_bytes);
+        budget.counts_time = false;
+        budget
     }
 
     pub fn open_account(&'static self) -> Arc<BufferAccount> {
@@ -100,8 +114,8 @@ impl BufferBudget {
         account
     }
 
-    /// Cuts off connections until the rest fit. Whoever holds the most loses the one that has kept
-    /// the most for the longest, again and again.
+    /// Cuts off connections until the rest fit. Whoever holds the most loses its worst, again and
+    /// again.
     fn make_room(&self) {
         let (accounts, now) = (self.accounts.lock(), Instant::now());
         if self.bytes.load(Relaxed) <= self.max_bytes {
@@ -111,7 +125,8 @@ impl BufferBudget {
             let usage = account.usage.lock();
             let (bytes, waited) = (usage.bytes.filter(|bytes| *bytes > 0)?, now - usage.since);
             drop(usage);
-            Some((bytes as u128 * (waited.as_millis() + 1000), bytes, account))
+            let weight = if self.counts_time { waited.as_millis() + 1000 } else { 1 };
+            Some(((bytes as u128 * weight, waited), bytes, account))
         };
         let mut ranked: Vec<_> =
             accounts.iter().filter_map(Weak::upgrade).filter_map(score).collect();
@@ -344,6 +359,17 @@ mod tests {
         drop((waiting, slow, stopped, newcomer, unread.1, more));
         assert_eq!(ROOM_FOR_TWO.bytes.load(Relaxed), 0);
         assert!(accounts.iter().all(|account| account.usage.lock().charges == 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_new_connections_does_not_get_a_small_old_one_cut() {
+        static BUDGET: BufferBudget = BufferBudget::by_size_alone(MAX_RECEIVED_BYTES);
+        let long_poll = BUDGET.open_account().charge(40 << 10);
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let flood = (0..4000).map(|_| BUDGET.open_account().charge(320 << 10));
+        let flood: Vec<_> = flood.collect();
+        assert!(flood.iter().any(|it| it.account.cut.is_cancelled()));
+        assert!(!long_poll.account.cut.is_cancelled());
     }
 
     #[tokio::test]

@@ -117,7 +117,12 @@ impl GuestConnection {
     async fn fill(&mut self, room: usize) -> Result<usize, Broken> {
         poll_fn(|context| {
             self.poll_upload(context)?;
-            self.socket.poll_read(context, &mut self.input, room).map_err(|_| Broken)
+            let read = self.socket.poll_read(context, &mut self.input, room);
+            // A stream or a WebSocket may be quiet for long, and there may be thousands.
+            if read.is_pending() && room > HEAD_READ_BYTES {
+                self.input = BytesMut::from(&self.input[..]);
+            }
+            read.map_err(|_| Broken)
         })
         .await
     }
@@ -329,6 +334,18 @@ mod tests {
         assert!(
             sent.is_ok() && connection.take_whole().is_some() && connection.into_idle().is_none()
         );
+    }
+
+    #[tokio::test]
+    async fn a_response_that_waits_for_its_guest_keeps_only_what_is_unparsed() {
+        let (mut connection, mut guest) = pair();
+        connection.rest = Rest::ChunkLine;
+        guest.write_all(b"2\r\nhi\r\n3\r").await.unwrap();
+        assert!(matches!(connection.next().await, Ok(Some(Piece::Data(bytes))) if bytes == "hi"));
+        assert!(connection.next().now_or_never().is_none());
+        assert!(connection.input.capacity() < 100);
+        guest.write_all(b"\nyou").await.unwrap();
+        assert!(matches!(connection.next().await, Ok(Some(Piece::Data(bytes))) if bytes == "you"));
     }
 
     #[tokio::test]

@@ -7,6 +7,7 @@
 //! ```
 
 pub mod agent;
+mod backlog;
 mod forward;
 mod grant;
 mod guest_connection;
@@ -32,6 +33,7 @@ use roost_peer::{Broken, Content, ContentStream, Message, PeerClient, Receipt, R
 use roost_types::codec::Format;
 use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, TraceId};
 
+use self::backlog::Backlog;
 use self::forward::{Framing, GuestResponse, RequestHead};
 use self::grant::Grant;
 pub use self::headers::{TOKEN, machine_addressed};
@@ -55,6 +57,7 @@ pub struct Ingress {
     interruptions: agent::Interruptions,
     /// Counted as the requests in flight are.
     forwarded_bytes: FairLimit<(Name, bool)>,
+    backlog: Backlog,
     waits: WaitHistograms,
 }
 
@@ -63,7 +66,18 @@ impl Ingress {
     pub fn new(env: Env, node: Node, peer_client: Arc<PeerClient>, tokens: Arc<Tokens>) -> Self {
         let (in_flight, forwarded_bytes) = (InFlight::default(), FairLimit::new(FORWARDED_BYTES));
         let (interruptions, waits) = (agent::Interruptions::default(), WaitHistograms::register());
-        Self { env, node, peer_client, tokens, in_flight, interruptions, forwarded_bytes, waits }
+        let backlog = Backlog::default();
+        Self {
+            env,
+            node,
+            peer_client,
+            tokens,
+            in_flight,
+            interruptions,
+            forwarded_bytes,
+            backlog,
+            waits,
+        }
     }
 
     /// The node that makes this host's decisions.
@@ -208,6 +222,7 @@ impl Ingress {
             self.in_flight.acquire(&head.machine, head.credential).map_err(RouteError::Failed)?;
         let bytes = if let Content::Whole(body) = &content { body.len() } else { 0 };
         let holder = (head.machine.clone(), head.credential == Credential::None);
+        let content = self.backlog.limit(&holder, content);
         // The head is kept twice: as it came, and as it was decoded.
         let _room = self.forwarded_bytes.acquire(holder, 2 * head.bytes.len() + bytes).ok_or_else(
             || {

@@ -103,6 +103,7 @@ impl Dispatcher {
         request.extensions_mut().insert(ArrivedAt(arrived));
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let room = CallRoom::attach(&mut request);
+        let _attending = room.attend();
         let call = id.follow(self.api.clone().call(request)).inspect(|_| drop(room));
         // The call has a task of its own, so that a client that hangs up cannot stop it halfway.
         let mut response = match tokio::spawn(call).await {

@@ -53,7 +53,8 @@ pub async fn serve(
         if connections.count() >= max_connections / 8 * 7 {
             shutdown_queue.shut_down_oldest();
         }
-        let (socket, account) = (connections.admit(stream), SEND_BUFFERS.open_account());
+        let socket = connections.admit(stream);
+        let account = SEND_BUFFERS.open_account_of(Arc::downgrade(&socket));
         let received = RECEIVE_BUFFERS.open_account_of(Arc::downgrade(&socket));
         let stream = ClientStream::new(socket.clone(), age.clone(), account.clone(), &received);
         let shutdown = shutdown_queue.register(&socket, &stop, tasks.len());
