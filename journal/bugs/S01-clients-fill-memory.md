@@ -20,7 +20,7 @@ that wait, or what hyper and rustls buffer, and API calls had no limit at all.
   TLS from the first byte of the handshake, hyper's buffers, and each request until its response
   begins. For HTTP/2, `crates/server/host/src/listener/meter.rs` follows the frames, since no request
   shows an unfinished header block, unread data or trailers. Past the limit, the token that holds the
-  most loses its worst connection, so a flood does not cost others theirs.
+  most loses its largest connection, so a flood does not cost others theirs.
 - A call outlives its connection, so calls have limits of their own, in bytes: for each token, for
   all tenants, and for the operator. A call in HTTP/2 may have 100 headers, as in HTTP/1.
 - An owner takes 1,024 clients' calls for each machine and priority from its peers, and 6,144 in all,
@@ -31,7 +31,8 @@ that wait, or what hyper and rustls buffer, and API calls had no limit at all.
 
 The charges are estimates, and will need another look when hyper changes. The kernel's socket buffers
 are not counted. WebSockets, and what a response holds while it waits for its guest, are bounded by
-the 16,384 requests in flight and not by these accounts.
+the 16,384 requests in flight times their buffers, and not by these accounts. SECURITY.md gives the
+sizes.
 
 ## Tests
 
@@ -59,3 +60,35 @@ A machine token gets 503 past about 1,000 small calls at once on one host, and s
 1,024 forwarded calls for one machine. With some 16,000 requests waiting on a connection each, or
 13,000 over TLS, a host cuts connections where it would have refused requests a little later. Pieces
 of responses under 64 KiB, and heads in HTTP/2, are copied once more. No format changes.
+
+## Attempts to break it
+
+Attacks made separately, on real processes, found four faults. All are fixed, and each test that is
+named here failed with its fix taken out.
+
+- **Calls that waited for their token to be looked up had no bound.** With the bucket stopped, a machine
+  token sent calls and hung up, and 80 connections took 1,514 MiB. By reading, a forged token did the
+  same on a host that had not caught up. Such a call now ends with its client, and 204 connections took
+  93 MiB. `calls_that_wait_for_their_token_to_be_looked_up_end_when_their_client_hangs_up`.
+- **The fix let a stranger cut honest clients cheaply.** Age counted against a connection, so 2,200 new
+  ones of 42 bytes each got all of 100 requests to a public machine cut, which were 40 s old. The 640
+  MiB are now ranked by size alone, and none was cut. To cut a connection, a stranger must fill them
+  with connections that are no larger: some 10,000 for an idle one in HTTP/2.
+  `a_flood_of_new_connections_does_not_get_a_small_old_one_cut`. Unread answers are now ranked by token
+  too, which has no test of its own.
+- **An owner kept a window for each forwarded stream that its guest did not read.** 1,800 WebSockets
+  through three hosts took 341 MiB of it, and only their count was limited. Those have 96 MiB for each
+  machine and 768 in all, and took 63 MiB. The cost is that a machine which is behind on over 307
+  streams at once has the others broken off.
+  `only_streams_whose_guest_is_behind_take_room_and_only_their_machines` and
+  `a_body_that_has_been_dropped_keeps_no_pieces_though_its_exchange_goes_on`.
+- **A quiet WebSocket or response kept its whole buffer.** A WebSocket took 83 KiB, and now takes 23, at
+  the cost of an allocation after each wait.
+  `a_response_that_waits_for_its_guest_keeps_only_what_is_unparsed`.
+
+The four reproductions still hold. The charges for HTTP/2 were read but not measured again, and no new
+attack was made over TLS.
+
+The changes to existing tests lose nothing. `a_busy_machine_leaves_room_for_its_neighbours` passes a
+credential and expects the same counts, `connect` in `protocols.rs` passes a meter, and two helpers in
+`https.rs` became public.

@@ -1,10 +1,6 @@
 # S2. Root in a guest could abort its host with a SYN
 
-**State:** partly fixed
-
-The panic is closed, and so is its class in the guest's network, where all four such panics were. A
-panic in Roost's own parsers of a guest's HTTP answers, or of QEMU's requests for disks and memory,
-would still end the host. None is known, so no test can show one.
+**State:** fixed
 
 ## How it showed
 
@@ -23,28 +19,47 @@ a build where any panic aborts.
 A connection that is being opened takes no segment until its SYN has been queued, and never one
 without an acknowledgement.
 
-Each guest's frames are parsed, and smoltcp is given them and polled, on a thread of that guest's own
-(`crates/vm/qemu/src/net/stack_thread.rs`). The release build still has `panic = "abort"`, which
-aborts when the panic hook returns. On that thread alone the hook does not return: it closes the
-guest's connections, frees their buffers and parks. The guest then ends as in a crash.
+The release build now unwinds, and a hook aborts before any unwinding unless the thread is in code
+that is marked as handling one guest's bytes (`crates/vm/driver/src/panics.rs`). A panic in a guest's
+network, in its requests by NBD or FUSE, or in a probe's messages ends that guest, as a crash would.
+One in the parser of QMP fails that command, and one over an HTTP answer fails that request.
 
-The HTTP parser runs on the threads that serve all requests, which cannot be parked. Containing it
-would take a change of thread for every response, or a build that unwinds, with a hook that aborts
-outside marked code.
+Locks are not poisoned, so code that guests share is left unmarked: the cache of pages, the store, and
+hyper as it writes a parsed answer to a client. A panic there still ends the host. Every other program
+in the binary aborts as before, and so do the simulator and the harness. The probe is still built to
+abort. A debug build of `roost` has no hook, and unwinds as it always did.
+
+The first fix kept `panic = "abort"`, and gave each guest's network a thread whose panic hook parked
+it. That covered only the network, leaked the thread, and needed `unsafe`.
 
 ## Tests
 
 - `a_guest_cannot_answer_a_syn_with_a_bare_syn` and
   `a_guest_cannot_acknowledge_a_syn_that_has_not_been_sent` said "attempt to subtract sequence numbers
   with underflow".
-- `a_panic_over_a_guests_packet_ends_only_that_guests_network`: with a hook that aborts, its process
-  died.
+- `a_panic_over_a_guests_packet_ends_only_that_guests_network`,
+  `a_panic_in_one_connection_ends_the_network_that_it_may_have_damaged` and
+  `a_panic_over_what_qemu_sends_only_ends_its_export`: without the marks, the panic got out.
+- `only_a_contained_panic_is_survived` tests the hook, in child processes.
 
-The reproduction on real processes holds. It also held on a release build that had the thread but
-not the check on SYNs: the host logged the panic, and the neighbour kept its memory.
+The reproduction on real processes holds.
 
 ## Cost
 
-One more thread for each QEMU, and two changes of thread for each batch of frames. Each contained
-panic leaks a parked thread until the host restarts, and is counted in
-`roost_linux_network_panics_total`.
+A larger binary, which has the code to unwind. Its speed was not measured. Each contained panic is
+counted in `roost_guest_panics_contained_total`.
+
+## Attempts to break it
+
+A separate reading found no way round the check on SYNs. It did find that connections' reads and writes
+called smoltcp off the guest's thread. That, and the parsers that were left out, led to the fix above,
+which nobody else has yet tried to break.
+
+A release build was then given a panic at five places, each set off by a file. In the HTTP parser it
+gave one 502. In the network, NBD and FUSE the guest began a new epoch, and a neighbour kept its
+memory. In the unmarked call on a disk the host aborted. The command line, made to panic by a full
+standard error, aborted too. No test in the project covers the marks in FUSE, QMP, HTTP or the probe's
+channel, or that `main` sets the hook.
+
+`a_panic_over_a_guests_packet_ends_only_that_guests_network` no longer needs a child process, and has
+the same assertions.

@@ -24,3 +24,9 @@ without the fix. In the reproduction on real processes, none of 10 writes failed
 ## Cost
 
 One machine gets 503 past 64 MiB of waiting bodies, where it could have 128.
+
+## Attempts to break it
+
+A separate reading found one sibling: streamed bodies that a guest does not read had no share for each
+machine ([S1](S01-clients-fill-memory.md) has the fix). It takes three swamped shares to hold the
+neighbours to 1 MiB each, and 64 more to refuse them. The reproduction was run again, and holds.

@@ -26,3 +26,9 @@ and answered every request.
 
 Past the limit a guest's connection or look-up is refused. With 262,144 descriptors that is at 24,576
 connections on the host.
+
+## Attempts to break it
+
+A separate reading found no way round. The limit is worked out after the host has raised its own, and a
+permit is taken before any socket is opened and kept until its task ends. The reproduction was run
+again, and holds.

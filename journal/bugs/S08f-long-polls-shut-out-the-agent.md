@@ -30,3 +30,9 @@ command ran beside 128 polls.
 ## Cost
 
 A guest may be given 384 requests at once, where it was given 128.
+
+## Attempts to break it
+
+A separate reading found no way for strangers to take the agent's places. With streams whose answers
+have begun, they can still take all of a Linux guest's 1,024 other connections, and so keep a token
+from its other ports. That was not staged. The reproduction was run again, and holds.

@@ -24,3 +24,9 @@ nothing. Without the fix it found the three in range.
 ## Cost
 
 None. A guest's name look-ups still work on Azure, because the host makes them.
+
+## Attempts to break it
+
+A separate reading found no way round. `NEVER` is checked when a SYN comes and again before the host
+connects, `--outbound-allow` cannot override it, and a guest has no other way out than TCP over IPv4
+and the host's own name server. Nothing was sent to these addresses.
