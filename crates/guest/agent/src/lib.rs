@@ -21,6 +21,7 @@ use std::os::fd::{AsFd, OwnedFd};
 
 use tokio::io::unix::AsyncFd;
 
+pub use self::files::staging::Staged;
 use crate::tuning::MAX_FILE_THREADS;
 
 /// The first argument with which a guest's init starts the agent.

@@ -3,13 +3,21 @@
 use http::HeaderMap;
 use http::header::CONTENT_DISPOSITION;
 
-/// The `filename` in the headers of a part.
-pub fn file_name(headers: &HeaderMap) -> Option<String> {
+/// Browsers and JavaScript's runtimes escape no backslash. They put these in a form's boundary.
+const LITERAL_MAKERS: [&str; 2] = ["formdata-undici", "formboundary"];
+
+/// The `filename` in the headers of a part, in a form that has this `boundary`.
+pub fn file_name(headers: &HeaderMap, boundary: &str) -> Option<String> {
+    let boundary = boundary.to_ascii_lowercase();
+    let is_literal = LITERAL_MAKERS.iter().any(|maker| boundary.contains(maker));
     let mut rest = std::str::from_utf8(headers.get(CONTENT_DISPOSITION)?.as_bytes()).ok()?;
     loop {
         let (name, after) = rest.split_once(';')?.1.split_once('=')?;
         let value;
         (value, rest) = match after.trim_start().strip_prefix('"') {
+            Some(quoted) if is_literal => {
+                quoted.split_once('"').map(|(value, rest)| (value.into(), rest))?
+            }
             Some(quoted) => unquote(quoted)?,
             None => {
                 let (token, rest) = after.split_at(after.find(';').unwrap_or(after.len()));
@@ -22,7 +30,7 @@ pub fn file_name(headers: &HeaderMap) -> Option<String> {
     }
 }
 
-/// A string up to its closing quote, and what follows that. Browsers and JavaScript escape no
+/// A string up to its closing quote, and what follows that. Not every client escapes a
 /// backslash, so one stands for itself unless another or a quote follows it.
 fn unquote(text: &str) -> Option<(String, &str)> {
     let (mut value, mut chars) = (String::new(), text.chars());

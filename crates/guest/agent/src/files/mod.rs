@@ -3,7 +3,7 @@
 
 mod entry;
 mod form;
-mod staging;
+pub mod staging;
 #[cfg(test)]
 mod tests;
 pub mod transfer;

@@ -4,15 +4,15 @@
 //! breaks off, the disk fills or the machine crashes. That file then takes the old one's place.
 
 use std::fs::{self, File};
-use std::io::{self, Seek};
+use std::io::{self, ErrorKind, Seek};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use rustix::fs::{
-    AtFlags, CWD, FallocateFlags, OFlags, XattrFlags, fallocate, fgetxattr, flistxattr,
-    fremovexattr, fsetxattr, linkat,
+    AtFlags, CWD, FallocateFlags, OFlags, PROC_SUPER_MAGIC, XattrFlags, fallocate, fgetxattr,
+    flistxattr, fremovexattr, fsetxattr, linkat, statfs,
 };
 use rustix::io::Errno;
 
@@ -25,48 +25,53 @@ const MAX_LINKS: usize = 40;
 
 /// The new contents of a file.
 pub struct Staged {
+    /// Where they are to be written.
     pub file: File,
-    /// The path to replace, which is not a symbolic link.
+    /// The path to replace, which is not a symbolic link, unless it is in /proc.
     target: PathBuf,
     old: Option<File>,
-    /// Whether `file` is on the target's filesystem.
+    /// Whether `file` can take the target's place.
     is_beside: bool,
 }
 
 impl Staged {
     /// `old` is the file at `path`, open for writing, if there is one.
     pub fn new(path: &Path, old: Option<File>) -> io::Result<Self> {
-        let target = follow_links(path)?;
+        let target = follow_links(std::path::absolute(path)?)?;
         let unnamed = |directory: &Path| {
             let flags = OFlags::TMPFILE.bits().cast_signed();
             File::options().read(true).write(true).custom_flags(flags).open(directory)
         };
-        let (file, is_beside) = match unnamed(directory_of(&target)) {
+        let beside = unnamed(directory_of(&target))
+            .and_then(|file| old.iter().try_for_each(|old| inherit(&file, old)).map(|()| file));
+        let must_copy = |error: &io::Error| match error.kind() {
             // Such filesystems as /proc have no files without names.
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
-                (unnamed(&std::env::temp_dir())?, false)
-            }
+            ErrorKind::Unsupported => true,
+            // The right to write a file does not bring the right to make another like it.
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => old.is_some(),
+            _ => false,
+        };
+        let (file, is_beside) = match beside {
+            Err(error) if must_copy(&error) => (unnamed(&std::env::temp_dir())?, false),
             file => (file?, true),
         };
-        if let Some(old) = old.as_ref().filter(|_| is_beside) {
-            inherit(&file, old)?;
-        }
         Ok(Self { file, target, old, is_beside })
     }
 
     /// Puts the contents in place, durably. `describe` gives a file its owner, mode and metadata.
     pub fn commit(self, describe: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
-        let has_one_name = match &self.old {
-            Some(old) => old.metadata()?.nlink() == 1,
-            None => true,
+        // It has no name at all if it was replaced or removed meanwhile.
+        let has_other_names = match &self.old {
+            Some(old) => old.metadata()?.nlink() > 1,
+            None => false,
         };
-        if self.is_beside && has_one_name {
+        if self.is_beside && !has_other_names {
             describe(&self.file)?;
             // Otherwise a crash could leave the name without the contents.
             self.file.sync_all()?;
             match self.take_name() {
                 // The target is a mount point.
-                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+                Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
                 taken => return taken.and_then(|()| self.announce()),
             }
         }
@@ -108,6 +113,8 @@ impl Staged {
         if let Err(full @ (Errno::NOSPC | Errno::DQUOT)) =
             fallocate(&old, FallocateFlags::KEEP_SIZE, 0, length)
         {
+            // This gives back the room that was found.
+            old.set_len(old.metadata()?.len())?;
             return Err(full.into());
         }
         describe(&old)?;
@@ -123,10 +130,11 @@ fn directory_of(path: &Path) -> &Path {
 }
 
 /// Where `path` leads, even if nothing is there.
-fn follow_links(path: &Path) -> io::Result<PathBuf> {
-    let mut path = path.to_owned();
+fn follow_links(mut path: PathBuf) -> io::Result<PathBuf> {
     for _ in 0..=MAX_LINKS {
         match path.read_link() {
+            // A link such as /proc/self/fd/1 leads to an open file, and not to the path that it shows.
+            Ok(_) if statfs(directory_of(&path))?.f_type == PROC_SUPER_MAGIC => return Ok(path),
             Ok(target) => path = directory_of(&path).join(target),
             Err(_) => return Ok(path),
         }
@@ -134,8 +142,10 @@ fn follow_links(path: &Path) -> io::Result<PathBuf> {
     Err(Errno::LOOP.into())
 }
 
-/// Gives `new` the mode and the extended attributes of `old`, among which is its access list.
+/// Gives `new` the owner, the mode and the extended attributes of `old`, among which is its access list.
 fn inherit(new: &File, old: &File) -> io::Result<()> {
+    let metadata = old.metadata()?;
+    fchown(new, Some(metadata.uid()), Some(metadata.gid()))?;
     // The directory may have given it a list.
     let _ = fremovexattr(new, "system.posix_acl_access");
     let (mut names, mut value) = ([0; MAX_ATTRIBUTE_BYTES], [0; MAX_ATTRIBUTE_BYTES]);
@@ -144,5 +154,5 @@ fn inherit(new: &File, old: &File) -> io::Result<()> {
         let length = fgetxattr(old, name, &mut value)?;
         fsetxattr(new, name, &value[..length], XattrFlags::empty())?;
     }
-    new.set_permissions(old.metadata()?.permissions())
+    new.set_permissions(metadata.permissions())
 }

@@ -1,6 +1,8 @@
 //! Uploads, into a directory of this computer.
 
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, symlink};
 
 use bytes::Bytes;
@@ -11,6 +13,7 @@ use roost_init::accounts::User;
 use rustix::fs::{CWD, FileType, Mode};
 use tempfile::TempDir;
 
+use super::staging::Staged;
 use super::transfer::upload;
 use super::watch::Watchers;
 use crate::protocol::RpcError;
@@ -108,6 +111,31 @@ async fn an_upload_keeps_links_and_modes_and_refuses_a_special_file() {
     assert_eq!(home.names(), names);
 }
 
+#[test]
+fn an_upload_lands_though_its_file_was_replaced_or_removed_meanwhile() {
+    let home = Home::new();
+    let path = home.path("file");
+    fs::write(home.path("other"), "another upload").unwrap();
+    for disturb in [&|| fs::rename(home.path("other"), &path), &|| fs::remove_file(&path)]
+        as [&dyn Fn() -> io::Result<()>; 2]
+    {
+        let old = File::options().write(true).open(&path).unwrap();
+        let mut staged = Staged::new(&path, Some(old)).unwrap();
+        staged.file.write_all(b"new").unwrap();
+        disturb().unwrap();
+        staged.commit(|_| Ok(())).unwrap();
+        assert_eq!(home.read("file"), "new");
+    }
+}
+
+#[tokio::test]
+async fn an_upload_to_a_descriptor_reaches_the_file_that_is_open() {
+    let home = Home::new();
+    let open = File::open(home.path("file")).unwrap();
+    home.write(&format!("/proc/self/fd/{}", open.as_raw_fd())).await.unwrap();
+    assert_eq!(io::read_to_string(open).unwrap(), "new");
+}
+
 #[tokio::test]
 async fn a_watcher_sees_an_upload_as_changes_of_that_file_alone() {
     let (home, watchers) = (Home::new(), Watchers::default());
@@ -134,5 +162,17 @@ async fn the_name_of_a_file_in_a_form_is_unquoted() {
         let parameters = format!(r#"name="file"; {parameter}"#);
         home.send_form(&parameters, "new\r\n--edge--\r\n").await.unwrap();
         assert!(home.names().contains(&name.into()), "{parameter}: {:?}", home.names());
+    }
+}
+
+#[tokio::test]
+async fn a_form_from_javascript_keeps_every_backslash() {
+    let (home, name) = (Home::new(), r"\\server\share\\");
+    for boundary in ["----formdata-undici-012345678901", "----WebKitFormBoundary0123456789abcdef"] {
+        let kind = format!("multipart/form-data; boundary={boundary}").parse().unwrap();
+        let head = format!(r#"Content-Disposition: form-data; name="file"; filename="{name}""#);
+        let form = format!("--{boundary}\r\n{head}\r\n\r\nnew\r\n--{boundary}--\r\n");
+        home.send(None, HeaderMap::from_iter([(CONTENT_TYPE, kind)]), form.into()).await.unwrap();
+        assert_eq!(home.names(), [name, "file"]);
     }
 }

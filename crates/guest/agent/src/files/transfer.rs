@@ -97,10 +97,10 @@ pub async fn upload(
         let path = path.ok_or_else(|| bad("the query has no path"))?;
         return Ok(vec![upload.save(user.resolve(path), body.map_err(bad)).await?]);
     };
-    let (mut parts, mut written) = (multer::Multipart::new(body, boundary), Vec::new());
+    let (mut parts, mut written) = (multer::Multipart::new(body, &boundary), Vec::new());
     while let Some(field) = parts.next_field().await.map_err(bad)? {
         if field.name() == Some("file") {
-            let name = form::file_name(field.headers());
+            let name = form::file_name(field.headers(), &boundary);
             let path = path.or(name.as_deref()).ok_or_else(|| bad("a file has no name"))?;
             let path = user.resolve(path);
             written.push(upload.clone().save(path, field.map_err(bad)).await?);

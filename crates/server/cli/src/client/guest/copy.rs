@@ -1,7 +1,7 @@
 //! `roost cp`.
 
 use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,7 @@ use futures::TryStreamExt;
 use http::Method;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
+use roost_agent::Staged;
 use roost_agent::protocol::Code;
 use roost_agent::protocol::filesystem::{At, Entry, Found, Kind, Listing, Transfer};
 use roost_types::Name;
@@ -75,6 +76,42 @@ fn skip(path: &Path) {
     eprintln!("skipping {}: it is a link or a special file", printable(&path.to_string_lossy()));
 }
 
+/// Where a download is written.
+enum Sink {
+    /// A new file, a device or a pipe.
+    Direct(File),
+    /// The file that is there stays as it is until all has arrived.
+    Replacement(Staged),
+}
+
+impl Sink {
+    fn open(path: &Path, mode: u32) -> std::io::Result<Self> {
+        match File::options().write(true).open(path) {
+            Ok(old) if old.metadata()?.is_file() => {
+                Staged::new(path, Some(old)).map(Self::Replacement)
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let new = File::options()
+                    .write(true)
+                    .create(true)
+                    .truncate(true)
+                    .mode(mode)
+                    .open(path)?;
+                // The umask may have narrowed its mode.
+                new.set_permissions(Permissions::from_mode(mode))?;
+                Ok(Self::Direct(new))
+            }
+            special => special.map(Self::Direct),
+        }
+    }
+
+    fn file(&self) -> &File {
+        match self {
+            Self::Direct(file) | Self::Replacement(Staged { file, .. }) => file,
+        }
+    }
+}
+
 impl Agent<'_> {
     async fn at<T: serde::de::DeserializeOwned>(
         &self,
@@ -135,7 +172,11 @@ impl Agent<'_> {
         let Found { mut entry } = self.at("Stat", from.as_ref()).await?;
         // A link's own mode allows everything.
         if let Some(target) = entry.symlink_target.take() {
-            entry.mode = self.at::<Found>("Stat", target.as_ref()).await?.entry.mode;
+            entry.mode = match self.at::<Found>("Stat", target.as_ref()).await {
+                // A link in /proc may lead to a file that has no name.
+                Err(error) if is_fault(&error, Code::NotFound) => entry.mode & 0o700,
+                found => found?.entry.mode,
+            };
         }
         let mut unseen =
             vec![(PathBuf::from(from), destination(from.as_ref(), to, to.is_dir()), entry)];
@@ -160,14 +201,13 @@ impl Agent<'_> {
             let url = self.file_url(&from, None)?;
             let answer = self.send(Method::GET, &url, BYTES_TYPE, || Ok(Body::default())).await?;
             let mut pieces = answer.into_body().into_data_stream();
-            let file = File::options().write(true).create(true).truncate(true).mode(mode).open(&to);
-            let mut file = file.with_context(cannot_write)?;
-            // A file that was there has another mode, and the umask may have narrowed a new one's.
-            if file.metadata()?.is_file() {
-                file.set_permissions(Permissions::from_mode(mode))?;
-            }
+            let sink = Sink::open(&to, mode).with_context(cannot_write)?;
             while let Some(piece) = pieces.try_next().await.context("the download broke off")? {
-                file.write_all(&piece).with_context(cannot_write)?;
+                sink.file().write_all(&piece).with_context(cannot_write)?;
+            }
+            if let Sink::Replacement(staged) = sink {
+                let set_mode = |file: &File| file.set_permissions(Permissions::from_mode(mode));
+                staged.commit(set_mode).with_context(cannot_write)?;
             }
         }
         Ok(())

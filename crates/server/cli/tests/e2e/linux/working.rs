@@ -220,6 +220,57 @@ async fn an_upload_that_fills_the_disk_leaves_the_old_file() {
 }
 
 #[tokio::test]
+async fn an_upload_in_place_needs_only_the_file_to_be_writable_and_keeps_no_room_if_it_fails() {
+    let lab = Lab::with_linux(1).await;
+    lab.client(0).create_volume("data", 8).await.unwrap();
+    lab.create_linux("vole", "--volume data").await;
+    retried(async || lab.client(0).wake("vole").await).await;
+    let free = "sync; df --output=avail /volume | tail -1";
+    let prepare = format!("cd /volume; echo old >file; ln file other; {free}");
+    let free_kib: usize = lab.sh("vole", &prepare).await.trim().parse().unwrap();
+    fs::write(lab.dir().join("large"), vec![7; free_kib * 700]).unwrap();
+    assert!(fails(&mut lab.cli("cp large vole:/volume/file")).await.contains("No space"));
+    assert_eq!(lab.sh("vole", "head -c 9 /volume/other").await, "old");
+    assert_eq!(lab.sh("vole", free).await.trim(), free_kib.to_string());
+
+    lab.sh("vole", "mkdir fixed; echo old >fixed/file; sudo chattr +i fixed").await;
+    fs::write(lab.dir().join("small"), "new").unwrap();
+    text(&lab, "cp small vole:fixed/file").await;
+    assert_eq!(lab.sh("vole", "cat fixed/file").await, "new");
+}
+
+#[tokio::test]
+async fn a_download_that_breaks_off_leaves_the_old_file() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "truncate -s 1G large; echo new >small").await;
+    let (here, file) = (lab.dir().join("here"), lab.dir().join("here/file"));
+    fs::create_dir(&here).unwrap();
+    fs::write(&file, "old").unwrap();
+    std::os::unix::fs::symlink("file", here.join("link")).unwrap();
+    let mut copy = lab.cli("cp vole:large here/link").spawn().unwrap();
+    until("some of it has arrived", async || {
+        let open = fs::read_dir(format!("/proc/{}/fd", copy.id().unwrap())).unwrap();
+        open.flatten().map(|it| it.path()).any(|it| {
+            it.read_link().is_ok_and(|to| to.parent().is_some_and(|dir| dir.ends_with("here")))
+                && it.metadata().is_ok_and(|it| it.len() > 3)
+        })
+    })
+    .await;
+    copy.kill().await.unwrap();
+    assert_eq!((file.metadata().unwrap().len(), fs::read_dir(&here).unwrap().count()), (3, 2));
+
+    text(&lab, "cp vole:small here/link").await;
+    assert_eq!(fs::read_to_string(&file).unwrap(), "new\n");
+    assert_eq!(text(&lab, "cp vole:small /dev/null").await, "");
+    // The link to a file that is open and deleted leads to no path.
+    let hold = "exec 3<small; rm small; sleep 1000 >&- 2>&- & echo $!";
+    let pid = lab.sh("vole", hold).await;
+    text(&lab, &format!("cp vole:/proc/{pid}/fd/3 saved")).await;
+    assert_eq!(fs::read_to_string(lab.dir().join("saved")).unwrap(), "new\n");
+}
+
+#[tokio::test]
 async fn a_hostile_agent_gets_clear_errors_and_harms_nothing_else() {
     let lab = lab("--idle-timeout-ms 0").await;
     text(&lab, "create neighbour --image base").await;
