@@ -29,6 +29,7 @@ use crate::tuning::{
     BOOT_TIMEOUT, KVM_TRIAL_TIMEOUT, MAX_WARM_GUESTS, MAX_WARM_PROCESSES, RESUME_TIMEOUT,
     UPGRADE_CHECK_INTERVAL,
 };
+use crate::unchecked_volume::{self, UncheckedVolume};
 use crate::vm::{DeviceState, ImageId, Vm};
 use crate::warm_pool::WarmPool;
 use crate::warm_up::run_a_command;
@@ -135,6 +136,14 @@ impl Shared {
         };
         let platform = self.installed.platform(under_kvm);
         let config = config_of(&launch, platform);
+        let unchecked = match &launch.volume {
+            Some(volume) => UncheckedVolume::wrap(volume).await.map_err(GuestError::unavailable)?,
+            None => None,
+        };
+        if let Some(unchecked) = &unchecked {
+            launch.console.note(unchecked_volume::ADVICE);
+            launch.volume = Some(unchecked.clone());
+        }
         let blank = launch.volume.take_if(|volume| volume.is_blank()).map(BlankVolume::new);
         if let Some(blank) = &blank {
             launch.volume = Some(blank.clone());
@@ -151,6 +160,9 @@ impl Shared {
             booted = booted => booted?,
             never = read_ahead.then(|()| std::future::pending()) => never,
         };
+        if let Some(unchecked) = unchecked {
+            unchecked.end();
+        }
         if let Some(blank) = blank {
             blank.end().await.map_err(GuestError::unavailable)?;
         }

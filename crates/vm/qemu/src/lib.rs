@@ -22,6 +22,7 @@ mod platform;
 mod process;
 mod sys;
 mod tuning;
+mod unchecked_volume;
 mod vm;
 mod warm_pool;
 mod warm_up;
