@@ -19,6 +19,9 @@ though nothing had checked it, so its bitmaps were stale and blocks in use were 
 - Init mounts an ext4 filesystem that has no journal read-only, unless its superblock says that it was
   unmounted or checked and has no errors. The console says so, and how to mend it. This covers a
   filesystem that a user has made.
+- A machine that already has so small a volume keeps its old init. If that volume needs a check, the host
+  shows the booting kernel a superblock with ext4's read-only flag, which it does not store, and says so on
+  the console (`crates/vm/qemu/src/unchecked_volume.rs`).
 
 ## Tests
 
@@ -31,5 +34,22 @@ The reproduction on real processes now gets the 422, and its control with 8 MiB 
 
 ## Cost
 
-A request that was accepted is now refused. A machine keeps the init of its image, so one that already
-has so small a volume is not protected: move its files to a larger volume, or make it again.
+A request that was accepted is now refused. A machine that already has so small a volume finds it
+read-only after a crash or a reboot, until it has been checked: move its files to a larger volume.
+
+## Attempts to break it
+
+These were made separately from the fix. It changed no existing test, and its reproduction on real processes
+still holds.
+
+By reading, every way to make a machine, E2B's too, passes the check, and a fork has no volume. An import
+does not pass it, and brings a machine back as it was.
+
+One gap was real. A machine with a volume of 7 MiB was made by the release from before the fix, fsynced five
+files, lost its host, and booted on a fixed one. All five files were then overwritten. The third part of the fix
+closes that: the same steps now keep all five, and after `e2fsck` and a reboot the volume can be written again.
+`unchecked_volume::tests::a_small_volume_that_needs_a_check_is_read_only_during_the_boot` tests the new module.
+No test in CI has an older image, so the whole path was checked only on real processes.
+
+Left: under an older image, a filesystem of 8 MiB or more that a user made without a journal is still mounted for
+writing.

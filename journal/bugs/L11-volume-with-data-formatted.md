@@ -44,3 +44,16 @@ No format changes, and a new host still formats a blank volume for an older imag
 the init of its image, so images must be made again to get the fix. A new image on an older host leaves
 a blank volume unformatted, with `/volume` read-only, until it boots on a new host. A volume whose
 format an older host left half done counts as having data, and needs `mkfs.ext4` by hand.
+
+## Attempts to break it
+
+These were made separately from the fix. It changed no existing test, and its reproduction on real processes
+still holds.
+
+Staged, with volumes that a probe had first: one whose only data was its last page was left alone, and one
+that had been written and then zeroed, or written only with zeros, was formatted. A fork had no volume, and a
+power cut after the format left a clean filesystem. By reading, an import keeps the manifest by which the host
+judges, a restore does not touch the volume, and nothing commits a volume while a format is handed to it. Nothing broke.
+
+The two mixtures of releases under "Cost" remain. A host does not know which init it is booting, and could
+protect an older one only by showing every guest false bytes in a volume that has data.

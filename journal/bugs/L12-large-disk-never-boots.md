@@ -38,3 +38,15 @@ too. With an image from before the fix, whose init still zeroes the tables, it t
 ## Cost
 
 A few sizes of memory that could just boot are refused, unless they are the image's own.
+
+## Attempts to break it
+
+These were made separately from the fix. It changed no existing test, and its reproduction on real processes
+still holds.
+
+Staged: one machine was changed to 2,049, 18,433, 131,073, 524,289 and 1,048,575 MiB in turn, with 96 to 3,073 MiB
+of memory. Each boot took under 7 s and kept its file. Growth to 1 TiB was cut short by a power cut after 3 and 6 s,
+and by a reboot after 4.5 and 8 s. Each machine then booted with its file and its whole size, and `e2fsck` found
+nothing. With a bucket of 5 MiB/s whose writes took 200 ms, a root disk and a volume of 1 TiB each booted in 18 s.
+So did 16 GiB of memory, in 4 s. A probe still gets 64 MiB by default and may have less, and a Linux machine gets its
+image's. Nothing broke.

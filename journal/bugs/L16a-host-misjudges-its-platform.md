@@ -36,3 +36,11 @@ The reproduction on real processes now keeps the guest's memory.
 
 One `stat` a second, and one or two for each wake. Memory that a host saved while it misjudged its rate
 keeps that wrong figure.
+
+## Attempts to break it
+
+These were made separately from the fix. It changed no existing test, and its reproduction on real processes
+still holds.
+
+By reading only: every start and resume asks for the version first, a resume needs the very same one, and the pools
+are keyed by it. A guest that still runs in the old QEMU is saved under the old version. Nothing was found.

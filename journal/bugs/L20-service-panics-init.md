@@ -31,3 +31,13 @@ The reproduction on real processes no longer crashes the guest.
 
 Init's lines in `roost logs` begin with the kernel's timestamp. A machine keeps the init of its image, so
 images must be made again to get the fix.
+
+## Attempts to break it
+
+These were made separately from the fix. It changed no existing test, and its reproduction on real processes
+still holds.
+
+Staged: in successive runs a service made the console exclusive and stopped it, hung it up with a speed of 0,
+changed its line discipline, and ran out of memory. Init restarted it each time and killed it for its memory, all of
+init's lines were in `roost logs`, the epoch stayed, and a suspend succeeded. Init does not undo a change of line
+discipline, so such a service may lose its own later output.

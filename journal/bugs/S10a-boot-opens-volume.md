@@ -24,3 +24,11 @@ it read 1777 where 755 had been set. The reproduction on real processes now read
 ## Cost
 
 A machine keeps the init of its image, so images must be made again to get the fix.
+
+## Attempts to break it
+
+These were made separately from the fix. It changed no existing test, and its reproduction on real processes
+still holds.
+
+Staged: the mode 700 survived a power cut. By reading, no other step of a boot sets a mode on either disk, once the
+image is built. Nothing broke.

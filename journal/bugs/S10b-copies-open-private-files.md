@@ -33,3 +33,17 @@ The reproduction on real processes now gives 700, 700 and 600.
 
 The agent of an older image ignores `mode`, so a directory that is copied into its machines is still
 755. Another account can no longer read the bucket's folder to back it up.
+
+## Attempts to break it
+
+These were made separately from the fix. It changed no existing test, and its reproduction on real processes
+still holds.
+
+Staged: the bucket's segments and the hosts' caches all had the mode 600, and an account that is not root fetched
+a directory of 500 with a file of 400. Two faults that came with the fix were found by reading, and are fixed.
+
+- A download over another account's writable file emptied it, and only then failed to set its mode. It now fails
+  first, and leaves the file as it was. This was staged after the fix, and has no test.
+- A link in `/proc` to a deleted file could not be fetched, since its target has no mode to ask for. The copy is now
+  its owner's alone. The end of `linux::working::a_download_that_breaks_off_leaves_the_old_file` tests that, and was not
+  reached before the fix.
