@@ -1,6 +1,6 @@
 # L1. A slow listing confirmed a claim that had lost, and two hosts wrote in one epoch
 
-**State:** fixed
+**State:** partly fixed
 
 ## How it showed
 
@@ -33,7 +33,12 @@ log's entries at most twice in 40 s, and four listings within that time are beli
 The first attempt kept every other entry for 40 s instead. Seed 108974964660893 then broke `collected`,
 because a fleet whose guests flush now and then was never free of garbage.
 
-This rests on the rates of two hosts' clocks. These ways that need no clock were weighed and not built:
+This rests on the rates of two hosts' clocks, and stored data is promised to be safe without that. So the
+bug is still there where a store's listings are of no one instant, and a clock also runs at a wrong rate
+or does not count a time for which its host was frozen.
+`known_bug_a_slow_listing_that_a_wrong_clock_times_gives_two_writers`, which is expected to fail, shows it.
+
+These ways that need no clock were weighed and not built:
 
 - A watermark that is written before each delete doubles the writes of a sleep. So, in calls, does a
   deleter that first looks for a taker's marker.
@@ -41,7 +46,7 @@ This rests on the rates of two hosts' clocks. These ways that need no clock were
   lasts, and a confirmation takes a listing for each bit.
 - An owner could delete an entry only after a renewal of its lease that was sent later, and leave a
   durable progress mark at each second claim and each closing of a share. Takers and forks would list
-  twice. This looks sound and cheap, but has not been modelled. It is the one to try next.
+  twice. It is the one to try next, and the last section says what the model made of it.
 
 ## Tests
 
@@ -66,3 +71,33 @@ a listing takes over 1.92 s, each search for a log's end takes four, so a reques
 may get 503 while the takeover goes on. On a store whose listings are not of one instant, the safety of
 stored data now rests on clocks that run within 2% of the true rate. Before, it was not safe there at all.
 No format changes, but the rule holds only once every host has it.
+
+## Attempts to break it
+
+Made separately from the fix.
+
+- The argument for four listings was read against every deleter: an owner's queue, which outlives its
+  second claims, takers of machines and volumes, tombstones, the detaching of a volume, and sweeps.
+  Abandoned drafts and imports delete only side packs, and fsck deletes nothing. Late deletes, repeated
+  attempts at a page and empty pages were read for too. No way round was found. The argument left out
+  the sweep of a living log, which is safe because it waits 40 s, and now has it. It is still not modelled.
+- A clock at a tenth of the true rate gave two writers. The fix had reworded the promise to allow that,
+  and the promise has its words back.
+- Every world of the model passes, and the reproduction on real processes holds on a later build.
+- The simulator's listings had become stricter in one way and milder in another: none showed an entry
+  that had been deleted before its answer came. Half of the prompt ones now do, as all did before.
+
+The design without a clock was tried in a copy of the model, which is not kept, with slow listings and
+no timeouts. An owner deleted only while nobody had seen the end of the lease that its record named, and
+every search for a log's end listed twice.
+
+- **As sketched it is unsound,** because progress marks are collected. A second claim spoils the first
+  listing. During the second the machine is deleted, and its last entry and the mark are collected. The
+  late claim is confirmed, and `NothingAcknowledgedIsLost` breaks.
+- **If those marks are never deleted,** every promise on stored data held: in that world (906,654
+  states), in `slow_listings`, `a_fork_lists_slowly`, `rival_takers`, `stale_volume_owners`,
+  `second_claims_and_collection`, `a_tombstone_frees_its_volume` and `tombstones`, and in new worlds of
+  second claims, moves and deletes with volumes. `a_fork_races_its_parent` and `a_volume_moves` did not
+  finish in the 40 s that each was given. Without the marks, the second listing or the renewal, it broke.
+- It does nothing for a reader that writes no claim and no pin, such as an export, which could still take
+  an old entry for the tail. So the timing of listings would have to stay beside it.

@@ -14,8 +14,8 @@ When its tombstone lost, the delete read the log afresh and aimed at whatever li
 ## Fix
 
 A delete keeps to the birth that it first read, and that read must come before its deadline. The delete
-of a damaged log lacked the deadline too, and has it now, with no test of its own. A volume's delete had
-both checks, a token's id is never used again, and a checkpoint's delete is queued in order by its owner.
+of a damaged log lacked the deadline too, and has it now. A volume's delete had both checks, a token's
+id is never used again, and a checkpoint's delete is queued in order by its owner.
 
 ## Tests
 
@@ -26,3 +26,10 @@ on real processes holds.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Made separately from the fix. The deletes of images, volumes and damaged logs were read again, and nothing
+was found. The reproduction on real processes holds on a later build. The deadline of a damaged log's delete
+now has a test, `a_delete_that_reads_a_damaged_log_after_its_deadline_deletes_nothing`. Without the check,
+the simulator saw the late delete write its filler into the log.

@@ -25,3 +25,9 @@ new checkpoint. The reproduction on real processes holds.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Made separately from the fix, by reading: a third repeat behind a queued delete and a queued checkpoint, a
+delete that a restore cancels, and a fork from a checkpoint whose delete is queued. Each is decided in the
+log's order, and nothing was found. The reproduction on real processes holds on a later build.

@@ -25,3 +25,10 @@ killed for nothing". The reproduction on real processes holds.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Made separately from the fix, by reading. If a second claim is in doubt while its lease ends too, its row
+names neither the record's owner nor the present incarnation, and `Machines::owns` says no until the answer
+comes. The guest is not killed, since the actor is waiting for that very commit. This was not staged.
+The reproduction on real processes holds on a later build.

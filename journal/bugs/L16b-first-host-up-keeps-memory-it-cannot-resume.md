@@ -27,3 +27,10 @@ went back. The reproduction on real processes holds.
 ## Cost
 
 Such a machine's first request waits for a move.
+
+## Attempts to break it
+
+Made separately from the fix, by reading. Two limits were found, and neither was staged or changed. An offer
+that has failed counts until the next wake, however much later that is, and that wake boots the machine. And a
+taker that is listed as live but never answers can make each of the eight offers take 9 s, during which
+requests get 503. The reproduction on real processes holds on a later build.

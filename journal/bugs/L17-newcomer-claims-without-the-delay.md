@@ -26,3 +26,8 @@ a round got none either.
 
 After a whole fleet restarts, machines that nobody asks for are `orphaned` for 20 s. A request takes its
 machine over at once, as before.
+
+## Attempts to break it
+
+Made separately from the fix, by reading every sender of a `Take`, and looking for an orphan whose delay
+never begins. Nothing was found. The reproduction on real processes holds on a later build.

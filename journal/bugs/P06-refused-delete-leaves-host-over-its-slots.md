@@ -23,3 +23,9 @@ host with one slot. The reproduction on real processes holds.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Made separately from the fix, by reading: an extra slot that outlives its delete and goes to the next machine
+of that name, and a lease that ends between the claim and the delete. Nothing was found. The reproduction on
+real processes holds on a later build.

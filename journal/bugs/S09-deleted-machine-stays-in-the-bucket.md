@@ -39,3 +39,22 @@ deleter has ended. Both reproductions on real processes hold.
 ## Cost
 
 Two more listings for each delete, and a few more calls after each write in doubt.
+
+## Attempts to break it
+
+Made separately from the fix. The sweeps were read against forks' shares, bases, imports, images that are
+being built, names that live again, damaged logs and slow listings. Two faults were found, and are fixed.
+
+- **A sweep could delete packs from under a running guest.** A guest pages from the old record until its owner
+  hears that a commit has landed. A commit that stayed in doubt was swept all the same, and a read that finds
+  its pack gone ends the guest. A sweep now spares what the last commit dropped, unless its host has seen that
+  commit land, or the entry before it has been collected. So a late copy of the last entry but one can stay in
+  a living log, if only another host sweeps it.
+  `a_sweep_spares_what_a_commit_dropped_until_its_writer_has_heard_that_it_landed` said "a pack in use was
+  deleted". The loss of the guest is by reading.
+- **A delete that abandoned an upload, and whose tombstone then lost to a takeover, swept nothing.**
+  `a_writer_whose_tombstone_lost_sweeps_the_upload_that_it_had_abandoned` said "the abandoned pack stays".
+
+The simulator's `collected` and `erased` count all that they did before, and more. They still excuse an object
+whose writer lives if the deleter has ended, which the promise does not. The new text of `erased` had widened
+the excuse for an upload that a delete abandoned to any volume's. That sentence has its old terms again.

@@ -267,10 +267,16 @@ impl Backend for Remote {
         let (mut page, world) = (listing.await?, &self.world);
         // A store may read the names first and each object's size later. Its listing of a log then
         // misses both an entry that is deleted meanwhile, and the one that is made in its stead.
-        if is_in_a_log(prefix) {
-            if let Some(Symptom::SlowLogListings(ms)) = self.symptom_of_logs() {
+        // Half of the prompt listings are of one instant instead, and so show what has gone since.
+        let has_gaps = match self.symptom_of_logs() {
+            _ if !is_in_a_log(prefix) => false,
+            Some(Symptom::SlowLogListings(ms)) => {
                 world.pass_ms(ms).await;
+                true
             }
+            _ => world.now().as_nanos().count_ones().is_multiple_of(2),
+        };
+        if has_gaps {
             page.objects.retain(|it| at_once(world.store.get(&it.key, Part::Whole)).is_ok());
         }
         page.more |= page.objects.len() > world.setup.listing_page;

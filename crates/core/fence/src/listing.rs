@@ -7,8 +7,9 @@
 //! - Every entry stays for [`DELETE_DELAY`] after it has been replaced. So a listing that took less
 //!   shows the entry that was last when it began.
 //! - So a slower listing can miss the end only if a batch of deletes is made up while it runs. A
-//!   writer makes few of those in a [`DELETE_WINDOW`]. Anyone else deletes only what a fence entry
-//!   follows, and the next listing shows that entry. So one of [`SLOW_LISTINGS`] reaches the end.
+//!   writer makes few of those in a [`DELETE_WINDOW`]. A sweep waits out a whole window. Anyone
+//!   else deletes only what a fence entry follows, and the next listing shows that entry. So one of
+//!   [`SLOW_LISTINGS`] reaches the end.
 
 use std::collections::BTreeSet;
 

@@ -391,6 +391,7 @@ impl Writer {
         let created = self.log.create(pack, &record, class, self.is_hedged).await;
         // The side packs cannot simply be deleted, since the entry may have landed all the same.
         created.inspect_err(|Fenced| self.log.sweep_after(&record))?;
+        self.log.note_acknowledged(&record);
         let before = std::mem::replace(&mut self.last, record);
         let owns = |pack: &PackId| before.birth().is_some_and(|birth| birth.owns(name, pack));
         dropped.retain(|pack| owns(pack) && !kept.contains(pack));
@@ -406,7 +407,9 @@ impl Writer {
         let epoch = self.last.epoch;
         let record =
             Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
-        self.log.create(Vec::new(), &record, class, false).await?;
+        let created = self.log.create(Vec::new(), &record, class, false).await;
+        // An upload may have been abandoned for this entry's sake.
+        created.inspect_err(|Fenced| self.log.sweep_after(&record))?;
         Ok(record)
     }
 }

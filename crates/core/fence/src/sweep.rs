@@ -4,31 +4,46 @@
 //! been fenced may have uploaded side packs first. Nothing else would lead anyone to these, since
 //! the log may have no new owner again, and a deleted life has no intent record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
+use roost_chunks::PackId;
 use roost_store::Class;
+use roost_types::Position;
 
 use crate::gc::{garbage, unneeded};
 use crate::index::{BirthOutcome, Intent};
 use crate::listing::fence_entries;
-use crate::log::Log;
+use crate::log::{Log, Tail};
 use crate::record::{Record, State};
 use crate::tuning::{DELETE_WINDOW, MAX_SWEEPS, SWEEP_DELAYS};
 use crate::{Fence, FenceError};
 
-/// The lives that are waiting to be swept, and which of [`SWEEP_DELAYS`] comes next for each.
+/// The lives that are waiting to be swept.
 #[derive(Default)]
-pub(crate) struct Sweeps(Mutex<BTreeMap<Intent, usize>>);
+pub(crate) struct Sweeps(Mutex<BTreeMap<Intent, Sweep>>);
+
+#[derive(Default)]
+struct Sweep {
+    /// Which of [`SWEEP_DELAYS`] comes next.
+    step: usize,
+    /// The last of this host's commits that it has seen land meanwhile.
+    acknowledged: Option<Position>,
+}
 
 impl Sweeps {
     /// Takes the next delay of `life`, or forgets the life if it has had them all.
     fn next_delay(&self, life: &Intent) -> Option<std::time::Duration> {
         let mut sweeps = self.0.lock();
-        let step = sweeps.remove(life)?;
-        let delay = *SWEEP_DELAYS.get(step)?;
-        sweeps.insert(life.clone(), step + 1);
+        let mut sweep = sweeps.remove(life)?;
+        let delay = *SWEEP_DELAYS.get(sweep.step)?;
+        sweep.step += 1;
+        sweeps.insert(life.clone(), sweep);
         Some(delay)
+    }
+
+    fn is_acknowledged(&self, life: &Intent, commit: Position) -> bool {
+        self.0.lock().get(life).is_some_and(|sweep| sweep.acknowledged >= Some(commit))
     }
 }
 
@@ -36,9 +51,14 @@ impl Fence {
     /// Sweeps the life that began at `life` a few times over the next minutes.
     pub fn sweep_later(&self, life: Intent) {
         let mut sweeps = self.sweeps.0.lock();
-        if sweeps.len() >= MAX_SWEEPS || sweeps.insert(life.clone(), 0).is_some() {
+        if let Some(sweep) = sweeps.get_mut(&life) {
+            sweep.step = 0;
             return;
         }
+        if sweeps.len() >= MAX_SWEEPS {
+            return;
+        }
+        sweeps.insert(life.clone(), Sweep::default());
         drop(sweeps);
         let fence = self.clone();
         self.env.spawn(async move {
@@ -47,7 +67,7 @@ impl Fence {
                 if let Err(error) = Box::pin(fence.sweep(&life)).await {
                     tracing::debug!(log = %life.log, %error, "a sweep failed");
                     if !error.is_damage() {
-                        fence.sweeps.0.lock().insert(life.clone(), 0);
+                        fence.sweeps.0.lock().entry(life.clone()).or_default().step = 0;
                     }
                 }
             }
@@ -64,7 +84,13 @@ impl Fence {
         match self.birth_outcome(life, class).await? {
             BirthOutcome::Pending => Ok(()),
             BirthOutcome::Alive(tail) => {
-                let garbage = garbage(log.name(), &tail.record, &tail.objects);
+                let mut garbage = garbage(log.name(), &tail.record, &tail.objects);
+                // A guest pages from the record before, until its owner hears that this one landed.
+                if !tail.record.is_fence && !self.sweeps.is_acknowledged(life, tail.record.position)
+                {
+                    let in_use = log.needed_before(&tail, class).await?;
+                    garbage.retain(|pack| !in_use.contains(pack));
+                }
                 // The writer is pacing its deletes of these very entries, for slow listings' sake.
                 if garbage.iter().any(|pack| pack.side.is_none()) {
                     self.env.sleep(DELETE_WINDOW).await;
@@ -84,14 +110,49 @@ impl Fence {
 }
 
 impl Log {
+    /// The entry before the commit at `tail`, and its packs. There are none once that entry has
+    /// been collected, which shows that the writer knows of the commit.
+    async fn needed_before(
+        &self,
+        tail: &Tail,
+        class: Class,
+    ) -> Result<BTreeSet<PackId>, FenceError> {
+        let commit = tail.record.position;
+        let before = match commit.index.checked_sub(1) {
+            Some(index) => Position { index, ..commit },
+            None => fence_entries(&tail.objects).range(..commit).last().copied().unwrap_or(commit),
+        };
+        match self.read(before, class).await?.filter(|record| record.next() == commit) {
+            Some(record) => {
+                Ok(record.packs(self.name()).into_iter().chain([self.entry(before)]).collect())
+            }
+            // The listing lacks a fence entry that was made while it ran, so all must stay.
+            None if commit.index == 0 => Ok(tail.objects.iter().cloned().collect()),
+            None => Ok(BTreeSet::new()),
+        }
+    }
+
+    /// Tells a waiting sweep, if there is one, that this host has seen `commit` land.
+    pub(crate) fn note_acknowledged(&self, commit: &Record) {
+        if let Some(life) = self.life_of(commit)
+            && let Some(sweep) = self.fence.sweeps.0.lock().get_mut(&life)
+        {
+            sweep.acknowledged = Some(commit.position);
+        }
+    }
+
     /// Has the life that `record` belongs to swept, since its write may have left something.
     pub(crate) fn sweep_after(&self, record: &Record) {
+        if let Some(life) = self.life_of(record) {
+            self.fence.sweep_later(life);
+        }
+    }
+
+    fn life_of(&self, record: &Record) -> Option<Intent> {
         let birth = match &record.state {
             State::Tombstone(tombstone) => tombstone.birth,
             _ => record.birth(),
         };
-        if let Some(birth) = birth {
-            self.fence.sweep_later(Intent { log: self.name().clone(), position: birth.position });
-        }
+        birth.map(|birth| Intent { log: self.name().clone(), position: birth.position })
     }
 }

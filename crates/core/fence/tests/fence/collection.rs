@@ -1,6 +1,6 @@
 //! Entries that collection rewrites or that others lean on, and readers who were paused meanwhile.
 
-use roost_fence::record::{Checkpoint, Machine, Receipt, Tombstone};
+use roost_fence::record::{Checkpoint, Machine, Receipt, Share, Tombstone};
 
 use super::*;
 
@@ -192,6 +192,50 @@ async fn a_late_copy_of_a_commit_is_swept_from_a_log_that_lives_on() {
     sleep(Duration::from_secs(240)).await;
     assert!(host.link.get(&key, Part::Whole).await.is_err());
     assert_eq!(host.tail().await, *owner.last());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_whose_tombstone_lost_sweeps_the_upload_that_it_had_abandoned() {
+    let [old, new] = hosts();
+    let stale = old.claim(None).await.unwrap();
+    new.take_over().await;
+    let side = roost_chunks::PackId { side: Some(7), ..old.log.entry(stale.last().next()) }.key();
+    old.link.put(&side, vec!["memory".into()], Condition::None).await.unwrap();
+    let tombstone = State::Tombstone(Tombstone { birth: Some(BIRTH), ..Tombstone::default() });
+    assert_eq!(stale.resign(tombstone, CLASS).await, Err(Fenced));
+    sleep(Duration::from_secs(300)).await;
+    assert!(old.link.get(&side, Part::Whole).await.is_err(), "the abandoned pack stays");
+}
+
+/// Until its owner hears that a commit has landed, a guest pages from the record before it.
+#[tokio::test(start_paused = true)]
+async fn a_sweep_spares_what_a_commit_dropped_until_its_writer_has_heard_that_it_landed() {
+    for follows_a_claim in [false, true] {
+        let [host, other] = hosts();
+        let mut owner = host.log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();
+        let position = owner.last().next();
+        let pack = roost_chunks::PackId { side: Some(7), ..host.log.entry(position) }.key();
+        host.link.put(&pack, vec!["memory".into()], Condition::None).await.unwrap();
+        let State::Machine(mut user) = machine(0, 0) else { unreachable!() };
+        let packs = vec![(position, Some(7))];
+        user.shares.push(Share { id: position, open: true, packs, inherits: false });
+        host.append(&mut owner, State::Machine(user)).await;
+        if follows_a_claim {
+            owner = host.take_over().await;
+        }
+
+        host.suffer(Fault::LoseOneAnswer);
+        let in_doubt = async {
+            host.suffer(Fault::NoWrites);
+            let life = Intent { log: host.log.name().clone(), position: BIRTH.position };
+            other.fence.sweep_later(life);
+            sleep(Duration::from_secs(300)).await;
+            assert!(other.tail().await.machine().unwrap().shares.is_empty(), "it has landed");
+            assert!(host.link.get(&pack, Part::Whole).await.is_ok(), "a pack in use was deleted");
+            host.suffer(Fault::None);
+        };
+        tokio::join!(biased; host.append(&mut owner, machine(0, 0)), in_doubt);
+    }
 }
 
 /// Expected to fail, until something sweeps the logs of all deleted names. This is bug S9.

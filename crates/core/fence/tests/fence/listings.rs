@@ -1,7 +1,9 @@
 //! Listings that are of no one instant, and so can miss every entry of a log that is being written.
 
+use futures::future::BoxFuture;
 use roost_fence::record::Tombstone;
 use roost_fence::tuning::{DELETE_DELAY, DELETE_WINDOW, DELETES_PER_WINDOW};
+use roost_types::Runtime;
 
 use super::*;
 
@@ -111,4 +113,56 @@ async fn a_busy_logs_entries_go_in_few_batches_and_all_go_in_the_end() {
     assert_eq!(batches, DELETES_PER_WINDOW);
     sleep(2 * DELETE_WINDOW).await;
     assert_eq!(entries().await, 2, "the birth and the tail");
+}
+
+/// A host whose clock runs at a tenth of the true rate.
+struct SlowClock(TokioTimeRuntime);
+
+impl SlowClock {
+    const FACTOR: u32 = 10;
+}
+
+impl Runtime for SlowClock {
+    fn now(&self) -> roost_types::Instant {
+        let origin = roost_types::Instant::default();
+        origin + (self.0.now() - origin) / Self::FACTOR
+    }
+
+    fn sleep_until(&self, deadline: roost_types::Instant) -> BoxFuture<'static, ()> {
+        Box::pin(sleep((deadline - self.now()) * Self::FACTOR))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.0.offload(work);
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    fn unix_time_ms(&self) -> u64 {
+        self.0.unix_time_ms()
+    }
+}
+
+/// Expected to fail, until a log's end is found without a clock. This is bug L1.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "there are two writers")]
+async fn known_bug_a_slow_listing_that_a_wrong_clock_times_gives_two_writers() {
+    let [old] = hosts();
+    let paused = Host::new(Env::new(SlowClock(TokioTimeRuntime::seeded(1))), &old.link.store);
+    let (mut owner, seen) = collected_log(&old).await;
+    let queue = DeleteQueue::start(old.fence.clone());
+    paused.suffer(Fault::SlowListings(SLOW));
+    let (claimed, ()) = tokio::join!(paused.claim(Some(&seen)), async {
+        sleep(Duration::from_millis(500)).await;
+        commit_and_discard(&mut owner, &queue, 3).await;
+    });
+    let Ok(mut rival) = claimed else { return };
+    let commits = [commit(&mut rival, 4).await, commit(&mut owner, 4).await];
+    assert!(commits.contains(&Err(Fenced)), "there are two writers");
 }

@@ -117,12 +117,7 @@ struct Host {
 
 fn hosts<const N: usize>() -> [Host; N] {
     let store = MemoryBackend::default();
-    std::array::from_fn(|index| {
-        let env = Env::new(TokioTimeRuntime::seeded(index as u64));
-        let link = Arc::new(Link { store: store.clone(), fault: Mutex::default() });
-        let fence = Fence::new(env.clone(), Bucket::new(env.clone(), link.clone()));
-        Host { env, log: fence.log(LogName::volume(&name())), fence, link }
-    })
+    std::array::from_fn(|index| Host::new(Env::new(TokioTimeRuntime::seeded(index as u64)), &store))
 }
 
 fn name() -> roost_types::Name {
@@ -144,6 +139,12 @@ async fn commit(writer: &mut Writer, writes: u64) -> Result<(), Fenced> {
 }
 
 impl Host {
+    fn new(env: Env, store: &MemoryBackend) -> Self {
+        let link = Arc::new(Link { store: store.clone(), fault: Mutex::default() });
+        let fence = Fence::new(env.clone(), Bucket::new(env.clone(), link.clone()));
+        Self { env, log: fence.log(LogName::volume(&name())), fence, link }
+    }
+
     fn suffer(&self, fault: Fault) {
         *self.link.fault.lock() = fault;
     }
