@@ -52,7 +52,7 @@ guest that flushes it, and only when it is 48 s old or a flush has been asked fo
 
 A guest that changes its memory fast pauses every 40 s, and uploads up to 256 MiB more each time. After a
 crash, a machine whose memory could not be saved boots where it used to be resumed from older memory. A
-machine whose commits do not land, or are stuck behind a long upload such as a large checkpoint's, refuses requests
+machine whose commits do not land, or are stuck behind a long upload such as a large checkpoint's, answers nothing
 from 55 s after its last capture that did land. No format changed.
 
 ## Attempts to break it
@@ -63,8 +63,8 @@ These were made separately from the fix.
   to holding answers back. By reading, a machine that slept and woke meanwhile escaped every limit, since each wake
   restarted the clock. `old_memory_is_not_resumed_after_a_crash_that_ends_a_time_without_commits` covers both. It and
   `a_machine_whose_memory_is_overdue_answers_again_once_commits_land` failed before.
-  `memory_that_grows_old_in_an_outage_does_not_cut_the_ride_out_short` guards `ride-out`. The hold was not staged with
-  a real guest.
+  `memory_that_grows_old_in_an_outage_does_not_cut_the_ride_out_short` guards `ride-out`. A real guest whose commits were
+  refused gave its last answer 54 s after a checkpoint, and answered again as soon as they landed.
 - The old `staging_leaves_the_saved_memory_whole` was wrong: it demanded the resume of memory a minute old, which the
   promise forbids. Its replacement makes the same assertions, with staging under way.
 - The oracle's excuse for expiry is needed, and is a little wider than the code: it counts from when the memory last
