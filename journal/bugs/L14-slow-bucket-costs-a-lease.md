@@ -74,3 +74,33 @@ All four reproductions on real processes hold.
   slow link it sends one write a second besides those that land.
 - A host that alone loses the bucket for about 4 s pauses each running guest for a capture.
 - No format has changed.
+
+## Attempts to break it
+
+These were made separately from the fix.
+
+**The lease's safety held.** Reading found no way to answer after a lease can have been ended. On real
+processes the owner's lease calls were delayed by 6.5 to 12 s, on the way there or back, with and without a
+partition. In the seven runs in which its machines moved, its last answer came at least 0.4 s before the new
+owner's first, and no memory was lost.
+
+**A failover stayed within 10 s.** It took 2.4 to 2.7 s for a host that died just after its only peer had
+joined, and 7.2 to 7.9 s for one that died in a partition, also with `--ride-out-s 55`. When every call of the
+survivors took 0.8 s it took 6.7 s. At 1.2 s it took 29 s, because of the wait of 20 s.
+
+**Two things broke, and are fixed.**
+
+- In a fleet of two, a host whose answers were 7.4 s late stranded its machines for all 75 s of the run. Its
+  lease was never live and never ended, and it could resign only to a majority of prompt hosts. A third is
+  now enough for such a host. `a_host_whose_lease_is_never_live_hands_over_even_if_most_hosts_are_not_prompt`
+  failed without that.
+- The simulator's seeds 110064254835073 and 82877098083912 had a host exit on SIGTERM with a machine unsaved.
+  Its create had been answered late, after the host had found nothing to save, and a command that waited for it
+  began a commit. A leaving host now saves again until nothing is left. Without that,
+  `a_leaving_host_waits_for_the_commits_of_a_machine_that_it_comes_to_own_late` broke `back-only-on-crash`.
+
+**What is left.** With answers 5 to 8 s late, machines went unserved for 14 to 37 s before they had moved. If
+fewer than a third of the hosts are prompt, a host whose every answer is 7 to 8 s late still serves nothing.
+
+**Changed tests.** `holder/tests.rs` only follows a renamed method, and `tests/fence/main.rs` only gains a fault.
+The excuse in `oracle/leases.rs` is narrower than before: it still needs a hindered call, and now enough of them.

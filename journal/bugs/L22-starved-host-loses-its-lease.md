@@ -28,16 +28,25 @@ and took its running machines, in every run.
 
 Two more things were tried. Having a starved holder name no witness failed, since the first long wait
 comes before it can write that. Having witnesses wait 4.5 s longer while the holder's kernel still
-accepts a connection helped, and is not in yet. For all hosts it would make a frozen host's failover
-take 7.3 s and not 2.8 s. For only those that lack the priority, it needs a field in the lease, and so a
-new format.
+accepts a connection helped, as the table's last two columns show, and is not in yet. It went like this.
+
+- A host whose liveness thread did not get its priority sets `may_starve` in its lease. That field
+  needs a new format. Without it, every frozen host's failover would take 7.3 s and not 2.8 s.
+- A witness that is about to end such a version before its ride-out first checks the holder, once for
+  each version (a new `Step` in `fence/src/watch/state.rs`).
+- The holder is there if its peer port accepts a TCP connection within 250 ms, and gossip has no other
+  living incarnation at that address, which would be its successor.
+- If so, the witness adds 4.5 s to its term in `runs_out_at`, but never waits beyond the ride-out. It only
+  ever ends a lease later than now, so safety does not rest on the check.
+- Only hosts without the priority pay: 4.5 s more if the process is frozen, and 0.25 s if its computer
+  dies. A unit test of the watch had the lease end at 8.25 s with the holder there, and at 3.75 s without.
 
 **What remains.** A host that gets no CPU cannot renew its lease or save its guests, and is to its peers
 exactly like one that is stopped. A stopped host must be replaced within 10 s. So some starvation
 defeats any design, unless the host may raise its priority. These are runs of 45 s without the
 capability, from builds on the way to this one. The table gives the runs that lost nothing.
 
-| busy loops | each thread's share | short slice | and a compiler beside it (naming no witness, or not) | longer wait | and a compiler |
+| busy loops | each thread's share | short slice | and a compiler beside it (naming no witness, or not) | short slice and longer wait | and a compiler |
 | ---: | ---: | --- | --- | --- | --- |
 | 16 | 0.09% | 2 of 2 | 1 of 4 | | 4 of 5 |
 | 24 | 0.06% | 1 of 1 | | | |
@@ -63,3 +72,20 @@ a quarter of the ride-out, which is 1.9 s by default.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+These were made separately from the fix.
+
+- Each of the first three tests was seen to fail with its part of the fix taken out: the slice was 2.8 ms,
+  the lease was kept for only 7 s, and the other task came after the backlog. The simulator's scenario passes
+  even so. It checks the design on a model of priorities, and is no test of this code.
+- The two that run in real time passed 40 times of 40 beside a compiler, and 40 of 40 on one core
+  beside 24 busy loops.
+- A priority counts only within a cgroup, so the guide claimed too much for the capability, and now says so. A
+  host with it, in a cgroup of the lowest weight beside 16 busy loops, lost nothing in one run of 25 s.
+- By reading, QEMU does not inherit the capability.
+
+**Changed tests.** The test in `cpu.rs` only follows a new signature, and the helper in `peers.rs` only gains a
+case. The excuse in `hardware.rs` is narrower at the default ride-out, and as it was at the shortest. It now goes
+by how many threads really wait, so two starvations at once add up.

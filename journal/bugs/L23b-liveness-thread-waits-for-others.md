@@ -38,3 +38,13 @@ beside 200 busy loops now keeps all its guests' memory.
 
 One more thread, and four wake-ups a second. A thread that spins for ever has a high priority for a
 third of the time, until its host is restarted.
+
+## Attempts to break it
+
+These were made separately from the fix. Both tests were seen to fail, after 30 s, when no priority was lent.
+With the fix they passed 40 times of 40 beside a compiler, and 40 of 40 on one core
+beside 24 busy loops.
+
+Reading found nothing that breaks a promise. A host is boosted only when no request's task at all is polled,
+whereas the simulator favours each thread that has waited 1.5 s. So the simulator is kinder than a real host
+to one whose requests crawl.

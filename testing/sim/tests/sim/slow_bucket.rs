@@ -2,7 +2,8 @@
 
 use std::slice::from_ref;
 
-use roost_sim::{BucketFault, Symptom, World};
+use futures::future::join_all;
+use roost_sim::{Ask, BucketFault, Symptom, World, name};
 
 use crate::script::*;
 
@@ -38,6 +39,25 @@ fn a_host_whose_bucket_is_too_slow_to_keep_its_lease_live_hands_its_machines_ove
                 world.break_bucket(bucket(Some(&owner), Symptom::Delayed(there_ms, back_ms)));
             traffic(world, &others[..1], &names, seconds(70)).await;
             assert!(!names.iter().any(|name| is_on(world, name, &owner)));
+            assert_eq!(memories_lost(world), 0);
+        });
+    }
+}
+
+/// Each renewal lands in time to keep the lease from being ended, and is heard of too late to use.
+#[test]
+fn a_host_whose_lease_is_never_live_hands_over_even_if_most_hosts_are_not_prompt() {
+    for count in [2, 3] {
+        scenario_times(3, hosts(count), async |world| {
+            let names = populate(world, "m", 6, 0).await;
+            world.pass_ms(3000).await;
+            let (_, others) = owner_and_others(world, &names[0]);
+            let mut slow = world.hosts();
+            slow.retain(|host| host.name != others[0].name);
+            let delay = |host| world.break_bucket(bucket(Some(host), Symptom::Delayed(0, 7400)));
+            let _slow: Vec<_> = slow.iter().map(|host| delay(host)).collect();
+            traffic(world, &others[..1], &names, seconds(90)).await;
+            assert!(names.iter().all(|name| is_on(world, name, &others[0])));
             assert_eq!(memories_lost(world), 0);
         });
     }
@@ -110,5 +130,37 @@ fn a_host_can_join_while_its_bucket_is_slow() {
         let _slow = world.break_bucket(bucket(Some(&host), Symptom::Delayed(550, 550)));
         assert!(world.until(seconds(30), || host.node().is_some_and(|it| it.is_ready())).await);
         assert_eq!(world.oracle().lease_count(), 3);
+    });
+}
+
+/// The creates are answered when the host has already found that it has nothing to save.
+#[test]
+fn a_leaving_host_waits_for_the_commits_of_a_machine_that_it_comes_to_own_late() {
+    scenario_times(3, hosts(2), async |world| {
+        let (entry, leaver) = (&world.hosts()[0], &world.hosts()[1]);
+        let names: Vec<_> = (0..8).map(|number| name(format!("m{number}"))).collect();
+        let fault = |symptom| BucketFault { spares_leases: true, ..bucket(Some(leaver), symptom) };
+        let ask_all = |ask: Ask| {
+            join_all(names.iter().map(move |name| world.call_at(entry, ask.clone().of(name))))
+        };
+        // The intent records are acknowledged, and then the births land unseen.
+        let slow = world.break_bucket(fault(Symptom::Delayed(0, 500)));
+        let faults = async {
+            world.pass_ms(200).await;
+            drop(slow);
+            let _unanswered = world.break_bucket(fault(Symptom::AnswerLost));
+            world.pass_ms(6000).await;
+            world.break_bucket(fault(Symptom::Delayed(0, 500)))
+        };
+        let leave = async {
+            world.pass_ms(1000).await;
+            owned_by(world, &names, leaver);
+            assert!(world.terminate(leaver).await);
+        };
+        let reboot = async {
+            world.pass_ms(5000).await;
+            ask_all(Ask::Reboot).await
+        };
+        let _ = futures::join!(ask_all(create(0)), faults, leave, reboot);
     });
 }

@@ -40,16 +40,23 @@ pub async fn vacate(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
     let _ = local.env.timeout(HAND_OVER_FOR, hand_over_all(local)).await;
     local.machines.close();
     await_transfers(local).await;
-    let has_stopped_waiting = save_all(local).await.is_break();
-    let never_paused = local.machines.summary().running as usize;
-    if has_stopped_waiting {
-        // Guests die with their host. One that is killed here first keeps what it wrote to disk.
-        command_each(local, &local.machines.unsaved(), Command::Kill, local.env.now() + SAVE_FOR)
-            .await;
-    }
-    await_transfers(local).await;
+    let (unsaved, never_paused) = loop {
+        if save_all(local).await.is_break() {
+            let never_paused = local.machines.summary().running as usize;
+            // Guests die with their host. One that is killed here first keeps what it wrote to disk.
+            let deadline = local.env.now() + SAVE_FOR;
+            command_each(local, &local.machines.unsaved(), Command::Kill, deadline).await;
+            await_transfers(local).await;
+            break (local.machines.unsaved().len(), never_paused);
+        }
+        // A machine may arrive meanwhile, and the commands that wait for it may begin commits.
+        await_transfers(local).await;
+        if local.machines.unsaved().is_empty() {
+            break (0, 0);
+        }
+    };
     let failed = local.machines.unsaved_while_leaving();
-    match (local.machines.unsaved().len(), local.machines.taken_while_leaving()) {
+    match (unsaved, local.machines.taken_while_leaving()) {
         (0, 0) if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),
         (0, 0) if failed > 0 => Err(Unsaved::Failed(failed)),
         (0, 0) => Ok(()),

@@ -150,10 +150,15 @@ impl Slowness {
     /// Decides afresh, given the room in this host's group and the size of the whole fleet.
     ///
     /// A majority must be prompt. A host that stands aside is not, so fewer than half ever do, and
-    /// a fleet that is overloaded as a whole cannot push its load onto ever fewer hosts.
+    /// a fleet that is overloaded as a whole cannot push its load onto ever fewer hosts. A host
+    /// whose lease keeps lapsing may answer nothing at all, so for that a third is enough.
     pub fn on_round(&mut self, now: Instant, load: Load, room: Room, fleet: u32) {
-        let can_be_spared = room.prompt_hosts * 2 > fleet
-            && room.free_slots >= room.wanted_slots.max(load.machines).max(1);
+        let are_enough_prompt = match self.renewals {
+            Renewals::TooSlow => room.prompt_hosts * 3 >= fleet,
+            Renewals::Timely | Renewals::Late => room.prompt_hosts * 2 > fleet,
+        };
+        let can_be_spared =
+            are_enough_prompt && room.free_slots >= room.wanted_slots.max(load.machines).max(1);
         let (is_slow, is_prompt) = (self.is_slow(), self.is_prompt());
         let is_catching_up = now <= self.catching_up_until && self.renewals != Renewals::TooSlow;
         match &mut self.spell {
