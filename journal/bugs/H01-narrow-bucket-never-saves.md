@@ -1,6 +1,6 @@
 # H1. On a bucket that was short of bandwidth, nothing was ever saved
 
-**State:** fixed
+**State:** partly fixed
 
 ## How it showed
 
@@ -55,5 +55,22 @@ request for the neighbour was refused.
 A burst of large uploads takes a round trip or two longer to reach full speed. On a bucket that
 suddenly takes seconds for every call, many saves at once take longer than they did. Packs that were cut for a narrow
 link take more reads at a cold wake. A transfer that is lost without a word is noticed later, if
-others of its size have just timed out. A link that turns narrow just after it was quick may still be
-given large packs, each of which holds up the lease for as long as it takes.
+others of its size have just timed out. After a second without uploads, a commit of over 4 MiB
+takes one write more, and a burst begins again at 4 MiB.
+
+## Attempts to break it
+
+These were made separately from the fix, on real processes.
+
+- **A link that turned narrow 3 s after a quick suspend cost the neighbour its memory,** at 2 and at
+  1 MiB/s. A link counted as quick for 5 minutes, and a burst's high limit was kept for 5 s, or for 5
+  minutes if it had ended by holding up a renewal. Both now last 1 s, and both runs hold with no request
+  refused. `a_link_that_was_quick_a_moment_ago_is_not_trusted_with_a_burst` had a gap of 20 s between
+  renewals without that.
+- **Still open: a link that turns narrow in the middle of a burst,** if it keeps calls in order in a
+  queue with no bound. What was sent at the old rate holds up the lease, and running neighbours lose their
+  memory. `testing/blackbox/known-bugs/H1-link-narrows-in-a-burst.py` shows it. Bytes that are in such a
+  queue cannot be called back, so any bound on what is in flight loses the lease at some rate. A fixed,
+  lower bound would lower that rate and cap every save's speed. It was not tried.
+- The export at 12 MiB/s still holds, now that its writes are conditional. At 2 MiB/s, 64 MiB were
+  imported in 76 s, and exported to a bucket in 99 s.

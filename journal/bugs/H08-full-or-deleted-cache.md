@@ -27,3 +27,14 @@ reproductions on real processes now hold.
 ## Cost
 
 Up to 256 MiB of a host's memory, while its cache disk is in trouble.
+
+## Attempts to break it
+
+Separately from the fix, on real processes, the cache's reads were made to succeed and return nothing.
+**A Linux machine again ran no command in 60 s,** while its host read 1.6 GiB, since no call failed. Now
+a cache that has found damage reads back what it next writes. If that is wrong too, the disk counts as
+failing. Damage that happens once costs no memory.
+`a_disk_that_keeps_giving_wrong_bytes_is_made_up_for_in_memory` missed every chunk without that.
+
+The replaced test was checked. The old one demanded the bug, cold wakes, and that the disk be used again
+afterwards. The new one demands warm wakes, and that the new file holds the chunks. It is as strict.

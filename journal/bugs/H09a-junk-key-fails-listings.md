@@ -25,3 +25,10 @@ invalid path". The reproduction on real processes now holds.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Separately from the fix, on real processes, 13 odd keys were put among the leases, logs, index, pins and
+snapshots. They had a NUL, control characters, a line break, a space, `..`, XML's special characters and
+slashes at the end. A host joined, a machine was served and deleted, and `roost fsck` named each key.
+`junk_is_reported_and_keeps_no_host_from_starting` now also has an odd key under `registers/`.

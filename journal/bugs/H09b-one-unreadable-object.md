@@ -1,6 +1,6 @@
 # H9b. One object that could not be read stopped hosts
 
-**State:** partly fixed
+**State:** fixed
 
 ## How it showed
 
@@ -20,8 +20,10 @@ reads of the fleet record succeed after each, the host warns of that object and 
 damage. Later scans try it again. A host that has joined goes by the fleet record that it last read
 while the record is junk, since nobody can change its keys or its format then.
 
-What is left: a host cannot start without `fleet.json`, and cannot take a new lease while the store
-fails every read of it. It cannot know then whether its key or its format is still the fleet's.
+While the store fails every read of `fleet.json`, a host that needs a new lease lists it instead. If
+the ETag is the one that it last read, nothing has changed, and it goes on. Otherwise it waits, since
+it cannot know whether its key or its format is still the fleet's. For the same reason no host starts
+without reading the record, as `one-fleet` promises.
 
 ## Tests
 
@@ -33,3 +35,15 @@ reproduction on real processes now holds.
 
 A rebuild that meets such an object takes about a second longer. Its machine is missing from lists until
 it can be read.
+
+## Attempts to break it
+
+These were made separately from the fix.
+
+- On real processes, with every read of `fleet.json` failing, a host that had been stopped for 9 s was
+  not healthy 30 s later. The listing was added for that, and it now takes a lease within 3 s.
+  `a_record_that_the_store_fails_admits_a_host_only_if_it_is_known_not_to_have_changed` failed without it.
+- An unreadable snapshot had no test. It now has
+  `a_shard_snapshot_that_the_store_fails_keeps_no_host_from_listing_every_machine`, which passed at once.
+- By reading, a store that asks the host to slow down for one object, for ever, is still taken for a busy
+  store. That was not staged.

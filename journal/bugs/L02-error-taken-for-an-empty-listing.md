@@ -36,3 +36,9 @@ The reproduction on real processes now holds.
 ## Cost
 
 A store that leaves `IsTruncated` out, or answers a write with a body, now fails the start-up test.
+
+## Attempts to break it
+
+Separately from the fix, and by reading only: no answer was found that passes for a listing, a write or
+a delete without being one. An error page that is neither XML nor HTML, and has an ETag, still passes for
+a whole object. It then fails to parse, and counts as damage and not as absence.

@@ -32,3 +32,16 @@ were made to wait for the disk as before. The reproduction on real processes now
 Each batch of the cache costs a change of thread and a copy, and a host has ten more threads. A disk
 that stalls holds each caller up once, for half a second. A cache's directory that is renamed is no
 longer taken for deleted.
+
+## Attempts to break it
+
+These were made separately from the fix.
+
+- **A disk that took 430 ms for every call was never late,** so on real processes it held up the threads
+  that serve requests for up to 2.7 s at a time, until the host resigned. A neighbour waited 9 s, and kept
+  its memory. Now a disk is also left alone for 10 s once calls of over 100 ms in a row add up to 1 s. In
+  the same run the host then stalled once, for 1 s, and kept its machines.
+  `a_disk_that_is_always_nearly_late_is_left_alone_too` failed without that.
+- By reading, the rests after several late calls added up, far past the 10 s. Each now ends at a set time.
+- By reading, no way to wrong bytes was found. A late write may land in a block that has been reused, but
+  every read is hashed on the caller's side, and a late read has a buffer of its own.

@@ -31,3 +31,9 @@ reproduction on real processes now holds.
 ## Cost
 
 None while the clock is right. A clock that is out by more than a certificate's life still fails TLS.
+
+## Attempts to break it
+
+Separately from the fix, and by reading only: a clock that creeps away in small steps, one that jumps
+back again, and a steady clock that stops in a suspend each cost one denied call, which is sent again
+with the bucket's date. Nothing was found.

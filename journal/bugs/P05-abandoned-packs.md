@@ -30,3 +30,16 @@ processes now holds.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+These were made separately from the fix.
+
+- By reading, a discarded pack cannot be in use. Its key has a random tag of one draft, which is used up
+  in giving it up, and only a commit that has landed moves a space to a new manifest.
+- On real processes, the cache was deleted and reads failed for 4 s during a suspend, so that drafts
+  failed after their uploads. Of 24 large writes, 8 s later no garbage was left, and `roost fsck` passed.
+  After a power cut the page last written to the disk was there. No test in the project covers the node's
+  part in this.
+- The change to the simulator's oracle was checked. It only adds objects that must be collected, so it is
+  stricter.

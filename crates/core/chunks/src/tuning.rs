@@ -151,9 +151,13 @@ pub const DISK_FULL_INSERTS: u32 = 1024;
 pub const DISK_TIMEOUT: Duration = fraction(LEASE_TERM, 1, 5);
 /// That time is waited in this many steps, so that a pause of the whole host uses up only one.
 pub const DISK_TIMEOUT_STEPS: u32 = 10;
+/// A batch that takes the disk longer than this is slow. Each holds up its caller's thread.
+pub const SLOW_DISK_CALL: Duration = fraction(DISK_TIMEOUT, 1, 5);
+/// A disk counts as late once slow batches in a row have taken this long in all.
+pub const MAX_SLOW_DISK_TIME: Duration = fraction(DISK_TIMEOUT, 2, 1);
 /// A disk that was late is left alone for this many times as long as it took.
 pub const REST_PER_DISK_DELAY: u32 = 4;
-/// But for no longer than this, which is also its rest after it has failed a read.
+/// But for no longer than this, which is also its rest after it has failed a read or stayed slow.
 pub const MAX_DISK_REST: Duration = Duration::from_secs(10);
 /// How many threads read the cache's file.
 pub const DISK_READERS: usize = 8;

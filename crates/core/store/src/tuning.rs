@@ -130,8 +130,10 @@ pub const UNTRIED_LINK_BYTES: u64 = 4 << 20;
 pub const NARROW_LINK_OBJECT_BYTES: u64 = TRANSFERS.min;
 /// A link is no longer narrow once it carries this much within its target.
 pub const WIDE_LINK_BYTES: u64 = 8 << 20;
-/// For how long a link that has been seen to be narrow, or quick, is taken to stay so.
-pub const LINK_VERDICT_LASTS: Duration = Duration::from_secs(300);
+/// For how long a link that has been seen to be narrow is taken to stay so.
+pub const NARROW_LINK_LASTS: Duration = Duration::from_secs(300);
+/// The same for one that has been seen to be quick. To be wrong about that may cost the lease.
+pub const QUICK_LINK_LASTS: Duration = SLOW_CALL;
 
 // The fixed limits on speculative work.
 

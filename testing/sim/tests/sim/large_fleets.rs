@@ -111,6 +111,20 @@ fn a_small_fleet_that_is_wiped_rebuilds_from_shard_snapshots_before_it_is_ready(
 }
 
 #[test]
+fn a_shard_snapshot_that_the_store_fails_keeps_no_host_from_listing_every_machine() {
+    scenario_times(1, Setup { slots: 2000, ..steady(3) }, async |world| {
+        let names = create_many(world, 4000).await;
+        world.pass_ms(35_000).await;
+        world.unreadable_prefixes.lock().push("registers/0".into());
+        restart_all(world);
+        let hosts = world.hosts();
+        let lists_all = |node: roost_node::Node| node.is_ready() && node.replica().0 == names.len();
+        let are_ready = || hosts.iter().all(|host| host.node().is_some_and(lists_all));
+        assert!(world.until(seconds(30), are_ready).await);
+    });
+}
+
+#[test]
 fn an_idle_fleet_with_a_small_index_reads_it_with_one_call_from_each_host() {
     const HOSTS: u64 = 24;
     scenario_times(1, steady(HOSTS as usize), async |world| {

@@ -17,7 +17,7 @@ use rustix::fs::{AtFlags, StatxFlags};
 
 use super::index::Block;
 use super::workers::Workers;
-use crate::tuning::{DISK_READERS, DISK_WRITERS, MAX_DISK_REST};
+use crate::tuning::{DISK_READERS, DISK_WRITERS};
 use crate::{Page, ZERO_PAGE};
 
 pub(super) trait Medium: Send + Sync {
@@ -206,7 +206,7 @@ impl Medium for FileMedium {
                 true
             }
             Some(Err(_)) => {
-                self.readers.rest_after(|| MAX_DISK_REST);
+                self.readers.rest();
                 false
             }
             None => false,

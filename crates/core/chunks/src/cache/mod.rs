@@ -4,8 +4,8 @@
 //! the file is ever parsed, and no lock is held while it is read: a block that was reused in the
 //! meantime fails its hash like any other damage.
 //!
-//! What is prefetched reaches a guest only through the cache. So while the disk is full, gone or
-//! late, chunks are also kept in a small tier in memory.
+//! What is prefetched reaches a guest only through the cache. So while the disk is full, gone,
+//! late or wrong, chunks are also kept in a small tier in memory.
 
 mod index;
 mod medium;

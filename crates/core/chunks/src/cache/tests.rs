@@ -68,3 +68,43 @@ fn a_disk_that_does_not_answer_costs_only_misses_and_only_while_that_lasts() {
         std::thread::sleep(crate::tuning::DISK_TIMEOUT / 10);
     }
 }
+
+#[test]
+fn a_disk_that_is_always_nearly_late_is_left_alone_too() {
+    let workers = workers::Workers::start("test", 1).unwrap();
+    let slow_call = || std::thread::sleep(crate::tuning::DISK_TIMEOUT / 2);
+    let answered = std::iter::from_fn(|| workers.run(slow_call)).take(8).count();
+    assert!(answered < 8);
+}
+
+/// A disk that reports no error, and gives nothing back.
+struct Forgetful;
+
+impl Medium for Forgetful {
+    fn read(&self, _: &[index::Block], _: &mut [&mut Page]) -> bool {
+        true
+    }
+
+    fn write(&self, blocks: &[index::Block], _: &[&Page]) -> Vec<bool> {
+        vec![true; blocks.len()]
+    }
+
+    fn renew_if_lost(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn a_disk_that_keeps_giving_wrong_bytes_is_made_up_for_in_memory() {
+    let medium = MemoryMedium::default();
+    for (medium_in_use, stays_bad) in
+        [(Box::new(Forgetful) as Box<dyn Medium>, true), (Box::new(medium.clone()), false)]
+    {
+        let cache = Cache::new(medium_in_use, 1 << 24, 1 << 24);
+        insert(&cache, 1);
+        medium.damage(0);
+        assert_eq!(misses(&cache, 1), 50);
+        insert(&cache, 1);
+        assert_eq!((misses(&cache, 1), cache.fallback().is_some()), (0, stays_bad));
+    }
+}

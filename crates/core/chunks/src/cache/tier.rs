@@ -1,19 +1,23 @@
 //! A medium, and the index of the chunks on it.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use metrics::{Counter, counter};
 use parking_lot::RwLock;
 use roost_types::PAGE_BYTES;
 
 use super::index::{Block, Index, Segment};
 use super::medium::Medium;
-use crate::Page;
 use crate::hash::{Hash, hash_pages};
 use crate::tuning::BATCH_PAGES;
+use crate::{Page, ZERO_PAGE};
 
 pub(super) struct Tier {
     pub medium: Box<dyn Medium>,
     pub index: RwLock<Index>,
     damaged: Counter,
+    /// Whether the medium has given wrong bytes, and has not yet shown that it keeps new ones.
+    is_suspect: AtomicBool,
 }
 
 /// A page to fill, its index among the caller's, and the hash of its chunk.
@@ -23,7 +27,8 @@ impl Tier {
     pub fn new(medium: Box<dyn Medium>, capacity_bytes: u64) -> Self {
         let blocks = Block::try_from(capacity_bytes / PAGE_BYTES as u64).unwrap_or(Block::MAX);
         let index = RwLock::new(Index::new(blocks));
-        Self { medium, index, damaged: counter!("roost_cache_damaged_total") }
+        let damaged = counter!("roost_cache_damaged_total");
+        Self { medium, index, damaged, is_suspect: AtomicBool::new(false) }
     }
 
     /// Finds chunks, and counts that as a use of each. The threads of one wake all do this at once,
@@ -66,6 +71,7 @@ impl Tier {
                 if actual != hash {
                     self.index.write().discard(hash.prefix(), block);
                     self.damaged.increment(1);
+                    self.is_suspect.store(true, Relaxed);
                     missed.push((page, at, hash));
                 }
             }
@@ -90,7 +96,10 @@ impl Tier {
 
         reserved.sort_unstable_by_key(|(block, _)| *block);
         let (blocks, pages): (Vec<_>, Vec<_>) = reserved.into_iter().unzip();
-        let written = self.medium.write(&blocks, &pages);
+        let mut written = self.medium.write(&blocks, &pages);
+        if self.is_suspect.load(Relaxed) {
+            self.read_back(&blocks, &pages, &mut written);
+        }
 
         let mut index = self.index.write();
         if index.resets() == resets {
@@ -99,5 +108,15 @@ impl Tier {
             }
         }
         !written.contains(&false)
+    }
+
+    /// Counts as not written the pages that the medium does not give back.
+    fn read_back(&self, blocks: &[Block], pages: &[&Page], written: &mut [bool]) {
+        let mut found = vec![ZERO_PAGE; pages.len()];
+        let was_read = self.medium.read(blocks, &mut Vec::from_iter(&mut found));
+        for ((written, page), found) in written.iter_mut().zip(pages).zip(&found) {
+            *written &= was_read && *page == found;
+        }
+        self.is_suspect.store(written.contains(&false), Relaxed);
     }
 }

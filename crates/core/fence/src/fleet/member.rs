@@ -14,13 +14,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use roost_store::{Class, ETag};
+use parking_lot::Mutex;
+use roost_store::{Class, ETag, StoreError};
 use roost_types::codec::DecodeError;
 use roost_types::{FleetFormat, HostName, IncarnationId};
 use tokio::sync::watch;
 
 use super::{FleetError, FleetRecord, KEY, LEASES_READ_AT_ONCE};
 use crate::lease::{Lease, LeaseState};
+use crate::tuning::OBJECT_FAILURES;
 use crate::{Fence, FenceError};
 
 /// A process that the fleet record has admitted.
@@ -29,6 +31,7 @@ pub struct FleetMember {
     fence: Fence,
     id: Arc<str>,
     keys: Arc<[String]>,
+    last_seen: Arc<Mutex<(FleetRecord, ETag)>>,
     refusal: watch::Sender<Option<FleetError>>,
 }
 
@@ -42,10 +45,11 @@ pub enum Raise {
 }
 
 impl FleetMember {
-    pub(super) fn new(fence: Fence, record: &FleetRecord, keys: Vec<String>) -> Self {
-        let (id, refusal) = (record.id.as_str().into(), watch::Sender::default());
-        let member = Self { fence, id, keys: keys.into(), refusal };
-        member.adopt(record.format);
+    pub(super) fn new(fence: Fence, seen: (FleetRecord, ETag), keys: Vec<String>) -> Self {
+        let (id, format) = (seen.0.id.as_str().into(), seen.0.format);
+        let (last_seen, refusal) = (Arc::new(Mutex::new(seen)), watch::Sender::default());
+        let member = Self { fence, id, keys: keys.into(), last_seen, refusal };
+        member.adopt(format);
         member
     }
 
@@ -82,7 +86,7 @@ impl FleetMember {
     async fn confirm(&self) -> Result<(), FleetError> {
         let mut failures = 0;
         loop {
-            match self.confirm_once().await {
+            match self.confirm_once(failures).await {
                 Err(error) if error.is_transient() => self.fence.back_off(failures).await,
                 // Nobody can change the keys or the format of a record that is spoilt, so this host
                 // goes on by what it last read.
@@ -98,13 +102,33 @@ impl FleetMember {
         }
     }
 
-    async fn confirm_once(&self) -> Result<(), FleetError> {
-        let (record, etag) = self.read(Class::Waiting).await?;
+    async fn confirm_once(&self, failures: u32) -> Result<(), FleetError> {
+        let (record, etag) = match self.read(Class::Waiting).await {
+            Err(FleetError::Fence(FenceError::Store(error))) if failures >= OBJECT_FAILURES => {
+                self.last_seen_if_unchanged(error).await?
+            }
+            found => found?,
+        };
         record.check_keys(&self.keys)?;
         if record.raising && record.format == self.fence.env.formats().max() {
             self.fence.write_fleet(FleetRecord { raising: false, ..record }, Some(etag)).await?;
         }
         Ok(())
+    }
+
+    /// For a store that fails the record's reads with `error`, and may serve all else. No ETag of
+    /// the record ever comes back, so a listing can show that it has not changed.
+    async fn last_seen_if_unchanged(
+        &self,
+        error: StoreError,
+    ) -> Result<(FleetRecord, ETag), StoreError> {
+        let (record, etag) = self.last_seen.lock().clone();
+        let listed = self.fence.bucket.list(KEY, None, Class::Waiting).await?.objects;
+        if !listed.iter().any(|it| it.key == KEY && it.etag.as_ref() == Some(&etag)) {
+            return Err(error);
+        }
+        self.fence.warn_of(KEY, error);
+        Ok((record, etag))
     }
 
     /// Reads the record, and from now on writes the format that it names.
@@ -118,6 +142,7 @@ impl FleetMember {
         let (record, etag) = found.ok_or(FleetError::Replaced)?;
         record.check_format(self.fence.env.formats())?;
         self.adopt(record.format);
+        *self.last_seen.lock() = (record.clone(), etag.clone());
         Ok((record, etag))
     }
 
@@ -146,7 +171,8 @@ impl FleetMember {
             return Ok(Raise::HeldBackBy(host));
         }
         let raised = FleetRecord { format: next, raising: false, ..record };
-        self.fence.write_fleet(raised, Some(etag)).await?;
+        let written = self.fence.write_fleet(raised, Some(etag)).await?;
+        *self.last_seen.lock() = written;
         self.adopt(next);
         Ok(Raise::Reached(next))
     }

@@ -157,20 +157,21 @@ impl Fence {
         fingerprints: impl Fn(&str) -> Vec<String>,
     ) -> Result<FleetMember, FleetError> {
         for _ in 0..CLAIM_ATTEMPTS {
-            let (mut record, etag) = match self.find_fleet().await? {
+            let (record, etag) = match self.find_fleet().await? {
                 Some((record, etag)) => (record, Some(etag)),
                 None => (self.new_fleet(), None),
             };
             let keys = fingerprints(&record.id);
             record.check_keys(&keys)?;
-            if etag.is_none() || !(keys.is_empty() || keys == record.keys) {
-                match self.write_fleet(FleetRecord { keys: keys.clone(), ..record }, etag).await {
-                    // The next read shows who won, or whether the write landed.
-                    Err(StoreError::Refused | StoreError::Unknown(_)) => continue,
-                    written => (record, _) = written?,
-                }
+            let current = match etag {
+                Some(etag) if keys.is_empty() || keys == record.keys => Ok((record, etag)),
+                etag => self.write_fleet(FleetRecord { keys: keys.clone(), ..record }, etag).await,
+            };
+            match current {
+                // The next read shows who won, or whether the write landed.
+                Err(StoreError::Refused | StoreError::Unknown(_)) => {}
+                current => return Ok(FleetMember::new(self.clone(), current?, keys)),
             }
-            return Ok(FleetMember::new(self.clone(), &record, keys));
         }
         Err(StoreError::Busy.into())
     }

@@ -15,6 +15,8 @@ use roost_types::{Env, Epoch, FleetFormat, LogName, Position, TokioTimeRuntime};
 
 const OLD: FleetFormat = FleetFormat(1);
 const NEW: FleetFormat = FleetFormat(2);
+/// The store fails every read of a key while it has an object of this and that key.
+const FAILS_READS_OF: &str = "fails/";
 
 /// Delays each call and each answer by chance, so that hosts' calls interleave in many orders.
 struct Distant {
@@ -35,6 +37,9 @@ impl Distant {
 #[async_trait]
 impl Backend for Distant {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        if self.store.get(&format!("{FAILS_READS_OF}{key}"), Part::Whole).await.is_ok() {
+            return Err(StoreError::Unknown("it answered 500".into()));
+        }
         self.travel(self.store.get(key, part)).await
     }
 
@@ -176,4 +181,19 @@ async fn junk_in_the_record_does_not_stop_a_host_that_has_joined() {
     let member = join(&fence, "k").await.unwrap();
     store.put(KEY, vec!["junk".into()], Condition::None).await.unwrap();
     assert_eq!(take_lease(&fence, &member).await.err(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_the_store_fails_admits_a_host_only_if_it_is_known_not_to_have_changed() {
+    for is_changed in [false, true] {
+        let store = MemoryBackend::default();
+        let (env, fence) = process(&store, 1, NEW);
+        let member = join(&fence, "k").await.unwrap();
+        if is_changed {
+            process(&store, 2, NEW).1.set_fleet_keys(|_| vec!["n".into()]).await.unwrap();
+        }
+        store.put(&format!("{FAILS_READS_OF}{KEY}"), Vec::new(), Condition::None).await.unwrap();
+        let taken = env.timeout(Duration::from_secs(8), take_lease(&fence, &member)).await;
+        assert_eq!(matches!(taken, Ok(Ok(_))), !is_changed);
+    }
 }

@@ -14,7 +14,7 @@ use super::link::Link;
 use super::queue::{Load, Priority, Queue};
 use crate::tuning::{
     Bounds, IDLE_RESET, MAX_REQUEST_WAIT, MAX_TARGET_SCALE, MIN_ADMITTED, NOMINAL_LATENCY,
-    THROUGHPUT_AVERAGE, UNTRIED_LINK_BYTES, WIDE_LINK_BYTES,
+    QUICK_LINK_LASTS, THROUGHPUT_AVERAGE, UNTRIED_LINK_BYTES, WIDE_LINK_BYTES,
 };
 
 pub(super) fn moving_average(average: Duration, sample: Duration) -> Duration {
@@ -153,12 +153,18 @@ impl ConcurrencyLimit {
 
     /// Queues work. The receiver completes when it is admitted.
     pub fn push(&mut self, priority: Priority, weight: u64, now: Instant) -> oneshot::Receiver<()> {
-        if self.is_idle(now) {
-            self.throughput = Throughput::default();
+        if self.has_been_idle_for(QUICK_LINK_LASTS, now) {
             self.link.begin_burst(now);
             if self.link.is_untried() {
                 self.limit = UNTRIED_LINK_BYTES as f64;
-            } else if !self.link.is_narrow() {
+            } else if self.link.is_narrow() {
+                // Enough uploads hold up the lease on a quick link too, whose limit is then high.
+                self.limit = self.limit.min(UNTRIED_LINK_BYTES as f64);
+            }
+        }
+        if self.is_idle(now) {
+            self.throughput = Throughput::default();
+            if !self.link.is_untried() && !self.link.is_narrow() {
                 // It takes more in flight to keep a distant bucket busy.
                 let scale = self.target.div_duration_f64(self.bounds.target);
                 self.limit = (self.bounds.initial as f64 * scale).min(self.bounds.max as f64);
@@ -207,8 +213,11 @@ impl ConcurrencyLimit {
     }
 
     fn is_idle(&self, now: Instant) -> bool {
-        self.queue.admitted().count == 0
-            && self.last_completed.is_none_or(|at| now - at > IDLE_RESET)
+        self.has_been_idle_for(IDLE_RESET, now)
+    }
+
+    fn has_been_idle_for(&self, time: Duration, now: Instant) -> bool {
+        self.queue.admitted().count == 0 && self.last_completed.is_none_or(|at| now - at > time)
     }
 
     fn admit(&mut self) {

@@ -11,7 +11,8 @@ use roost_types::Instant;
 
 use super::concurrency::moving_average;
 use crate::tuning::{
-    LINK_VERDICT_LASTS, MAX_LEASE_DELAY, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES,
+    MAX_LEASE_DELAY, MAX_UPLOAD_PAUSE, NARROW_LINK_LASTS, NARROW_LINK_OBJECT_BYTES,
+    QUICK_LINK_LASTS,
 };
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -93,7 +94,7 @@ impl Link {
 
     /// Whether a lease is kept over it, and no upload has lately shown what it carries.
     pub fn needs_test(&self, now: Instant) -> bool {
-        let is_known = self.quick_upload_at.is_some_and(|at| now - at < LINK_VERDICT_LASTS);
+        let is_known = self.quick_upload_at.is_some_and(|at| now - at < QUICK_LINK_LASTS);
         self.verdict != Verdict::Unshared && !self.is_narrow() && !is_known
     }
 
@@ -121,7 +122,7 @@ impl Link {
     pub fn begin_burst(&mut self, now: Instant) {
         match self.verdict {
             Verdict::Unshared => {}
-            Verdict::Narrow { seen } if now - seen < LINK_VERDICT_LASTS => {}
+            Verdict::Narrow { seen } if now - seen < NARROW_LINK_LASTS => {}
             _ => self.verdict = Verdict::Untried,
         }
     }

@@ -22,7 +22,7 @@ const MIB: usize = 1 << 20;
 struct Narrow {
     env: Env,
     objects: MemoryBackend,
-    bytes_per_s: usize,
+    bytes_per_s: Arc<Mutex<usize>>,
     /// Transfers take turns by pieces of this size.
     piece_bytes: usize,
     free_at: Arc<Mutex<Instant>>,
@@ -36,6 +36,7 @@ impl Narrow {
     fn new(bytes_per_s: usize, piece_bytes: usize) -> Self {
         let env = Env::new(TokioTimeRuntime::seeded(1));
         let (objects, free_at, delay, shows_progress, progress) = Default::default();
+        let bytes_per_s = Arc::new(Mutex::new(bytes_per_s));
         Self { env, objects, bytes_per_s, piece_bytes, free_at, delay, shows_progress, progress }
     }
 
@@ -48,7 +49,7 @@ impl Narrow {
             let piece = (bytes - start).min(self.piece_bytes);
             let through_at = {
                 let mut free_at = self.free_at.lock();
-                let time = Duration::from_secs_f64(piece as f64 / self.bytes_per_s as f64);
+                let time = Duration::from_secs_f64(piece as f64 / *self.bytes_per_s.lock() as f64);
                 *free_at = self.env.now().max(*free_at) + time;
                 *free_at
             };
@@ -125,9 +126,8 @@ async fn whole_packs_are_copied_however_many_are_asked_for_at_once() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn uploads_leave_time_for_the_lease_on_a_link_that_keeps_their_order() {
-    let (env, _, bucket) = Narrow::new(4 * MIB, usize::MAX).bucket();
+/// Keeps a lease during `work`, and returns the longest gap between its renewals.
+async fn longest_gap_beside(env: &Env, bucket: &Bucket, work: impl Future) -> Duration {
     let mut longest_gap = Duration::ZERO;
     let keep_lease = async {
         let mut renewed = env.now();
@@ -145,9 +145,38 @@ async fn uploads_leave_time_for_the_lease_on_a_link_that_keeps_their_order() {
     tokio::select! {
         biased;
         () = keep_lease => {}
-        () = env.sleep(ms(2000)).then(|()| write_all(&bucket, 60, 3 * MIB)) => {}
+        _ = env.sleep(ms(2000)).then(|()| work) => {}
     }
+    longest_gap
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_leave_time_for_the_lease_on_a_link_that_keeps_their_order() {
+    let (env, _, bucket) = Narrow::new(4 * MIB, usize::MAX).bucket();
+    let longest_gap = longest_gap_beside(&env, &bucket, write_all(&bucket, 60, 3 * MIB)).await;
     assert!(longest_gap < roost_types::tuning::LEASE_TERM, "{longest_gap:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_was_quick_a_moment_ago_is_not_trusted_with_a_burst() {
+    let link = Narrow::new(100 * MIB, usize::MAX);
+    let rate = link.bytes_per_s.clone();
+    let (env, _, bucket) = link.bucket();
+    let mut first_bytes = None;
+    let bursts = async {
+        write_all(&bucket, 60, 3 * MIB).await;
+        bucket
+            .delete(&Vec::from_iter((0..60).map(|n| n.to_string())), Class::Suspend)
+            .await
+            .unwrap();
+        *rate.lock() = 4 * MIB;
+        env.sleep(ms(1500)).await;
+        first_bytes = bucket.limiter().test_upload_bytes().or(bucket.limiter().max_upload_bytes());
+        write_all(&bucket, 60, 3 * MIB).await;
+    };
+    let longest_gap = longest_gap_beside(&env, &bucket, bursts).await;
+    assert!(longest_gap < roost_types::tuning::LEASE_TERM, "{longest_gap:?}");
+    assert!(first_bytes.is_some(), "a commit would begin with a large pack");
 }
 
 #[tokio::test(start_paused = true)]

@@ -66,6 +66,7 @@ async fn junk_is_reported_and_keeps_no_host_from_starting() {
     for key in junk {
         put(&lab, key, b"junk").await;
     }
+    put(&lab, "registers/notes", b"junk").await;
     let emptied = truncate_last(&lab, "machines/emptied/", |_| 0).await;
 
     lab.restart(0).await.unwrap();
@@ -77,6 +78,7 @@ async fn junk_is_reported_and_keeps_no_host_from_starting() {
 
     let problems = problems(&lab).await;
     junk.iter().for_each(|key| assert_found(&problems, key));
+    assert_found(&problems, "registers/notes is not Roost's");
     assert_found(&problems, &emptied);
 }
 
