@@ -46,3 +46,15 @@ first export to an earlier backup copies those entries again, as does one after 
 that changed their ETags. If the fleet has lost such an entry, the export now fails for that
 machine, where it used to take the backup's copy. An export no longer mends a damaged pack of an
 earlier one.
+
+## Attempts to break it
+
+Made separately from the fix, on real processes. A bucket was put back from one copy three times,
+with writes to a machine, its volume and its forks, and two exports each time, all to one file. Each
+of the seven exports was then imported into a new fleet, had the right pages, and passed `roost
+fsck`. Reading the copier and what an export trusts found nothing either.
+
+Both changed tests are as strict as they were. `interrupted_runs_go_on_…` still forbids every call
+on a side pack that the first export copied: the old check took any key with a dot for one, and
+copies of new entries now have a dot too. `bad_input_gets_an_error_…` damages the copy that the
+export uses, and now also requires that exactly one copy was added.

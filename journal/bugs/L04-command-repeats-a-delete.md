@@ -33,3 +33,9 @@ exited with 0. The reproduction on real processes now holds.
 
 `rm`, `restore`, `reboot`, `update`, `service`, `drain` and the other deletes now fail when a host
 dies under them, where they used to carry on. The user looks, and repeats them.
+
+## Attempts to break it
+
+Made separately from the fix, by reading only. Each command that is still repeated was checked for
+what a late repeat can do. The worst is a second token, which nobody is told, or a suspend of a
+machine that has been woken since. Neither loses anything.

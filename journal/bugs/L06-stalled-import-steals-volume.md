@@ -29,3 +29,10 @@ real processes now hold.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Made separately from the fix. On real processes, three imports of one export ran at once, for each
+of seven exports. All succeeded, and the machine had its volume. By reading, a run that stalls while
+the machine is imported and deleted leaves only a holder that is over, and then imports the machine
+again. Nothing broke.

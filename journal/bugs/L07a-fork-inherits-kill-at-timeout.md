@@ -24,3 +24,8 @@ without the fix. The reproduction on real processes now holds.
 ## Cost
 
 None. Forks that earlier builds made keep what they inherited.
+
+## Attempts to break it
+
+Made separately from the fix, by reading only. Snapshots and E2B's creates say what happens at a
+timeout themselves, and E2B's forks show what they inherit. Nothing broke.

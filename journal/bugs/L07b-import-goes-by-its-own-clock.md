@@ -24,3 +24,9 @@ without the fix. The reproduction on real processes now holds.
 ## Cost
 
 One more read for each run.
+
+## Attempts to break it
+
+Made separately from the fix, by reading only: timeouts that had passed before the export, and ones
+that were set during it. Nothing broke. An export that an earlier build made still carries the date
+of the computer that made it.

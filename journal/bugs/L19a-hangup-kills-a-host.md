@@ -26,3 +26,9 @@ stopped answering. The reproduction on real processes now holds.
 ## Cost
 
 A host that was started from a terminal runs on when that closes.
+
+## Attempts to break it
+
+Made separately from the fix, on real processes. A host's controlling terminal was closed, so that
+it got SIGHUP and could no longer write its log. It kept its guest, suspended and woke it, and
+exited with 0 on SIGTERM. By reading, `roost dev` stops its hosts in good order on SIGHUP.

@@ -30,3 +30,9 @@ host of each left with success. The reproduction on real processes now holds.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Made separately from the fix, on real processes, looking for a false alarm. A host got SIGTERM four
+times while 18 machines were written, suspended, rebooted and deleted. It exited with 0 each time,
+and no host logged a loss.

@@ -41,3 +41,14 @@ device files.
 
 The archive is copied once into the temporary folder. `fakeroot`, `tar` and `mke2fs` must be
 installed under `/usr`, `/bin` or `/sbin`.
+
+## Attempts to break it
+
+Made separately from the fix. Reading the jail found no way out of it. But an honest archive with
+odd modes, on real processes, showed that the fix had brought a bug: root could no longer import a
+file that its owner may not read, such as Fedora's `/etc/shadow`, because `mke2fs` has no capability
+in the jail.
+
+Such files are now made readable on this computer only.
+`linux::images::a_file_that_not_even_its_owner_may_read_keeps_its_contents_and_its_mode` said
+"Permission denied" without that.

@@ -1,6 +1,6 @@
 # S4. A deleted sandbox's token opened an imported machine of that name
 
-**State:** fixed
+**State:** partly fixed
 
 ## How it showed
 
@@ -42,3 +42,17 @@ Access tokens that earlier builds gave out no longer work, and during an upgrade
 refuse each other's. A client gets a new one when it connects. Machine tokens are not affected. An
 access token for a machine that was made through Roost's own API costs each host that sees it a call
 to the owner every 30 s.
+
+## Attempts to break it
+
+Made separately from the fix. Reading found no way round for an access token, unless an operator
+puts the bucket back and then gives a new machine the generated name of a sandbox that was lost with
+it.
+
+What is left for *machine* tokens was staged, and is real:
+`testing/blackbox/known-bugs/S04-machine-token-outlives-a-lost-log.py`. `roost fsck` advised that
+very deletion, and now says to revoke the name's tokens first. That is no fix. One would be for a
+DELETE to give a wholly lost log a tombstone above every epoch that it can have had. It changes the
+fence, needs the model first, and has not been tried.
+
+The two unit tests in `auth` that were changed only join a fleet first, and assert what they did.

@@ -30,3 +30,12 @@ reproduction on real processes now holds.
 ## Cost
 
 A client that changed other settings with a machine token now needs the operator's.
+
+## Attempts to break it
+
+Made separately from the fix, on real processes. PATCHes that mixed allowed and other fields, or
+that set a field to what it was, got 403, and forks with settings got 400.
+
+That a token sets a service and moves a timeout was judged right. The interface gives it every call
+on its machines but those fields of a PATCH. It is root in the guest and may keep it awake for ever,
+so neither gives it more.

@@ -16,13 +16,13 @@ its replica, and owners take its word. A request was checked only when it began.
 ## Fix
 
 - A host believes its replica about tokens only until its lease has not been live for 20 s, and
-  again once it has had a live one for 20 s. In between it asks the bucket about each token,
-  believes the answer for 20 s, and answers 503 if there is none. A host that has a lease and no
-  peers already found revocations by scanning the index.
+  again once it has had a live one for 20 s. In between it answers 503 while it has no lease. With
+  one, it asks the bucket about each token, and believes the answer for 20 s. A host that has a
+  lease and no peers already found revocations by scanning the index.
 - The host that a client came to checks each stream, in both directions, once a second, and breaks
-  it off if its token has ended and its port is not public. While it cannot tell, it lets nothing
-  through. The owner also ends a response that was let in only because its port was public, since
-  the first host's replica may lag.
+  it off if its token has ended or, if it had none, its port is no longer public. While it cannot
+  tell, it lets nothing through. The owner also ends a response that was let in only because its
+  port was public, since the first host's replica may lag.
 
 ## Tests
 
@@ -33,8 +33,30 @@ The reproduction on real processes now holds.
 
 ## Cost
 
-A host that has been without a lease for 20 s, and cannot reach the bucket, answers 503 to good
-machine tokens too, where it used to forward their requests. Its `/healthz` already fails. After
-such a time a host reads each token in use from the bucket once or twice more. A stream ends when
-its token expires, so a long one needs a token that lasts. Each request with a machine token parses
-it twice, and each such or public stream has a timer.
+A host that has been without a lease for 20 s answers 503 to good machine tokens too, where it used
+to forward their requests. Its `/healthz` already fails. After such a time a host reads each token
+in use from the bucket once or twice more, which `token-expiry` did not allow for, and now says. A
+stream ends when its token expires, so a long one needs a token that lasts. Each request with a
+machine token parses it twice, and each such or public stream has a timer.
+
+## Attempts to break it
+
+Made separately from the fix. Three things broke, and were mended.
+
+- A WebSocket was opened with a token on a public machine, through a host that then lost the bucket.
+  The machine was made private and the token revoked, and the socket still echoed after 56 s. That
+  host's replica said `public`, and the owner had seen a token. A stream that came with a token now
+  ends with it, on a public port too.
+  `streams::a_websocket_that_came_with_a_token_ends_with_it_though_the_machine_seems_public` waited
+  in vain without that.
+- A request that was waiting for its answer was not cut. It now gets 502, as it does if its host
+  cannot tell. `streams::a_request_that_waits_for_its_answer_ends_with_whatever_let_it_in` ran to
+  the deadline without that.
+- The fix had brought a bug. In a long outage a request with a machine token waited 9 s for the
+  bucket, where it had been refused at once. A host with no lease now asks nothing.
+  `tokens::a_token_is_refused_at_once_in_a_long_outage_and_works_as_soon_as_that_ends`, in the
+  simulator, was held for 10 s without that.
+
+These held on real processes. The owner ended a socket with no token whose first host's replica was
+frozen; the project has no test of that. A socket with a token outlived an outage of 43 s. A
+revocation whose host was cut off, and was then destroyed, reached the others within 40 s.

@@ -26,3 +26,8 @@ without the fix. The reproduction on real processes now holds.
 
 A create that has a key and no name, and is repeated across the upgrade to this build, makes a
 second machine.
+
+## Attempts to break it
+
+Made separately from the fix, by reading only. The fleet's identity is in no answer of a host. It is
+in the bucket and in backups, whose readers can see the names anyway.

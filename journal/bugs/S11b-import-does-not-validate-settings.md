@@ -25,3 +25,9 @@ the fix the import succeeded. There was no reproduction on real processes.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Made separately from the fix, by reading only, looking for honest backups that would be refused. The
+least memory and volume for Linux, which are new, are not among the limits that an import applies,
+so earlier machines still come in.

@@ -36,3 +36,11 @@ All three reproductions on real processes now hold.
 ## Cost
 
 An export of everything makes one more listing for each 1,000 objects in the fleet.
+
+## Attempts to break it
+
+Made separately from the fix. Seven exports of a running fleet, and `roost fsck` of what they
+became, raised no false alarm on real processes. Reading found no way for a missing pack to pass.
+
+`roost fsck` still exits with 0 if a log changed too fast to be checked, and says that it was not.
+That was left, since it promises 0 beside a running fleet unless something is missing or damaged.

@@ -26,10 +26,18 @@ either way. Kill, `set_timeout` and the delete of a snapshot only read before th
 ## Tests
 
 `linux::e2b_control::a_pause_that_fails_keeps_the_timeout_and_one_that_is_refused_changes_nothing`
-said "the timeout is gone, after a 503" without the fix. The change to `connect` has no test.
+said "the timeout is gone, after a 503" without the fix.
 
 ## Cost
 
 A failed pause is a 502 where it was a 503, and may move the timeout later by a second or two. A
 pause of a sandbox that `roost suspend` stopped before its timeout gets 204 and not 409, since it
 removes that timeout.
+
+## Attempts to break it
+
+Made separately from the fix. On real processes, a `connect` whose guest could not read the bucket
+got 502, having extended the timeout, as a 502 may. Reading the other orders of failure found
+nothing. How `connect` joins its two outcomes now has a unit test,
+`a_connect_is_refused_as_without_effect_only_if_neither_step_had_any`, which fails if an error is
+passed on as it came.

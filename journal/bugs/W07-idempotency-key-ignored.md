@@ -31,3 +31,10 @@ first repeats already differed.
 A create with a key that is finally refused reads the bucket once more. A key that was used before
 an upgrade to this build is not recognised after it. An unnamed snapshot is called
 `snapshot-brisk-vole-…`, where it had 16 hex digits.
+
+## Attempts to break it
+
+Made separately from the fix, on real processes. Creates of a volume and of machines, a checkpoint
+and forks were repeated on both of two hosts: with every slot full, after a PATCH and a reboot, with
+both hosts draining, and after both were destroyed. Each got its first answer, byte for byte. E2B's
+calls were only read.

@@ -25,3 +25,12 @@ the fix.
 ## Cost
 
 A named snapshot reads the bucket once more.
+
+## Attempts to break it
+
+Made separately from the fix, on real processes. It had brought a bug. An image was deleted, and a
+snapshot took its name. Once gossip had forgotten the delete, after five minutes, a host that
+remembered the image answered 409 to a create from that snapshot. It now reads the image again
+before it refuses.
+`linux::e2b_control::a_snapshot_may_have_the_name_of_a_deleted_image_that_a_host_still_remembers`
+got the 409 without that.

@@ -22,3 +22,8 @@ It gets the 422 of whatever else Roost does not support, and the guide lists it.
 ## Cost
 
 Callers that ask for a strict pause must ask for a plain one.
+
+## Attempts to break it
+
+Made separately from the fix, by reading only. The refusal comes before any step, and `false` is
+accepted.

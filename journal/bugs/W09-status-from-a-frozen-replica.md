@@ -26,3 +26,11 @@ epoch without the fix.
 
 In an outage of the bucket that outlasts the ride-out, a machine's status is refused, where it was
 `unknown`. Lists still come from the replica.
+
+## Attempts to break it
+
+Made separately from the fix. The interface has `unknown` for an owner that cannot be asked, and
+that is still the answer whenever the bucket can be. With neither, any 200 would name an epoch that
+may be old, and a 503 is allowed for every call. `ride-out` is not affected: on real processes, with
+the bucket stopped, statuses came from the owner at once through the ride-out. After it a status
+waits 7 s for the bucket, as it did before.

@@ -13,8 +13,9 @@ E2B has no word for a state that is not known, so Roost said `running`.
 
 ## Fix
 
-A sandbox whose owner cannot be asked is called running only while the bucket shows that it has time
-left, which a pause removes. Otherwise the call gets 503, and so does a list that would include it.
+A sandbox that is between owners is called running only while the bucket shows that it has time
+left, which a pause removes. Otherwise, and whenever its owner is alive and does not answer, the call
+gets 503, and so does a list that would include it.
 
 ## Tests
 
@@ -25,3 +26,12 @@ reproduction on real processes is what was seen to fail and then to hold.
 ## Cost
 
 E2B's info and lists can be refused during a partition, until the smaller side has resigned.
+
+## Attempts to break it
+
+Made separately from the fix, on real processes. `roost suspend` leaves the timeout, and only the
+owner knows of it. So the host that had answered one was cut off, and called the sandbox running
+while another called it paused. A status now says when it cannot know, and E2B's calls are then
+refused; `is_running` waits for the owner.
+`outages::a_host_that_is_cut_off_from_a_living_owner_does_not_deny_a_suspend`, in the simulator,
+fails without that.

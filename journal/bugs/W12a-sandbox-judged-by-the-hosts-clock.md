@@ -23,3 +23,8 @@ own wall clock any more.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Made separately from the fix, by reading only. The state, `is_running`, `endAt` and the time that a
+failed pause puts back all come from the bucket's clock.

@@ -29,3 +29,12 @@ figures for the new margin.
 
 A forwarded request gives up 375 ms of its 9 s to drift, where it gave up 90. An idle connection
 between hosts is pinged every 22 s, where it was every 90.
+
+## Attempts to break it
+
+Made separately from the fix, by reading only. The bound cannot pass the peer's clock at any rates
+within 2%.
+
+Both changed tests are at least as strict. The property draws rates from a range that includes the
+old one, and asserts the same. `a_late_reading_does_not_spoil_a_good_one` still requires exact
+figures, which were worked out again by hand for one part in 24.

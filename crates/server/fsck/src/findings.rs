@@ -96,7 +96,8 @@ pub fn unusable(log: &LogName, error: &FenceError) -> String {
         FenceError::Incomplete { .. } => format!(
             "{error}. Objects were deleted, or this is a copy that was made while hosts were \
              running. Hosts refuse to serve what is left. {PUT_BACK}, or delete it. If the API \
-             does not know it, delete the object named here."
+             does not know it, revoke the tokens that name it, which would open the next machine of \
+             its name, and delete the object named here."
         ),
         _ => format!("{log}: {error}. No host can take it over. {PUT_BACK}, or delete it."),
     }

@@ -17,6 +17,8 @@ const UNPACK_AND_FORMAT: &str = r#"set -e
 tar --extract --numeric-owner --same-permissions --anchored --exclude=.roost --exclude=./.roost \
     --file /archive --directory /root ||
     { echo "it is not a whole tar file, or it leads outside itself" >&2; exit 1; }
+# The jail has no capability to read these. A chmod under fakeroot makes the real file readable.
+find /root -type f ! -perm -u=r -exec chmod u-r {} +
 mke2fs -q -t ext4 -b 4096 -m 1 -E lazy_itable_init=1,lazy_journal_init=1 -d /root /disk "$1" ||
     { echo "it may need a larger --disk-mib" >&2; exit 1; }
 "#;

@@ -176,3 +176,18 @@ fn a_host_that_can_ask_neither_the_owner_nor_the_bucket_names_no_epoch() {
         }
     });
 }
+
+#[test]
+fn a_host_that_is_cut_off_from_a_living_owner_does_not_deny_a_suspend() {
+    scenario(hosts(3), async |world| {
+        let name = populate(world, "m", 1, 0).await.remove(0);
+        let (owner, others) = owner_and_others(world, &name);
+        world.pass_ms(3000).await;
+        world.call_at(&others[0], Ask::Suspend.of(&name)).await.expect("there is no fault");
+        let _cut = split(world, &others[..1], &[owner, others[1].clone()]);
+        let node = others[0].node().expect("it is up");
+        let status = others[0].process.run(async move { node.machine((&name).into()).await });
+        let said = status.await.expect("it lives").expect("it has the bucket");
+        assert_ne!(said.was_suspended, Some(false), "{said:?}");
+    });
+}

@@ -79,3 +79,21 @@ fn a_host_that_is_cut_off_in_any_way_accepts_a_revoked_token_for_under_a_minute(
         });
     }
 }
+
+#[test]
+fn a_token_is_refused_at_once_in_a_long_outage_and_works_as_soon_as_that_ends() {
+    scenario_times(2, hosts(3), async |world| {
+        let all = world.hosts();
+        make_tokens(world, &all[1]).await;
+        let outage = world.break_bucket(bucket(None, Symptom::Swallowed));
+        world.pass_ms(40_000).await;
+        let (node, began) = (all[0].node().expect("it has started"), world.now());
+        let never = roost_types::Instant::from_nanos(u64::MAX);
+        assert!(node.token_stands(&name("kept"), true, never).await.is_err());
+        assert!(world.now() - began < seconds(1), "it was held for {:?}", world.now() - began);
+
+        drop(outage);
+        assert!(world.until(seconds(20), || node.is_ready()).await);
+        assert!(stands(&all[0], "kept").await);
+    });
+}

@@ -231,7 +231,7 @@ fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
         name: name.clone(),
         settings: receipt.settings.map_or(settings, |first| *first),
         state: MachineState::Asleep,
-        was_suspended: false,
+        was_suspended: Some(false),
         host: Some(receipt.host),
         epoch: receipt.epoch,
         life: Some(Life(receipt.epoch)),

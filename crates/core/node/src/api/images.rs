@@ -51,6 +51,11 @@ impl Node {
         Ok(Settings { pause: Settings::pauses_by_default(image), ..settings.with_shape(shape) })
     }
 
+    /// Makes this host read `image` from the bucket when it next needs it.
+    pub fn forget_image(&self, image: &Name) {
+        self.state.images.forget(image);
+    }
+
     /// An image, as the bucket has it.
     pub async fn image(&self, name: &Name) -> Result<ImageInfo> {
         let log = LogName::image(name);

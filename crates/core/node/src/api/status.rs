@@ -28,8 +28,9 @@ pub struct MachineInfo {
     /// What it is doing.
     pub state: MachineState,
     /// Whether its owner says that a client has suspended it in this epoch. A machine is also
-    /// asleep after a crash or a move, though nobody wanted that.
-    pub was_suspended: bool,
+    /// asleep after a crash or a move, though nobody wanted that. None if its owner is alive and
+    /// does not answer.
+    pub was_suspended: Option<bool>,
     /// Its owner, or its last one, if that is known.
     pub host: Option<HostName>,
     /// Its epoch.
@@ -130,6 +131,7 @@ impl Node {
             answer = ask_owner(local, Some(&row)).await;
         }
         let has_owner = row.machine().is_some_and(|machine| machine.owner.is_some());
+        let has_answered = answer.is_some();
         let is_orphaned = match answer {
             Some(Answer::Report(report)) => return Ok(from_report(*report)),
             // The owner's lease is live, so the machine is just leaving it or just arriving.
@@ -139,7 +141,8 @@ impl Node {
         Ok(self.describe(local, &row).map(|info| {
             let state = if is_orphaned { MachineState::Orphaned } else { MachineState::Unknown };
             let (life, profile) = stored.unzip();
-            MachineInfo { life, profile, state, ..info }
+            let was_suspended = info.was_suspended.filter(|_| is_orphaned || has_answered);
+            MachineInfo { life, profile, state, was_suspended, ..info }
         }))
     }
 
@@ -176,7 +179,7 @@ impl Node {
             name,
             settings,
             state,
-            was_suspended: false,
+            was_suspended: Some(false),
             host,
             epoch: machine.epoch,
             life: None,
@@ -235,7 +238,7 @@ pub(super) fn from_report(report: Report) -> Option<MachineInfo> {
             (false, true) => MachineState::Paused,
             (false, false) => MachineState::Asleep,
         },
-        was_suspended: report.was_suspended,
+        was_suspended: Some(report.was_suspended),
         host: report.host,
         epoch: report.epoch,
         life: report.life,

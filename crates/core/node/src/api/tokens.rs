@@ -4,7 +4,8 @@
 //! can cost a lookup in the bucket, but never brings a revoked token back.
 //!
 //! A host that is cut off from its peers finds revocations when it scans the index. One that has
-//! lost its lease neither scans nor hears gossip, so it must ask the bucket about each token.
+//! lost its lease neither scans nor hears gossip. So it soon refuses every token, and when it has a
+//! lease again it asks the bucket about each until its replica has had time to catch up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -119,6 +120,10 @@ impl Node {
         }
         match self.known_to_be_valid(&log) {
             None if seems_ours || gossip.get(&log).is_some() => {
+                let is_out_of_touch = self.state.token_lookups.trusted.lock().end <= env.now();
+                if is_out_of_touch && !self.local().lease.is_live() {
+                    return Err(Code::Unavailable.because("this host has lost the bucket"));
+                }
                 Box::pin(self.look_up_token(&log, deadline)).await
             }
             known => Ok(known == Some(true)),

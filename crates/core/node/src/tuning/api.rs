@@ -21,7 +21,7 @@ pub const TOKEN_LOOKUPS_AT_ONCE: usize = 32;
 pub const MAX_REVOKED_TOKENS: usize = 1 << 16;
 /// A host believes its replica about tokens until its lease has not been live for this long, and
 /// again once it has been for this long, which is time for the replica to catch up. In between it
-/// believes each look in the bucket for this long.
+/// refuses tokens while it has no live lease, and believes each look in the bucket for this long.
 pub const TOKEN_TRUST: Duration = Duration::from_secs(20);
 /// How often a host notes that its lease is live, for that purpose.
 pub const LEASE_NOTED_EVERY: Duration = Duration::from_secs(1);

@@ -178,3 +178,43 @@ async fn a_websocket_ends_with_whatever_let_it_in() {
     check_ends(sockets.remove(0)).await;
     check_echo(&mut sockets[0], Message::text("still here")).await;
 }
+
+/// The host that the client came to may be wrong about `public`, and the owner saw a good token.
+#[tokio::test]
+async fn a_websocket_that_came_with_a_token_ends_with_it_though_the_machine_seems_public() {
+    let (_lab, entry) = drowsy_machine().await;
+    entry.call(&update("vole", json!({"public": true}))).await.unwrap();
+    until("it is public", async || entry.without_token().count("vole").await.is_ok()).await;
+    let token = entry.create_token(&["vole"], 3600).await.unwrap();
+    let socket = open_echo_with(&token.token, &entry).await;
+    entry.call(&delete(format!("/v1/tokens/{}", token.id))).await.unwrap();
+    check_ends(socket).await;
+}
+
+#[tokio::test]
+async fn a_request_that_waits_for_its_answer_ends_with_whatever_let_it_in() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.create(&sleepless("vole")).await.unwrap();
+    client.call(&update("vole", json!({"public": true}))).await.unwrap();
+    let token = client.create_token(&["vole"], 3600).await.unwrap();
+    let guest = client.status("vole").await.unwrap().0.pid;
+    processes::freeze(guest).await;
+    let until_held = async |count| {
+        until("they are held", async || lab.total("roost_requests_held").await == count).await
+    };
+    let callers = [client.with_token(&token.token), client.without_token()];
+    let waiting = join_all(callers.iter().map(|caller| caller.count("vole")));
+    let (outcomes, ()) = tokio::join!(waiting, async {
+        until_held(2.0).await;
+        client.call(&delete(format!("/v1/tokens/{}", token.id))).await.unwrap();
+        client.call(&update("vole", json!({"public": false}))).await.unwrap();
+        until_held(0.0).await;
+        processes::signal(guest, Signal::CONT);
+    });
+    for outcome in outcomes {
+        let Err(CallError::Refused(answer)) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(error_status(&answer), 502);
+        assert!(answer.error().unwrap().message.contains("access has ended"), "{answer}");
+    }
+}

@@ -96,7 +96,8 @@ pub fn adopt_token(headers: &mut HeaderMap) {
 pub fn counts_as_running(machine: &MachineInfo, now_unix_ms: u64) -> bool {
     let timeout_unix_ms = machine.profile.as_ref().and_then(|profile| profile.timeout_unix_ms);
     let has_time_left = timeout_unix_ms.is_some_and(|at| at > now_unix_ms);
-    machine.state == MachineState::Running || (has_time_left && !machine.was_suspended)
+    machine.state == MachineState::Running
+        || (has_time_left && machine.was_suspended == Some(false))
 }
 
 /// The machines whose last call on the agent through this host was cut off, and when.
@@ -162,7 +163,8 @@ pub async fn health(
                 Code::Interrupted => Code::Unavailable.because(error.message),
                 _ => error,
             })?;
-            let was_cut_off = interruptions.is_recent(name, env.now()) && !machine.was_suspended;
+            let was_cut_off =
+                interruptions.is_recent(name, env.now()) && machine.was_suspended != Some(true);
             if was_cut_off || counts_as_running(&machine, node.unix_time_ms()) {
                 return Ok(());
             }

@@ -1,10 +1,10 @@
-//! Ends a stream once whatever let it in has ended, since an open shell is the whole machine.
+//! Ends a request once whatever let it in has ended, since an open shell is the whole machine.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_node::{Node, REQUEST_DEADLINE, TokenInfo};
 use roost_peer::{Broken, Content, ContentStream, Piece};
 use roost_types::tuning::ACCESS_RECHECK_INTERVAL;
-use roost_types::{Env, Instant, Name, Result};
+use roost_types::{Code, Env, Error, Instant, Name, Result};
 
 /// What let a request in: a machine token, or else only that its port was public.
 #[derive(Clone)]
@@ -18,7 +18,20 @@ pub struct Grant {
     pub checked: Instant,
 }
 
+/// The error for a request whose grant has ended while it waited for its answer.
+pub fn ended() -> Error {
+    Code::Interrupted.because("the request's access has ended while it waited for its answer")
+}
+
 impl Grant {
+    /// Completes once the grant has ended, or this host cannot tell.
+    pub async fn lapsed(&self) {
+        self.env.sleep_until(self.checked + ACCESS_RECHECK_INTERVAL).await;
+        while Box::pin(self.holds()).await.unwrap_or(false) {
+            self.env.sleep_coarsely(ACCESS_RECHECK_INTERVAL).await;
+        }
+    }
+
     /// Makes `content` break off when the grant ends. While this host cannot tell, nothing passes.
     pub fn limit(&self, content: Content) -> Content {
         let Content::Stream(pieces) = content else { return content };
@@ -45,14 +58,12 @@ impl Grant {
 
     async fn holds(&self) -> Result<bool> {
         let Self { env, node, machine, port, token, .. } = self;
-        if node.is_public(machine, *port, &mut Some(env.now())) == Some(true) {
-            return Ok(true);
-        }
+        // A public port does not stand in for a token that has ended. The replica may be wrong about
+        // that, and the owner checks it only for requests that came without a token.
         match token {
-            Some(token) if node.unix_time_ms() < token.expires_unix_ms => {
-                node.token_stands(&token.id, true, env.now() + REQUEST_DEADLINE).await
-            }
-            _ => Ok(false),
+            Some(token) if node.unix_time_ms() >= token.expires_unix_ms => Ok(false),
+            Some(token) => node.token_stands(&token.id, true, env.now() + REQUEST_DEADLINE).await,
+            None => Ok(node.is_public(machine, *port, &mut Some(env.now())) == Some(true)),
         }
     }
 }

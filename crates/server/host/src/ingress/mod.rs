@@ -22,6 +22,7 @@ mod response;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
@@ -144,7 +145,12 @@ impl Ingress {
             is_safe,
             deadline,
         };
-        let mut outcome = self.node.dispatch(machine, deadline, &mut routed).await;
+        let lapsed = OptionFuture::from(grant.as_deref().map(Grant::lapsed));
+        let mut outcome = tokio::select! {
+            biased;
+            outcome = self.node.dispatch(machine, deadline, &mut routed) => outcome,
+            Some(()) = lapsed => Err(grant::ended()),
+        };
         if port == agent::PORT {
             outcome = self.interruptions.watch(&self.env, machine, outcome);
         }

@@ -14,11 +14,11 @@ use roost_peer::{Broken, Content, Piece, RECEIPT_AHEAD, Receipt, RequestBody};
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Env, Instant};
 
-use super::agent;
 use super::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use super::guest_connection::{Failure, GuestConnection};
 use super::http1::Head;
 use super::pool::GuestPool;
+use super::{agent, grant};
 use crate::tuning::{MAX_CONNECT_BACKOFF, MIN_CONNECT_BACKOFF};
 
 /// Gets the guest's response to a request, if this host owns the machine. A request that a peer has
@@ -132,6 +132,7 @@ async fn send_request(
             outcome = answered => outcome,
             () = permit.closed() => Err(Failure::Unanswered),
             // This host is well, so these must not look like its own failure to answer.
+            () = permit.made_private() => return Err(RouteError::Failed(grant::ended())),
             () = permit.expired(&is_unread) => return Err(interrupted("the guest did not answer in time, and may be waiting for the bucket")),
             () = lane.evicted(permit) => return Err(interrupted("the guest's volume is waiting for the bucket")),
             never = send_receipt(env, receipt, deadline, &is_unread) => match never {},

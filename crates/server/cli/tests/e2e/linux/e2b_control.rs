@@ -1,5 +1,7 @@
 //! E2B's control API over plain HTTP: repeats, refusals, and states that are hard to know.
 
+use roost_store::Backend;
+
 use crate::harness::processes::{freeze, signal, succeeds};
 use crate::harness::*;
 
@@ -117,4 +119,24 @@ async fn a_sandboxs_time_is_the_buckets_and_not_its_hosts() {
     assert_eq!(state().await, "running");
     lab.tap.set(Mode::Ahead(std::time::Duration::from_hours(1)));
     until("its timeout has come", async || state().await == "paused").await;
+}
+
+#[tokio::test]
+async fn a_snapshot_may_have_the_name_of_a_deleted_image_that_a_host_still_remembers() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    super::make_tar(&lab, "true").await;
+    succeeds(&mut lab.image_command("import mine root.tar --memory-mib 128 --disk-mib 200")).await;
+    assert_eq!(status(&client, post("/v1/machines").json(&json!({"image": "mine"}))).await, 201);
+    // This host hears nothing of it, which is how things stand once gossip has forgotten a delete.
+    let keys = lab.objects("").await.into_iter().map(|(key, _)| key);
+    let is_the_images = |key: &String| key.starts_with("images/mine/") || key.contains(".mine.");
+    lab.store.delete(&Vec::from_iter(keys.filter(is_the_images))).await.unwrap();
+
+    let parent = make(&client, json!({"templateID": "base"})).await;
+    let snapshot = post(format!("/sandboxes/{parent}/snapshots")).json(&json!({"name": "mine"}));
+    retried(async || client.call(&snapshot).await).await;
+    let create = post("/v2/sandboxes").json(&json!({"templateID": "mine"}));
+    let made: Value = retried(async || client.call_json(&create).await).await;
+    assert_eq!(made["templateID"], "base");
 }

@@ -161,3 +161,15 @@ async fn a_hostile_archive_cannot_link_this_computers_files_into_an_image() {
     let complaint = fails(&mut import("hostile root.tar")).await;
     assert!(complaint.contains("loot: Cannot hard link"), "{complaint}");
 }
+
+/// Fedora's `/etc/shadow` is such a file, and nothing in the jail has the capability to read it.
+#[tokio::test]
+async fn a_file_that_not_even_its_owner_may_read_keeps_its_contents_and_its_mode() {
+    let lab = Lab::with_linux(1).await;
+    make_tar(&lab, "cp -nL --parents /bin/stat $(ldd /bin/stat | grep -o '/[^ ]*') . ; true").await;
+    let add = "echo secret >shadow && tar --owner 0 --mode 0 -rf root.tar shadow";
+    succeeds(tokio::process::Command::new("sh").args(["-c", add]).current_dir(lab.dir())).await;
+    succeeds(&mut lab.image_command("import odd root.tar --memory-mib 128 --disk-mib 200")).await;
+    succeeds(&mut lab.cli("create vole --image odd")).await;
+    assert_eq!(lab.sh("vole", "/bin/stat -c '%u %a %s' /shadow").await, "0 0 7");
+}

@@ -117,11 +117,10 @@ impl NewSandbox {
         naming: &Naming,
     ) -> Result<MachineInfo> {
         let extras = self.extras();
-        let no_image = match node.default_settings(template).await {
+        let no_image = match snapshots::image_without_namesake(node, template).await {
             Err(error) if error.code == Code::Unprocessable => error,
             usual => {
                 let usual = usual?;
-                snapshots::refuse_namesake(node, template).await?;
                 let memory_mib = self.memory_mib.unwrap_or(usual.memory_mib);
                 let cpus = self.cpu_count.unwrap_or(usual.cpus);
                 let settings = Settings { memory_mib, cpus, volume: self.volume()?, ..usual };
@@ -277,15 +276,20 @@ pub async fn connect(
         let seconds = connect.timeout.or(usual)?;
         Some(call.node.set_timeout(call.target(), Timeout::InAtLeast(seconds)).await)
     };
-    match tokio::join!(extending, call.node.wake(call.target())) {
-        (None | Some(Ok(())), Ok(_)) => {}
-        (None, Err(error)) => return Err(error.into()),
-        (Some(Err(one)), Err(other)) if ![one.code, other.code].contains(&Code::Interrupted) => {
-            return Err(other.into());
-        }
-        (Some(Err(error)), _) | (_, Err(error)) => return Err(after_a_step(error).into()),
-    }
+    let (extended, woken) = tokio::join!(extending, call.node.wake(call.target()));
+    of_both_steps(extended, woken.map(drop))?;
     Ok(Json(api.introduce(&machine, &headers)))
+}
+
+/// How a connect went, which may have had no timeout to extend.
+fn of_both_steps(extended: Option<Result<()>>, woken: Result<()>) -> Result<()> {
+    match (extended, woken) {
+        (None, woken) | (Some(Ok(())), woken @ Ok(())) => woken,
+        (Some(Err(one)), Err(other)) if ![one.code, other.code].contains(&Code::Interrupted) => {
+            Err(other)
+        }
+        (Some(Err(error)), _) | (_, Err(error)) => Err(after_a_step(error)),
+    }
 }
 
 /// The error of a call of which another step may have had effect. That is of no account if the
@@ -354,12 +358,12 @@ mod tests {
 
     #[test]
     fn a_sandbox_whose_owner_cannot_be_asked_is_called_running_only_while_it_has_time_left() {
-        let state_with = |timeout_unix_ms| {
+        let state_with = |timeout_unix_ms, was_suspended| {
             let machine = MachineInfo {
                 name: "vole".parse().unwrap(),
                 settings: Settings::default(),
                 state: MachineState::Unknown,
-                was_suspended: false,
+                was_suspended,
                 host: None,
                 epoch: Epoch(1),
                 life: None,
@@ -367,7 +371,26 @@ mod tests {
             };
             state_name(&machine, 1000).map_err(|error| error.code)
         };
-        assert_eq!(state_with(Some(2000)), Ok("running"));
-        assert_eq!(state_with(None), Err(Code::Unavailable));
+        assert_eq!(state_with(Some(2000), Some(false)), Ok("running"));
+        assert_eq!(state_with(None, Some(false)), Err(Code::Unavailable));
+        assert_eq!(state_with(Some(2000), None), Err(Code::Unavailable));
+    }
+
+    #[test]
+    fn a_connect_is_refused_as_without_effect_only_if_neither_step_had_any() {
+        use Code::{Interrupted, NotFound, Unavailable};
+
+        let step = |code: Option<Code>| code.map_or(Ok(()), |code| Err(code.because("of a test")));
+        for (extended, woken, expected) in [
+            (None, None, None),
+            (None, Some(Unavailable), Some(Interrupted)),
+            (Some(Unavailable), None, Some(Interrupted)),
+            (Some(Interrupted), Some(Unavailable), Some(Interrupted)),
+            (Some(Unavailable), Some(Unavailable), Some(Unavailable)),
+            (None, Some(NotFound), Some(NotFound)),
+        ] {
+            let outcome = of_both_steps(Some(step(extended)), step(woken));
+            assert_eq!(outcome.err().map(|it| it.code), expected, "{extended:?}, {woken:?}");
+        }
     }
 }

@@ -123,15 +123,20 @@ async fn refuse_an_images_name(node: &Node, name: &Name) -> Result<()> {
     }
 }
 
-/// Refuses to choose between `image` and a snapshot that had its name first.
-pub async fn refuse_namesake(node: &Node, image: &Name) -> Result<()> {
+/// The default settings of `image`. It refuses to choose between that and a snapshot that had its
+/// name first.
+pub async fn image_without_namesake(node: &Node, image: &Name) -> Result<Settings> {
+    let settings = node.default_settings(image).await?;
     if !node.has_heard_of(image) {
-        return Ok(());
+        return Ok(settings);
     }
     match find(node, image.into()).await {
-        Err(error) if error.code == Code::NotFound => Ok(()),
+        Err(error) if error.code == Code::NotFound => Ok(settings),
         Err(error) => Err(error),
         Ok(_) => {
+            // The image that this host remembers may have been deleted.
+            node.forget_image(image);
+            node.default_settings(image).await?;
             let why = format!("{image} is both an image and a snapshot; delete one of them");
             Err(Code::NameTaken.because(why))
         }
