@@ -93,7 +93,7 @@ survivors took 0.8 s it took 6.7 s. At 1.2 s it took 29 s, because of the wait o
 - In a fleet of two, a host whose answers were 7.4 s late stranded its machines for all 75 s of the run. Its
   lease was never live and never ended, and it could resign only to a majority of prompt hosts. A third is
   now enough for such a host. `a_host_whose_lease_is_never_live_hands_over_even_if_most_hosts_are_not_prompt`
-  failed without that.
+  failed without that. On real processes the machines now move after 43 s, with their memory.
 - The simulator's seeds 110064254835073 and 82877098083912 had a host exit on SIGTERM with a machine unsaved.
   Its create had been answered late, after the host had found nothing to save, and a command that waited for it
   began a commit. A leaving host now saves again until nothing is left. Without that,

@@ -89,3 +89,8 @@ These were made separately from the fix.
 **Changed tests.** The test in `cpu.rs` only follows a new signature, and the helper in `peers.rs` only gains a
 case. The excuse in `hardware.rs` is narrower at the default ride-out, and as it was at the shortest. It now goes
 by how many threads really wait, so two starvations at once add up.
+
+That excuse was too narrow in one place, as seed 138576924703193 showed. A host whose threads waited 1.5 s
+lost a lease that it was still creating, since a first version records only a term. It had no machine under that
+lease. The simulator now excuses this, from the 625 ms that used to excuse any loss, but only for a first version
+that has never owned a machine, on a host without priority. Such a host may be unable to rejoin while it starves.

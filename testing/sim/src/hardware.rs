@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_fence::lease::TERM;
 use roost_fence::tuning::{MAX_UNWITNESSED_RIDE_OUT, recorded_ride_out};
 use roost_types::tuning::SHORT_PAUSE;
 
@@ -136,7 +137,11 @@ impl World {
             let is_stopped = !self.setup.has_priority && wait * WAITS_PER_WRITE >= ride_out;
             let trouble = if is_stopped { Trouble::Paused } else { Trouble::Starved };
             for id in self.hosts().into_iter().filter(is_on_it).map(|host| host.process.id()) {
-                troubles.entry(trouble(id)).or_insert_with(|| self.trouble(trouble(id)));
+                let slower = (!self.setup.has_priority && wait * WAITS_PER_WRITE >= TERM)
+                    .then_some(Trouble::SlowerThanATerm(id));
+                for it in slower.into_iter().chain([trouble(id)]) {
+                    troubles.entry(it).or_insert_with(|| self.trouble(it));
+                }
             }
             self.executor.sleep(SHORT_PAUSE).await;
         }

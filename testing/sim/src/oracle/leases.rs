@@ -82,7 +82,17 @@ impl Oracle {
             // An outage may keep a host that exits from ending its lease, or make one give up a lease
             // whose creation has got no answer.
             let is_abandoned = self.ended_hosts.contains(&holder) || before.record.number == 0;
-            let is_excused = self.was_kept_from_bucket(before, is_witness)
+            // A first version records only a term, so less starvation outlasts it. That is excused
+            // only while no log names this lease, so that nothing can be taken from its holder.
+            let is_named = |commit: &super::logs::Commit| {
+                let owner = commit.record.machine().and_then(|it| it.owner.as_ref());
+                owner.is_some_and(|owner| owner.id == incarnation)
+            };
+            let was_too_starved = before.record.number == 0
+                && !self.logs.values().flatten().any(is_named)
+                && self.troubles.any_since(since, |it| it == Trouble::SlowerThanATerm(holder));
+            let is_excused = was_too_starved
+                || self.was_kept_from_bucket(before, is_witness)
                 || self.troubles.any_since(since, |it| {
                     it.hinders(holder) && (is_abandoned || !matches!(it, Trouble::Bucket(_)))
                 });

@@ -14,6 +14,8 @@ pub enum Trouble {
     Paused(ProcessId),
     /// A host's computer has far more to run than it has cores for.
     Starved(ProcessId),
+    /// It is so starved, and has no priority, that one write of its lease may take a whole term.
+    SlowerThanATerm(ProcessId),
     /// The bucket is unwell for one host, or for all.
     Bucket(Option<ProcessId>),
     /// The network is unwell.
@@ -30,7 +32,8 @@ impl Trouble {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Bucket(Some(it)) => it == process,
             Self::Bucket(None) => true,
-            Self::Starved(_) | Self::Network | Self::Guest | Self::Shortage => false,
+            Self::Starved(_) | Self::SlowerThanATerm(_) => false,
+            Self::Network | Self::Guest | Self::Shortage => false,
         }
     }
 }
