@@ -6,7 +6,8 @@ be as it is, and [the documents](../README.md#documents) tell how it is now.
 **Entries keep their original words, so old ones use earlier names** for concepts, files, tests and
 commands. [The table below](#earlier-names) translates them.
 
-[bugs.md](bugs.md) lists every bug that was found, with the test that now holds it.
+[The table of bugs](bugs/README.md) has those that were found in `8c13f9e`, with their state and a
+file for each. [bugs.md](bugs.md) lists the earlier ones, with the test that now holds each.
 [reviews.md](reviews.md) has the reviews of changed tests and of the documents, and says how each
 review was made.
 

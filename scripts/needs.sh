@@ -113,6 +113,12 @@ has_boxes() {
         ip link add h0 type veth peer name h1 && ip rule add dport 9 lookup 9'
 }
 
+# What testing/blackbox/rig.py and the tests on it need.
+has_rig() {
+    [[ $EUID == 0 ]] || lack "the user $(id -un) is not root" || return
+    has_programs strace taskset && has_virtual_networks && has_linux_guests
+}
+
 # skipped WHAT REASON  Says so now, and in the summary of scripts/test if that is running.
 skipped() {
     echo "SKIPPED $1: $2" | tee -a "${SKIPPED_LOG:-/dev/null}"
