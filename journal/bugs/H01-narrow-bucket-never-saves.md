@@ -69,7 +69,7 @@ These were made separately from the fix, on real processes.
   renewals without that.
 - **Still open: a link that turns narrow in the middle of a burst,** if it keeps calls in order in a
   queue with no bound. What was sent at the old rate holds up the lease, and running neighbours lose their
-  memory. `testing/blackbox/known-bugs/H1-link-narrows-in-a-burst.py` shows it. Bytes that are in such a
+  memory. `testing/blackbox/known-bugs/H01-link-narrows-in-a-burst.py` shows it. Bytes that are in such a
   queue cannot be called back, so any bound on what is in flight loses the lease at some rate. A fixed,
   lower bound would lower that rate and cap every save's speed. It was not tried.
 - The export at 12 MiB/s still holds, now that its writes are conditional. At 2 MiB/s, 64 MiB were
