@@ -232,3 +232,22 @@ These were seen and left:
 - The simulator's clients never change a setting or a service, so only scripted tests cover those under faults.
 - Nothing checks that truncating a guest's memory file has dropped QEMU's private pages. Linux does so, and the tests of thaws and flushes would fail on a kernel that did not.
 - Machines that boot from one snapshot of a kernel share its layout in memory, as the machines of one image already do.
+
+## Tests that changed with the fixes to `8c13f9e`
+
+Each changed test was checked by someone who had not written the change, and [each bug's file](bugs/README.md) has the verdict. A
+last review, by reading, covered what those reviewers had changed themselves. It found these as strict or stricter: the simulator's
+listings of logs, its excuse for `answer-in-time` during a sync, the test of old memory after a time without commits, the unit test
+of a sandbox whose owner cannot be asked, and the shared code of the tests of the store and the fence. Two were weaker.
+
+- The test of a panic over a guest's packet would have passed in a build that aborts. Such a build no longer compiles.
+- After seed 138576924703193 failed, the simulator was made to excuse the loss of a lease's first version by a starved host without
+  priority. That is narrower than the excuse of `8c13f9e`, but it was the oracle that changed, and not the system. The README lists
+  what it excuses under L22.
+
+Of the reproductions of open bugs that became `testing/blackbox/known-bugs`, two were changed and three left out.
+
+- That of H7 made boots fail with 68 MiB of memory, which is now refused. It breaks init instead, and was found as strict.
+- That of P7 was late by only a second, so it has five machines and not three.
+- A starved host's late answers (H2) and a download that a refused suspend ends (W4) did not show in three tries each, though
+  neither cause has been removed. A clock that a stalled wake sets back (W12b) showed in one try of two.

@@ -1,6 +1,6 @@
 # L8. A save of a Linux machine lacked files that were written before it
 
-**State:** fixed
+**State:** partly fixed
 
 ## How it showed
 
@@ -88,3 +88,14 @@ was the bug. They reach the same state by another way, and make the same asserti
 make sure of a precondition that they had left to the schedule. The oracle's `answer-in-time` had excused every
 call during a sync. It now excuses only saves and reboots. The three new or changed tests with real guests have
 passed 14 further rounds.
+
+A third reading, of those repairs, found three more things.
+
+- A kill at a sandbox's timeout did not let the guest sync its volume. It now does, for up to 5 s:
+  `a_kill_at_a_timeout_lets_the_guest_sync_its_volume` failed without that.
+- **Left:** a guest that seems hung to a host that is exiting or resigning is saved without a sync, and is then
+  shown as asleep. Its unsynced files are only in its memory, which a reboot drops and an export's disks lack. The
+  record would have to say that a sync is owed, which has not been tried.
+  `known_bug_a_hung_guest_that_an_exiting_host_saved_is_asleep_without_a_sync` shows it.
+- **Left, with no test:** a restore and a delete sync while requests are still let in, so an unsynced write to the
+  volume that is answered meanwhile can be lost.

@@ -1,6 +1,6 @@
 # L14. A slow bucket cost a living host its guests' memory
 
-**State:** fixed
+**State:** partly fixed. The loss of memory is gone; the last section says which waits are left.
 
 ## How it showed
 

@@ -70,3 +70,7 @@ These were made separately from the fix.
 - The oracle's excuse for expiry is needed, and is a little wider than the code: it counts from when the memory last
   changed, and not from its capture. `a_machine_is_resumed_after_a_crash_whenever_that_comes_and_whatever_it_wrote`
   would show an early expiry. The oracle has no upper limit on the age of resumed memory; only the scenarios check that.
+
+A third reading found one more window, which is left and has no test. Answers are held only while the record has memory
+to resume. If it has none, a capture waits over a minute for the bucket, and the host crashes just after that lands, the
+memory that is resumed is too old.

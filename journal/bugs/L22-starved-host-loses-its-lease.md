@@ -86,7 +86,7 @@ These were made separately from the fix.
   host with it, in a cgroup of the lowest weight beside 16 busy loops, lost nothing in one run of 25 s.
 - By reading, QEMU does not inherit the capability.
 
-**Changed tests.** The test in `cpu.rs` only follows a new signature, and the helper in `peers.rs` only gains a
+**Changed tests.** The test in `cpu.rs` only follows a new signature, and the set-up in `peers.rs` only gains a
 case. The excuse in `hardware.rs` is narrower at the default ride-out, and as it was at the shortest. It now goes
 by how many threads really wait, so two starvations at once add up.
 

@@ -90,5 +90,9 @@ The four reproductions still hold. The charges for HTTP/2 were read but not meas
 attack was made over TLS.
 
 The changes to existing tests lose nothing. `a_busy_machine_leaves_room_for_its_neighbours` passes a
-credential and expects the same counts, `connect` in `protocols.rs` passes a meter, and two helpers in
+credential and expects the same counts, `connect` in `protocols.rs` passes a meter, and two functions in
 `https.rs` became public.
+
+`hoarding::strangers_whose_streams_wait_for_ever_are_cut_off_before_they_fill_a_hosts_memory` failed once, on four
+cores that two other fleets were using. Its last request got the 503 of a host that is short of CPU. The tests of that
+module now run by themselves, with the same floods and assertions. That change was checked separately.

@@ -1,6 +1,6 @@
 # S6. A revoked token went on working, through a host without the bucket and in open streams
 
-**State:** fixed
+**State:** partly fixed. The bug is gone, but its fix breaks `token-expiry`; see the cost.
 
 ## How it showed
 
@@ -35,7 +35,7 @@ The reproduction on real processes now holds.
 
 A host that has been without a lease for 20 s answers 503 to good machine tokens too, where it used
 to forward their requests. Its `/healthz` already fails. After such a time a host reads each token
-in use from the bucket once or twice more, which `token-expiry` did not allow for, and now says. A
+in use from the bucket once or twice more, which `token-expiry` does not allow for: that is a known issue. A
 stream ends when its token expires, so a long one needs a token that lasts. Each request with a
 machine token parses it twice, and each such or public stream has a timer.
 

@@ -19,7 +19,7 @@ gets 503, and so does a list that would include it.
 
 ## Tests
 
-`a_sandbox_whose_owner_cannot_be_asked_is_called_running_only_while_it_has_time_left`, in
+`a_sandbox_whose_owner_cannot_be_asked_is_not_called_running_on_a_guess`, in
 `crates/server/host`. It was written with the fix, against a function that the fix made; the
 reproduction on real processes is what was seen to fail and then to hold.
 

@@ -99,3 +99,43 @@ This adds the fixes for a narrow link, a sick cache, large disks, uploads and E2
 | `linux-cache` | 18100 | held |  |
 | `slow-link` | 19477 | held |  |
 | `saves` | 9985 | held |  |
+
+## `7c7d3b7`
+
+This is the first run of the whole check. The build has every fix for lost data, and most of the repairs that attacks on those
+led to. No run lost data. Each broken promise is a bug that is known to be open.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `commands-moves` | 760578121 | held |  |
+| `disks` | 61887683 | held |  |
+| `linux-gentle` | 810101845 | broken | `linux-memory` (88). Guests had their host's wrong time (bug W12b). |
+| `commands` | 886630779 | broken | `L14` (1). `exec` exited with 0 with a hole in its input (bug W1). |
+| `saves` | 7181965 | held |  |
+| `linux-cache` | 175417464 | held |  |
+| `sandboxes` | 21003971 | broken | `linux-memory` (56). Guests had their host's wrong time (bug W12b). |
+| `storm` | 228738848 | held |  |
+| `crashes` | 358426035 | broken | `I26` (14). A host that had just become healthy listed too few machines (bug W11). |
+| `linux` | 259188192 | held |  |
+| `linux-with-backup` | 370607322 | held |  |
+| `bucket` | 565985057 | held |  |
+| `zombies` | 498786342 | held |  |
+| `gentle` | 332141988 | held |  |
+| `moves` | 739613132 | broken | `I26` (1). A host that had just become healthy listed too few machines (bug W11). |
+| `slow-link` | 821565878 | held |  |
+| `single` | 70217723 | held |  |
+| `narrow-link` | 36328086 | held |  |
+| `sick-cache` | 512702409 | held |  |
+| `starve` | 919243351 | held |  |
+| `cache` | 311465676 | held |  |
+| `clocks` | 24321398 | held |  |
+| `short-of-cpu` | 847698882 | broken | `answer-in-time` (26). Starved hosts refused late (bug H2). |
+| `minute` | 275525624 | held |  |
+| `backups` | 652718942 | held |  |
+| `all-short-of-cpu` | 312225673 | broken | `answer-in-time` (14). Starved hosts refused late (bug H2). |
+| `listings` | 214448339 | held |  |
+| `floods` | 924737561 | broken | `S16` (1). Forks with a key passed the budget for lookups (bug S8b). |
+
+The two corrections to `sandboxes` and `backups` were reviewed separately. The excuse for a host that lags covered any host during
+any split, and now covers only reads and writes through a host that is cut off. `backups` still does not check that an interrupted
+import can be run again.

@@ -131,7 +131,8 @@ class SandboxesVerdict(Verdict):
             self.expect("e2b-durable", info.json["metadata"] == {"tag": birth.tag}, "its metadata is wrong", info)
         if birth.kills and not self.during(info.sent - 15, info.done):
             self.expect("E1", any(s.latest is None or s.latest + 10 > info.sent for s in states), "it has outlived its timeout", *evidence)
-        if info.via != change.via and self.during(change.sent - 5, info.done, {"split"}):
+        cut_off = {host for split in self.during(change.sent - 5, info.done, {"split"}) for host in split.hosts}
+        if info.via != change.via and cut_off & {info.via, change.via}:
             return states  # A host that is cut off may lag behind what others have answered.
         timed = {s for s in states if s.latest is None or s.earliest - CLOCK_S < max(info.done, ends) and (ends < s.latest + CLOCK_S or s.earliest < info.done + CLOCK_S)}
         self.expect("E1" if change.ok or change.unknown else "refusal-no-effect", timed, "its timeout is wrong", *evidence)

@@ -47,6 +47,9 @@ enum Command {
     },
 }
 
+#[cfg(not(panic = "unwind"))]
+compile_error!("a panic over one guest's bytes can be contained only in a build that unwinds");
+
 fn main() -> ExitCode {
     if !cfg!(debug_assertions) {
         roost_driver::panics::abort_unless_contained();

@@ -164,3 +164,20 @@ fn a_leaving_host_waits_for_the_commits_of_a_machine_that_it_comes_to_own_late()
         let _ = futures::join!(ask_all(create(0)), faults, leave, reboot);
     });
 }
+
+/// This is a known issue: a host whose lease is never live resigns only if a third are prompt.
+#[test]
+#[should_panic(expected = "machines are stranded")]
+fn known_bug_machines_are_stranded_while_only_one_host_in_five_is_prompt() {
+    scenario_times(1, hosts(5), async |world| {
+        let names = populate(world, "m", 6, 0).await;
+        world.pass_ms(3000).await;
+        let (_, others) = owner_and_others(world, &names[0]);
+        let mut slow = world.hosts();
+        slow.retain(|host| host.name != others[0].name);
+        let delay = |host| world.break_bucket(bucket(Some(host), Symptom::Delayed(0, 7400)));
+        let _slow: Vec<_> = slow.iter().map(|host| delay(host)).collect();
+        traffic(world, &others[..1], &names, seconds(90)).await;
+        assert!(count_at(world, &others[0], &names[0]).await.is_ok(), "machines are stranded");
+    });
+}

@@ -222,3 +222,31 @@ fn a_machine_that_never_sleeps_runs_on_after_a_move_that_began_with_a_long_sync(
         });
     }
 }
+
+#[test]
+fn a_kill_at_a_timeout_lets_the_guest_sync_its_volume() {
+    scenario_times(2, roost_sim::Setup { timeout_s: Some(3), ..hosts(2) }, async |world| {
+        let name = &create_with_volume(world).await;
+        count(world, name).await.expect("all is well");
+        let guest = world.guests().remove(0);
+        guest.cache(Work::Volume, 1, seconds(1));
+        assert!(world.until(seconds(10), || !guest.is_alive()).await);
+        assert_eq!(guest.syncs_done(), 1);
+    });
+}
+
+/// This is a known issue: the next owner is not told that the guest has yet to sync.
+#[test]
+#[should_panic(expected = "it is asleep with writes that are only in its memory")]
+fn known_bug_a_hung_guest_that_an_exiting_host_saved_is_asleep_without_a_sync() {
+    scenario_times(1, hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let ((owner, _), _hung) = (owner_and_others(world, name), world.trouble(Trouble::Guest));
+        world.guests()[0].cache(Work::Disk, 1, FOR_EVER);
+        assert!(world.terminate(&owner).await);
+        world.add_host();
+        world.pass_ms(40_000).await;
+        let is_asleep = state(world, name).await == MachineState::Asleep;
+        assert!(!is_asleep, "it is asleep with writes that are only in its memory");
+    });
+}

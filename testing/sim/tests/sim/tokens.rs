@@ -97,3 +97,29 @@ fn a_token_is_refused_at_once_in_a_long_outage_and_works_as_soon_as_that_ends() 
         assert!(stands(&all[0], "kept").await);
     });
 }
+
+/// This is a known issue: `token-expiry` allows each host one call to the bucket for a token.
+#[test]
+#[should_panic(expected = "it needs the bucket a second time")]
+fn known_bug_a_host_reads_a_token_again_after_each_long_outage() {
+    scenario_times(1, hosts(3), async |world| {
+        let all = world.hosts();
+        make_tokens(world, &all[1]).await;
+        let node = all[0].node().expect("it has started");
+        let long_outage = async || {
+            let outage = world.break_bucket(bucket(None, Symptom::Swallowed));
+            world.pass_ms(40_000).await;
+            drop(outage);
+            assert!(world.until(seconds(20), || node.is_ready()).await);
+        };
+        long_outage().await;
+        assert!(stands(&all[0], "kept").await);
+        long_outage().await;
+        let refused = bucket(None, Symptom::Refused);
+        let _refused =
+            world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..refused });
+        let (id, never) = (name("kept"), roost_types::Instant::from_nanos(u64::MAX));
+        let checked = node.token_stands(&id, true, never).await;
+        assert!(checked.is_ok(), "it needs the bucket a second time");
+    });
+}

@@ -4,6 +4,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Instant};
 
 use super::capture::Uncaptured;
@@ -227,7 +228,13 @@ impl Owner<'_> {
         Break(())
     }
 
-    pub(super) async fn delete(&mut self, reply: Reply<Report>) -> Step {
+    /// Deletes the machine at its timeout.
+    pub(super) async fn time_out(&mut self) -> Step {
+        self.sync_volume_briefly(self.context.machines.env.now() + REQUEST_DEADLINE).await;
+        self.delete(tokio::sync::oneshot::channel().0).await
+    }
+
+    async fn delete(&mut self, reply: Reply<Report>) -> Step {
         let status = self.context.status.clone();
         status.is_deleting_unsaved.store(status.is_awake(), SeqCst);
         self.stop_answering().await;

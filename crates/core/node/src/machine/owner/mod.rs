@@ -271,7 +271,7 @@ impl<'a> Owner<'a> {
             Event::Updated => Box::pin(self.follow_settings()).await,
             Event::Tick => Box::pin(self.tick()).await,
             Event::LeaseAtRisk => Box::pin(self.save_ahead()).await,
-            Event::TimedOut => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
+            Event::TimedOut => Box::pin(self.time_out()).await,
             Event::ReclaimDue => Box::pin(self.reclaim()).await,
             Event::Message(message) if message.is_abandoned() => Continue(()),
             Event::Message(message) if !self.context.is_claimed() => {

@@ -357,7 +357,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sandbox_whose_owner_cannot_be_asked_is_called_running_only_while_it_has_time_left() {
+    fn a_sandbox_whose_owner_cannot_be_asked_is_not_called_running_on_a_guess() {
         let state_with = |timeout_unix_ms, was_suspended| {
             let machine = MachineInfo {
                 name: "vole".parse().unwrap(),
