@@ -245,9 +245,10 @@ of a sandbox whose owner cannot be asked, and the shared code of the tests of th
   priority. That is narrower than the excuse of `8c13f9e`, but it was the oracle that changed, and not the system. The README lists
   what it excuses under L22.
 
-Of the reproductions of open bugs that became `testing/blackbox/known-bugs`, two were changed and three left out.
+Of the reproductions of open bugs that became `testing/blackbox/known-bugs`, two were changed and four left out.
 
 - That of H7 made boots fail with 68 MiB of memory, which is now refused. It breaks init instead, and was found as strict.
 - That of P7 was late by only a second, so it has five machines and not three.
 - A starved host's late answers (H2) and a download that a refused suspend ends (W4) did not show in three tries each, though
   neither cause has been removed. A clock that a stalled wake sets back (W12b) showed in one try of two.
+- Slow hosts that hunt each other (H2) showed in one run and not in the next, so H2 keeps only its other test.

@@ -59,7 +59,7 @@ the bound is not sharp. The reproduction holds on a quiet computer, and may not 
 
 ## Tests
 
-- `the_thread_has_a_short_time_slice`
+- `without_privilege_the_thread_has_a_short_time_slice`
 - `the_time_that_a_host_waits_for_a_core_does_not_count_towards_a_deadlock`
 - `a_backlog_of_datagrams_does_not_hold_up_the_other_tasks_of_a_starved_thread`
 - `a_host_whose_threads_wait_seconds_for_a_core_loses_no_memory`, in the simulator
@@ -94,3 +94,20 @@ That excuse was too narrow in one place, as seed 138576924703193 showed. A host 
 lost a lease that it was still creating, since a first version records only a term. It had no machine under that
 lease. The simulator now excuses this, from the 625 ms that used to excuse any loss, but only for a first version
 that has never owned a machine, on a host without priority. Such a host may be unable to rejoin while it starves.
+
+**`scripts/test overloaded` began to fail.** The fleet of H2 stayed collapsed for minutes after its load had ended, with its
+liveness threads taking most of the hosts' two cores. The stage had passed once before this fix. The cause is not proven: runs
+that were made side by side tended to end alike, and a host under 200 busy loops ran on another core beside both sets of five
+that did not recover.
+
+| Change | Runs that recovered |
+| --- | --- |
+| none | 1 of 3 |
+| the threads that serve requests are lent priority after 4 s, and not 1 s | 0 of 5 within two minutes |
+| that, and the short slice only for a thread that cannot have the priority | 1 of 1 |
+| only that change to the slice | 2 of 2, and then 0 of 5 within 90 s |
+| that change, and a host whose timers are late takes no duty as a backup observer | 5 of 5 |
+
+The last is what was kept. It has no test but that stage, and nobody has attacked it. It may delay a failover when a host
+dies with all its observers while every other host is short of CPU. The test of the slice now gives up the capability first,
+which nobody else has checked.

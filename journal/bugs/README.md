@@ -4,7 +4,7 @@ Directed faults found these in `8c13f9e`. Each one that has been worked on has a
 it showed, what caused it, how it was fixed, which tests show it and what the fix cost. A letter after
 a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 85 below, 52 are fixed, 9 are partly fixed and 24 are open. The README's
+Of the 86 below, 53 are fixed, 9 are partly fixed and 24 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making.
 
@@ -97,6 +97,7 @@ says whether the fix has been attacked, separately from its making.
 | H3 | A host that is killed during a Linux cold wake never exits | open |  |
 | H4 | [Two refused suspends left a running Linux machine unreachable](H04-refused-suspends-close-network.md) | fixed | yes |
 | H5 | Calls outlast their 10 s | open |  |
+| H5a | [Making a token could take 13 s](H05a-token-takes-two-deadlines.md) | fixed | not yet |
 | H6 | [A Linux machine that went idle during an outage was shut until the bucket returned](H06-sleep-in-an-outage.md) | fixed | yes |
 | H7 | A machine that cannot boot starves a drain, and a host without KVM takes Linux machines | open |  |
 | H8 | [With a full or deleted cache, a Linux machine did not run](H08-full-or-deleted-cache.md) | fixed | yes |

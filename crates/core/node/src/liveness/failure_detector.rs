@@ -207,7 +207,10 @@ impl FailureDetector {
 
     /// Asks the observers of `peer` again and again, until the suspicion has passed.
     async fn follow_suspicion(self: Arc<Self>, peer: IncarnationId) {
+        let mut is_behind = false;
         while let Some(is_unanswered) = self.keep_suspicion(peer) {
+            // The answer may be waiting for this host, whose lateness says nothing of its peers.
+            let is_unanswered = is_unanswered && !is_behind;
             let mut observers = self.membership.observers_of(peer);
             if observers.extract_if(.., |observer| observer.id == self.me()).count() > 0 {
                 self.observe(peer, Duty::Appointed);
@@ -223,7 +226,9 @@ impl FailureDetector {
                 self.suspicions.lock().entry(peer).and_modify(|it| it.is_unanswered = true);
                 observers.iter().for_each(|observer| self.heartbeats.ask(observer.address, peer));
             }
-            self.env.sleep(self.env.jitter(ASK_OBSERVERS_EVERY)).await;
+            let due = self.env.now() + self.env.jitter(ASK_OBSERVERS_EVERY);
+            self.env.sleep_until(due).await;
+            is_behind = self.env.now() > due + NO_BACKUP_DUTY_AFTER;
         }
     }
 

@@ -329,3 +329,18 @@ async fn a_token_expires_by_the_buckets_clock() {
     let new = client.create_token(&["vole"], HOUR_S).await.unwrap().token;
     assert_eq!(status_with(&client, &new, &visit("vole")).await, 200);
 }
+
+#[tokio::test]
+async fn making_a_token_has_one_deadline_for_its_reads_and_its_write() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    let (reads, began) = (lab.tap.hold_reads("machines/"), std::time::Instant::now());
+    let (made, ()) = tokio::join!(client.create_token(&["vole"], HOUR_S), async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        lab.tap.hold_writes("tokens/", Stage::Request);
+        reads.release().await;
+    });
+    assert!(made.is_err_and(|error| error.is_retryable()));
+    assert!(began.elapsed() < Duration::from_secs(11), "it took {:?}", began.elapsed());
+}

@@ -88,10 +88,13 @@ pub async fn create(
     }
     let life_ms = u64::from(expires_in_s.unwrap_or(DEFAULT_LIFE_S)) * 1000;
     api.tokens.check_room(&machines)?;
-    let lives = call.node.lives(&machines, api.env.now() + REQUEST_DEADLINE / 2).await?;
+    let began = api.env.now();
+    let lives = call.node.lives(&machines, began + REQUEST_DEADLINE / 2).await?;
     let claimed = machines.iter().cloned().zip(lives).collect();
     let (info, secret) = api.tokens.mint(claimed, call.node.unix_time_ms() + life_ms)?;
-    call.node.create_token(info.clone(), machines.clone()).await?;
+    let recorded = call.node.create_token(info.clone(), machines.clone());
+    let late = |_| Code::Interrupted.because("the bucket did not answer in time");
+    api.env.timeout_at(began + REQUEST_DEADLINE, recorded).await.map_err(late)??;
     tracing::info!(id = %info.id, ?machines, "made a token");
     Ok((StatusCode::CREATED, Json(Token { token: Some(secret), machines, ..info.into() })))
 }

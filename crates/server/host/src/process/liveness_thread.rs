@@ -29,12 +29,13 @@ pub fn start() -> io::Result<Handle> {
     Ok(handle)
 }
 
-/// Has the calling thread wait as little for a core as the kernel allows. Even if this fails for
-/// lack of privilege, the thread has a short time slice.
+/// Has the calling thread wait as little for a core as the kernel allows. If this fails for
+/// lack of privilege, the thread has a short time slice instead.
 pub fn hasten_this_thread() -> io::Result<()> {
-    let priority = Priority::of(gettid())?.with_slice(LIVENESS_SLICE);
-    priority.give_to(gettid())?;
-    priority.raised_to(LIVENESS_NICE).give_to(gettid())
+    let priority = Priority::of(gettid())?;
+    priority.raised_to(LIVENESS_NICE).give_to(gettid()).inspect_err(|_| {
+        let _ = priority.with_slice(LIVENESS_SLICE).give_to(gettid());
+    })
 }
 
 #[cfg(test)]
@@ -42,7 +43,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_thread_has_a_short_time_slice() {
+    fn without_privilege_the_thread_has_a_short_time_slice() {
+        // Capabilities belong to a thread, and the liveness thread inherits these.
+        let mut capabilities = rustix::thread::capabilities(None).unwrap();
+        capabilities.effective.remove(rustix::thread::CapabilitySet::SYS_NICE);
+        rustix::thread::set_capabilities(None, capabilities).unwrap();
         let (sender, priority) = std::sync::mpsc::channel();
         start().unwrap().spawn(async move { sender.send(Priority::of(gettid()).unwrap()) });
         let slice = priority.recv().unwrap().slice();
