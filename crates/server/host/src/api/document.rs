@@ -33,8 +33,10 @@ fn describe() -> Value {
     let mut document = json!(Outline::openapi().merge_from(super::routes().into_openapi()));
     let components = &mut document["components"];
     components["securitySchemes"] = json!({"token": {"type": "http", "scheme": "bearer"}});
-    components["schemas"]["NewMachine"]["properties"]["port"]["not"] =
-        json!({"const": Settings::AGENT_PORT});
+    for port in ["NewMachine/properties/port", "Port"] {
+        let port = components["schemas"].pointer_mut(&format!("/{port}")).expect("a schema");
+        port["not"] = json!({"const": Settings::AGENT_PORT});
+    }
     let schemas = components["schemas"].clone();
     for (path, item) in members(&mut document["paths"]).filter(|(path, _)| path.starts_with("/v1/"))
     {
@@ -110,5 +112,13 @@ mod tests {
         // Links name calls in the same way.
         assert!(after(r#""operationId":""#).all(|id| ids.contains(id)));
         assert!(ids.contains("create_machine"));
+    }
+
+    #[test]
+    fn no_port_may_be_the_agents() {
+        let schemas = &describe()["components"]["schemas"];
+        for port in [&schemas["Port"], &schemas["NewMachine"]["properties"]["port"]] {
+            assert_eq!(port["not"]["const"], Settings::AGENT_PORT);
+        }
     }
 }

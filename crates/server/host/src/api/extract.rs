@@ -339,7 +339,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::api::machines::NewMachine;
+    use crate::api::machines::{MachineUpdate, NewMachine};
 
     fn complaint(body: &str) -> Option<String> {
         parse::<NewMachine>(body.as_bytes()).err().map(|refused| refused.0.message)
@@ -357,6 +357,15 @@ mod tests {
         for junk in [" ", "[]", "null", "{", "{} {}"] {
             assert!(complaint(junk).is_some(), "{junk}");
         }
+    }
+
+    #[test]
+    fn repeats_count_towards_the_limit_on_ports() {
+        let body = |count| format!(r#"{{"public_ports": {:?}}}"#, vec![80; count]);
+        assert_eq!(complaint(&body(64)), None);
+        assert!(complaint(&body(65)).unwrap().starts_with("public_ports: "));
+        assert!(parse::<MachineUpdate>(body(64).as_bytes()).is_ok());
+        assert!(parse::<MachineUpdate>(body(65).as_bytes()).is_err());
     }
 
     proptest! {

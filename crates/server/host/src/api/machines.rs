@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use http::StatusCode;
 use roost_node::{Extras, MachineInfo, MachineState};
 use roost_types::{Code, Epoch, Name, Ports, Settings, Update};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
@@ -52,6 +52,7 @@ pub struct NewMachine {
     public: Option<bool>,
     /// The ports that `public` opens besides the default one. The agent's, 49983, cannot be one.
     #[schema(value_type = Option<Vec<Port>>, max_items = 64)]
+    #[serde(default, deserialize_with = "few_ports")]
     public_ports: Option<Vec<u16>>,
     /// The port that `<name>.<domain>` reaches; `<port>-<name>.<domain>` reaches any other.
     #[schema(default = 8080, minimum = 1, maximum = 65535)]
@@ -87,9 +88,21 @@ pub struct MachineUpdate {
     public: Option<bool>,
     /// Replaces the ports that `public` opens besides the default one.
     #[schema(value_type = Option<Vec<Port>>, max_items = 64)]
+    #[serde(default, deserialize_with = "few_ports")]
     public_ports: Option<Vec<u16>>,
     /// Whether its guest may have connections to the internet. False also ends those that it has.
     outbound: Option<bool>,
+}
+
+/// The limit is on the list as it was sent, repeats included, as the schema has it.
+fn few_ports<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<u16>>, D::Error> {
+    let most = Settings::MAX_PUBLIC_PORTS;
+    match Option::<Vec<u16>>::deserialize(from)? {
+        Some(ports) if ports.len() > most => {
+            Err(serde::de::Error::custom(format!("it may have {most} ports")))
+        }
+        ports => Ok(ports),
+    }
 }
 
 /// A TCP port.
