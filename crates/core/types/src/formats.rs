@@ -16,7 +16,7 @@ impl FleetFormat {
     /// The oldest format that this build can write, and so of a fleet that it can join.
     pub const OLDEST: Self = Self(1);
     /// The newest format that this build knows.
-    pub const NEWEST: Self = Self(2);
+    pub const NEWEST: Self = Self(3);
 
     /// From here on a log entry's checksum covers the name of its log.
     pub const NAMED_ENTRIES: Self = Self(2);
@@ -24,6 +24,8 @@ impl FleetFormat {
     pub const COMPRESSED_PAGES: Self = Self(2);
     /// From here on gossip's larger datagrams are compressed.
     pub const COMPRESSED_DATAGRAMS: Self = Self(2);
+    /// From here on a log entry can say that its machine is to be woken by whoever takes it.
+    pub const KEEPS_RUNNING: Self = Self(3);
 
     /// The format after this one.
     pub const fn next(self) -> Self {
