@@ -17,6 +17,10 @@ PAGES, NAMES, STORE = 400, ["m0", "m1", "m2"], f"127.9.255.2:{PORT}"
 class Backups(Trial):
     LINUX, HOSTS, FAULTS, PAUSE_S = False, 2, "kill term", 15
 
+    @staticmethod
+    def add_options(parser):
+        parser.add_argument("--interrupt", action="store_true", help="between exports, only kill imports and run them again")
+
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.slow = Link(self.HOSTS)
@@ -33,7 +37,7 @@ class Backups(Trial):
         return [self.operator]
 
     def operator(self):
-        for upset in itertools.cycle([self.put_back, self.import_again, self.import_again]):
+        for upset in itertools.cycle([self.interrupt_imports] if self.options.interrupt else [self.put_back, self.import_again, self.import_again]):
             self.export_under_load()
             if self.stop.is_set():
                 return
@@ -116,6 +120,27 @@ class Backups(Trial):
         self.read("imported", name, self.via, backup=backup, number=number)
         self.insist(lambda: self.call("unvolume", name, "DELETE", f"/v1/volumes/v{name}"))
 
+    def interrupt_imports(self):
+        """Everything is deleted. An import of it all is killed once or twice, at any point of its course, and is then run again."""
+        backup, number = random.choice(self.exports)
+        bring = lambda op, **how: self.roost(op, backup, "--export", number, number=number, **how)
+        self.slow.set(outward_s=0.05)
+        for tries in 0, 1, 1, 2, 1:
+            if tries and self.stop.is_set():
+                return
+            for path in [f"/v1/machines/{name}" for name in NAMES] + [f"/v1/volumes/v{name}" for name in NAMES]:
+                until(lambda: self.fleet.insist("DELETE", path).status in (204, 404), 10, 0.5)
+            if not tries:
+                began = now()
+                bring("rerun", slow=True)
+                whole_s = now() - began
+            elif not any(bring("import", slow=True, limit_s=whole_s * self.faults.deal(0.3, 0.5, 0.6, 0.7, 0.8, 0.9, 0.95)) for _ in range(tries)):
+                bring("rerun", interrupted=True)
+            self.write_down(note="reset", at=now())
+            for name in NAMES:
+                self.read("imported", name, self.via, backup=backup, number=number)
+                self.insist(lambda: self.call("unvolume", name, "DELETE", f"/v1/volumes/v{name}"))
+
     def read(self, op, name, via, **facts):
         """Writes down the seeds that each disk's pages came from."""
         seeds, deadline = {}, now() + 45  # Hosts find what was imported within about half a minute.
@@ -153,6 +178,8 @@ class BackupsVerdict(Verdict):
             self.expect("import", None not in op.seeds.values(), "an imported machine does not answer", op)
             if None not in op.seeds.values():
                 self.contents(op, self.export[op.backup, op.number])
+        for op in self.of(None, "rerun"):
+            self.expect("K4" if op.interrupted else "import", op.ok, "an import failed, though only an interrupted one had used its names", op)
         for op in self.of(None, "unvolume"):
             self.expect("unique-attachment", not op.ok, "the volume of a living machine was deleted", op)
         for note in self.notes["last-import"]:

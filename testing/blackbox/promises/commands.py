@@ -29,10 +29,6 @@ class Commands(Trial):
             given(made.status == 201 and self.fleet.sh(name, "python3 -c pass").returncode == 0, f"no machine: {made}")
         return [lambda task=task: self.repeat(task) for task in (self.feed, self.print, self.copy, self.upload)]
 
-    def repeat(self, task):
-        while not self.stop.wait(0.3):
-            task()
-
     def victim(self):
         """A flush shortly before the fault makes a crash go back to the middle of each command."""
         self.call("flush", "shell", "POST", "/v1/machines/shell/flush"), self.faults.wait(0.5, 2)

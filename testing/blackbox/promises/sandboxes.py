@@ -54,11 +54,11 @@ class Sandboxes(Trial):
         timeout = random.choice([10, 30, 60, 200])
         weights, actions = zip((3, lambda: self.change("timeout", name, timeout=timeout)), (4, lambda: self.change("connect", name, timeout=timeout)),
                                (3, lambda: self.change("pause", name)), (3, lambda: self.shell("command", name, "echo $TAG; date +%s")),
-                               (0.4, lambda: self.repeat(name, "fork")), (0.4, lambda: self.repeat(name, "snapshots")), (0.3, lambda: self.keep(name)))
+                               (0.4, lambda: self.twice(name, "fork")), (0.4, lambda: self.twice(name, "snapshots")), (0.3, lambda: self.keep(name)))
         random.choices(actions, weights)[0]()
         return self.info(name)
 
-    def repeat(self, name, kind):
+    def twice(self, name, kind):
         """Forks or snapshots twice with one key, and then deletes what that made."""
         key, made = f"key{next(self.numbers)}", []
         for _ in range(2):

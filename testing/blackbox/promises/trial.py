@@ -31,6 +31,10 @@ class Trial:
         """Sets the fleet up, and returns the functions that make requests, each in a thread, until `stop` is set."""
         raise NotImplementedError
 
+    def repeat(self, task):
+        while not self.stop.wait(0.3):
+            task()
+
     def victim(self):
         return self.dice.randrange(self.HOSTS)
 
