@@ -21,7 +21,7 @@ gets 503, and so does a list that would include it.
 
 `a_sandbox_whose_owner_cannot_be_asked_is_not_called_running_on_a_guess`, in
 `crates/server/host`. It was written with the fix, against a function that the fix made; the
-reproduction on real processes is what was seen to fail and then to hold.
+reproduction on real processes fails on `8c13f9e`, and holds on a release build of `925f5a7`.
 
 ## Cost
 

@@ -77,6 +77,6 @@ Peers have since learnt to [leave a slow host alone](starved-hosts.md#leaving-a-
 
 - While a busy guest keeps its host's lease alive, a request that was sent into the cut waits out its
   deadline, though its machine may answer elsewhere by then.
-- A host that receives no datagrams resigns, even if its connections work.
-- A host that is cut off resigns even if the larger group has no free slot.
+- A host that receives no datagrams resigns, even if its connections work. That is as it should be:
+  it hears no gossip and has no witnesses, and its peers serve its machines with their memory.
 - A machine that never sleeps is not woken on its new host until a request comes for it.

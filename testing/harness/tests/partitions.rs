@@ -144,3 +144,16 @@ async fn nobody_resigns_in_an_even_split() {
     answer_whole(&lab.fleet.client(0), &all).await;
     assert_eq!(lab.resigned_and_lost().await, [0.0, 0.0]);
 }
+
+#[tokio::test]
+async fn a_host_that_peers_hear_but_cannot_connect_to_hands_its_machines_over() {
+    let lab = Lab::start(3).await;
+    let few = lab.guests[0].1;
+    let (far, links) = ((few + 1) % 3, between(&[few], &[(few + 1) % 3, (few + 2) % 3]));
+    lab.namespaces.cut_only("firewall", &links, "meta l4proto tcp").await.unwrap();
+    answer_whole(&lab.fleet.client(far), &lab.guests_of(few)).await;
+    lab.namespaces.mend("firewall", &links).await.unwrap();
+    until(async || lab.status(few).await == "alive").await;
+    answer_whole(&lab.fleet.client(few), &lab.guests_of(few)).await;
+    assert_eq!(lab.resigned_and_lost().await, [1.0, 0.0]);
+}

@@ -33,6 +33,11 @@ pub const MAX_LAPSED_RENEWALS: u32 = 3;
 const RECOVERY_TIME: Duration = fraction(LEASE_TERM, 12, 25);
 /// A lease is kept no longer once the threads that serve requests have been stuck for this long.
 pub const MAX_STALL: Duration = Duration::from_secs(6);
+/// Nor once the threads that commit have been stuck through so many checks in a row. Their steps
+/// are long, and machines answer meanwhile, so they are given far more time.
+pub const MAX_COMMIT_STALL_CHECKS: u32 = 10;
+/// How far apart those checks are.
+pub const COMMIT_STALL_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// For how long a host relies on a term, a ride-out or a delay that others count on their own
 /// clocks.

@@ -111,6 +111,7 @@ pub struct Env {
     /// Whether [`Env::spawn`] starts its tasks on the liveness thread.
     is_liveness: bool,
     polls: Arc<AtomicU64>,
+    polls_aside: Arc<AtomicU64>,
 }
 
 /// A deadline passed first.
@@ -124,7 +125,8 @@ impl Env {
         let first_tick = runtime.now();
         let formats = Arc::new(Formats::up_to(FleetFormat::NEWEST));
         let (runtime, scope) = (Arc::new(runtime), CancellationToken::new());
-        Self { runtime, scope, first_tick, formats, is_liveness: false, polls: Arc::default() }
+        let (polls, polls_aside) = Default::default();
+        Self { runtime, scope, first_tick, formats, is_liveness: false, polls, polls_aside }
     }
 
     /// The same, for a process that neither reads nor writes any format above `max`.
@@ -205,21 +207,22 @@ impl Env {
 
     /// Runs `task` until it is done or this scope is cancelled.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let mut task = self.within_scope(task);
+        let task = self.within_scope(task);
         if self.is_liveness {
             return self.runtime.spawn_liveness(task);
         }
-        let polls = self.polls.clone();
-        self.runtime.spawn(Box::pin(std::future::poll_fn(move |context| {
-            polls.fetch_add(1, Relaxed);
-            task.as_mut().poll(context)
-        })));
+        self.runtime.spawn(counted(task, self.polls.clone()));
     }
 
     /// How often the threads that serve requests have polled the tasks of any scope. It grows for
     /// as long as they get anything done, however long their queue is.
     pub fn polls(&self) -> u64 {
         self.polls.load(Relaxed)
+    }
+
+    /// The same for the threads of [`Env::spawn_aside`].
+    pub fn polls_aside(&self) -> u64 {
+        self.polls_aside.load(Relaxed)
     }
 
     fn within_scope(
@@ -258,7 +261,8 @@ impl Env {
     /// requests.
     pub fn spawn_aside(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
         let (task, handle) = futures::future::abortable(task);
-        self.runtime.spawn_aside(self.within_scope(task.map(drop)));
+        self.runtime
+            .spawn_aside(counted(self.within_scope(task.map(drop)), self.polls_aside.clone()));
         Task(handle)
     }
 
@@ -298,6 +302,13 @@ impl Env {
     pub const fn upholds(&self, _safeguard: Safeguard) -> bool {
         true
     }
+}
+
+fn counted(mut task: BoxFuture<'static, ()>, polls: Arc<AtomicU64>) -> BoxFuture<'static, ()> {
+    Box::pin(std::future::poll_fn(move |context| {
+        polls.fetch_add(1, Relaxed);
+        task.as_mut().poll(context)
+    }))
 }
 
 async fn output_of<T>(receiver: tokio::sync::oneshot::Receiver<T>) -> T {

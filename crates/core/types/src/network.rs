@@ -41,6 +41,12 @@ pub trait Network: Send + Sync + 'static {
     /// waits for no request and no gossip at either end.
     fn send_liveness(&self, to: SocketAddr, datagram: Bytes);
 
+    /// Notes that a datagram has come `from` a host, and returns whether connections to that host
+    /// keep failing all the same. The liveness thread may ask.
+    fn is_heard_but_blocked(&self, _from: SocketAddr) -> bool {
+        false
+    }
+
     /// Makes a call, which is delivered at most once, and returns by `deadline`.
     ///
     /// The receiver is handed a deadline on its own clock that is no later than this one, however

@@ -13,6 +13,7 @@ use roost_types::{Env, Instant, Network, Service};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsConnector;
 
+use crate::blocked::Blocked;
 use crate::datagram::{Channel, DatagramCipher, Received};
 use crate::frame::{Envelope, Purpose};
 use crate::peer::Peer;
@@ -28,6 +29,7 @@ pub struct PeerClient {
     gossip_cipher: Mutex<DatagramCipher>,
     liveness_cipher: Mutex<DatagramCipher>,
     peers: Mutex<HashMap<SocketAddr, Arc<Peer>>>,
+    blocked: Arc<Blocked>,
     /// The task that opens connections ahead of need.
     dialler: Mutex<Option<AbortHandle>>,
     datagram_bytes: Counter,
@@ -43,6 +45,7 @@ impl PeerClient {
             gossip_cipher: cipher(Channel::Gossip).into(),
             liveness_cipher: cipher(Channel::Liveness).into(),
             peers: Mutex::default(),
+            blocked: Arc::default(),
             dialler: Mutex::default(),
             datagram_bytes: metrics::counter!("roost_peer_datagram_sent_bytes_total"),
         }
@@ -96,10 +99,11 @@ impl PeerClient {
         let dialler = tokio::spawn(dial_in_turn).abort_handle();
         self.dialler.lock().replace(dialler).inspect(AbortHandle::abort);
         self.peers.lock().retain(|address, peer| live.contains(address) || peer.keep_if_there());
+        self.blocked.retain(|address| live.contains(address));
     }
 
     fn peer(&self, address: SocketAddr) -> Arc<Peer> {
-        let new = || Peer::new(self.env.clone(), self.tls.clone(), address);
+        let new = || Peer::new(self.env.clone(), self.tls.clone(), address, self.blocked.clone());
         self.peers.lock().entry(address).or_insert_with(new).clone()
     }
 
@@ -140,6 +144,10 @@ impl Network for PeerClient {
     fn send_liveness(&self, to: SocketAddr, datagram: Bytes) {
         let encrypted = self.liveness_cipher.lock().encrypt(to, datagram);
         self.transmit(to, &encrypted);
+    }
+
+    fn is_heard_but_blocked(&self, from: SocketAddr) -> bool {
+        self.blocked.on_heard(from)
     }
 
     async fn call(

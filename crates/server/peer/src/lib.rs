@@ -16,6 +16,7 @@
 //! | `clock` | the translation of a deadline to a peer's clock |
 //! | `keys`, `socket` | TLS identities and TCP options |
 
+mod blocked;
 mod client;
 mod clock;
 mod connection;

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use crate::blocked::Blocked;
 use crate::clock::PeerClock;
 use crate::connection::Connection;
 use crate::exchange::Exchange;
@@ -44,11 +45,24 @@ pub struct Peer {
     address: SocketAddr,
     state: Mutex<State>,
     dialled: Notify,
+    blocked: Arc<Blocked>,
 }
 
 impl Peer {
-    pub fn new(env: Env, tls: TlsConnector, address: SocketAddr) -> Arc<Self> {
-        Arc::new(Self { env, tls, address, state: Mutex::default(), dialled: Notify::new() })
+    pub fn new(
+        env: Env,
+        tls: TlsConnector,
+        address: SocketAddr,
+        blocked: Arc<Blocked>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            env,
+            tls,
+            address,
+            state: Mutex::default(),
+            dialled: Notify::new(),
+            blocked,
+        })
     }
 
     /// Delivers a request at most once, and waits for the beginning of the response. A relay
@@ -207,8 +221,9 @@ impl Peer {
     }
 
     async fn dial(&self) -> io::Result<Arc<Connection>> {
-        let (stream, socket) =
-            timeout(CONNECT_TIMEOUT, OutboundSocket::connect(self.address)).await??;
+        let connected = timeout(CONNECT_TIMEOUT, OutboundSocket::connect(self.address)).await;
+        self.blocked.on_dial(self.address, matches!(connected, Ok(Ok(_))));
+        let (stream, socket) = connected??;
         let began = self.env.now();
         let handshake = async {
             let mut stream = Box::new(self.tls.connect(self.address.ip().into(), stream).await?);

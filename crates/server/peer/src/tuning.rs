@@ -57,6 +57,9 @@ pub const BEAR_WITH_SLOW_PEER_FOR: Duration = fraction(HANDSHAKE_TIMEOUT, 5, 1);
 /// the background, so only the first of them waits to learn of a partition. Calls always wait for
 /// a dial, because a host may lose its lease when one fails.
 pub const FAIL_FAST_PERIOD: Duration = Duration::from_secs(1);
+/// Connections to a peer count as blocked once so many dials in a row have failed while its
+/// datagrams arrived.
+pub const BLOCKED_AFTER_DIALS: u32 = 4;
 /// How long a connection may be silent before it is tested, if its peer is not a live member.
 pub const PING_DEAD_PEER_AFTER: Duration = Duration::from_secs(20);
 /// How many times a request is sent, if each time it is known not to have been delivered.

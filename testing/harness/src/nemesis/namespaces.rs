@@ -95,12 +95,22 @@ impl Namespaces {
 
     /// Drops what is sent over each link, given as (from, to), until [`Self::mend`] with this name.
     pub async fn cut(&self, name: &str, links: &[(usize, usize)]) -> anyhow::Result<()> {
+        self.cut_only(name, links, "").await
+    }
+
+    /// Like [`Self::cut`], for the packets that this expression of nftables matches.
+    pub async fn cut_only(
+        &self,
+        name: &str,
+        links: &[(usize, usize)],
+        packets: &str,
+    ) -> anyhow::Result<()> {
         let rule = |&(from, to): &(usize, usize)| {
             let (inside, from) = (Self::prefix(to).join(" "), Self::address(from));
             format!(
                 "{inside} nft 'add table ip {name}; \
                  add chain ip {name} input {{ type filter hook input priority 0; }}; \
-                 add rule ip {name} input ip saddr {from} drop'\n"
+                 add rule ip {name} input ip saddr {from} {packets} drop'\n"
             )
         };
         shell(&links.iter().map(rule).collect::<String>(), &[]).await

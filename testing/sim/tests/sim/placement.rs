@@ -106,12 +106,19 @@ fn a_host_in_a_minority_says_so_and_does_not_blame_the_slots() {
 
 #[test]
 fn a_request_for_an_orphan_in_a_minority_is_told_the_cause() {
-    scenario(Setup { slots: 1, is_crowded: true, ..hosts(3) }, async |world| {
-        let names = populate(world, "m", 3, 0).await;
+    scenario(Setup { slots: 2, is_crowded: true, ..hosts(3) }, async |world| {
+        let names = populate(world, "m", 6, 0).await;
         let (owner, others) = owner_and_others(world, &names[0]);
+        // The owner resigns for the one free slot, so one of its two machines is left an orphan.
+        let (theirs, spare) =
+            (owned_by(world, &names, &owner), owned_by_any(world, &names, &others));
+        world.call(Ask::Delete.of(&spare[0])).await.expect("it is there");
         let _split = split(world, std::slice::from_ref(&owner), &others);
-        traffic(world, &others, &names[..1], seconds(20)).await;
-        let why = message(count_at(world, &owner, &names[0]).await);
+        traffic(world, &others, &theirs[..1], seconds(10)).await;
+        assert!(
+            leases_given_up(world) == 1 && !others.iter().any(|it| is_on(world, &theirs[1], it))
+        );
+        let why = message(count_at(world, &owner, &theirs[1]).await);
         assert!(why.contains("majority"), "{why}");
     });
 }

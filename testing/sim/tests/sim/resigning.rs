@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roost_node::HostStatus;
-use roost_sim::{BucketFault, Host, NetworkFault, Symptom, Trouble, World, name, ways};
+use roost_sim::{BucketFault, Host, NetworkFault, Setup, Symptom, Trouble, World, name, ways};
 use roost_types::{Code, Name};
 
 use crate::script::*;
@@ -142,5 +142,28 @@ fn nobody_resigns_when_every_host_is_alone() {
         let _another = split(world, &hosts[1..2], &hosts[2..]);
         traffic(world, &hosts, &names, seconds(40)).await;
         assert_eq!((leases_given_up(world), epochs(world, &names)), (0, before));
+    });
+}
+
+#[test]
+fn a_host_that_is_cut_off_keeps_its_machines_until_the_other_side_has_a_free_slot() {
+    scenario(Setup { slots: 2, is_crowded: true, ..hosts(3) }, async |world| {
+        let mut names = Vec::new();
+        for prefix in ["a", "b", "c", "d", "e", "f"] {
+            names.extend(populate(world, prefix, 1, 0).await);
+        }
+        world.pass_ms(5000).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        let theirs = owned_by(world, &names, &owner);
+        let _cut = split(world, std::slice::from_ref(&owner), &others);
+        world.pass_ms(30_000).await;
+        assert_eq!(leases_given_up(world), 0);
+        for name in &theirs {
+            count_at(world, &owner, name).await.expect("its host serves it");
+        }
+        for name in owned_by(world, &names, &others[0]) {
+            world.call_at(&others[0], roost_sim::Ask::Delete.of(&name)).await.expect("it is there");
+        }
+        assert!(time_to_answer(world, &others[0], &theirs).await < seconds(30));
     });
 }

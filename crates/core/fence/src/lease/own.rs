@@ -4,7 +4,7 @@ mod renewal;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,8 +17,8 @@ use super::probes::Probes;
 use super::{Group, LeaseVersion};
 use crate::Fence;
 use crate::tuning::{
-    GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_LAPSED_RENEWALS, MAX_RECORDED_RIDE_OUT, MAX_STALL,
-    PROBE_INTERVAL, recorded_ride_out,
+    COMMIT_STALL_CHECK_INTERVAL, GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_COMMIT_STALL_CHECKS,
+    MAX_LAPSED_RENEWALS, MAX_RECORDED_RIDE_OUT, MAX_STALL, PROBE_INTERVAL, recorded_ride_out,
 };
 
 /// How well the bucket takes a holder's renewals.
@@ -54,6 +54,8 @@ struct Shared {
     checking_since_nanos: AtomicU64,
     /// The last [`Env::polls`] that the liveness thread saw, and when it first saw that number.
     polls_seen: Mutex<(u64, Instant)>,
+    /// Through how many checks in a row the threads that commit have polled nothing.
+    idle_commit_checks: AtomicU32,
     /// Says that a write may be due sooner than was thought.
     write_is_wanted: Notify,
     was_written: Notify,
@@ -105,6 +107,7 @@ impl Lease {
             at_risk_nanos: u64::MAX.into(),
             checking_since_nanos: u64::MAX.into(),
             polls_seen: Mutex::new((env.polls(), now)),
+            idle_commit_checks: AtomicU32::new(0),
             state: state.into(),
             write_is_wanted: Notify::new(),
             was_written: Notify::new(),
@@ -114,6 +117,7 @@ impl Lease {
         }));
         metrics::gauge!("roost_lease_witnesses").set(0);
         env.spawn(lease.clone().keep_checking(check_progress));
+        env.spawn(lease.clone().keep_checking_commits());
         env.liveness().spawn(lease.clone().write_until_over(fence, first, sent));
         lease
     }
@@ -208,11 +212,23 @@ impl Lease {
         }
     }
 
+    /// Runs among the requests too, so that no time counts in which they got no core either.
+    async fn keep_checking_commits(self) {
+        let (env, mut checks) = (&self.0.env, 0);
+        while !self.0.over.is_cancelled() {
+            let (polls, _to_poll) = (env.polls_aside(), env.spawn_aside(async {}));
+            env.sleep_coarsely(COMMIT_STALL_CHECK_INTERVAL).await;
+            checks = if env.polls_aside() == polls { checks + 1 } else { 0 };
+            self.0.idle_commit_checks.store(checks, SeqCst);
+        }
+    }
+
     /// Whether the host has deadlocked, for all that this thread can tell. It then falls silent, so
     /// that it is replaced.
     ///
-    /// That is so if the check of progress does not return, or if no task is polled at all. How
-    /// long a task waits for its turn does not count, since a slow host still has guests to save.
+    /// That is so if the check of progress does not return, or if the threads that serve requests
+    /// or those that commit poll no task at all. How long a task waits for its turn does not count,
+    /// since a slow host still has guests to save.
     fn is_stalled(&self) -> bool {
         let (now, polls) = (self.0.env.now(), self.0.env.polls());
         let mut seen = self.0.polls_seen.lock();
@@ -221,6 +237,7 @@ impl Lease {
         }
         let checking_since = Instant::from_nanos(self.0.checking_since_nanos.load(SeqCst));
         now - checking_since.min(seen.1) > MAX_STALL
+            || self.0.idle_commit_checks.load(SeqCst) >= MAX_COMMIT_STALL_CHECKS
     }
 }
 

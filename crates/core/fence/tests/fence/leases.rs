@@ -197,3 +197,41 @@ async fn the_time_that_a_host_waits_for_a_core_does_not_count_towards_a_deadlock
     let kept_s = began.elapsed().as_secs();
     assert!((15..40).contains(&kept_s), "the lease was kept for {kept_s} s");
 }
+
+/// A process whose threads for commits poll nothing.
+struct CommitsHang(TokioTimeRuntime);
+
+impl Runtime for CommitsHang {
+    fn now(&self) -> roost_types::Instant {
+        self.0.now()
+    }
+    fn sleep_until(&self, deadline: roost_types::Instant) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(deadline)
+    }
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task);
+    }
+    fn spawn_aside(&self, _: BoxFuture<'static, ()>) {}
+    fn offload(&self, _: Box<dyn FnOnce() + Send>) {}
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+    fn unix_time_ms(&self) -> u64 {
+        self.0.unix_time_ms()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_whose_commit_threads_hang_stops_keeping_its_lease_and_an_idle_one_does_not() {
+    let acquire = async |env: Env| {
+        let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())));
+        let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
+        fence.acquire_lease(host, address, DEFAULT_RIDE_OUT, || {}).await
+    };
+    let hung = acquire(Env::new(CommitsHang(TokioTimeRuntime::seeded(0)))).await;
+    let idle = acquire(Env::new(TokioTimeRuntime::seeded(0))).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(hung.is_live());
+    sleep(Duration::from_secs(25)).await;
+    assert!(!hung.is_live() && idle.is_live());
+}

@@ -57,6 +57,8 @@ struct State {
     slowness: Slowness,
     lease: Lease,
     load: Load,
+    /// Whether this host, or one that answers its calls, could take a machine.
+    group_has_slot: bool,
     /// When the observation that has yet to run was started, if there is one.
     observing_since: Option<Instant>,
     /// How long the last one waited to run.
@@ -73,6 +75,7 @@ impl RollCaller {
             slowness: Slowness::default(),
             lease,
             load: Load::default(),
+            group_has_slot: true,
             observing_since: None,
             delay: Duration::ZERO,
             reads: 0,
@@ -166,9 +169,14 @@ impl RollCaller {
         std::future::pending().await
     }
 
-    /// Answers a datagram, if it is one of the roll call's.
+    /// Answers a datagram, if it is one of the roll call's. A host to which no connection can be
+    /// made is out of reach though its datagrams arrive, so they are dropped.
     pub fn on_datagram(&self, datagram: &[u8]) {
         let Ok(message) = Message::decode(datagram) else { return };
+        let (Message::Call { from, .. } | Message::Answer { from, .. }) = message;
+        if self.network.is_heard_but_blocked(from) {
+            return;
+        }
         let mut state = self.state.lock();
         let pace = self.pace(&state);
         if let Some((to, answer)) = state.roll_call.receive(message, pace) {
@@ -222,7 +230,8 @@ impl RollCaller {
             Turn::Wait => {}
             Turn::Call { calls, group, is_news } => {
                 if is_news {
-                    state.lease.publish(group);
+                    // A host that resigned in favour of a full group would leave its machines with none.
+                    state.lease.publish(group.filter(|_| state.group_has_slot));
                 }
                 if state.reads == 0 {
                     for holder in state.cut_off.leases_to_read(&state.roll_call) {
@@ -264,6 +273,11 @@ impl RollCaller {
         };
         let mut state = self.state.lock();
         state.roll_call.set_roll(lease.incarnation().id, roll);
+        state.group_has_slot = may_have_slot(&summary)
+            || members.iter().any(|member| {
+                may_have_slot(&member.summary)
+                    && state.roll_call.reaches(member.incarnation.address)
+            });
         (state.lease, state.load, state.delay, state.observing_since) = (lease, load, delay, None);
     }
 
@@ -293,4 +307,9 @@ impl RollCaller {
             self.became_cut_off.notify_waiters();
         }
     }
+}
+
+/// A host that has not been heard from yet shows no slots at all.
+fn may_have_slot(summary: &Summary) -> bool {
+    summary.slots == 0 || !summary.draining && summary.machines < summary.slots
 }
