@@ -110,8 +110,14 @@ pub struct Env {
     formats: Arc<Formats>,
     /// Whether [`Env::spawn`] starts its tasks on the liveness thread.
     is_liveness: bool,
-    polls: Arc<AtomicU64>,
-    polls_aside: Arc<AtomicU64>,
+    polls: Arc<Polls>,
+}
+
+/// How often each kind of thread has polled a task.
+#[derive(Default)]
+struct Polls {
+    requests: AtomicU64,
+    aside: AtomicU64,
 }
 
 /// A deadline passed first.
@@ -125,8 +131,7 @@ impl Env {
         let first_tick = runtime.now();
         let formats = Arc::new(Formats::up_to(FleetFormat::NEWEST));
         let (runtime, scope) = (Arc::new(runtime), CancellationToken::new());
-        let (polls, polls_aside) = Default::default();
-        Self { runtime, scope, first_tick, formats, is_liveness: false, polls, polls_aside }
+        Self { runtime, scope, first_tick, formats, is_liveness: false, polls: Arc::default() }
     }
 
     /// The same, for a process that neither reads nor writes any format above `max`.
@@ -211,18 +216,30 @@ impl Env {
         if self.is_liveness {
             return self.runtime.spawn_liveness(task);
         }
-        self.runtime.spawn(counted(task, self.polls.clone()));
+        self.runtime.spawn(self.counted(task, |polls| &polls.requests));
     }
 
     /// How often the threads that serve requests have polled the tasks of any scope. It grows for
     /// as long as they get anything done, however long their queue is.
     pub fn polls(&self) -> u64 {
-        self.polls.load(Relaxed)
+        self.polls.requests.load(Relaxed)
     }
 
     /// The same for the threads of [`Env::spawn_aside`].
     pub fn polls_aside(&self) -> u64 {
-        self.polls_aside.load(Relaxed)
+        self.polls.aside.load(Relaxed)
+    }
+
+    fn counted(
+        &self,
+        mut task: BoxFuture<'static, ()>,
+        count: fn(&Polls) -> &AtomicU64,
+    ) -> BoxFuture<'static, ()> {
+        let polls = self.polls.clone();
+        Box::pin(std::future::poll_fn(move |context| {
+            count(&polls).fetch_add(1, Relaxed);
+            task.as_mut().poll(context)
+        }))
     }
 
     fn within_scope(
@@ -262,7 +279,7 @@ impl Env {
     pub fn spawn_aside(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
         let (task, handle) = futures::future::abortable(task);
         self.runtime
-            .spawn_aside(counted(self.within_scope(task.map(drop)), self.polls_aside.clone()));
+            .spawn_aside(self.counted(self.within_scope(task.map(drop)), |polls| &polls.aside));
         Task(handle)
     }
 
@@ -302,13 +319,6 @@ impl Env {
     pub const fn upholds(&self, _safeguard: Safeguard) -> bool {
         true
     }
-}
-
-fn counted(mut task: BoxFuture<'static, ()>, polls: Arc<AtomicU64>) -> BoxFuture<'static, ()> {
-    Box::pin(std::future::poll_fn(move |context| {
-        polls.fetch_add(1, Relaxed);
-        task.as_mut().poll(context)
-    }))
 }
 
 async fn output_of<T>(receiver: tokio::sync::oneshot::Receiver<T>) -> T {
