@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::net::UdpSocket;
 use std::sync::mpsc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use roost_types::Name;
 use roost_types::codec::Format;
@@ -30,7 +31,7 @@ pub fn await_refresh(socket: &UdpSocket) -> io::Result<Refresher> {
     reply(socket, LISTENING, 1);
     loop {
         if let Some(Request { number, call: Call::Refresh(refresh) }) = receive(socket) {
-            refresher.apply(refresh)?;
+            refresher.apply(refresh, set_clock)?;
             reply(socket, number, 1);
             return Ok(refresher);
         }
@@ -73,7 +74,9 @@ pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -
         loop {
             let Some(Request { number, call }) = receive(&socket) else { continue };
             match call {
-                Call::Refresh(it) => reply(&socket, number, refresher.apply(it).is_ok().into()),
+                Call::Refresh(it) => {
+ reply(&socket, number, refresher.apply(it, advance_clock).is_ok().into());
+}
                 Call::Sync => drop(syncs.try_send(number)),
                 Call::Service(command) => {
                     service.declare(command);
@@ -85,7 +88,8 @@ pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -
                 Call::Park { nonce } => {
                     let page = parking::open(nonce, &holders, &page_table).ok();
                     reply(&socket, number, page.unwrap_or(0));
-                    let _ = page.and_then(|_| parking::wait(nonce)).map(|it| refresher.apply(it));
+                    let refresh = page.and_then(|_| parking::wait(nonce));
+ let _ = refresh.map(|it| refresher.apply(it, set_clock));
                     parking::close();
                 }
             }
@@ -101,9 +105,9 @@ pub struct Refresher {
 
 impl Refresher {
     /// The seed comes first: the rest may block, and so let others run.
-    fn apply(&mut self, Refresh { unix_ns, seed, name }: Refresh) -> io::Result<()> {
+    fn apply(&mut self, Refresh { unix_ns, seed, name }: Refresh, change_clock: fn(u64) -> io::Result<()>) -> io::Result<()> {
         sys::reseed(&self.random, seed)?;
-        set_clock(unix_ns)?;
+        change_clock(unix_ns)?;
         // Renaming may need a lock that a task on another processor has.
         parking::release_processors();
         rename(&mut self.known_name, name)
@@ -115,10 +119,17 @@ fn reply(socket: &UdpSocket, number: u32, value: u64) {
     let _ = socket.send(&Reply { number, value }.encode());
 }
 
+/// This is for when no program has run since the host read its clock.
 fn set_clock(unix_ns: u64) -> io::Result<()> {
     const SECOND_NS: u64 = 1_000_000_000;
     let time = Timespec { tv_sec: (unix_ns / SECOND_NS) as _, tv_nsec: (unix_ns % SECOND_NS) as _ };
     Ok(rustix::time::clock_settime(ClockId::Realtime, time)?)
+}
+
+/// A datagram may have waited for any time while programs ran, so it never sets the clock back.
+fn advance_clock(unix_ns: u64) -> io::Result<()> {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+    Duration::from_nanos(unix_ns).checked_sub(now).map_or(Ok(()), sys::step_clock)
 }
 
 /// Only a new machine is renamed, so a name that its user has set survives a sleep.

@@ -8,6 +8,7 @@ use std::net::{Ipv4Addr, UdpSocket};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::{Gid, Pid, PidfdFlags, Signal, Uid, pidfd_open, pidfd_send_signal};
 use rustix::thread::{CpuSet, sched_setaffinity};
@@ -40,6 +41,19 @@ pub fn reseed(random: &File, seed: [u8; 32]) -> io::Result<()> {
     unsafe {
         ioctl(random, RNDADDENTROPY, &PoolInfo { entropy_bits: 256, bytes: 32, seed })?;
         ioctl(random, RNDRESEEDCRNG, &())
+    }
+}
+
+/// Moves the wall clock forward. Unlike setting it, this is right however long the caller stalls.
+pub fn step_clock(by: Duration) -> io::Result<()> {
+    // SAFETY: a `timex` is all numbers.
+    let mut change: libc::timex = unsafe { std::mem::zeroed() };
+    change.modes = libc::ADJ_SETOFFSET;
+    (change.time.tv_sec, change.time.tv_usec) = (by.as_secs() as _, by.subsec_micros().into());
+    // SAFETY: the pointer outlives the call.
+    match unsafe { libc::adjtimex(&raw mut change) } {
+        0.. => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

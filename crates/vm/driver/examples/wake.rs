@@ -104,6 +104,7 @@ impl Machine {
     async fn cycle(&mut self, requests: &[Vec<u8>]) -> Result<[Duration; 5]> {
         let launch = Launch {
             outbound: None,
+            clock: None,
             console: Default::default(),
             name: self.name.clone(),
             settings: Settings::default(),

@@ -59,6 +59,9 @@ pub trait Gate: Send + Sync + 'static {
     async fn cleared(&self) -> bool;
 }
 
+/// Tells the date, in milliseconds since 1970.
+pub type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
+
 /// All that a guest is started from.
 pub struct Launch {
     /// The machine's name.
@@ -78,6 +81,8 @@ pub struct Launch {
     pub outbound: Option<Arc<dyn Gate>>,
     /// Where what it prints goes.
     pub console: Console,
+    /// What its clock is set by, unless that is this computer's wall clock.
+    pub clock: Option<Clock>,
 }
 
 /// The memory of a host's computer, or of its control group if that has less.

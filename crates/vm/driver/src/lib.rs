@@ -5,12 +5,13 @@
 
 mod console;
 mod driver;
+pub mod oom;
 pub mod panics;
 mod probe;
 mod tuning;
 
 pub use console::Console;
 pub use driver::{
-    Disk, DiskError, Driver, Gate, Guest, GuestError, HostMemory, Io, Launch, Stream,
+    Clock, Disk, DiskError, Driver, Gate, Guest, GuestError, HostMemory, Io, Launch, Stream,
 };
 pub use probe::ProbeDriver;

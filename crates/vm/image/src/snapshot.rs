@@ -125,6 +125,7 @@ impl Builder {
             volume: None,
             resume,
             outbound: None,
+            clock: None,
             console: Default::default(),
         })
     }

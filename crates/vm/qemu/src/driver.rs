@@ -8,6 +8,7 @@
 
 use std::sync::{Arc, LazyLock, Weak};
 
+use anyhow::Context;
 use async_trait::async_trait;
 use futures::FutureExt;
 use roost_chunks::Space;
@@ -64,6 +65,9 @@ impl QemuDriver {
     /// Finds QEMU, or says why this host cannot run Linux guests. This blocks for some 30 ms.
     pub fn new(accel: Accel, policy: Arc<Policy>) -> anyhow::Result<Self> {
         let installed = Installed::find()?;
+        if accel == Accel::Kvm {
+            crate::sys::check_kvm().context("`--accel kvm` was given, but /dev/kvm is of no use")?;
+        }
         jail::self_test()?;
         let shared = Arc::new(Shared {
             installed,

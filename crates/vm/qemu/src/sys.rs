@@ -4,6 +4,7 @@
 
 use std::ffi::CString;
 use std::io;
+use std::os::fd::AsRawFd;
 
 use rustix::thread::UnshareFlags;
 
@@ -46,6 +47,17 @@ pub fn confine_signals() {
         let size = size_of_val(&ruleset);
         let rules = libc::syscall(libc::SYS_landlock_create_ruleset, ruleset.as_ptr(), size, 0);
         libc::syscall(libc::SYS_landlock_restrict_self, rules, 0);
+    }
+}
+
+/// Fails unless `/dev/kvm` can be opened, and answers as KVM does.
+pub fn check_kvm() -> io::Result<()> {
+    const GET_API_VERSION: libc::Ioctl = 0xae00;
+    let kvm = std::fs::File::options().read(true).write(true).open("/dev/kvm")?;
+    // SAFETY: the request takes no argument.
+    match unsafe { libc::ioctl(kvm.as_raw_fd(), GET_API_VERSION, 0) } {
+        0.. => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

@@ -94,7 +94,7 @@ impl ProbeDriver {
 #[async_trait]
 impl Driver for ProbeDriver {
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
-        let Launch { name, settings, memory, disk, volume, resume, outbound: _, console } = launch;
+        let Launch { name, settings, memory, disk, volume, resume, console, .. } = launch;
         if settings.image.as_str() != Settings::PROBE_IMAGE {
             return Err(GuestError::Unsupported(format!("no driver runs {}", settings.image)));
         }

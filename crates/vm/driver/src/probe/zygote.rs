@@ -213,5 +213,6 @@ fn start_zygote(socket: OwnedFd) -> io::Result<OwnedFd> {
         // Ctrl-C is for the host, which wants its guests alive until it has saved them.
         .process_group(0)
         .spawn()?;
+    crate::oom::kill_first(zygote.id())?;
     Ok(rustix::process::pidfd_open(Pid::from_child(&zygote), PidfdFlags::empty())?)
 }

@@ -132,6 +132,7 @@ impl Machine {
     pub fn launch(&self) -> Launch {
         Launch {
             outbound: None,
+            clock: None,
             console: Default::default(),
             name: self.name.clone(),
             settings: Settings::default(),

@@ -79,6 +79,7 @@ pub fn self_test() -> anyhow::Result<()> {
 fn run(mut arguments: Vec<String>) -> anyhow::Result<Infallible> {
     let host = process::getppid();
     sys::close_inherited();
+    roost_driver::oom::kill_first("self").context("cannot set oom_score_adj")?;
     let mut bind = |placeholder, fd: &dyn AsRawFd| {
         let number = fd.as_raw_fd().to_string();
         arguments.iter_mut().for_each(|it| *it = it.replace(placeholder, &number));

@@ -3,13 +3,13 @@
 use std::ffi::OsStr;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, KernelConfig,
-    LockOwner, Notifier, OpenFlags, ReplyAttr, ReplyData, ReplyEntry, ReplyOpen, ReplyWrite,
+    LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEntry, ReplyOpen, ReplyWrite,
     Request, Session, SessionACL, WriteFlags,
 };
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ use roost_types::PAGE_BYTES;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use super::apart::Notifier;
 use super::page_cache::PageCache;
 use super::pinning::Pinning;
 use crate::boot::Boot;
@@ -56,7 +57,7 @@ pub struct FuseFiles {
     /// Shared from the read of pages until they are stored. What was read before a capture must
     /// not be stored after a truncation, when no private copy would hide it.
     storing: tokio::sync::RwLock<()>,
-    notifier: OnceLock<Notifier>,
+    notifier: Notifier,
     stop: CancellationToken,
     runtime: Handle,
 }
@@ -80,7 +81,7 @@ impl FuseFiles {
             pinning: Pinning::default(),
             cache: Mutex::default(),
             storing: Default::default(),
-            notifier: OnceLock::new(),
+            notifier: Notifier::new(&fuse, MEMORY.0.0)?,
             stop,
             runtime: Handle::current(),
         });
@@ -88,10 +89,7 @@ impl FuseFiles {
         std::thread::Builder::new().name("roost-fuse".into()).spawn(move || {
             let server = Server(served.clone());
             let session = Session::from_fd(server, fuse, SessionACL::All, Default::default());
-            let outcome = session.and_then(|session| {
-                served.notifier.get_or_init(|| session.notifier());
-                session.run()
-            });
+            let outcome = session.and_then(Session::run);
             tracing::trace!(?outcome, "a guest's files are closed");
             served.stop.cancel();
         })?;
@@ -115,7 +113,6 @@ impl FuseFiles {
     }
 
     fn store(&self, runs: &[PageRun]) {
-        let Some(notifier) = self.notifier.get() else { return };
         let mut buffer = Vec::new();
         for group in runs.chunks(MAX_PARALLEL_READS).take_while(|_| !self.stop.is_cancelled()) {
             let _storing = self.storing.blocking_read();
@@ -124,14 +121,15 @@ impl FuseFiles {
             if !source.read_cached(group, &mut buffer) {
                 continue;
             }
-            let mut rest = &buffer[..];
+            let (mut rest, mut parts) = (&buffer[..], Vec::new());
             for run in group {
                 let pages;
                 (pages, rest) = rest.split_at(run.count as usize * PAGE_BYTES);
                 self.cache.lock().give(run.pages());
-                // What is not installed is read on demand.
-                let _ = notifier.store(MEMORY.0, run.first * PAGE_BYTES as u64, pages);
+                parts.push((run.first * PAGE_BYTES as u64, pages));
             }
+            // What is not installed is read on demand.
+            let _ = self.notifier.store(&parts);
         }
     }
 
@@ -147,29 +145,29 @@ impl FuseFiles {
 
     /// Takes every page but the `needed` ones out of the kernel's cache. This blocks.
     pub fn drop_all_but(&self, needed: &PageSet) {
-        let Some(notifier) = self.notifier.get() else { return };
         let dropped = {
             let cached = &mut self.cache.lock().cached;
             let dropped = cached.without(needed);
             *cached = cached.without(&dropped);
             dropped
         };
-        let bytes = |pages| pages as i64 * PAGE_BYTES as i64;
-        for run in dropped.runs() {
+        let bytes = |pages| pages * PAGE_BYTES as u64;
+        let runs = dropped.runs().into_iter();
+        let parts = Vec::from_iter(runs.map(|run| (bytes(run.start), bytes(run.end - run.start))));
+        if !parts.is_empty() {
             // A failure only leaves them there.
-            let _ = notifier.inval_inode(MEMORY.0, bytes(run.start), bytes(run.end - run.start));
+            let _ = self.notifier.invalidate(&parts);
         }
     }
 
     /// Has QEMU `truncate` the memory file, and gives that its size back. Every page is then read
     /// from the source again, so the guest must not have run since its capture.
     pub async fn empty(&self, truncate: impl Future<Output = io::Result<()>>) -> io::Result<()> {
-        let notifier = self.notifier.get().ok_or(io::ErrorKind::NotConnected)?;
         let _storing = self.storing.write().await;
         truncate.await?;
         *self.cache.lock() = PageCache::default();
         // Only a store of some bytes makes a file longer, so it has a spare page after the memory.
-        notifier.store(MEMORY.0, self.memory_pages * PAGE_BYTES as u64, &[0; PAGE_BYTES])
+        self.notifier.store(&[(self.memory_pages * PAGE_BYTES as u64, &[0; PAGE_BYTES])])
     }
 
     /// Installs pages in the emptied file, and returns those that could be had. This blocks.
@@ -278,6 +276,9 @@ impl fuser::Filesystem for Server {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // QEMU empties the state file as it opens it, and this makes that one request.
         let _ = config.add_capabilities(fuser::InitFlags::FUSE_ATOMIC_O_TRUNC);
+        // A read in the background would outlive QEMU, and keep its pages locked. If the host were
+        // killed before it had seen that read, a store of those pages would wait for ever.
+        config.remove_capabilities(fuser::InitFlags::FUSE_ASYNC_READ);
         // Memory is all zeros at a boot. Otherwise the kernel's reading ahead would make a guest
         // wait for pages that it has not asked for, and put them in its working set.
         if self.0.boot.lock().kernel.is_empty() {

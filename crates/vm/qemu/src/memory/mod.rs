@@ -7,6 +7,7 @@
 //! A process may be captured many times. `ledger` tells which of its copies have changed since the
 //! last time, and `residency` which pages it keeps while it is frozen.
 
+mod apart;
 mod fuse;
 mod ledger;
 mod page_cache;

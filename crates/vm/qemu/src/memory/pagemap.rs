@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use roost_chunks::{PageRun, PageSet, runs_of};
 use roost_types::PAGE_BYTES;
 
+use super::apart;
 use super::fuse::MEMORY;
 use crate::tuning::{BATCH_PAGES, PAGEMAP_BATCH, PAGEMAP_GAP, WAKE_TRANSLATION_BYTES};
 
@@ -69,6 +70,12 @@ impl Mapping {
 
     /// Reads the first eight bytes of a page. This blocks.
     pub fn first_word(&self, page: u64) -> io::Result<u64> {
+        let mut reads = [(self.address_of(page)?, [0; 8])];
+        apart::read_at(&self.contents, &mut reads).map(|()| u64::from_le_bytes(reads[0].1))
+    }
+
+    /// The same, but quicker, for a page that has been written and so is QEMU's own copy.
+    pub fn first_word_of_copy(&self, page: u64) -> io::Result<u64> {
         let mut word = [0; 8];
         self.contents.read_exact_at(&mut word, self.address_of(page)?)?;
         Ok(u64::from_le_bytes(word))
@@ -77,7 +84,7 @@ impl Mapping {
     /// Changes the start of a page, as if the guest had. This blocks.
     pub fn overwrite(&self, page: u64, bytes: &[u8]) -> io::Result<()> {
         assert!(bytes.len() <= PAGE_BYTES);
-        self.contents.write_all_at(bytes, self.address_of(page)?)
+        apart::write_at(&self.contents, bytes, self.address_of(page)?)
     }
 
     fn address_of(&self, page: u64) -> io::Result<u64> {
@@ -85,7 +92,7 @@ impl Mapping {
         address.ok_or_else(|| io::ErrorKind::InvalidInput.into())
     }
 
-    /// Reads pages, and shows them to `visit` a batch at a time. This blocks.
+    /// Reads QEMU's own copies of pages, and shows them to `visit` a batch at a time. This blocks.
     pub fn read(&self, pages: &[u64], mut visit: impl FnMut(&[u64], &[Page])) -> io::Result<()> {
         let mut buffer = vec![[0; PAGE_BYTES]; BATCH_PAGES as usize];
         for batch in pages.chunks(buffer.len()) {
@@ -104,7 +111,8 @@ impl Mapping {
     pub fn touch(&self, pages: &PageSet) -> io::Result<()> {
         let mut pages = Vec::from_iter(pages.iter());
         pages.dedup_by_key(|page| (self.address / PAGE_BYTES as u64 + *page) >> FAULT_AROUND_BITS);
-        pages.into_iter().try_for_each(|page| self.first_word(page).map(drop))
+        let reads = pages.into_iter().map(|page| Ok((self.address_of(page)?, [0; 8])));
+        apart::read_at(&self.contents, &mut reads.collect::<io::Result<Vec<_>>>()?)
     }
 
     /// Fails if what has been read may be wrong. A dying process's pages vanish one by one, but

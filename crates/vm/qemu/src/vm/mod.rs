@@ -3,6 +3,7 @@
 mod device_state;
 mod flushing;
 mod parking;
+mod refreshing;
 mod service;
 mod trimming;
 
@@ -10,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,15 +19,17 @@ use parking_lot::Mutex;
 use roost_chunks::prefetch::WorkingSet;
 use roost_chunks::{PageRun, Space};
 use roost_driver::{Guest, GuestError, Launch, Stream};
-use roost_init::protocol::{Call, PARKS, Refresh, mailbox};
+use roost_init::protocol::{Call, PARKS, mailbox};
 use roost_types::codec::Format;
-use roost_types::{Name, Platform};
+use roost_types::Platform;
 use serde_json::json;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{timeout, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::device_state::{DeviceState, ImageId, as_image};
 use self::parking::Mailbox;
+use self::refreshing::Refresher;
 use self::service::Declaration;
 use crate::boot::Boot;
 use crate::memory::Ledger;
@@ -36,7 +39,9 @@ use crate::tuning::{CLOCK_SLACK, IDLE_CONNECTION_LIMIT, INIT_CALL_TIMEOUT, RESUM
 
 pub struct Vm {
     qemu: Arc<Qemu>,
-    name: Name,
+    refresher: Refresher,
+    /// Sets the clock again after a slow refresh, until the guest is next stopped.
+    catching_up: Mutex<Option<AbortOnDropHandle<()>>>,
     default_port: u16,
     memory: Space,
     saved: DeviceState,
@@ -56,7 +61,8 @@ impl Vm {
         *qemu.files.source.lock() = Some(memory.clone());
         Self {
             qemu: Arc::new(qemu),
-            name: "localhost".parse().expect("it is a DNS label"),
+            refresher: Refresher { name: "localhost".parse().expect("it is a DNS label"), clock: None },
+ catching_up: Mutex::default(),
             default_port: 0,
             memory,
             service: Declaration::new(saved.service.clone()),
@@ -74,8 +80,8 @@ impl Vm {
         if let Some(gate) = launch.outbound {
             self.qemu.network.allow_outbound(policy.clone(), gate);
         }
-        (self.name, self.default_port, self.memory) =
-            (launch.name, launch.settings.port, launch.memory);
+        self.refresher = Refresher { name: launch.name, clock: launch.clock };
+        (self.default_port, self.memory) = (launch.settings.port, launch.memory);
         self.saved.image = None;
         self.report_crash();
         self
@@ -87,7 +93,7 @@ impl Vm {
             self.qemu.qmp.lock().await.run().await?;
             self.qemu.press_enter()?;
             self.qemu.network.listening().await;
-            refresh(&self.qemu, &self.name).await.map_err(io::Error::other)?;
+            self.refreshed(None, Instant::now()).await?;
             Ok(self.qemu.network.booted().await)
         };
         self.saved.parks = self.qemu.boot_step(deadline, booted).await? >= PARKS;
@@ -167,6 +173,7 @@ impl Vm {
 
     /// Stops the guest, and says where it waits if it is still `parked`.
     async fn stop(&self, parked: Option<(u64, u64)>) -> io::Result<Option<Mailbox>> {
+        self.catching_up.lock().take();
         self.qemu.qmp.lock().await.call("stop", json!({})).await?;
         let mapping = self.qemu.mapping.clone();
         let find = move || parked.and_then(|(page, nonce)| Mailbox::find(&mapping, page, nonce));
@@ -210,7 +217,7 @@ impl Vm {
     async fn run(&self, mailbox: Option<Mailbox>) -> io::Result<Instant> {
         let began = Instant::now();
         if let Some(mailbox) = mailbox {
-            mailbox.post(&self.qemu.mapping, &new_refresh(&self.name)).await?;
+            mailbox.post(&self.qemu.mapping, &self.refresher.now()).await?;
         }
         self.qemu.qmp.lock().await.run().await.map(|()| began)
     }
@@ -219,19 +226,18 @@ impl Vm {
     async fn refreshed(&self, mailbox: Option<Mailbox>, began: Instant) -> io::Result<()> {
         match mailbox {
             Some(mailbox) => mailbox.emptied(&self.qemu.mapping).await?,
-            None => refresh(&self.qemu, &self.name).await.map_err(io::Error::other)?,
+            None => self.refresher.call(&self.qemu).await.map_err(io::Error::other)?,
         }
         if began.elapsed() > CLOCK_SLACK {
-            let (qemu, name) = (self.qemu.clone(), self.name.clone());
-            tokio::spawn(async move { timeout(INIT_CALL_TIMEOUT, refresh(&qemu, &name)).await });
+            self.refresh_later();
         }
         Ok(())
     }
 
     /// Refreshes a guest whose init has been too slow, whenever that gets to run.
     fn refresh_later(&self) {
-        let (qemu, name) = (self.qemu.clone(), self.name.clone());
-        tokio::spawn(async move { refresh(&qemu, &name).await });
+        let task = tokio::spawn(self.refresher.clone().catch_up(self.qemu.clone()));
+        *self.catching_up.lock() = Some(AbortOnDropHandle::new(task));
     }
 
     /// Asks init to park. Returns its mailbox's physical page, and the nonce that should be there.
@@ -244,7 +250,7 @@ impl Vm {
     }
 
     fn report_crash(&self) {
-        let (lifecycle, machine) = (self.qemu.lifecycle.clone(), self.name.clone());
+        let (lifecycle, machine) = (self.qemu.lifecycle.clone(), self.refresher.name.clone());
         tokio::spawn(async move {
             lifecycle.gone.cancelled().await;
             let console = lifecycle.kill_and_diagnose().await;
@@ -256,22 +262,10 @@ impl Vm {
 
     /// Kills the guest after a failure of QMP, which happens only when it is beyond saving.
     fn lost(&self, error: io::Error) -> GuestError {
-        tracing::warn!(machine = %self.name, %error, "QEMU has failed");
+        tracing::warn!(machine = %self.refresher.name, %error, "QEMU has failed");
         self.qemu.lifecycle.stop.cancel();
         GuestError::Gone
     }
-}
-
-fn new_refresh(name: &Name) -> Refresh {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    Refresh { unix_ns: now.as_nanos() as u64, seed: rand::random(), name: name.clone() }
-}
-
-/// Refreshes a guest that is not parked, by a call to its init.
-async fn refresh(qemu: &Qemu, name: &Name) -> Result<(), GuestError> {
-    let call = || Call::Refresh(new_refresh(name));
-    let answered = qemu.lifecycle.stop.run_until_cancelled(qemu.network.call(call)).await;
-    answered.map(drop).ok_or(GuestError::Gone)
 }
 
 #[async_trait]

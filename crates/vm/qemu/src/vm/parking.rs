@@ -42,7 +42,7 @@ impl Mailbox {
         spawn_blocking(move || {
             let began = std::time::Instant::now();
             while !done.is_closed() {
-                match mapping.first_word(self.0) {
+                match mapping.first_word_of_copy(self.0) {
                     Ok(mailbox::POSTED) => {
                         std::thread::sleep(MAILBOX_POLL_INTERVAL + began.elapsed() / 32)
                     }

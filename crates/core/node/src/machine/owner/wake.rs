@@ -187,7 +187,9 @@ impl Owner<'_> {
         if resume.is_none() {
             console.note(format_args!("booting, in epoch {}", self.ownership.epoch()));
         }
+        let bucket = machines.host.parts.bucket.clone();
         let launch = Launch {
+            clock: Some(Arc::new(move || bucket.unix_time_ms())),
             console: console.clone(),
             name: self.context.name.clone(),
             settings: self.settings().with_shape(self.spaces.shape),

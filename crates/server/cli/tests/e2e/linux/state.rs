@@ -86,6 +86,53 @@ async fn a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards() 
     assert!(behind < 4.0, "its clock is {behind} s behind");
 }
 
+/// Returns how far a guest's clock fell, and how far behind it stayed, when its init read the time
+/// late. Before that the clock is `lag_s` behind.
+async fn after_a_late_reading(lag_s: &str) -> (f64, f64) {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "--idle-timeout-ms 0").await;
+    let hold = include_str!("hold_init.py");
+    let start =
+        "sudo python3 -c \"$0\" >/dev/null 2>&1 & until [ -e /tmp/held ]; do sleep 0.1; done";
+    succeeds(lab.cli("exec vole -- sh -c").args([start, hold])).await;
+    lab.client(0).checkpoint("vole").await.unwrap();
+    let watch = include_str!("late_reading.py");
+    let said = succeeds(lab.cli("exec vole -- sudo python3 -c").args([watch, lag_s])).await;
+    let (fell, behind) = said.trim().split_once(' ').unwrap();
+    (fell.parse().unwrap(), behind.parse().unwrap())
+}
+
+#[tokio::test]
+async fn a_guests_clock_is_not_set_back_by_a_reading_that_has_waited() {
+    let (fell, _) = after_a_late_reading("0").await;
+    assert!(fell < 4.0, "it went back by {fell} s");
+}
+
+#[tokio::test]
+async fn a_guests_clock_is_not_left_behind_by_a_reading_that_has_waited() {
+    let (_, behind) = after_a_late_reading("600").await;
+    assert!(behind < 4.0, "it is {behind} s behind");
+}
+
+#[tokio::test]
+async fn a_guests_time_is_the_buckets_and_not_its_hosts() {
+    let lab = Lab::with_linux(1).await;
+    let ahead = Duration::from_mins(10);
+    lab.tap.set(Mode::Ahead(ahead));
+    lab.create_linux("resumed", "--idle-timeout-ms 1000").await;
+    lab.create_linux("booted", "--memory-mib 192").await;
+    retried(async || lab.client(0).wake("booted").await).await;
+    let check = async |name| {
+        let before = UNIX_EPOCH.elapsed().unwrap() + ahead;
+        let time = Duration::from_secs(lab.sh(name, "date +%s").await.parse().unwrap());
+        assert!(time.abs_diff(before) < ahead / 10, "{name}: {time:?} at {before:?}");
+    };
+    check("booted").await;
+    check("resumed").await;
+    until("it pauses", async || is_paused(&lab, "resumed").await).await;
+    check("resumed").await;
+}
+
 #[tokio::test]
 async fn sqlite_on_a_volume_keeps_every_acknowledged_row_when_its_host_is_killed_and_wiped() {
     let lab = Lab::with_linux(3).await;

@@ -293,3 +293,95 @@ async fn a_guest_that_cannot_pause_is_refused_every_save_and_carries_on_or_is_re
     retried(async || client.wake("vole").await).await;
     assert_eq!(lab.sh("vole", "cat file; ls /dev/shm").await, "disk\nmore");
 }
+
+#[tokio::test]
+async fn a_host_that_is_told_to_use_kvm_and_has_none_says_so_and_is_given_no_linux_machine() {
+    let lab = Lab::start(0).await;
+    let script = "[ ! -e /dev/kvm ] || mount --bind /dev/null /dev/kvm && exec \"$@\"";
+    let prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
+    let bare = add_host(&lab, |host| {
+        host.prefix = prefix.map(String::from).into();
+        host.env.push(("ROOST_ACCEL".into(), "kvm".into()));
+    })
+    .await;
+    lab.add_base_image().await;
+    assert!(fails(&mut lab.cli("create vole --image base")).await.contains("no host can run"));
+    assert!(lab.log_tail(bare, 20).contains("/dev/kvm is of no use"));
+}
+
+#[tokio::test]
+async fn when_memory_runs_out_the_kernel_would_kill_any_guest_before_its_host() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "--idle-timeout-ms 0").await;
+    lab.sh("vole", "true").await;
+    lab.client(0).create(&sleepless("probe")).await.unwrap();
+    lab.client(0).count("probe").await.unwrap();
+    let host = lab.pid(0).unwrap();
+    let adjustment = |pid| std::fs::read_to_string(format!("/proc/{pid}/oom_score_adj"));
+    assert_eq!(adjustment(host).unwrap(), adjustment(std::process::id()).unwrap());
+    // A spare that is just being started may not have got so far.
+    until("every guest comes first", async || {
+        let guests = children(host);
+        guests.len() > 2 && guests.into_iter().flat_map(adjustment).all(|it| it == "1000\n")
+    })
+    .await;
+}
+
+/// What the threads of a process are waiting for in the kernel.
+fn waits(pid: u32) -> Vec<String> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.flat_map(|it| std::fs::read_to_string(it.path().join("wchan"))).collect()
+}
+
+/// Aborts a FUSE connection when it is dropped, so that a failed test leaves no process behind.
+struct Connection(std::path::PathBuf);
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let abort = r#"mount -t fusectl none /sys/fs/fuse/connections; echo 1 >"$0""#;
+        let mut unshare = std::process::Command::new("unshare");
+        let _ = unshare.args(["--mount", "sh", "-c", abort]).arg(&self.0).output();
+    }
+}
+
+impl Connection {
+    fn of(qemu: u32) -> Option<Self> {
+        let mounts = std::fs::read_to_string(format!("/proc/{qemu}/mountinfo")).ok()?;
+        let device = mounts.lines().find(|line| line.contains(" /machine "))?.split(' ').nth(2)?;
+        Some(Self(format!("/sys/fs/fuse/connections/{}/abort", device.strip_prefix("0:")?).into()))
+    }
+}
+
+#[tokio::test]
+async fn a_host_that_is_killed_while_it_waits_for_its_own_guests_page_exits() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "--memory-mib 320").await;
+    retried(async || lab.client(0).wake("vole").await).await;
+    retried(async || lab.client(0).suspend("vole").await).await;
+    lab.replace_every_host().await;
+    let host = lab.running()[0];
+    let (pid, client) = (lab.pid(host).unwrap(), lab.client(host));
+
+    // Reads are let through a few at a time, until one is for the page that the host writes.
+    let mut hold = lab.tap.hold_reads("machines/vole/");
+    let waits_for_itself = async {
+        loop {
+            hold.caught_one().await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            if waits(pid).iter().any(|it| it == "request_wait_answer") {
+                break;
+            }
+            std::mem::replace(&mut hold, lab.tap.hold_reads("machines/vole/")).release().await;
+        }
+    };
+    tokio::select! {
+        () = waits_for_itself => {}
+        _ = retried(async || client.wake("vole").await) => panic!("it never had to wait"),
+    }
+    let guests = qemus(&lab, host);
+    let _connections = Vec::from_iter(guests.iter().copied().flat_map(Connection::of));
+    processes::signal(pid, rustix::process::Signal::KILL);
+    let has_ended = |pid| !processes::is_alive(pid) && waits(pid).len() <= 1;
+    until("they have ended", async || has_ended(pid) && guests.iter().copied().all(has_ended))
+        .await;
+}
