@@ -164,6 +164,30 @@ pub enum DeviceState {
         /// Its length.
         bytes: u32,
     },
+    /// Like `Inline`, of a guest that was too hung to sync. Its memory may hold the only copy of
+    /// some files, so it must be resumed before that is dropped, or its disks are called whole.
+    UnsyncedInline(Bytes),
+    /// Like `Paged`, of such a guest.
+    UnsyncedPaged {
+        /// Its length.
+        bytes: u32,
+    },
+}
+
+impl DeviceState {
+    /// The same state, of a guest that has not synced.
+    pub fn unsynced(&self) -> Self {
+        match self.clone() {
+            Self::Inline(state) => Self::UnsyncedInline(state),
+            Self::Paged { bytes } => Self::UnsyncedPaged { bytes },
+            unsynced => unsynced,
+        }
+    }
+
+    /// Whether its guest has yet to sync.
+    pub fn is_unsynced(&self) -> bool {
+        matches!(self, Self::UnsyncedInline(_) | Self::UnsyncedPaged { .. })
+    }
 }
 
 /// A snapshot that is kept until it is deleted.

@@ -26,6 +26,8 @@ impl FleetFormat {
     pub const COMPRESSED_DATAGRAMS: Self = Self(2);
     /// From here on a log entry can say that its machine is to be woken by whoever takes it.
     pub const KEEPS_RUNNING: Self = Self(3);
+    /// From here on saved memory can say that it holds writes which its disks lack.
+    pub const UNSYNCED_MEMORY: Self = Self(3);
 
     /// The format after this one.
     pub const fn next(self) -> Self {

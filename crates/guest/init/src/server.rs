@@ -75,8 +75,8 @@ pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -
             let Some(Request { number, call }) = receive(&socket) else { continue };
             match call {
                 Call::Refresh(it) => {
- reply(&socket, number, refresher.apply(it, advance_clock).is_ok().into());
-}
+                    reply(&socket, number, refresher.apply(it, advance_clock).is_ok().into());
+                }
                 Call::Sync => drop(syncs.try_send(number)),
                 Call::Service(command) => {
                     service.declare(command);
@@ -89,7 +89,7 @@ pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -
                     let page = parking::open(nonce, &holders, &page_table).ok();
                     reply(&socket, number, page.unwrap_or(0));
                     let refresh = page.and_then(|_| parking::wait(nonce));
- let _ = refresh.map(|it| refresher.apply(it, set_clock));
+                    let _ = refresh.map(|it| refresher.apply(it, set_clock));
                     parking::close();
                 }
             }
@@ -105,7 +105,11 @@ pub struct Refresher {
 
 impl Refresher {
     /// The seed comes first: the rest may block, and so let others run.
-    fn apply(&mut self, Refresh { unix_ns, seed, name }: Refresh, change_clock: fn(u64) -> io::Result<()>) -> io::Result<()> {
+    fn apply(
+        &mut self,
+        Refresh { unix_ns, seed, name }: Refresh,
+        change_clock: fn(u64) -> io::Result<()>,
+    ) -> io::Result<()> {
         sys::reseed(&self.random, seed)?;
         change_clock(unix_ns)?;
         // Renaming may need a lock that a task on another processor has.

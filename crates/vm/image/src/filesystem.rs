@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use roost_init::{HOME, LOADER};
 use tokio::process::Command;
 
+use crate::attributes;
 use crate::tools::{Progress, run, tool};
 
 /// Under `fakeroot`, so that owners and modes reach the filesystem and not this computer.
@@ -53,7 +54,12 @@ pub async fn make(
     command.env("FAKEROOTDONTTRYCHOWN", "1").env("EXT2FS_NO_MTAB_OK", "1");
     command.stdin(Stdio::null()).kill_on_drop(true);
     command.args(["sh", "-c", UNPACK_AND_FORMAT, "sh", &format!("{size_mib}M")]);
-    run(&mut command, &step).await.with_context(unusable).map(|()| disk)
+    run(&mut command, &step).await.with_context(unusable)?;
+    let copying = tokio::task::spawn_blocking(move || attributes::copy(&workspace));
+    if let Some(warning) = copying.await?.with_context(unusable)? {
+        step.suspend(|| eprintln!("warning: {warning}"));
+    }
+    Ok(disk)
 }
 
 /// Copies this very program and `mke2fs`, with their libraries, so that they run in any image.

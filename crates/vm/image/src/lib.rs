@@ -3,6 +3,7 @@
 //! An image is a root disk and a snapshot of a machine that has booted from it. [`debian`] fetches
 //! packages, [`filesystem`] makes the disk, and [`snapshot`] boots it and puts both in the bucket.
 
+mod attributes;
 mod debian;
 mod filesystem;
 mod snapshot;

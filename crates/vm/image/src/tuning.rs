@@ -17,3 +17,8 @@ pub const WARM_UP_WAKES: usize = 2;
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many of a failed program's last lines are shown.
 pub const ERROR_LINES: usize = 3;
+
+/// The longest header of one member of an archive.
+pub const MAX_TAR_HEADER_BYTES: u64 = 16 << 20;
+/// How much the extended attributes of all an archive's files may take, with their paths.
+pub const MAX_ATTRIBUTE_BYTES: usize = 256 << 20;

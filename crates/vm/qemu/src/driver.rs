@@ -66,7 +66,8 @@ impl QemuDriver {
     pub fn new(accel: Accel, policy: Arc<Policy>) -> anyhow::Result<Self> {
         let installed = Installed::find()?;
         if accel == Accel::Kvm {
-            crate::sys::check_kvm().context("`--accel kvm` was given, but /dev/kvm is of no use")?;
+            crate::sys::check_kvm()
+                .context("`--accel kvm` was given, but /dev/kvm is of no use")?;
         }
         jail::self_test()?;
         let shared = Arc::new(Shared {

@@ -207,7 +207,7 @@ fn a_host_that_runs_out_of_memory_evicts_then_refuses_and_gets_no_new_machine() 
     scenario(hosts(2), async |world| {
         let name = &paused_machine(world, "m", None).await;
         let (host, _) = owner_and_others(world, name);
-        leave_available(world, &host, 1500);
+        leave_available(world, &host, 1100);
         world.executor.sleep(seconds(5)).await;
         assert_eq!(state(world, name).await, MachineState::Asleep);
         assert!(!populate(world, "new", 10, 0).await.iter().any(|it| is_on(world, it, &host)));
@@ -228,4 +228,25 @@ fn a_host_that_runs_out_of_memory_evicts_then_refuses_and_gets_no_new_machine() 
             (MachineState::Paused, Epoch(1))
         );
     });
+}
+
+#[test]
+fn a_host_with_no_memory_for_a_copy_of_a_guest_saves_it_in_steps() {
+    for ask in [Some(Ask::Suspend), Some(Ask::Checkpoint), None] {
+        scenario_times(3, hosts(1), async |world| {
+            let (name, idle_timeout_ms) = (&name("m"), if ask.is_some() { 0 } else { 1000 });
+            let settings = Settings { memory_mib: 2048, idle_timeout_ms, ..Settings::default() };
+            let create = Ask::Create { settings, is_named: true };
+            world.call(create.of(name)).await.expect("it is free");
+            count(world, name).await.expect("all is well");
+            leave_available(world, &owner_and_others(world, name).0, 1500);
+            world.guests()[0].fall_behind(5);
+            if let Some(ask) = &ask {
+                world.call(ask.clone().of(name)).await.expect("all is well");
+            }
+            assert!(world.until(seconds(10), || world.oracle().counted("captures") == 1).await);
+            assert!(world.oracle().counted("steps of staging") >= 5);
+            count(world, name).await.expect("all is well");
+        });
+    }
 }

@@ -1,10 +1,12 @@
 //! Guests that cache their writes: no save is acknowledged before they have synced, and one that is
 //! refused leaves them reachable.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use roost_driver::HostMemory;
 use roost_node::MachineState;
-use roost_sim::{Ask, BucketFault, Symptom, Trouble, Work, World, name};
+use roost_sim::{Ask, BucketFault, Host, Symptom, Trouble, Work, World, name};
 use roost_types::{Code, Epoch, Name, Settings};
 
 use crate::script::*;
@@ -249,4 +251,55 @@ fn known_bug_a_hung_guest_that_an_exiting_host_saved_is_asleep_without_a_sync() 
         let is_asleep = state(world, name).await == MachineState::Asleep;
         assert!(!is_asleep, "it is asleep with writes that are only in its memory");
     });
+}
+
+/// A machine whose guest seemed hung to a lone host that exited, and the next host. That has no
+/// memory for a guest, and so the machine is still asleep.
+async fn saved_without_a_sync(world: &World) -> (Name, Arc<Host>) {
+    let name = populate(world, "m", 1, 0).await.remove(0);
+    world.guests()[0].cache(Work::Disk, 1, FOR_EVER);
+    assert!(world.terminate(&owner_and_others(world, &name).0).await);
+    let taker = world.add_host();
+    let memory = HostMemory { total_bytes: 16 << 30, available_bytes: 0 };
+    world.memory.lock().insert(taker.address(), memory);
+    world.pass_ms(10_000).await;
+    (name, taker)
+}
+
+#[test]
+fn a_guest_that_was_saved_without_a_sync_is_resumed_before_any_save_or_reboot() {
+    for ask in saves().into_iter().chain([Ask::Reboot]) {
+        scenario_times(2, hosts(1), async |world| {
+            let _hung = world.trouble(Trouble::Guest);
+            let (name, taker) = &saved_without_a_sync(world).await;
+            let refused = world.call(ask.clone().of(name)).await;
+            assert_eq!(code(&refused), Some(Code::Overloaded), "{ask:?}");
+
+            world.memory.lock().remove(&taker.address());
+            world.pass_ms(2000).await;
+            world.call(ask.clone().of(name)).await.expect("its guest syncs now");
+            assert_eq!(world.oracle().counted("resumes"), 1, "{ask:?}");
+        });
+    }
+}
+
+#[test]
+fn no_request_is_answered_during_the_last_sync_before_a_restore_or_a_delete() {
+    for is_delete in [true, false] {
+        scenario_times(2, hosts(2), async |world| {
+            let (name, _slow) = (&create_with_volume(world).await, world.trouble(Trouble::Guest));
+            count(world, name).await.expect("all is well");
+            let checkpoint = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+            let id = checkpoint.checkpoint.expect("it has made one");
+            let guest = world.guests().remove(0);
+            guest.cache(Work::Volume, 1, seconds(3));
+            let ask = if is_delete { Ask::Delete } else { Ask::Restore(id) };
+            let (ended, ()) = futures::join!(world.call(ask.of(name)), async {
+                world.pass_ms(1000).await;
+                let _ = count(world, name).await;
+                assert!(!guest.is_alive(), "the guest that was syncing has answered");
+            });
+            ended.expect("no guest can refuse that");
+        });
+    }
 }

@@ -40,6 +40,7 @@ pub struct Parts {
 
 enum Command {
     Capture(oneshot::Sender<Result<Bytes, GuestError>>),
+    CopyAhead(usize, oneshot::Sender<Result<bool, GuestError>>),
     Resume,
 }
 
@@ -112,6 +113,15 @@ impl Supervisor {
                 (Command::Capture(reply), Some(captured)) => {
                     drop(reply.send(Ok(device_state(captured))))
                 }
+                (Command::CopyAhead(max_pages, reply), None) => {
+                    let copied = self.pager.copy_ahead(max_pages).await;
+                    // Its pages were read by process id, which is good only while it lives.
+                    if !self.process.is_alive() {
+                        return Err(Failure::Exited);
+                    }
+                    drop(reply.send(copied.map_err(GuestError::unavailable)));
+                }
+                (Command::CopyAhead(_, reply), Some(_)) => drop(reply.send(Ok(true))),
                 (Command::Resume, None) => {}
                 (Command::Resume, Some(captured)) => {
                     self.pager.mark_clean(captured)?;
@@ -137,6 +147,9 @@ impl Supervisor {
                 biased;
                 Some(command) = queue.recv() => match command {
                     Command::Capture(newer) => reply = Some(newer),
+                    Command::CopyAhead(_, refused) => {
+                        drop(refused.send(Err(GuestError::unavailable("it is being paused"))))
+                    }
                     Command::Resume => reply = None,
                 },
                 paused = &mut pausing => break paused?,
@@ -195,6 +208,13 @@ impl Guest for ProbeGuest {
         let (reply, captured) = oneshot::channel();
         self.commands.send(Command::Capture(reply)).await.map_err(|_| GuestError::Gone)?;
         captured.await.map_err(|_| GuestError::Gone)?
+    }
+
+    async fn copy_ahead(&self, max_pages: usize) -> Result<bool, GuestError> {
+        let (reply, copied) = oneshot::channel();
+        let sent = self.commands.send(Command::CopyAhead(max_pages, reply)).await;
+        sent.map_err(|_| GuestError::Gone)?;
+        copied.await.map_err(|_| GuestError::Gone)?
     }
 
     async fn resume(&self) -> Result<(), GuestError> {

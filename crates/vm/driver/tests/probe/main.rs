@@ -56,6 +56,7 @@ fn main() -> ExitCode {
         life::what_cannot_be_run_is_refused,
         memory::a_bucket_outage_stalls_a_guest_and_no_more,
         memory::a_capture_holds_exactly_the_written_pages,
+        memory::a_capture_leaves_out_what_was_copied_ahead_and_not_written_since,
         memory::a_cold_sweep_is_fetched_in_few_reads,
         memory::a_fork_inherits_memory_but_not_the_name,
         memory::a_herd_of_wakes_all_find_their_pages,

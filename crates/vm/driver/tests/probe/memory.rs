@@ -216,3 +216,25 @@ pub async fn a_herd_of_wakes_all_find_their_pages() {
         guest.kill().await;
     }
 }
+
+pub async fn a_capture_leaves_out_what_was_copied_ahead_and_not_written_since() {
+    let mut machine = Machine::new(4096).await;
+    // The second time the pages are copies of those that were prefetched.
+    for seed in [1, 3, 5] {
+        let (guest, mut client) = machine.wake().await;
+        client.work(vec![], vec![write(100, 1000, seed)]).await;
+        for _ in 0..3 {
+            assert_eq!(guest.copy_ahead(300).await, Ok(false));
+            assert_eq!(machine.commit().await, 300);
+        }
+        assert_eq!(guest.copy_ahead(300).await, Ok(true));
+        client.work(vec![], vec![write(200, 10, seed + 1)]).await;
+        assert_eq!(machine.sleep(guest).await, 101 + 10 + 1, "the rest, and those written again");
+
+        let (guest, mut client) = machine.wake().await;
+        let sum = |page| page_sum(seed + u64::from((200..210).contains(&page)), page);
+        let digest = client.work(vec![read(100, 1000)], vec![]).await.digest;
+        assert_eq!(digest, Some(digest_hex((100..1100).map(sum))));
+        machine.sleep(guest).await;
+    }
+}

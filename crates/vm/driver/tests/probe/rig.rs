@@ -152,6 +152,11 @@ impl Machine {
     /// Captures and commits, and says how many pages the capture changed.
     pub async fn save(&mut self, guest: &dyn Guest) -> usize {
         self.resume = Some(guest.capture().await.expect("a capture"));
+        self.commit().await
+    }
+
+    /// Says how many pages it has committed.
+    pub async fn commit(&mut self) -> usize {
         let changed = self.memory.unsaved_pages();
         self.commits += 1;
         let (log, position) =

@@ -20,8 +20,8 @@ use roost_chunks::prefetch::WorkingSet;
 use roost_chunks::{PageRun, Space};
 use roost_driver::{Guest, GuestError, Launch, Stream};
 use roost_init::protocol::{Call, PARKS, mailbox};
-use roost_types::codec::Format;
 use roost_types::Platform;
+use roost_types::codec::Format;
 use serde_json::json;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{timeout, timeout_at};
@@ -61,8 +61,11 @@ impl Vm {
         *qemu.files.source.lock() = Some(memory.clone());
         Self {
             qemu: Arc::new(qemu),
-            refresher: Refresher { name: "localhost".parse().expect("it is a DNS label"), clock: None },
- catching_up: Mutex::default(),
+            refresher: Refresher {
+                name: "localhost".parse().expect("it is a DNS label"),
+                clock: None,
+            },
+            catching_up: Mutex::default(),
             default_port: 0,
             memory,
             service: Declaration::new(saved.service.clone()),

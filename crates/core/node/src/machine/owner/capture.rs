@@ -10,7 +10,7 @@ use bytes::Bytes;
 use roost_driver::GuestError;
 use roost_fence::record::Resume;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Instant};
+use roost_types::{Code, FleetFormat, Instant};
 use tokio::sync::OwnedMutexGuard;
 
 use super::roll_back::Loss;
@@ -51,7 +51,8 @@ impl Owner<'_> {
     ) -> Result<bool, Uncaptured> {
         self.drop_paused_guest().await;
         let Guest::Running { gate, .. } = &self.guest else { return Ok(false) };
-        let mut synced = self.sync(gate, purpose, by).await?;
+        let room = self.make_room(gate, purpose, by).await?;
+        let mut synced = self.sync(gate, purpose, room.by).await?;
         self.stop_running(&mut synced, false).await.map(|()| synced.is_hung)
     }
 
@@ -68,6 +69,9 @@ impl Owner<'_> {
         let (mut capture, _pause) = captured.inspect_err(|_| gate.reopen())?;
         gate.close(NETWORK_DELAY).await;
         capture.is_sleep = true;
+        if synced.is_hung && machines.env.formats().current() >= FleetFormat::UNSYNCED_MEMORY {
+            capture.resume.devices = capture.resume.devices.unsynced();
+        }
         self.history.note_sleep(machines.env.now());
         if !(is_kept && self.freeze(&gate, &capture.resume).await) {
             self.guest = Guest::Gone(Some(capture.resume.clone()));
@@ -126,7 +130,8 @@ impl Owner<'_> {
         };
         let gate = gate.clone();
         let captured = async {
-            let synced = self.sync_for_call(&gate, call, by).await?;
+            let room = self.make_room(&gate, SyncFor::Save, by).await?;
+            let synced = self.sync_for_call(&gate, call, room.by).await?;
             let pause = self.begin_pause(&gate, synced.by).await?;
             Ok((self.capture(&gate, pause, synced.by, Purpose::Save).await?, synced.began))
         };

@@ -25,6 +25,9 @@ impl Owner<'_> {
         envelope: Envelope,
         reply: Reply<Report>,
     ) -> Step {
+        if let Err(refusal) = self.wake_to_sync(&command, &envelope).await {
+            return answer(reply, Err(refusal));
+        }
         if let Err(refusal) = self.accept(&command, &envelope).await {
             return answer(reply, Err(refusal));
         }

@@ -4,6 +4,7 @@ mod capture;
 mod execute;
 mod flush;
 mod flush_schedule;
+mod make_room;
 mod offer;
 mod pause;
 mod reclaim;

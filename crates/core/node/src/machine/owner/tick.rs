@@ -67,7 +67,8 @@ impl Owner<'_> {
         let mut idle_at = None;
         let slept = async {
             let by = env.now() + IDLE_PAUSE_TIMEOUT;
-            let mut synced = self.sync(&gate, SyncFor::Idleness, by).await?;
+            let room = self.make_room(&gate, SyncFor::Idleness, by).await?;
+            let mut synced = self.sync(&gate, SyncFor::Idleness, room.by).await?;
             idle_at = gate.close_if_idle(timeout, synced.began).err();
             if idle_at.is_none() {
                 synced.by = env.now() + IDLE_PAUSE_TIMEOUT;

@@ -73,7 +73,9 @@ impl Owner<'_> {
         self.context.status.is_starting.store(true, SeqCst);
         let loan = Loan::new();
         let starting = self.start_when_admitted(resume.as_ref(), &loan);
-        let started = self.unless_preempted(Priority::Ordinary, starting).await;
+        // A reboot needs a guest that owes a sync, and would only start it again.
+        let priority = if self.owes_a_sync() { Priority::Reboot } else { Priority::Ordinary };
+        let started = self.unless_preempted(priority, starting).await;
         let was_preempted = started.is_err();
         let started = started.flatten();
         if !matches!(started, Ok(Some(_))) {

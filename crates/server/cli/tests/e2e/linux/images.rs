@@ -173,3 +173,40 @@ async fn a_file_that_not_even_its_owner_may_read_keeps_its_contents_and_its_mode
     succeeds(&mut lab.cli("create vole --image odd")).await;
     assert_eq!(lab.sh("vole", "/bin/stat -c '%u %a %s' /shadow").await, "0 0 7");
 }
+
+/// The capabilities are `CAP_DAC_OVERRIDE` and `CAP_FOWNER`, whose bits make a newline.
+const ADD_ATTRIBUTES: &str = r#"
+import io, struct, tarfile
+text = lambda *it: struct.pack(*it).decode("utf-8", "surrogateescape")
+acl = text("<I" + 5 * "HHi", 2, 1, 6, -1, 2, 4, 1000, 4, 0, -1, 16, 4, -1, 32, 0, -1)
+cat, capable = open("/bin/cat", "rb").read(), text("<5I", 0x2000001, 0xA, 0, 0, 0)
+with tarfile.open("root.tar", "a", format=tarfile.PAX_FORMAT) as tar:
+    for name, mode, data, headers in [
+        ("secret", 0o600, b"secret", {"SCHILY.acl.access": "user:someone:r--"}),
+        ("shared", 0o640, b"shared", {"SCHILY.xattr.system.posix_acl_access": acl}),
+        ('a "' + 100 * "c", 0o755, cat, {"SCHILY.xattr.security.capability": capable}),
+        ("replaced", 0o755, cat, {"SCHILY.xattr.security.capability": capable}),
+        ("./replaced", 0o755, cat, {}),
+    ]:
+        member = tarfile.TarInfo(name)
+        member.mode, member.size, member.pax_headers = mode, len(data), headers
+        tar.addfile(member, io.BytesIO(data))
+"#;
+
+#[tokio::test]
+async fn an_import_keeps_capabilities_and_other_attributes_or_says_which_it_cannot() {
+    let lab = Lab::with_linux(1).await;
+    make_tar(&lab, "cp --parents /bin/cat .").await;
+    let mut shell = tokio::process::Command::new("sh");
+    let add = ["-c", "python3 -c \"$0\" && gzip root.tar", ADD_ATTRIBUTES];
+    succeeds(shell.args(add).current_dir(lab.dir())).await;
+    let mut import = lab.image_command("import odd root.tar.gz --memory-mib 128 --disk-mib 200");
+    let output = import.output().await.unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{said}");
+
+    succeeds(&mut lab.cli("create vole --image odd")).await;
+    let read = "/a\\ * /secret; /bin/cat /shared; /replaced /secret 2>/dev/null || echo refused";
+    assert_eq!(lab.sh("vole", read).await, "secretsharedrefused");
+    assert!(said.contains("left out, such as SCHILY.acl.access of /secret"), "{said}");
+}

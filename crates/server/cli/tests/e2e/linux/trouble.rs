@@ -319,12 +319,13 @@ async fn when_memory_runs_out_the_kernel_would_kill_any_guest_before_its_host() 
     let host = lab.pid(0).unwrap();
     let adjustment = |pid| std::fs::read_to_string(format!("/proc/{pid}/oom_score_adj"));
     assert_eq!(adjustment(host).unwrap(), adjustment(std::process::id()).unwrap());
-    // A spare that is just being started may not have got so far.
-    until("every guest comes first", async || {
-        let guests = children(host);
-        guests.len() > 2 && guests.into_iter().flat_map(adjustment).all(|it| it == "1000\n")
-    })
-    .await;
+    let name = |pid| std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
+    let probes =
+        Vec::from_iter(children(host).into_iter().filter(|&it| name(it) == "roost-probe\n"));
+    for guests in [probes, qemus(&lab, 0)] {
+        let found = Vec::from_iter(guests.into_iter().flat_map(adjustment));
+        assert!(!found.is_empty() && found.iter().all(|it| it == "1000\n"), "{found:?}");
+    }
 }
 
 /// What the threads of a process are waiting for in the kernel.

@@ -16,7 +16,7 @@ use roost_types::PAGE_BYTES;
 use super::buffers::{Buffer, Buffers};
 use super::parallel;
 use super::prefetch::Prefetch;
-use super::userfaultfd::{Fault, GuestMemory};
+use super::userfaultfd::{Fault, GuestMemory, Usage};
 use crate::probe::failure::Failure;
 use crate::tuning::{BATCH_PAGES, FAULT_AROUND_PAGES, FAULT_BURST_GAP, SCAN_GAP_PAGES};
 
@@ -30,6 +30,8 @@ struct PageState {
     given: PageSet,
     /// The pages that it is known to have used, beyond those that its page tables now show.
     used: PageSet,
+    /// Pages that were written and count as unwritten, because [`Pager::copy_ahead`] did not finish.
+    uncopied: PageSet,
     /// The pages that it was given for its last fault.
     window: Range<u64>,
 }
@@ -134,10 +136,44 @@ impl Pager {
     /// Writes a paused guest's changed pages, and its next working set, to its space. They go on
     /// counting as changed until [`Pager::mark_clean`], so this may be dropped or repeated.
     pub async fn save(&self) -> io::Result<Captured> {
-        let spans = self.state.lock().given.spans(SCAN_GAP_PAGES);
-        let usage = self.memory.usage(&spans)?;
+        let usage = self.usage()?;
+        self.copy(&usage.written).await?;
+
+        let mut state = self.state.lock();
+        state.used.add(&usage.used);
+        state.uncopied = PageSet::default();
+        let (runs, history) =
+            self.prefetch.working_set.learn(&state.used, self.space.pages()).save();
+        self.space.set_working_set(runs);
+        Ok(Captured { written: usage.written, history })
+    }
+
+    /// See [`Guest::copy_ahead`](crate::Guest::copy_ahead).
+    pub async fn copy_ahead(&self, max_pages: usize) -> io::Result<bool> {
+        let written = self.usage()?.written;
+        if written.len() <= max_pages {
+            return Ok(true);
+        }
+        let pages = PageSet::from_iter(written.iter().take(max_pages));
+        self.state.lock().used.add(&pages);
+        self.state.lock().uncopied.add(&pages);
+        // This comes first, so that a page which is written during its copy counts as changed.
+        pages.runs().iter().try_for_each(|run| self.memory.protect(run))?;
+        self.copy(&pages).await?;
+        self.state.lock().uncopied.subtract(&pages);
+        Ok(false)
+    }
+
+    fn usage(&self) -> io::Result<Usage> {
+        let state = self.state.lock();
+        let mut usage = self.memory.usage(&state.given.spans(SCAN_GAP_PAGES))?;
+        usage.written.add(&state.uncopied);
+        Ok(usage)
+    }
+
+    async fn copy(&self, pages: &PageSet) -> io::Result<()> {
         let mut buffer = self.buffers.lend();
-        let mut pages = usage.written.runs().into_iter().flatten().peekable();
+        let mut pages = pages.runs().into_iter().flatten().peekable();
         while pages.peek().is_some() {
             let runs = runs_of(pages.by_ref().take(BATCH_PAGES));
             let count = runs.iter().map(|run| run.count as usize).sum();
@@ -153,13 +189,7 @@ impl Pager {
                 tokio::task::yield_now().await;
             }
         }
-
-        let mut state = self.state.lock();
-        usage.used.runs().into_iter().for_each(|run| state.used.insert(run));
-        let (runs, history) =
-            self.prefetch.working_set.learn(&state.used, self.space.pages()).save();
-        self.space.set_working_set(runs);
-        Ok(Captured { written: usage.written, history })
+        Ok(())
     }
 
     /// The size of the pages that the guest has been given.

@@ -1,0 +1,85 @@
+//! Saving a guest on a host that has no memory for a copy of it.
+//!
+//! A capture copies all that the guest has changed into the host's own memory, where it stays until
+//! it is uploaded. If that would not fit, the kernel would kill a guest. So the pages are first
+//! staged, as many at a time as do fit, while the guest runs on.
+
+use std::sync::Arc;
+
+use roost_driver::GuestError;
+use roost_types::{Instant, PAGE_BYTES};
+
+use super::Owner;
+use super::capture::Uncaptured;
+use super::sync::SyncFor;
+use crate::calls::Priority;
+use crate::machine::gate::RequestGate;
+use crate::machine::log_writer::{Contents, Edit};
+use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, MEMORY_STEP_PAGES, SYNC_CHECK_INTERVAL};
+
+/// Keep it until the guest has been captured.
+pub(super) struct Room {
+    /// When the guest must have paused. Each pack that is uploaded puts that off.
+    pub by: Instant,
+    /// See [`MachineStatus::long_syncs`](crate::machine::status::MachineStatus::long_syncs).
+    _long_sync: Option<Arc<()>>,
+}
+
+impl Owner<'_> {
+    /// Returns once a capture would fit, or the guest has shown that it changes memory too fast.
+    pub(super) async fn make_room(
+        &self,
+        gate: &RequestGate,
+        purpose: SyncFor,
+        by: Instant,
+    ) -> Result<Room, Uncaptured> {
+        let (mut room, memory) = (Room { by, _long_sync: None }, &self.spaces.memory);
+        let mut pages_left = 2 * memory.pages() as usize;
+        let staging = async {
+            while let Some(pages) = self.pages_that_fit().filter(|_| pages_left > 0) {
+                pages_left = pages_left.saturating_sub(pages);
+                let unsaved = memory.unsaved_pages();
+                match gate.guest.copy_ahead(pages.saturating_sub(unsaved)).await {
+                    Ok(false) => {}
+                    Err(GuestError::Gone) => return Err(Uncaptured::Crashed),
+                    Ok(true) | Err(_) => break,
+                }
+                if !self.context.status.commits.has_urgent_pages() {
+                    self.log_writer.submit(Contents::Staged(memory.freeze()), Edit::None, None);
+                }
+                self.await_upload(&mut room, purpose).await?;
+            }
+            Ok(())
+        };
+        let staged = self.unless_preempted(Priority::Ordinary, self.while_flushing(staging)).await;
+        staged.map_err(Uncaptured::Refused)?.map(|()| room)
+    }
+
+    /// How many pages a capture may copy, unless the guest's whole memory would fit. Half of what
+    /// is available is left for the other guests.
+    fn pages_that_fit(&self) -> Option<usize> {
+        let available = self.context.machines.host.parts.driver.memory()?.available_bytes;
+        let pages = (available as usize / PAGE_BYTES / 2).max(MEMORY_STEP_PAGES);
+        ((pages as u64) < self.spaces.memory.pages()).then_some(pages)
+    }
+
+    async fn await_upload(&self, room: &mut Room, purpose: SyncFor) -> Result<(), Uncaptured> {
+        let (env, chunks) = (&self.context.machines.env, &self.ownership.chunks);
+        loop {
+            let packs = chunks.packs_uploaded();
+            env.sleep(SYNC_CHECK_INTERVAL).await;
+            if chunks.packs_uploaded() != packs {
+                room.by = room.by.max(env.now() + IDLE_PAUSE_TIMEOUT);
+                room._long_sync = Some(self.context.status.long_syncs.clone());
+            }
+            let gives_way = purpose == SyncFor::Idleness && !self.context.mailbox.is_empty();
+            if gives_way || env.now() + SYNC_CHECK_INTERVAL > room.by {
+                let why = "its host has no memory for a copy of it, and is waiting for the bucket";
+                return Err(Uncaptured::Refused(self.not_saved(why)));
+            }
+            if !self.context.status.commits.has_urgent_pages() {
+                return Ok(());
+            }
+        }
+    }
+}
