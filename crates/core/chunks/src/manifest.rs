@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roost_types::{LogName, PAGE_BYTES, Position};
+use roost_types::{Kind, LogName, PAGE_BYTES, Position};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::frames::Frames;
@@ -34,7 +34,13 @@ impl Manifest {
         bytes_of(self.0.packs.values().map(Pack::live))
     }
 
-    /// How much of that lies in the packs of `log`, and so is not shared with an ancestor.
+    /// How much of that is no longer its image's.
+    pub fn written_bytes(&self) -> u64 {
+        let packs = self.0.packs.values().filter(|pack| pack.id.log.kind != Kind::Image);
+        bytes_of(packs.map(Pack::live))
+    }
+
+    /// How much of it lies in the packs of `log`, and so is not shared with an ancestor.
     pub fn live_bytes_in(&self, log: &LogName) -> u64 {
         bytes_of(self.0.packs.values().filter(|pack| pack.id.log == *log).map(Pack::live))
     }

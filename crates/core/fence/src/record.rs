@@ -473,6 +473,11 @@ impl Snapshot {
             .flat_map(Manifest::packs)
     }
 
+    /// The most recent of its memory, which may be of no one moment.
+    pub fn latest_memory(&self) -> &Manifest {
+        if self.staged == Manifest::default() { &self.memory } else { &self.staged }
+    }
+
     /// As much of it as a new guest could use.
     pub fn usable(&self) -> Self {
         match self.resume {

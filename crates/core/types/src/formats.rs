@@ -28,6 +28,8 @@ impl FleetFormat {
     pub const KEEPS_RUNNING: Self = Self(3);
     /// From here on saved memory can say that it holds writes which its disks lack.
     pub const UNSYNCED_MEMORY: Self = Self(3);
+    /// From here on a host can be asked to fetch a machine's memory ahead of a move.
+    pub const FETCH_AHEAD: Self = Self(3);
 
     /// The format after this one.
     pub const fn next(self) -> Self {

@@ -1,7 +1,7 @@
 //! What cannot be served soon is refused at once, and what can is held.
 
 use futures::future::join_all;
-use roost_sim::Setup;
+use roost_sim::{Ask, Setup, Trouble, Work};
 use roost_types::Code;
 
 use crate::script::*;
@@ -67,5 +67,32 @@ fn when_half_of_the_hosts_die_requests_for_their_machines_are_held_and_served() 
         doomed.iter().for_each(|host| _ = world.kill(host));
         let outcomes = traffic(world, living, &theirs, seconds(5)).await;
         assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    });
+}
+
+/// Emulated boots may need more CPU than a host has in the time that `failover` allows.
+#[test]
+fn requests_are_refused_in_time_while_a_failover_waits_for_a_slow_boot() {
+    scenario(hosts(2), async |world| {
+        let name = &create_with_volume(world).await;
+        world.call(Ask::Request(Work::Volume).of(name)).await.expect("all is well");
+        let ((owner, others), _slow) =
+            (owner_and_others(world, name), world.trouble(Trouble::Guest));
+        *world.next_start_lingers.lock() = Some(Work::Read);
+        *world.start_lingers_for.lock() = seconds(22);
+        world.kill(&owner);
+        let mut refusals = 0;
+        loop {
+            let asked = world.now();
+            let outcome = count_at(world, &others[0], name).await;
+            assert!(is_served_or_retryable(&outcome) && world.now() - asked <= seconds(10));
+            if outcome.is_ok() {
+                break;
+            }
+            refusals += 1;
+            assert!(refusals < 100, "it never answers");
+        }
+        assert!(refusals >= 2);
+        assert_eq!(world.oracle().counted("boots"), 2, "no refusal began its boot again");
     });
 }

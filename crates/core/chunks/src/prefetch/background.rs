@@ -150,6 +150,18 @@ impl Background {
     }
 }
 
+impl Chunks {
+    /// Brings all of a space into the cache but what is still its image's, if there is room. What
+    /// is there already is not read again.
+    pub async fn prefetch_written(&self, manifest: &Manifest) -> Result<(), ReadError> {
+        let (unused, probationary) = self.0.cache.room_in_chunks();
+        if manifest.written_bytes() / PAGE_BYTES as u64 <= unused.max(probationary) {
+            run(self, manifest, Target::Space(Coverage::Written, PageSet::default())).await?;
+        }
+        Ok(())
+    }
+}
+
 enum Target {
     Pages(Vec<u64>),
     /// The packs that hold the given pages go first.

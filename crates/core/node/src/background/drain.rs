@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use roost_fence::record::Record;
 use roost_gossip::Member;
-use roost_types::Name;
 use roost_types::tuning::{REQUEST_DEADLINE, TICK};
+use roost_types::{Instant, Name};
 
 use crate::calls::{Answer, Call, Command, RouteError};
 use crate::handler::call_on;
@@ -50,6 +50,9 @@ pub(super) async fn hand_over(
     taker: &Member,
     even_if_awake: bool,
 ) {
+    if let Some(until) = local.machines.fetch_ahead_until(name).filter(|_| even_if_awake) {
+        await_fetch(local, name, taker, until).await;
+    }
     let deadline = local.env.now() + REQUEST_DEADLINE;
     let command = Command::Take { from: Some(local.lease.incarnation().clone()), even_if_awake };
     match call_on(local, &taker.incarnation, Call::command(name, command), deadline).await {
@@ -58,5 +61,17 @@ pub(super) async fn hand_over(
             local.detector.suspect(taker.incarnation.id)
         }
         outcome => tracing::debug!(machine = %name, ?outcome, "cannot hand over"),
+    }
+}
+
+/// Waits `until` then at most for `taker` to have the machine's memory. Its guest serves meanwhile.
+async fn await_fetch(local: &Arc<LocalIncarnation>, name: &Name, taker: &Member, until: Instant) {
+    while local.env.now() + REQUEST_DEADLINE / 10 < until && local.machines.owns(name) {
+        let deadline = until.min(local.env.now() + REQUEST_DEADLINE);
+        let call = Call::FetchAhead { name: name.clone() };
+        if !matches!(call_on(local, &taker.incarnation, call, deadline).await, Ok(Answer::Working))
+        {
+            break;
+        }
     }
 }

@@ -35,6 +35,8 @@ pub(crate) enum Call {
     Vacancy,
     /// Asks the home of a shared pack for some of its bytes.
     ReadPack(PackRead),
+    /// Has a host that is about to be offered a machine bring its saved memory into its cache.
+    FetchAhead { name: Name },
 }
 
 /// Tells one attempt at a client's call from the others.

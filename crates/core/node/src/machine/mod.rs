@@ -14,6 +14,7 @@ mod context;
 mod create;
 mod disks;
 mod dispatch;
+mod fetch_ahead;
 mod gate;
 mod log_writer;
 mod mailbox;

@@ -47,6 +47,8 @@ pub(crate) struct Machines {
     pub(super) linux_starts: Arc<WakeQueue>,
     pub(super) guest_memory: GuestMemory,
     commits: HostCommits,
+    /// When this host's moves began to wait for their takers to fetch ahead.
+    pub(super) fetching_ahead_since: Mutex<Option<Instant>>,
     /// Tells a host that is leaving to wait no longer for its busy guests.
     pub stop_waiting: tokio::sync::Notify,
 }
@@ -128,6 +130,7 @@ impl Machines {
             inner: Mutex::default(),
             given_up: Mutex::default(),
             commits: HostCommits::default(),
+            fetching_ahead_since: Mutex::default(),
             stop_waiting: Default::default(),
             wake_queue: WakeQueue::new(
                 host.config.starts_at_once,

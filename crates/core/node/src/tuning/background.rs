@@ -46,3 +46,13 @@ pub const SETTLE_FOR: Range<Duration> = Duration::from_secs(5)..Duration::from_s
 /// The wait grows by this for each other new host. Many come at once after an outage or a
 /// partition, and then the fleet has takeovers to finish first.
 pub const SETTLE_PER_NEWCOMER: Duration = Duration::from_secs(1);
+
+/// A machine's next host fetches its memory before a move if it has had a request within this time,
+/// and has written at least this much. Less takes no longer to read than a move does anyway.
+pub const BUSY_IF_USED_WITHIN: Duration = Duration::from_secs(2);
+pub const MIN_FETCH_AHEAD_BYTES: u64 = 64 << 20;
+/// How long a host's moves wait for that, all together, and how soon they may do so again.
+pub const FETCH_AHEAD_FOR: Duration = Duration::from_secs(20);
+pub const FETCH_AHEAD_AGAIN_AFTER: Duration = Duration::from_secs(60);
+
+const _: () = assert!(roost_types::tuning::is_shorter(FETCH_AHEAD_FOR, HAND_OVER_FOR));

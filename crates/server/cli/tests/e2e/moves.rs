@@ -212,3 +212,43 @@ async fn a_machine_that_never_sleeps_runs_again_after_a_move_with_no_request() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_busy_machine_with_much_memory_moves_only_once_its_next_host_has_that() {
+    let lab = Lab::start(2).await;
+    let vole = NewMachine { memory_mib: Some(128), ..sleepless("vole") };
+    lab.client(0).create(&vole).await.unwrap();
+    let owner = lab.owner("vole").await;
+    let client = lab.client(owner);
+    let runs = || (1..=20).map(|run| 1000 * run..1000 * (run + 1));
+    for pages in runs() {
+        client.fill("vole", Memory, pages, 1).await;
+    }
+    retried(async || client.checkpoint("vole").await).await;
+    lab.converged(1).await;
+
+    let keep_busy = async {
+        loop {
+            retried(async || client.count("vole").await).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let moved = async {
+        client.drain(&lab.name(owner)).await.unwrap();
+        let epoch = async || client.machine("vole").await.map_or(0, |it| it.epoch);
+        until("it has moved", async || epoch().await > 1).await;
+    };
+    tokio::select! {
+        () = keep_busy => {}
+        () = moved => {}
+    }
+    retried(async || client.count("vole").await).await;
+
+    let _held = lab.tap.hold_reads("machines/vole/");
+    let read_all = async {
+        for pages in runs() {
+            client.check("vole", Memory, pages, Some(1)).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, read_all).await.expect("it has to wait for the bucket");
+}

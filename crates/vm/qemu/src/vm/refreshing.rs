@@ -32,12 +32,42 @@ impl Refresher {
         qemu.lifecycle.stop.run_until_cancelled(call).await.map(drop).ok_or(GuestError::Gone)
     }
 
-    /// Calls until init answers promptly, since a reading that waited leaves the clock behind. A
-    /// guest that is always slow is given longer each time.
+    /// Calls until init answers promptly, since a reading that waited leaves the clock behind.
     pub async fn catch_up(self, qemu: Arc<Qemu>) {
-        let (mut began, mut slack) = (Instant::now(), CLOCK_SLACK);
-        while self.call(&qemu).await.is_ok() && began.elapsed() > slack {
-            (began, slack) = (Instant::now(), 2 * slack);
-        }
+        until_prompt(|| self.call(&qemu)).await;
+    }
+}
+
+/// A guest that is always slow is given longer each time.
+async fn until_prompt<Call: Future<Output = Result<(), GuestError>>>(
+    mut call: impl FnMut() -> Call,
+) {
+    let (mut began, mut slack) = (Instant::now(), CLOCK_SLACK);
+    while call().await.is_ok() && began.elapsed() > slack {
+        (began, slack) = (Instant::now(), 2 * slack);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// How many calls are made if they take so many milliseconds.
+    async fn calls(millis: impl IntoIterator<Item = u64>) -> usize {
+        let (mut times, mut count) = (millis.into_iter().map(Duration::from_millis), 0);
+        until_prompt(|| {
+            count += 1;
+            tokio::time::sleep(times.next().unwrap()).map(Ok)
+        })
+        .await;
+        count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_is_sent_again_after_each_stall_but_not_for_ever_to_a_slow_guest() {
+        assert_eq!(calls([15_000, 15_000, 5, 5]).await, 3);
+        assert_eq!(calls(std::iter::repeat(1000)).await, 5);
     }
 }

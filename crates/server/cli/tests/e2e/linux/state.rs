@@ -86,9 +86,8 @@ async fn a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards() 
     assert!(behind < 4.0, "its clock is {behind} s behind");
 }
 
-/// Returns how far a guest's clock fell, and how far behind it stayed, when its init read the time
-/// late. Before that the clock is `lag_s` behind.
-async fn after_a_late_reading(lag_s: &str) -> (f64, f64) {
+#[tokio::test]
+async fn a_guests_clock_is_not_set_back_by_a_reading_that_has_waited() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "--idle-timeout-ms 0").await;
     let hold = include_str!("hold_init.py");
@@ -97,21 +96,8 @@ async fn after_a_late_reading(lag_s: &str) -> (f64, f64) {
     succeeds(lab.cli("exec vole -- sh -c").args([start, hold])).await;
     lab.client(0).checkpoint("vole").await.unwrap();
     let watch = include_str!("late_reading.py");
-    let said = succeeds(lab.cli("exec vole -- sudo python3 -c").args([watch, lag_s])).await;
-    let (fell, behind) = said.trim().split_once(' ').unwrap();
-    (fell.parse().unwrap(), behind.parse().unwrap())
-}
-
-#[tokio::test]
-async fn a_guests_clock_is_not_set_back_by_a_reading_that_has_waited() {
-    let (fell, _) = after_a_late_reading("0").await;
-    assert!(fell < 4.0, "it went back by {fell} s");
-}
-
-#[tokio::test]
-async fn a_guests_clock_is_not_left_behind_by_a_reading_that_has_waited() {
-    let (_, behind) = after_a_late_reading("600").await;
-    assert!(behind < 4.0, "it is {behind} s behind");
+    let fell = succeeds(lab.cli("exec vole -- sudo python3 -c").arg(watch)).await;
+    assert!(fell.trim().parse::<f64>().unwrap() < 4.0, "it went back by {fell} s");
 }
 
 #[tokio::test]
