@@ -1,6 +1,6 @@
 # L8. A save of a Linux machine lacked files that were written before it
 
-**State:** partly fixed
+**State:** fixed
 
 ## How it showed
 
@@ -30,10 +30,14 @@ order in which init syncs the two disks no longer matters.
 
 To refuse to move a hung guest too would have let any tenant hold up a drain. So a move takes it as it is,
 with its memory, and the next host starts it. A host that is resigning, or exiting with no peer, saves such a
-guest too, after the 5 s that a reboot would give it. That machine is left asleep with its cache in its memory
-alone. The alternative is that the host is killed, and the cache and the memory both lost.
+guest too, after the 5 s that a reboot would give it. The alternative is that the host is killed, and the cache and
+the memory both lost. The record then says that the guest has yet to sync (`DeviceState::UnsyncedInline` and
+`UnsyncedPaged`). A suspend, a checkpoint, a fork, a flush or a reboot of such a machine first resumes the guest, and
+goes on as for any that runs. If the host cannot resume it just now, the call is refused. A reboot goes ahead only if
+that memory can never be resumed.
 
-A restore and a delete drop the memory too, and keep the volume. They give a guest that has one up to 5 s to sync.
+A restore and a delete drop the memory too, and keep the volume. They give a running guest that has one up to 5 s to sync,
+and let no request in meanwhile.
 They do not wait longer, even for progress, since they are the way out of any trouble. What is not written by then
 is lost, unless it had been fsynced.
 
@@ -65,7 +69,8 @@ A save or a reboot of a guest with much in its cache takes as long as the bucket
 over 10 s. Requests wait during a reboot's sync, and during a sleep's second one. A hung Linux guest can no
 longer be suspended, checkpointed or forked, and does not fall asleep. Its reboot takes 5 s and not 2, and
 if it has a volume, so do its restore and its delete. A reboot gets
-503 while the guest's writes wait for a bucket that is away. No format changed.
+503 while the guest's writes wait for a bucket that is away. A machine that was saved unsynced costs a wake before its
+next save or reboot, and format 3 has two more kinds of device state.
 
 ## Attempts to break it
 
@@ -93,9 +98,8 @@ A third reading, of those repairs, found three more things.
 
 - A kill at a sandbox's timeout did not let the guest sync its volume. It now does, for up to 5 s:
   `a_kill_at_a_timeout_lets_the_guest_sync_its_volume` failed without that.
-- **Left:** a guest that seems hung to a host that is exiting or resigning is saved without a sync, and is then
-  shown as asleep. Its unsynced files are only in its memory, which a reboot drops and an export's disks lack. The
-  record would have to say that a sync is owed, which has not been tried.
-  `known_bug_a_hung_guest_that_an_exiting_host_saved_is_asleep_without_a_sync` shows it.
-- **Left, with no test:** a restore and a delete sync while requests are still let in, so an unsynced write to the
-  volume that is answered meanwhile can be lost.
+- A guest that seemed hung to a host that was exiting or resigning was saved without a sync, and nothing said so. A
+  reboot then dropped its unsynced files, and a save succeeded without them.
+  `a_guest_that_was_saved_without_a_sync_is_resumed_before_any_save_or_reboot` failed without the mark in the record.
+- A restore and a delete synced while requests were still let in, so a write that was answered meanwhile could be lost:
+  `no_request_is_answered_during_the_last_sync_before_a_restore_or_a_delete`.

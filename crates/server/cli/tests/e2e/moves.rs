@@ -234,6 +234,7 @@ async fn a_busy_machine_with_much_memory_moves_only_once_its_next_host_has_that(
         }
     };
     let moved = async {
+        retried(async || client.count("vole").await).await;
         client.drain(&lab.name(owner)).await.unwrap();
         let epoch = async || client.machine("vole").await.map_or(0, |it| it.epoch);
         until("it has moved", async || epoch().await > 1).await;

@@ -334,11 +334,15 @@ fn waits(pid: u32) -> Vec<String> {
     threads.flat_map(|it| std::fs::read_to_string(it.path().join("wchan"))).collect()
 }
 
-/// Aborts a FUSE connection when it is dropped, so that a failed test leaves no process behind.
+/// Aborts a FUSE connection if the test fails, so that no process is left behind.
 struct Connection(std::path::PathBuf);
 
 impl Drop for Connection {
     fn drop(&mut self) {
+        // Otherwise it is gone, and another test's may have its number.
+        if !std::thread::panicking() {
+            return;
+        }
         let abort = r#"mount -t fusectl none /sys/fs/fuse/connections; echo 1 >"$0""#;
         let mut unshare = std::process::Command::new("unshare");
         let _ = unshare.args(["--mount", "sh", "-c", abort]).arg(&self.0).output();

@@ -1,0 +1,30 @@
+# P7. A failover that needs a boot is late under emulation
+
+**State:** open
+
+## How it showed
+
+Five machines had written to their volumes, so they had to boot when their host died. On a host with two cores the last
+answered more than 10 s after the death, against `failover`.
+
+## Cause
+
+The lease takes 2.5 s. Each emulated boot, with the start of its server, then takes several seconds of a core.
+
+## Fix
+
+None exists for every case. Memory cannot be resumed with a volume that has changed since, so such a machine must boot and
+start its programs again, and those are the tenant's: they may need any amount of CPU. If each of n machines needs c seconds
+and the survivors have k cores, the last cannot answer before 2.5 + n c / k seconds, in whatever order they start. To save
+the memory with every write to the volume would avoid the boot, at the price of a capture for each `fsync`.
+
+Meanwhile a request gets a refusal that it may retry, within 10 s, and the boot goes on.
+
+## Tests
+
+The script in `testing/blackbox/known-bugs` still fails. In the simulator,
+`refusals::requests_are_refused_in_time_while_a_failover_waits_for_a_slow_boot` checks the refusals.
+
+## Cost
+
+None.
