@@ -34,7 +34,7 @@ guest too, after the 5 s that a reboot would give it. The alternative is that th
 the memory both lost. The record then says that the guest has yet to sync (`DeviceState::UnsyncedInline` and
 `UnsyncedPaged`). A suspend, a checkpoint, a fork, a flush or a reboot of such a machine first resumes the guest, and
 goes on as for any that runs. If the host cannot resume it just now, the call is refused. A reboot goes ahead only if
-that memory can never be resumed.
+that memory can never be resumed, or the guest has been free to come back for 5 s and has not.
 
 A restore and a delete drop the memory too, and keep the volume. They give a running guest that has one up to 5 s to sync,
 and let no request in meanwhile.

@@ -284,6 +284,21 @@ fn a_guest_that_was_saved_without_a_sync_is_resumed_before_any_save_or_reboot() 
 }
 
 #[test]
+fn a_reboot_waits_only_briefly_for_an_unsynced_guest_that_does_not_come_back() {
+    scenario_times(4, hosts(1), async |world| {
+        let _hung = world.trouble(Trouble::Guest);
+        let (name, taker) = &saved_without_a_sync(world).await;
+        *world.next_start_lingers.lock() = Some(Work::Read);
+        *world.start_lingers_for.lock() = seconds(100);
+        world.memory.lock().remove(&taker.address());
+        world.pass_ms(1500).await;
+        let asked = world.now();
+        world.call(Ask::Reboot.of(name)).await.expect("a hung guest is not waited for");
+        assert!((seconds(3)..seconds(7)).contains(&(world.now() - asked)));
+    });
+}
+
+#[test]
 fn no_request_is_answered_during_the_last_sync_before_a_restore_or_a_delete() {
     for is_delete in [true, false] {
         scenario_times(2, hosts(2), async |world| {

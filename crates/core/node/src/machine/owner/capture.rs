@@ -13,6 +13,7 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, FleetFormat, Instant};
 use tokio::sync::OwnedMutexGuard;
 
+use super::owed_sync::OwedSync;
 use super::roll_back::Loss;
 use super::sync::{SyncFor, Synced};
 use super::{Guest, Owner, Step};
@@ -71,6 +72,7 @@ impl Owner<'_> {
         capture.is_sleep = true;
         if synced.is_hung && machines.env.formats().current() >= FleetFormat::UNSYNCED_MEMORY {
             capture.resume.devices = capture.resume.devices.unsynced();
+            self.owed_sync = OwedSync::default();
         }
         self.history.note_sleep(machines.env.now());
         if !(is_kept && self.freeze(&gate, &capture.resume).await) {

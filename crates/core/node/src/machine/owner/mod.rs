@@ -6,6 +6,7 @@ mod flush;
 mod flush_schedule;
 mod make_room;
 mod offer;
+mod owed_sync;
 mod pause;
 mod reclaim;
 mod roll_back;
@@ -31,6 +32,7 @@ use roost_types::{Instant, Settings, Task};
 
 use self::flush_schedule::FlushSchedule;
 use self::offer::Offer;
+use self::owed_sync::OwedSync;
 use self::roll_back::Loss;
 use self::timer::Timer;
 use super::context::ActorContext;
@@ -60,6 +62,7 @@ pub(super) struct Owner<'a> {
     synced_calls: VecDeque<(u64, Instant)>,
     /// The offer of the machine to a host that can resume its memory, if one has been made.
     offer: Option<Offer>,
+    owed_sync: OwedSync,
     volume_task: Option<Task>,
     guest: Guest,
     history: WakeHistory,
@@ -111,6 +114,7 @@ impl<'a> Owner<'a> {
             has_unstarted_writes: false,
             synced_calls: VecDeque::new(),
             offer: None,
+            owed_sync: OwedSync::default(),
             volume_task: None,
             history: WakeHistory::default(),
             saved_ahead_at: Instant::default(),

@@ -7,14 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_types::{Code, Instant};
+use roost_types::Instant;
 
 use super::capture::Uncaptured;
 use super::sync_progress::{Progress, Sample, SyncProgress};
 use super::{Guest, Owner};
-use crate::calls::{Command, Priority, RouteError};
+use crate::calls::Priority;
 use crate::machine::gate::RequestGate;
-use crate::machine::message::Envelope;
 use crate::tuning::machine::{
     IDLE_PAUSE_TIMEOUT, MAX_SYNCED_CALLS, REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL,
     SYNC_HUNG_AFTER, TIME_AFTER_LAST_SYNC,
@@ -98,36 +97,6 @@ impl Owner<'_> {
         Ok(synced)
     }
 
-    /// Whether the machine is asleep with writes that are only in its saved memory.
-    pub(super) fn owes_a_sync(&self) -> bool {
-        matches!(&self.guest, Guest::Gone(Some(resume)) if resume.devices.is_unsynced())
-    }
-
-    /// Resumes a guest that owes a sync, if `command` would have a running one make it.
-    pub(super) async fn wake_to_sync(
-        &mut self,
-        command: &Command,
-        envelope: &Envelope,
-    ) -> Result<(), RouteError> {
-        let syncs = match command {
-            Command::Suspend => envelope.preconditions.call.is_some(),
-            Command::Checkpoint { id } => !self.keeps_checkpoint(id),
-            Command::Flush | Command::Reboot | Command::Share { checkpoint: None } => true,
-            _ => false,
-        };
-        if !(syncs && self.owes_a_sync()) {
-            return Ok(());
-        }
-        self.validate(command, envelope)?;
-        match (Box::pin(self.wake()).await, command) {
-            // A reboot is the way out if that memory can never be resumed.
-            (Err(RouteError::Failed(error)), Command::Reboot) if error.code != Code::Overloaded => {
-                Ok(())
-            }
-            (woken, _) => woken.map(drop),
-        }
-    }
-
     /// Lets a guest that is about to be ended write out its cache of its volume, which outlives it.
     /// A restore and a delete are the ways out of any trouble, so no guest can put them off for long.
     pub(super) async fn sync_volume_briefly(&self, by: Instant) {
@@ -173,7 +142,7 @@ impl Owner<'_> {
         }))
     }
 
-    fn sample(&self) -> Sample {
+    pub(super) fn sample(&self) -> Sample {
         Sample {
             at: self.context.machines.env.now(),
             written_pages: self.spaces.written_disk_pages(),

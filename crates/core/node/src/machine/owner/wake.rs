@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use futures::future::BoxFuture;
 use roost_driver::{GuestError, Launch};
 use roost_fence::log::Writer;
 use roost_fence::record::Resume;
@@ -13,7 +14,7 @@ use super::flush_schedule::FlushSchedule;
 use super::roll_back::Loss;
 use super::{Guest, Owner, machine_of};
 use crate::admission::{Access, ExpiringPermit, WakeQueue};
-use crate::calls::{Priority, RouteError};
+use crate::calls::RouteError;
 use crate::machine::disks::{Loan, Volume};
 use crate::machine::gate::{Permit, RequestGate, Start};
 use crate::machine::log_writer::{Contents, Edit};
@@ -73,9 +74,7 @@ impl Owner<'_> {
         self.context.status.is_starting.store(true, SeqCst);
         let loan = Loan::new();
         let starting = self.start_when_admitted(resume.as_ref(), &loan);
-        // A reboot needs a guest that owes a sync, and would only start it again.
-        let priority = if self.owes_a_sync() { Priority::Reboot } else { Priority::Ordinary };
-        let started = self.unless_preempted(priority, starting).await;
+        let started = self.await_start(starting).await;
         let was_preempted = started.is_err();
         let started = started.flatten();
         if !matches!(started, Ok(Some(_))) {
@@ -207,7 +206,7 @@ impl Owner<'_> {
             // A boot may write more than the root disk holds unflushed. A flush would void the
             // memory of a guest that is resuming, which has only to be refreshed.
             let mut starting = match is_resuming {
-                true => starting,
+                true => Box::pin(self.watch_start(starting)) as BoxFuture<_>,
                 false => Box::pin(self.while_flushing(starting)),
             };
             match env.timeout_at(deadline, &mut starting).await {
