@@ -137,5 +137,62 @@ led to. No run lost data. Each broken promise is a bug that is known to be open.
 | `floods` | 924737561 | broken | `S16` (1). Forks with a key passed the budget for lookups (bug S8b). |
 
 The two corrections to `sandboxes` and `backups` were reviewed separately. The excuse for a host that lags covered any host during
-any split, and now covers only reads and writes through a host that is cut off. `backups` still does not check that an interrupted
-import can be run again.
+any split, and now covers only reads and writes through a host that is cut off. `backups` does not check that an interrupted
+import can be run again; `imports` was added for that.
+
+## `925f5a7`
+
+All 28 mixes ran, two at a time on four cores. For about a third of that time one or two further runs shared those cores. No run
+lost data, and each broken promise is a bug that was known to be open in this build. `selftest.py` caught 33 of 33 on the history of
+`slow-link`.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `saves` | 868493946 | held |  |
+| `storm` | 804471207 | broken | `I26` (39). A host that had just become healthy listed too few machines (bug W11). All hosts had lost their power, and came back in a partition. |
+| `zombies` | 849817414 | held |  |
+| `crashes` | 838779741 | held |  |
+| `slow-link` | 144383973 | held |  |
+| `narrow-link` | 343729576 | held |  |
+| `backups` | 479429312 | held |  |
+| `bucket` | 852923322 | held |  |
+| `disks` | 485559277 | held |  |
+| `listings` | 547812104 | held |  |
+| `linux-with-backup` | 141278629 | held |  |
+| `minute` | 938746339 | held |  |
+| `clocks` | 675029936 | held |  |
+| `sick-cache` | 142259154 | held |  |
+| `cache` | 943717194 | held |  |
+| `gentle` | 473977123 | held |  |
+| `linux-cache` | 874266927 | held |  |
+| `sandboxes` | 476370887 | broken | `linux-memory` (27). Guests had their host's wrong time (bug W12b). |
+| `commands` | 422823310 | held |  |
+| `short-of-cpu` | 542458421 | broken | `answer-in-time` (66). A starved host refused late, after up to 20 s (bug H2). |
+| `linux-gentle` | 947969773 | broken | `linux-memory` (97). Guests had their host's wrong time (bug W12b). |
+| `moves` | 141684752 | broken | `I26` (1). A host that had just become healthy listed too few machines (bug W11). |
+| `single` | 858525423 | held |  |
+| `starve` | 645825175 | held |  |
+| `floods` | 609103795 | broken | `S16` (1). Forks with a key passed the budget for lookups (bug S8b). |
+| `commands-moves` | 740178285 | held |  |
+| `all-short-of-cpu` | 226567117 | broken | `answer-in-time` (22). Starved hosts answered late (bug H2). |
+| `linux` | 849009893 | not finished | It was ended by hand, as the mix had just been run. |
+| `linux` | 631917867 | held |  |
+
+Eight runs before these never began, because the copy of the check that made them lacked `rig.py`. `check` called them broken. It now
+says that such a run shows nothing.
+
+Six mixes were then added, for the requests and faults behind bugs that the check could not see. Their runs on this build show that
+five of them can fail. `imports` has not been seen to fail: its 12 reruns found from none to five of the six machines and volumes there.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `imports` | 411483114 | held |  |
+| `deadlines` | 567369065 | broken | `answer-in-time` (6), `I9` (3). Calls with a machine token took 16 s, and a stuck fork and a busy machine's flush had no answer in 60 s (bug H5). |
+| `interruptions` | 75132590 | broken | `E3` (4), `L14` (4). Attaching skipped lines or found no command (bug W3). `cp` exited with 0 with files missing, after a restore as after a crash (bug W2). |
+| `awake` | 940087732 | broken | `keep-awake` (10). Five machines were left asleep (bug P1). The other five were the checker's error: it allowed only 15 s after a partition or a restart, where the documents let a machine be orphaned for longer. It now allows 35 s. |
+| `streams` | 113376410 | broken | `plain-http` (5), `stream-ends` (1), `linux-network` (5), `drain` (1). Half-closed clients were cut off, and a cut answer and guests' cut uploads ended cleanly, the uploads at moves too (bug W4). A SIGTERM failed a request (bug P2). |
+| `streams-moves` | 625288587 | broken | `plain-http` (2), `linux-network` (5), `drain` (5). The same, but for the cut answer. |
+| `awake` | 838170962 | broken | `keep-awake` (9). Machines that must stay awake were not running (bug P1). |
+
+`interruptions` held with seed 348805803 on a build of no commit, which had unfinished work on W2 and W3. `streams`, `streams-moves`,
+`awake` and `deadlines` have not yet run on a build with their bugs' fixes, so a first failure there may be the checker's.
