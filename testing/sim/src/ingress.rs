@@ -116,7 +116,7 @@ async fn visit(
     request: &Request,
     deadline: Instant,
 ) -> Result<Epoch, RouteError> {
-    let access = Access { deadline, port: None, credential: Credential::Operator };
+    let access = Access { deadline, port: None, credential: Credential::Operator, wakes: true };
     let pass = node.admit(&request.name, access).await?;
     let guest: Arc<dyn Any + Send + Sync> = pass.guest().clone();
     let guest = guest.downcast::<SimGuest>().expect("a simulated host has simulated guests");

@@ -25,10 +25,11 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, timeout_at};
 
-use crate::commands::Commands;
+use crate::commands::{Commands, Reset};
+use crate::files::copies::Copies;
 use crate::files::watch::{self, Watchers};
 use crate::files::{self, transfer};
-use crate::protocol::filesystem::{Transfer, Watched};
+use crate::protocol::filesystem::{PLACE_HEADER, Transfer, Watched, exactly};
 use crate::protocol::process::{Event, EventMessage, Select, SendInput, StreamInput};
 use crate::protocol::{
     BASE64, Code, ENVIRONMENT_HEADER, Empty, Envelopes, MAX_MESSAGE_BYTES, RpcError, STREAM_TYPE,
@@ -43,13 +44,14 @@ type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
 struct Agent {
     commands: Commands,
     watchers: Watchers,
+    copies: Copies,
 }
 
 /// Answers the host, and hangs up on anyone else.
 pub async fn serve(listener: TcpListener) -> Infallible {
     let agent = Arc::new(Agent::default());
     loop {
-        let Ok((stream, peer)) = listener.accept().await else {
+        let Ok((mut stream, peer)) = listener.accept().await else {
             tokio::time::sleep(SHORT_PAUSE).await;
             continue;
         };
@@ -61,25 +63,39 @@ pub async fn serve(listener: TcpListener) -> Infallible {
         drop(stream.set_nodelay(true));
         let agent = agent.clone();
         tokio::spawn(async move {
-            let service =
-                service_fn(async |request| Ok::<_, Infallible>(agent.answer(request).await));
+            let reset = Reset::default();
+            let service = service_fn(async |request| {
+                Ok::<_, Infallible>(agent.answer(request, &reset).await)
+            });
             let http = hyper::server::conn::http1::Builder::new();
-            drop(http.serve_connection(TokioIo::new(stream), service).await);
+            drop(
+                http.serve_connection(TokioIo::new(&mut stream), service).without_shutdown().await,
+            );
+            // A socket that the other end has only closed still has a peer.
+            if stream.peer_addr().is_err() {
+                reset.get_or_init(Instant::now);
+            }
         });
     }
 }
 
 impl Agent {
-    async fn answer(&self, request: Request<Incoming>) -> Answer {
+    async fn answer(&self, request: Request<Incoming>, reset: &Reset) -> Answer {
         let (head, body) = request.into_parts();
+        let place = head
+            .headers
+            .get(PLACE_HEADER)
+            .and_then(|it| serde_urlencoded::from_bytes(it.as_bytes()).ok());
         let outcome = match (&head.method, head.uri.path().rsplit_once('/')) {
             (&Method::GET, Some(("", "health"))) => Ok(with_status(204, Answer::default())),
-            (&Method::GET | &Method::POST, Some(("", "files"))) => move_file(&head, body).await,
+            (&Method::GET | &Method::POST, Some(("", "files"))) => {
+                self.copies.in_turn(place, move_file(&head, body)).await
+            }
             (&Method::POST, Some(("/process.Process", call))) => {
-                self.on_process(call, &head.headers, body).await
+                self.on_process(call, &head.headers, body, reset).await
             }
             (&Method::POST, Some(("/filesystem.Filesystem", call))) => {
-                self.on_filesystem(call, &head.headers, body).await
+                self.copies.in_turn(place, self.on_filesystem(call, &head.headers, body)).await
             }
             _ => Err(no_call(head.uri.path())),
         };
@@ -94,6 +110,7 @@ impl Agent {
         call: &str,
         headers: &HeaderMap,
         body: Incoming,
+        reset: &Reset,
     ) -> Result<Answer, RpcError> {
         let commands = &self.commands;
         let idle = || EventMessage { event: Event::Keepalive(Empty {}) };
@@ -102,21 +119,17 @@ impl Agent {
                 let start = only(body).await?;
                 streamed(
                     headers,
-                    commands.start(start, &user(headers)?, &environment(headers))?,
+                    commands.start(start, &user(headers)?, &environment(headers), reset)?,
                     idle,
                 )
             }
-            "Connect" => streamed(headers, commands.attach(only(body).await?)?, idle),
+            "Connect" => streamed(headers, commands.attach(only(body).await?, reset)?, idle),
+            "Acknowledge" => json(&commands.acknowledge(unary(body).await?)?),
             "List" => unary::<Empty>(body).await.map(|_| json(&commands.list()))?,
             "Update" => json(&commands.resize(unary(body).await?)?),
             "SendSignal" => json(&commands.signal(unary(body).await?)?),
-            "SendInput" => {
-                let SendInput { process, input } = unary(body).await?;
-                json(&commands.feed(&process, input).await?)
-            }
-            "CloseStdin" => {
-                json(&commands.close_input(&unary::<Select>(body).await?.process).await?)
-            }
+            "SendInput" => json(&commands.feed(unary(body).await?).await?),
+            "CloseStdin" => json(&commands.close_input(unary(body).await?).await?),
             "StreamInput" => {
                 self.stream_input(Envelopes::new(body)).await?;
                 whole(STREAM_TYPE, [envelope(&Empty {}), last_envelope(None)].concat().into())
@@ -129,10 +142,11 @@ impl Agent {
         let mut which = None;
         while let Some(message) = messages.next().await? {
             match message {
-                StreamInput::Start(Select { process }) => which = Some(process),
+                StreamInput::Start(Select { process, .. }) => which = Some(process),
                 StreamInput::Data { input } => {
                     let unnamed = || Code::InvalidArgument.because("the stream names no command");
-                    self.commands.feed(which.as_ref().ok_or_else(unnamed)?, input).await?;
+                    let process = which.clone().ok_or_else(unnamed)?;
+                    self.commands.feed(SendInput { process, input, place: None }).await?;
                 }
                 StreamInput::Keepalive(_) => {}
             }
@@ -153,6 +167,8 @@ impl Agent {
             "Move" => on_disk(files::rename, user, body).await?,
             "ListDir" => on_disk(files::list, user, body).await?,
             "Remove" => on_disk(files::remove, user, body).await?,
+            // Roost's own. That it has come this far is the answer.
+            "ConfirmCopy" => unary::<Empty>(body).await.map(|it| json(&it))?,
             "WatchDir" => {
                 let changes = watch::follow(&user, only(body).await?).await?;
                 streamed(headers, changes, || Watched::Keepalive(Empty {}))
@@ -176,15 +192,15 @@ async fn on_disk<Q: DeserializeOwned + Send + 'static, A: Serialize + 'static>(
 
 async fn move_file(head: &Parts, body: Incoming) -> Result<Answer, RpcError> {
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
-    let Transfer { path, username, mode } =
+    let Transfer { path, raw, username, mode } =
         query.map_err(|error| Code::InvalidArgument.because(error))?;
     let user = user_named(username.as_deref())?;
+    let path = path.as_deref().map(|path| exactly(path, &raw));
     if head.method == Method::POST {
-        let written =
-            transfer::upload(&user, path.as_deref(), mode, &head.headers, body.into_data_stream());
+        let written = transfer::upload(&user, path, mode, &head.headers, body.into_data_stream());
         return Ok(json(&written.await?));
     }
-    let (length, pieces) = transfer::download(&user, path.as_deref()).await?;
+    let (length, pieces) = transfer::download(&user, path).await?;
     let mut answer = typed("application/octet-stream", StreamBody::new(pieces.map_ok(Frame::data)));
     answer.headers_mut().insert(CONTENT_LENGTH, length.into());
     Ok(answer)

@@ -19,6 +19,12 @@ pub const PIPE_READ_BYTES: usize = 32 << 10;
 /// How much of a command's output is kept, and how much more is read from each of its pipes after
 /// it has exited.
 pub const MAX_OUTPUT_BYTES: usize = 1 << 20;
+/// How long a command waits for a client that acknowledges output, once its stream has broken.
+pub const RETURN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long output may take to reach a client's computer, if there is room for it there.
+pub const DELIVERY_TIME: Duration = Duration::from_secs(2);
+/// How much output there is room for at a client's computer, even if the client reads none.
+pub const CLIENT_BUFFER_BYTES: usize = 32 << 10;
 /// How long a command's pipes are read after it has exited. What it has left in the background may
 /// hold them open for ever.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
@@ -29,8 +35,12 @@ pub const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 pub const MAX_FILE_THREADS: usize = 8;
 /// The most entries in a listing, which is put together in memory.
 pub const MAX_LISTED: usize = 50_000;
+/// How many of the latest copies the agent remembers the progress of.
+pub const MAX_COPIES: usize = 1024;
 /// How much of a file is transferred at a time.
 pub const PIECE_BYTES: usize = 128 << 10;
+/// The most that is read into memory of a file that does not know its length.
+pub const MAX_UNMEASURED_BYTES: u64 = 64 * PIECE_BYTES as u64;
 /// How many pieces of a transfer may wait between the disk and the network.
 pub const PIECES_AHEAD: usize = 4;
 /// Clients that poll may vanish without a word, so past this many the oldest watcher is dropped.

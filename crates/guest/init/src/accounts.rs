@@ -18,8 +18,8 @@ pub struct User {
 
 impl User {
     /// `path` as this user would mean it.
-    pub fn resolve(&self, path: &str) -> PathBuf {
-        let path = Path::new(path);
+    pub fn resolve(&self, path: impl AsRef<Path>) -> PathBuf {
+        let path = path.as_ref();
         self.home.join(path.strip_prefix("~").unwrap_or(path)).components().collect()
     }
 

@@ -9,6 +9,7 @@
 pub mod accounts;
 pub mod cgroups;
 mod console;
+mod hosts;
 mod oom;
 mod parking;
 pub mod protocol;
@@ -68,6 +69,7 @@ fn run() -> anyhow::Result<std::convert::Infallible> {
     // The kernel may be a copy of other machines', with their randomness and an old clock.
     let refresher = server::await_refresh(&calls).context("cannot be refreshed")?;
     setup::disks();
+    hosts::watch().context("cannot watch /etc/hosts")?;
     oom::watch(cgroups::set_up().context("cannot make the cgroups")?)?;
     // The script starts before the agent, so that the two never make cgroups for commands at once.
     run_start_script();

@@ -15,7 +15,7 @@ use crate::protocol::{BOOTED, Call, GUEST, HOST, LISTENING, PARKS, PORT, Refresh
 use crate::service::Supervisor;
 use crate::setup::AWAKE_LOCK;
 use crate::tuning::MAX_CALL_BYTES;
-use crate::{parking, sys};
+use crate::{hosts, parking, sys};
 
 /// Takes init's port, on which only the host is heard.
 pub fn listen() -> io::Result<UdpSocket> {
@@ -56,6 +56,7 @@ pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -
         for number in wanted {
             // The host repeats a call until it is answered, and one sync serves all those repeats.
             if last.replace(number) != Some(number) {
+                hosts::save();
                 rustix::fs::sync();
             }
             reply(&replies, number, 1);
@@ -140,7 +141,7 @@ fn advance_clock(unix_ns: u64) -> io::Result<()> {
 fn rename(known: &mut Option<Name>, name: Name) -> io::Result<()> {
     if known.as_ref() != Some(&name) {
         rustix::system::sethostname(name.as_str().as_bytes())?;
-        crate::setup::write_hosts(name.as_str())?;
+        hosts::rename(name.as_str())?;
         *known = Some(name);
     }
     Ok(())

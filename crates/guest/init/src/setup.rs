@@ -11,11 +11,10 @@ use roost_types::PAGE_BYTES;
 use rustix::mount::MountFlags;
 
 use crate::protocol::{GUEST, HOST};
-use crate::{report, sys, volume};
+use crate::{hosts, report, sys, volume};
 
 /// While any process holds a `flock` on this, the machine does not count as idle.
 pub const AWAKE_LOCK: &str = "/run/roost/awake";
-const HOSTS: &str = "/run/roost/hosts";
 const ROOT_DEVICE: &str = "/dev/vda";
 /// Where ext4's superblock has its count of blocks. The largest disk needs only these 32 bits.
 const BLOCK_COUNT_AT: u64 = 0x404;
@@ -79,7 +78,7 @@ pub fn system() -> anyhow::Result<()> {
     sys::add_default_route(HOST).context("cannot add a route")?;
     fs::create_dir("/run/roost")?;
     File::create(AWAKE_LOCK)?.set_permissions(Permissions::from_mode(0o666))?;
-    Ok(write_hosts("localhost")?)
+    Ok(hosts::load()?)
 }
 
 /// Makes the root filesystem and the volume ready.
@@ -88,12 +87,6 @@ pub fn disks() {
     for step in [grow_root, prepare_image, volume::format_and_mount] {
         step().unwrap_or_else(|error| report(format_args!("roost-init: {error:#}")));
     }
-}
-
-/// Writes the hosts file. It is kept in memory, so that naming a new machine writes nothing to its
-/// disk.
-pub fn write_hosts(name: &str) -> io::Result<()> {
-    fs::write(HOSTS, format!("127.0.0.1 localhost {name}\n"))
 }
 
 pub(crate) fn mount(
@@ -139,7 +132,7 @@ fn prepare_image() -> anyhow::Result<()> {
     for stale in ["/etc/hosts", "/etc/hostname", "/etc/resolv.conf"] {
         let _ = fs::remove_file(stale);
     }
-    symlink(HOSTS, "/etc/hosts")?;
+    symlink(hosts::IN_MEMORY, "/etc/hosts")?;
     symlink("/proc/sys/kernel/hostname", "/etc/hostname")?;
     fs::write("/etc/resolv.conf", format!("nameserver {HOST}\n"))?;
     add_accounts().context("cannot add the accounts")?;

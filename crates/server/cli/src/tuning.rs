@@ -27,6 +27,15 @@ pub const MAX_ASLEEP_IN_MOVE: Duration = Duration::from_secs(2);
 /// running for longer than this is not being suspended.
 pub const MAX_RUNNING_IN_SUSPEND: Duration = Duration::from_secs(10);
 
+// A command's output.
+
+/// The most output that waits here to be written.
+pub const MAX_UNWRITTEN_BYTES: usize = 4 << 20;
+/// How long output may stay unread after a signal, before `roost exec` gives it up.
+pub const MAX_BLOCKED_AFTER_SIGNAL: Duration = Duration::from_secs(5);
+/// How long `roost exec` tries to tell the agent that it is leaving, and then to tell its user why.
+pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
+
 // Sending input and files to a machine.
 
 /// How much of a file, or of standard input, is read at a time.

@@ -14,6 +14,8 @@ pub struct Access {
     pub port: Option<u16>,
     /// What its token is good for.
     pub credential: Credential,
+    /// Whether it is reason enough to wake the machine. Otherwise it is refused while that sleeps.
+    pub wakes: bool,
 }
 
 /// What a request's token says about the name that it asks for. Only the machine's owner can tell

@@ -1,6 +1,7 @@
 //! Commands and terminals. A command belongs to the agent, not to the client that started it: it
 //! runs on when that client leaves, and sleeps and wakes with the machine.
 
+mod input;
 mod output_log;
 mod spawn;
 
@@ -22,13 +23,15 @@ use tokio::process::Child;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::input::Inlet;
+pub use self::output_log::Reset;
 use self::output_log::{Channel, OutputLog, Reader};
 use self::spawn::{Pipe, spawn};
 use crate::protocol::process::{
-    Attach, End, Event, EventMessage, Input, KEEP_AWAKE, Listed, Resize, Running, SendSignal,
-    Signal, Start, Which,
+    Acknowledge, Attach, End, Event, EventMessage, Input, KEEP_AWAKE, Listed, Output, Reading,
+    Resize, Running, Select, SendInput, SendSignal, Signal, Start, Which,
 };
-use crate::protocol::{Code, Empty, RpcError};
+use crate::protocol::{Blob, Code, Empty, RpcError};
 use crate::tuning::{DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING, PIPE_READ_BYTES};
 use roost_init::accounts::User;
 
@@ -39,8 +42,9 @@ pub struct Commands(Mutex<VecDeque<Arc<Command>>>);
 struct Command {
     listed: Listed,
     output_log: OutputLog,
-    /// Locked for a whole write, so that two clients' bytes are not mixed.
-    input: tokio::sync::Mutex<Option<Pipe>>,
+    /// Where the agent's own remarks go among the output.
+    remarks: Channel,
+    input: Inlet,
     terminal: Mutex<Option<Pipe>>,
     exited: CancellationToken,
 }
@@ -52,6 +56,7 @@ impl Commands {
         start: Start,
         user: &User,
         environment: &Pairs,
+        reset: &Reset,
     ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
         self.make_room()?;
         let wish = start.process.envs.get(KEEP_AWAKE).or(environment.get(KEEP_AWAKE));
@@ -61,17 +66,19 @@ impl Commands {
         let command = Arc::new(Command {
             listed: Listed { config: start.process, pid, tag: start.tag },
             output_log: OutputLog::new(),
-            input: pipes.input.into(),
+            remarks: if start.pty.is_some() { Output::Pty } else { Output::Stderr },
+            input: Inlet::new(pipes.input),
             terminal: pipes.terminal.into(),
             exited: CancellationToken::new(),
         });
-        let reader = command.output_log.read(None)?;
+        let events =
+            command.events(command.output_log.read(None, start.reading, reset)?, start.reading);
         self.0.lock().push_back(command.clone());
         tokio::spawn(async move {
             command.attend(child, pipes.outputs).await;
             drop(awake);
         });
-        Ok(events(pid, reader))
+        Ok(events)
     }
 
     fn make_room(&self) -> Result<(), RpcError> {
@@ -96,10 +103,23 @@ impl Commands {
     /// Gives the events of a command that runs, or whose end the client may have missed.
     pub fn attach(
         &self,
-        Attach { process, offset }: Attach,
+        Attach { process, offset, checksum, input, reading }: Attach,
+        reset: &Reset,
     ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
         let command = self.find(&process, |c| offset.is_some() || !c.output_log.is_told())?;
-        Ok(events(command.listed.pid, command.output_log.read(offset)?))
+        command.input.check(input)?;
+        let reader = command.output_log.read(offset, reading, reset)?;
+        if checksum.is_some_and(|checksum| checksum != reader.checksum) {
+            let why = "the machine has gone back to saved state, and the output differs this time";
+            return Err(Code::DataLoss.because(why));
+        }
+        Ok(command.events(reader, reading))
+    }
+
+    pub fn acknowledge(&self, message: Acknowledge) -> Result<Empty, RpcError> {
+        let command = self.find(&message.process, |_| true)?;
+        command.output_log.acknowledge(message.offset, message.is_leaving);
+        Ok(Empty {})
     }
 
     pub fn list(&self) -> Running {
@@ -129,23 +149,23 @@ impl Commands {
     }
 
     /// Returns once the kernel has taken all of `input`.
-    pub async fn feed(&self, which: &Which, input: Input) -> Result<Empty, RpcError> {
+    pub async fn feed(
+        &self,
+        SendInput { process, input, place }: SendInput,
+    ) -> Result<Empty, RpcError> {
         let (Input::Stdin(bytes) | Input::Pty(bytes)) = input;
-        let command = self.running(which)?;
-        let input = command.input.lock().await;
-        let closed = || Code::FailedPrecondition.because("its stdin is closed, or was never open");
-        let written =
-            command.exited.run_until_cancelled(input.as_ref().ok_or_else(closed)?.write(&bytes.0));
-        written.await.ok_or_else(closed)?.map_err(|error| RpcError::of("its stdin", error))?;
+        let command = self.running(&process)?;
+        let written = command.exited.run_until_cancelled(command.input.write(&bytes.0, place));
+        written.await.ok_or_else(input::closed)??;
         Ok(Empty {})
     }
 
-    pub async fn close_input(&self, which: &Which) -> Result<Empty, RpcError> {
-        let command = self.running(which)?;
+    pub async fn close_input(&self, Select { process, place }: Select) -> Result<Empty, RpcError> {
+        let command = self.running(&process)?;
         if command.terminal.lock().is_some() {
             return Err(Code::FailedPrecondition.because("a terminal's input ends with Ctrl-D"));
         }
-        *command.input.lock().await = None;
+        command.input.close(place).await?;
         Ok(Empty {})
     }
 
@@ -181,7 +201,33 @@ impl Command {
         let (status, _) = tokio::join!(waiting, join_all(copying));
         self.output_log.finish(end_of(status));
         *self.terminal.lock() = None;
-        *self.input.lock().await = None;
+        drop(self.input.close(None).await);
+    }
+
+    fn events(
+        &self,
+        reader: Reader,
+        reading: Reading,
+    ) -> impl Stream<Item = Result<EventMessage, RpcError>> + use<> {
+        let Reader { began_at: offset, checksum, dropped, .. } = reader;
+        let start =
+            Event::Start { pid: self.listed.pid, offset, checksum: Some(checksum), dropped };
+        // E2B's SDKs would take no notice of `dropped`.
+        let remark = (dropped > 0 && reading == Reading::Silent).then(|| {
+            let text = format!("roost: {dropped} bytes of earlier output are no longer kept\r\n");
+            Event::Data((self.remarks)(Blob(text.into())))
+        });
+        let rest =
+            stream::unfold((reading != Reading::Detached).then_some(reader), async |reader| {
+                let mut reader = reader?;
+                let event = reader.next().await;
+                let reader = (!matches!(event, Event::End(_))).then_some(reader);
+                Some((event, reader))
+            });
+        stream::iter([start])
+            .chain(stream::iter(remark))
+            .chain(rest)
+            .map(|event| Ok(EventMessage { event }))
     }
 
     async fn copy(&self, channel: Channel, pipe: Pipe) {
@@ -218,17 +264,6 @@ fn stay_awake() -> Result<AbortOnDropHandle<()>, RpcError> {
         }
         std::future::pending().await
     })))
-}
-
-fn events(pid: u32, reader: Reader) -> impl Stream<Item = Result<EventMessage, RpcError>> {
-    let start = Event::Start { pid, offset: reader.began_at };
-    let rest = stream::unfold(Some(reader), async |reader| {
-        let mut reader = reader?;
-        let event = reader.next().await;
-        let reader = (!matches!(event, Event::End(_))).then_some(reader);
-        Some((event, reader))
-    });
-    stream::iter([start]).chain(rest).map(|event| Ok(EventMessage { event }))
 }
 
 fn end_of(status: io::Result<ExitStatus>) -> End {

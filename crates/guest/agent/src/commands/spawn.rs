@@ -23,7 +23,7 @@ use roost_init::accounts::User;
 pub struct Pipe(Arc<AsyncFd<OwnedFd>>);
 
 impl Pipe {
-    fn new(fd: impl Into<OwnedFd>) -> io::Result<Self> {
+    pub fn new(fd: impl Into<OwnedFd>) -> io::Result<Self> {
         let fd = fd.into();
         rustix::io::ioctl_fionbio(&fd, true)?;
         Ok(Self(Arc::new(crate::pollable(fd)?)))
@@ -35,18 +35,18 @@ impl Pipe {
         self.0.async_io(Interest::READABLE, read).await.unwrap_or(0)
     }
 
-    pub async fn write(&self, mut bytes: &[u8]) -> io::Result<()> {
-        while !bytes.is_empty() {
+    /// Writes some of `bytes`, and says how many.
+    pub async fn write(&self, bytes: &[u8]) -> io::Result<usize> {
+        loop {
             let mut ready = self.0.writable().await?;
             // A full terminal that nobody holds any more would otherwise be tried for ever.
             if ready.ready().is_write_closed() {
                 return Err(io::ErrorKind::BrokenPipe.into());
             }
             if let Ok(written) = ready.try_io(|fd| Ok(rustix::io::write(fd, bytes)?)) {
-                bytes = &bytes[written?..];
+                return written;
             }
         }
-        Ok(())
     }
 
     pub fn resize(&self, Size { cols, rows }: Size) -> io::Result<()> {
@@ -79,7 +79,7 @@ pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, 
     become_on_exec(&mut command, user, start.pty.is_some());
     let pipes = match start.pty {
         Some(terminal) => on_terminal(&mut command, terminal.size, user),
-        None => on_pipes(&mut command, start.stdin.unwrap_or(true)),
+        None => on_pipes(&mut command, start.stdin.unwrap_or(true), user),
     };
     let pipes = pipes.map_err(|error| RpcError::of("cannot make a command's pipes", error))?;
     let cannot =
@@ -87,7 +87,7 @@ pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, 
     Ok((command.spawn().map_err(cannot)?, pipes))
 }
 
-fn on_pipes(command: &mut Command, has_input: bool) -> io::Result<Pipes> {
+fn on_pipes(command: &mut Command, has_input: bool, user: &User) -> io::Result<Pipes> {
     let mut pipes = Pipes::default();
     let ((stdout, its_stdout), (stderr, its_stderr)) = (io::pipe()?, io::pipe()?);
     command.stdin(Stdio::null()).stdout(its_stdout).stderr(its_stderr);
@@ -95,6 +95,8 @@ fn on_pipes(command: &mut Command, has_input: bool) -> io::Result<Pipes> {
     pipes.outputs.push((Output::Stderr, Pipe::new(stderr)?));
     if has_input {
         let (its_stdin, stdin) = io::pipe()?;
+        // The user must own it to open /dev/stdin.
+        std::os::unix::fs::fchown(&its_stdin, Some(user.uid), Some(user.gid))?;
         command.stdin(its_stdin);
         pipes.input = Some(Pipe::new(stdin)?);
     }

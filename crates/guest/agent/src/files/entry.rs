@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use roost_types::Pairs;
 use rustix::fs::{FileType, XattrFlags, fremovexattr, fsetxattr, getxattr, listxattr};
 
-use crate::protocol::filesystem::{Entry, Kind};
+use crate::protocol::filesystem::{Entry, Kind, spell};
 use roost_init::accounts::Accounts;
 
 const ATTRIBUTE_PREFIX: &str = "user.e2b.";
@@ -41,6 +41,7 @@ pub fn describe(path: &Path, accounts: &Accounts) -> io::Result<Entry> {
         |(bit, letter): (usize, _)| if own.mode() & (0o400_u32 >> bit) == 0 { '-' } else { letter };
     Ok(Entry {
         name: name_of(path),
+        raw: path.file_name().and_then(|name| spell(name.as_ref()).1),
         kind,
         path: path.display().to_string(),
         size: own.len(),
@@ -50,7 +51,7 @@ pub fn describe(path: &Path, accounts: &Accounts) -> io::Result<Entry> {
         group: accounts.group_name(own.gid()),
         modified_time: humantime::format_rfc3339(UNIX_EPOCH + modified).to_string(),
         is_symlink: own.is_symlink(),
-        symlink_target: target.transpose()?.map(|target| target.display().to_string()),
+        symlink_target: target.and_then(Result::ok).map(|target| target.display().to_string()),
         metadata: metadata(path),
     })
 }

@@ -1,6 +1,7 @@
 //! Files. As in E2B, a user decides where relative paths start and who owns what is made, and not
 //! what is allowed: whoever may call the agent may call it as root.
 
+pub mod copies;
 mod entry;
 mod form;
 pub mod staging;
@@ -14,7 +15,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use self::entry::describe;
-use crate::protocol::filesystem::{At, Entry, Found, Kind, Listing, Move};
+use crate::protocol::filesystem::{At, Entry, Found, Kind, Listing, Move, exactly};
 use crate::protocol::{Code, Empty, RpcError};
 use crate::tuning::MAX_LISTED;
 use roost_init::accounts::{Accounts, User};
@@ -34,8 +35,8 @@ fn found(path: &Path) -> Result<Found, RpcError> {
     Ok(Found { entry: describe(path, &Accounts::read()).map_err(at(path))? })
 }
 
-pub fn stat(user: &User, At { path, .. }: At) -> Result<Found, RpcError> {
-    let path = user.resolve(&path);
+pub fn stat(user: &User, At { path, raw, .. }: At) -> Result<Found, RpcError> {
+    let path = user.resolve(exactly(&path, &raw));
     // To a client that asks whether it exists, a path through a file is just not there.
     if path.ancestors().skip(1).any(Path::is_file) {
         return Err(at(&path)(io::ErrorKind::NotFound));
@@ -43,8 +44,8 @@ pub fn stat(user: &User, At { path, .. }: At) -> Result<Found, RpcError> {
     found(&path)
 }
 
-pub fn make_directory(user: &User, At { path, mode, .. }: At) -> Result<Found, RpcError> {
-    let path = user.resolve(&path);
+pub fn make_directory(user: &User, At { path, raw, mode, .. }: At) -> Result<Found, RpcError> {
+    let path = user.resolve(exactly(&path, &raw));
     if path.is_dir() {
         return Err(at(&path)(io::ErrorKind::AlreadyExists));
     }
@@ -82,12 +83,12 @@ pub fn rename(user: &User, Move { source, destination }: Move) -> Result<Found, 
 }
 
 /// Removes a file, or a directory and all that it holds. What is not there is no error.
-pub fn remove(user: &User, At { path, .. }: At) -> Result<Empty, RpcError> {
+pub fn remove(user: &User, At { path, raw, .. }: At) -> Result<Empty, RpcError> {
     // An empty path would mean the user's home, and is far more likely to be a slip.
     if path.is_empty() {
         return Err(Code::InvalidArgument.because("the path to remove is empty"));
     }
-    let path = user.resolve(&path);
+    let path = user.resolve(exactly(&path, &raw));
     match path.symlink_metadata() {
         Ok(metadata) if metadata.is_dir() => fs::remove_dir_all(&path),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -97,17 +98,20 @@ pub fn remove(user: &User, At { path, .. }: At) -> Result<Empty, RpcError> {
     Ok(Empty {})
 }
 
-pub fn list(user: &User, At { path, depth, .. }: At) -> Result<Listing, RpcError> {
+pub fn list(user: &User, At { path, raw, depth, .. }: At) -> Result<Listing, RpcError> {
     let (accounts, mut entries) = (Accounts::read(), Vec::new());
-    let path = user.resolve(&path);
+    let path = user.resolve(exactly(&path, &raw));
     let mut unseen = children(&path, 1).map_err(at(&path))?;
     while let Some((path, level)) = unseen.pop() {
         if entries.len() + unseen.len() >= MAX_LISTED {
             let why = format!("a listing may have {MAX_LISTED} entries");
             return Err(Code::InvalidArgument.because(why));
         }
-        // It may have gone meanwhile.
-        let Ok(entry) = describe(&path, &accounts) else { continue };
+        let entry = match describe(&path, &accounts) {
+            // It has gone meanwhile.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            entry => entry.map_err(at(&path))?,
+        };
         if level < depth && matches!(entry, Entry { kind: Kind::Directory, is_symlink: false, .. })
         {
             unseen.extend(children(&path, level + 1).unwrap_or_default());
@@ -119,8 +123,9 @@ pub fn list(user: &User, At { path, depth, .. }: At) -> Result<Listing, RpcError
 
 /// What a directory holds, each with `level`, the last name first.
 fn children(directory: &Path, level: u32) -> io::Result<Vec<(std::path::PathBuf, u32)>> {
-    let children = fs::read_dir(directory)?.flatten().take(MAX_LISTED + 1);
-    let mut children: Vec<_> = children.map(|child| (child.path(), level)).collect();
+    let children = fs::read_dir(directory)?.take(MAX_LISTED + 1);
+    let mut children =
+        children.map(|child| Ok((child?.path(), level))).collect::<io::Result<Vec<_>>>()?;
     children.sort_unstable_by(|a, b| b.cmp(a));
     Ok(children)
 }

@@ -56,7 +56,9 @@ impl Home {
         headers: HeaderMap,
         body: Bytes,
     ) -> Result<(), RpcError> {
-        upload(&self.user(), path, None, &headers, stream::iter([Ok(body)])).await.map(drop)
+        upload(&self.user(), path.map(AsRef::as_ref), None, &headers, stream::iter([Ok(body)]))
+            .await
+            .map(drop)
     }
 
     async fn write(&self, path: &str) -> Result<(), RpcError> {

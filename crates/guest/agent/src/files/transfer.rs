@@ -22,7 +22,7 @@ use super::staging::Staged;
 use super::{at, form, in_thread_pool, make_directories};
 use crate::protocol::filesystem::Written;
 use crate::protocol::{Code, RpcError};
-use crate::tuning::{PIECE_BYTES, PIECES_AHEAD};
+use crate::tuning::{MAX_UNMEASURED_BYTES, PIECE_BYTES, PIECES_AHEAD};
 use roost_init::accounts::User;
 
 const METADATA_HEADER_PREFIX: &str = "x-metadata-";
@@ -44,7 +44,7 @@ fn open(path: &Path, options: &mut std::fs::OpenOptions) -> Result<File, RpcErro
 /// A file's length and its bytes.
 pub async fn download(
     user: &User,
-    path: Option<&str>,
+    path: Option<&Path>,
 ) -> Result<(u64, impl Stream<Item = io::Result<Bytes>> + use<>), RpcError> {
     let path = user.resolve(path.ok_or_else(|| bad("the query has no path"))?);
     let (first, rest_bytes, file) = in_thread_pool(move || {
@@ -55,11 +55,17 @@ pub async fn download(
         (&file).take(PIECE_BYTES as u64).read_to_end(&mut first).map_err(at(&path))?;
         let rest_bytes = match file.metadata().map_err(at(&path))?.len() {
             _ if first.len() < PIECE_BYTES => 0,
-            0 => (&file)
-                .take(64 * PIECE_BYTES as u64)
-                .read_to_end(&mut first)
-                .map(|_| 0)
-                .map_err(at(&path))?,
+            0 => {
+                let mut rest = (&file).take(MAX_UNMEASURED_BYTES);
+                rest.read_to_end(&mut first).map_err(at(&path))?;
+                if rest.limit() == 0 {
+                    return Err(bad(format!(
+                        "{} is long, and does not say how long",
+                        path.display()
+                    )));
+                }
+                0
+            }
             length => length.saturating_sub(PIECE_BYTES as u64),
         };
         Ok((first, rest_bytes, file))
@@ -74,7 +80,7 @@ pub async fn download(
 /// all of it has arrived.
 pub async fn upload(
     user: &User,
-    path: Option<&str>,
+    path: Option<&Path>,
     mode: Option<u32>,
     headers: &HeaderMap,
     body: impl Stream<Item = hyper::Result<Bytes>> + Send + Unpin + 'static,
@@ -101,7 +107,8 @@ pub async fn upload(
     while let Some(field) = parts.next_field().await.map_err(bad)? {
         if field.name() == Some("file") {
             let name = form::file_name(field.headers(), &boundary);
-            let path = path.or(name.as_deref()).ok_or_else(|| bad("a file has no name"))?;
+            let path =
+                path.or(name.as_deref().map(Path::new)).ok_or_else(|| bad("a file has no name"))?;
             let path = user.resolve(path);
             written.push(upload.clone().save(path, field.map_err(bad)).await?);
         }

@@ -1,9 +1,28 @@
 //! The messages of the service `filesystem.Filesystem`, and of `/files`.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
 use roost_types::Pairs;
 use serde::{Deserialize, Serialize};
 
-use super::Empty;
+use super::{Blob, Empty};
+
+/// Roost's own: the header in which a copy gives its [`super::process::Place`], as a query. It
+/// counts the calls that have succeeded.
+pub const PLACE_HEADER: &str = "copy-place";
+
+/// A path as text, and its bytes too if text cannot hold them.
+pub fn spell(path: &Path) -> (String, Option<Blob>) {
+    let raw = path.to_str().is_none().then(|| Blob(path.as_os_str().as_bytes().into()));
+    (path.display().to_string(), raw)
+}
+
+/// The path that [`spell`] was given.
+pub fn exactly<'a>(text: &'a str, raw: &'a Option<Blob>) -> &'a Path {
+    raw.as_ref().map_or(text.as_ref(), |raw| OsStr::from_bytes(&raw.0).as_ref())
+}
 
 /// `Stat`, `MakeDir`, `Remove` and `ListDir`.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -11,6 +30,9 @@ use super::Empty;
 pub struct At {
     /// Absolute, or from the user's home.
     pub path: String,
+    /// Roost's own: its bytes, if they are not UTF-8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub raw: Option<Blob>,
     /// How many levels to list; 0 counts as 1.
     pub depth: u32,
     /// The permissions of a directory that is made. This is Roost's own.
@@ -33,6 +55,9 @@ pub struct Move {
 pub struct Entry {
     /// The last part of its path.
     pub name: String,
+    /// Roost's own: that name's bytes, if they are not UTF-8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub raw: Option<Blob>,
     /// What it is, or what it links to.
     #[serde(rename = "type")]
     pub kind: Kind,
@@ -92,6 +117,8 @@ pub struct Listing {
 pub struct Transfer {
     /// The file. A form may name its files itself.
     pub path: Option<String>,
+    /// Roost's own: the bytes of its path, if they are not UTF-8.
+    pub raw: Option<Blob>,
     /// Whose home a relative path starts from, and who owns what is made.
     pub username: Option<String>,
     /// Roost's own: the permission bits of what is uploaded.

@@ -8,6 +8,19 @@ use super::{Blob, Empty};
 /// A command with this variable set to `1` keeps its machine awake until it exits.
 pub const KEEP_AWAKE: &str = "ROOST_KEEP_AWAKE";
 
+/// What a piece of output takes of the agent's room for output, besides its bytes.
+pub const PIECE_OVERHEAD_BYTES: usize = 64;
+/// A client that acknowledges output must do so once the pieces that it has dealt with since the
+/// last time take this much of that room.
+pub const ACKNOWLEDGE_BYTES: usize = 256 << 10;
+
+/// The checksum of a command's output up to the end of `bytes`, given that of all before them.
+pub fn extend_checksum(before: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(before);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
 /// What to run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -52,6 +65,32 @@ pub struct Start {
     pub tag: Option<String>,
     /// Whether it has input; by default it has.
     pub stdin: Option<bool>,
+    /// Roost's own: how the client takes the output.
+    #[serde(default)]
+    pub reading: Reading,
+}
+
+/// How a client takes a command's output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Reading {
+    /// It never says what has arrived. E2B's SDKs are like this.
+    #[default]
+    Silent,
+    /// It calls [`Acknowledge`], and the rest of the output is kept for it even if its stream breaks.
+    Acknowledged,
+    /// It wants none, so its stream ends after the first event.
+    Detached,
+}
+
+/// How much one client has had the agent do. An agent that remembers less has gone back to saved
+/// state since.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Place {
+    /// A number that the client chose at random.
+    pub client: u64,
+    /// How many bytes of input, or how many calls on files.
+    pub offset: u64,
 }
 
 /// Which command is meant.
@@ -69,8 +108,27 @@ pub enum Which {
 pub struct Attach {
     /// The command.
     pub process: Which,
-    /// Roost's own: how many bytes of its output the client has. By default, all that were sent.
+    /// Roost's own: how many bytes of its output the client has. By default, all that some client
+    /// is known to have.
     pub offset: Option<u64>,
+    /// Roost's own: their checksum. A machine that went back may have written others instead.
+    pub checksum: Option<u32>,
+    /// Roost's own: how much of the client's input the command had taken.
+    pub input: Option<Place>,
+    /// Roost's own: how the client takes the output.
+    #[serde(default)]
+    pub reading: Reading,
+}
+
+/// `Acknowledge`, which is Roost's own: says how much output has reached its destination.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Acknowledge {
+    /// The command.
+    pub process: Which,
+    /// How many bytes.
+    pub offset: u64,
+    /// Whether the client is going for good, so that the command need not wait for it.
+    pub is_leaving: bool,
 }
 
 /// `CloseStdin`, and the beginning of `StreamInput`.
@@ -78,6 +136,8 @@ pub struct Attach {
 pub struct Select {
     /// The command.
     pub process: Which,
+    /// Roost's own: where the client's input ends.
+    pub place: Option<Place>,
 }
 
 /// `Update`: resizes a terminal.
@@ -119,6 +179,8 @@ pub struct SendInput {
     pub process: Which,
     /// What it is to read.
     pub input: Input,
+    /// Roost's own: where this comes in the client's input. With it, the call may be repeated.
+    pub place: Option<Place>,
 }
 
 /// What a command is to read.
@@ -163,6 +225,11 @@ pub enum Event {
         pid: u32,
         /// Roost's own: how many bytes of its output come before this stream's.
         offset: u64,
+        /// Roost's own: their checksum. An agent that gives none knows nothing of a [`Place`] either.
+        checksum: Option<u32>,
+        /// Roost's own: how many of them are no longer kept, though no client is known to have them.
+        #[serde(default)]
+        dropped: u64,
     },
     /// It wrote something.
     Data(Output),

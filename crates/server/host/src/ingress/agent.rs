@@ -186,6 +186,12 @@ pub async fn health(
     Ok(response)
 }
 
+/// Whether a request wakes its machine. One that only acknowledges a command's output must not, or
+/// no machine could be suspended while a client reads much of that.
+pub fn wakes(request: &RequestHead) -> bool {
+    request.port != PORT || !request.bytes.starts_with(b"POST /process.Process/Acknowledge ")
+}
+
 /// A request's head. One that starts a command is given its machine's environment.
 pub fn with_environment(
     RequestHead { port, bytes: head, .. }: &RequestHead,

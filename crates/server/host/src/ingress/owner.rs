@@ -31,7 +31,9 @@ pub async fn call_guest(
     deadline: Instant,
     receipt: Option<Receipt<'_>>,
 ) -> Result<GuestResponse, RouteError> {
-    let access = Access { deadline, port: request.port, credential: request.credential };
+    let (port, credential, wakes) =
+        (request.port, request.credential, super::agent::wakes(request));
+    let access = Access { deadline, port, credential, wakes };
     let mut permit = node.admit(&request.machine, access).await?;
     let (mut admitted, mut wake_time, mut first_wake) = (env.now(), permit.wake_time(), None);
     let mut pause = MIN_CONNECT_BACKOFF;

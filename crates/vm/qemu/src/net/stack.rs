@@ -292,7 +292,9 @@ impl Stack {
         for Entry { handle, flow, .. } in &self.entries {
             let socket = self.sockets.get_mut::<Socket>(*handle);
             // A download that is cut short must not look complete. To a server, a client has left.
-            if *flow.far.ip() == HOST { socket.close() } else { socket.abort() }
+            // The agent must know better, since it sends again the output that was on its way.
+            let is_servers = *flow.far.ip() == HOST && flow.guest.port() != Settings::AGENT_PORT;
+            if is_servers { socket.close() } else { socket.abort() }
         }
     }
 

@@ -29,6 +29,9 @@ impl Owner<'_> {
         arrived: Instant,
     ) -> Result<Permit, RouteError> {
         access.check(&self.settings(), self.ownership.life)?;
+        if !access.wakes && !matches!(self.guest, Guest::Running { .. }) {
+            return Err(RouteError::Failed(Code::Unavailable.because("the machine is asleep")));
+        }
         let gate = self.wake().await?;
         let waited = (arrived <= gate.opened).then(|| gate.opened - arrived);
         // A host that has shut down closes the gate, perhaps before it has stopped this task.

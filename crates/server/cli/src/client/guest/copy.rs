@@ -1,7 +1,8 @@
 //! `roost cp`.
 
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -11,8 +12,11 @@ use http::Method;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use roost_agent::Staged;
-use roost_agent::protocol::Code;
-use roost_agent::protocol::filesystem::{At, Entry, Found, Kind, Listing, Transfer};
+use roost_agent::protocol::filesystem::{
+    At, Entry, Found, Kind, Listing, Transfer, exactly, spell,
+};
+use roost_agent::protocol::process::Place;
+use roost_agent::protocol::{Code, Empty};
 use roost_types::Name;
 use tokio_util::io::ReaderStream;
 
@@ -37,26 +41,26 @@ pub struct Copy {
 /// The machine and the path in it, unless this is a path here. `./a:b` is one.
 fn in_machine(place: &str) -> Option<(Name, &str)> {
     let (machine, path) = place.split_once(':')?;
-    Some((machine.parse().ok()?, path))
+    // The home is spelt so that a file named `~` in it is not taken for the home again.
+    Some((machine.parse().ok()?, if matches!(path, "" | "~" | "~/") { "." } else { path }))
 }
 
 /// Copies a file, or a directory and all that it holds but links and special files.
 pub async fn copy(api: &Api, Copy { source, destination, user }: Copy) -> anyhow::Result<()> {
+    let find = async |machine| {
+        let agent = Agent::find(api, machine, user).await?;
+        agent.place.set(Some(Place { client: rand::random(), offset: 0 }));
+        anyhow::Ok(agent)
+    };
     match (in_machine(&source), in_machine(&destination)) {
-        (None, Some((machine, to))) => {
-            Agent::find(api, machine, user).await?.upload(source.as_ref(), to).await
-        }
+        (None, Some((machine, to))) => find(machine).await?.upload(source.as_ref(), to).await,
         (Some((machine, from)), None) => {
-            Agent::find(api, machine, user).await?.download(from, destination.as_ref()).await
+            find(machine).await?.download(from, destination.as_ref()).await
         }
         _ => {
             bail!("one of the two paths must be in a machine, as in brisk-vole:/tmp, and one here")
         }
     }
-}
-
-fn text(path: &Path) -> anyhow::Result<String> {
-    Ok(path.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?.into())
 }
 
 /// Where a copy of `source` goes.
@@ -66,14 +70,27 @@ fn destination(source: &Path, given: &Path, is_directory: bool) -> PathBuf {
 }
 
 /// A name that the agent gave, if it cannot lead out of its directory.
-fn plain(name: &str) -> anyhow::Result<&str> {
-    let is_plain = !matches!(name, "" | "." | "..") && !name.contains('/');
+fn plain(name: &Path) -> anyhow::Result<&Path> {
+    let bytes = name.as_os_str().as_encoded_bytes();
+    let is_plain = !matches!(bytes, b"" | b"." | b"..") && !bytes.contains(&b'/');
     ensure!(is_plain, "the machine lists a file named {name:?}, which cannot be");
     Ok(name)
 }
 
 fn skip(path: &Path) {
     eprintln!("skipping {}: it is a link or a special file", printable(&path.to_string_lossy()));
+}
+
+/// All that a pipe or a device has to give, in a file. An upload may have to be sent again, and must
+/// not stall.
+fn spool(from: &Path, metadata: &Metadata) -> anyhow::Result<Option<File>> {
+    if metadata.is_dir() || metadata.is_file() {
+        return Ok(None);
+    }
+    let mut spool = tempfile::tempfile()?;
+    let copied = File::open(from).and_then(|mut from| std::io::copy(&mut from, &mut spool));
+    copied.with_context(|| format!("cannot read {} into a temporary file", from.display()))?;
+    Ok(Some(spool))
 }
 
 /// Where a download is written.
@@ -118,21 +135,40 @@ impl Agent<'_> {
         call: &str,
         path: &Path,
     ) -> anyhow::Result<T> {
-        let at = At { path: text(path)?, depth: 1, mode: None };
-        self.call(&format!("/filesystem.Filesystem/{call}"), &at).await
+        let (path, raw) = spell(path);
+        let at = At { path, raw, depth: 1, mode: None };
+        self.repeat(async || self.call(&format!("/filesystem.Filesystem/{call}"), &at).await).await
+    }
+
+    /// Fails if the machine has gone back since the copy began.
+    async fn confirm(&self) -> anyhow::Result<()> {
+        match self.at::<Empty>("ConfirmCopy", "/".as_ref()).await {
+            // This agent is from an older image, so a move cannot be told from a crash.
+            Err(error) if is_fault(&error, Code::Unimplemented) => {
+                let is_same = self.epochs.borrow().len() == 1;
+                ensure!(is_same, "the machine may have gone back during the copy; copy again");
+                Ok(())
+            }
+            confirmed => confirmed.map(drop),
+        }
     }
 
     /// Makes a directory, unless it is there already.
     async fn make_directory(&self, path: &Path, mode: u32) -> anyhow::Result<()> {
-        let at = At { path: text(path)?, depth: 1, mode: Some(mode) };
-        match self.call::<Found>("/filesystem.Filesystem/MakeDir", &at).await {
+        let (path, raw) = spell(path);
+        let at = At { path, raw, depth: 1, mode: Some(mode) };
+        match self
+            .repeat(async || self.call::<Found>("/filesystem.Filesystem/MakeDir", &at).await)
+            .await
+        {
             Err(error) if is_fault(&error, Code::AlreadyExists) => Ok(()),
             made => made.map(drop),
         }
     }
 
     fn file_url(&self, path: &Path, mode: Option<u32>) -> anyhow::Result<String> {
-        let query = Transfer { path: Some(text(path)?), username: self.user.clone(), mode };
+        let (path, raw) = spell(path);
+        let query = Transfer { path: Some(path), raw, username: self.user.clone(), mode };
         Ok(format!("/files?{}", serde_urlencoded::to_string(query)?))
     }
 
@@ -143,8 +179,13 @@ impl Agent<'_> {
         };
         let metadata =
             fs::metadata(from).with_context(|| format!("cannot read {}", from.display()))?;
-        let mut unseen =
-            vec![(from.to_owned(), destination(from, to.as_ref(), is_directory), metadata)];
+        let (to, spool) = (destination(from, to.as_ref(), is_directory), spool(from, &metadata)?);
+        let mut unseen = match &spool {
+            Some(spool) => {
+                vec![(format!("/proc/self/fd/{}", spool.as_raw_fd()).into(), to, spool.metadata()?)]
+            }
+            None => vec![(from.to_owned(), to, metadata)],
+        };
         while let Some((from, to, metadata)) = unseen.pop() {
             let cannot_read = || format!("cannot read {}", from.display());
             if metadata.is_dir() {
@@ -160,12 +201,15 @@ impl Agent<'_> {
                     let pieces = ReaderStream::with_capacity(file, READ_BYTES).map_ok(Frame::data);
                     Ok(StreamBody::new(pieces).boxed_unsync())
                 };
-                super::whole(self.send(Method::POST, &url, BYTES_TYPE, body).await?).await?;
+                let send = async || {
+                    super::whole(self.send(Method::POST, &url, BYTES_TYPE, body).await?).await
+                };
+                self.repeat(send).await?;
             } else {
                 skip(&from);
             }
         }
-        Ok(())
+        self.confirm().await
     }
 
     async fn download(&self, from: &str, to: &Path) -> anyhow::Result<()> {
@@ -190,7 +234,7 @@ impl Agent<'_> {
                 let made = DirBuilder::new().recursive(true).mode(mode | 0o700).create(&to);
                 made.with_context(cannot_write)?;
                 for entry in self.at::<Listing>("ListDir", &from).await?.entries {
-                    let name = plain(&entry.name)?;
+                    let name = &plain(exactly(&entry.name, &entry.raw))?.to_owned();
                     match entry.permissions.starts_with(['-', 'd']) {
                         true => unseen.push((from.join(name), to.join(name), entry)),
                         false => skip(&from.join(name)),
@@ -199,7 +243,9 @@ impl Agent<'_> {
                 continue;
             }
             let url = self.file_url(&from, None)?;
-            let answer = self.send(Method::GET, &url, BYTES_TYPE, || Ok(Body::default())).await?;
+            let ask =
+                async || self.send(Method::GET, &url, BYTES_TYPE, || Ok(Body::default())).await;
+            let answer = self.repeat(ask).await?;
             let mut pieces = answer.into_body().into_data_stream();
             let sink = Sink::open(&to, mode).with_context(cannot_write)?;
             while let Some(piece) = pieces.try_next().await.context("the download broke off")? {
@@ -210,6 +256,8 @@ impl Agent<'_> {
                 staged.commit(set_mode).with_context(cannot_write)?;
             }
         }
-        Ok(())
+        // What has arrived stays here, so it need only be from one history of the machine.
+        let has_one_epoch = self.epochs.borrow().len() == 1;
+        if has_one_epoch { Ok(()) } else { self.confirm().await }
     }
 }

@@ -1,26 +1,15 @@
 //! `roost exec` and `roost shell`.
 
-use std::convert::Infallible;
-use std::io::{Write, stderr, stdout};
-use std::time::Instant;
-
-use anyhow::{Context, bail};
+use anyhow::bail;
 use roost_agent::protocol::process::{
-    Attach, End, Event, EventMessage, Input, KEEP_AWAKE, Output, Program, Resize, Select,
-    SendInput, SendSignal, Signal, Start, Terminal, Which,
+    End, Event, EventMessage, KEEP_AWAKE, Program, Reading, Start, Terminal, Which,
 };
-use roost_agent::protocol::{Blob, Code, Empty};
 use roost_types::{Name, Pairs};
-use tokio::signal::unix::{SignalKind, signal};
 
-use super::terminal::{self, Raw};
-use super::{Agent, harmless, is_fault};
+use super::session::{START, Session};
+use super::{Agent, harmless, terminal};
 use crate::client::api::Api;
 use crate::client::yes_or_no;
-use crate::tuning::{MAX_ASLEEP_IN_MOVE, MAX_INPUT_BYTES, MAX_RUNNING_IN_SUSPEND, POLL_INTERVAL};
-
-const START: &str = "/process.Process/Start";
-const CONNECT: &str = "/process.Process/Connect";
 
 /// The flags of `roost shell`, which `roost exec` has too.
 #[derive(clap::Args)]
@@ -52,6 +41,9 @@ pub struct Exec {
     /// Attach to a command that was started earlier, and get the output that was missed
     #[arg(long, env = "ROOST_ATTACH", value_name = "PID", conflicts_with_all = ["command", "detach"])]
     attach: Option<u32>,
+    /// How many bytes of that command's output to leave out [default: those known to have arrived]
+    #[arg(long, env = "ROOST_OFFSET", value_name = "BYTES", requires = "attach")]
+    offset: Option<u64>,
     /// The program and its arguments
     #[arg(trailing_var_arg = true, required_unless_present = "attach")]
     command: Vec<String>,
@@ -69,7 +61,11 @@ impl Shell {
         let envs: Pairs = self.env.iter().cloned().collect();
         let process = Program { cmd: cmd.clone(), args: args.into(), envs, cwd: self.cwd.clone() };
         let tag = format!("roost-{:016x}", rand::random::<u64>());
-        (Start { process, pty, tag: Some(tag.clone()), stdin: Some(true) }, Which::Tag(tag))
+        let reading = Reading::Acknowledged;
+        (
+            Start { process, pty, tag: Some(tag.clone()), stdin: Some(true), reading },
+            Which::Tag(tag),
+        )
     }
 
     async fn agent<'a>(&self, api: &'a Api) -> anyhow::Result<Agent<'a>> {
@@ -81,17 +77,16 @@ impl Shell {
 pub async fn exec(api: &Api, exec: Exec) -> anyhow::Result<()> {
     let agent = exec.place.agent(api).await?;
     if let Some(pid) = exec.attach {
-        let attach = Attach { process: Which::Pid(pid), offset: None };
-        exit_as(Session { agent, which: Which::Pid(pid) }.run(CONNECT, &attach, false).await?);
+        exit_as(Session::new(agent, Which::Pid(pid), false).attach(exec.offset).await?);
     }
     let (mut start, which) = exec.place.start(&exec.command, None);
     if exec.keep_awake {
         start.process.envs.insert(KEEP_AWAKE.into(), "1".into());
     }
     if !exec.detach {
-        exit_as(Session { agent, which }.run(START, &start, false).await?);
+        exit_as(Session::new(agent, which, false).start(&start).await?);
     }
-    start.stdin = Some(false);
+    (start.stdin, start.reading) = (Some(false), Reading::Detached);
     match agent.stream(START, &start).await?.0.next().await.map_err(harmless)? {
         Some(EventMessage { event: Event::Start { pid, .. } }) => println!("{pid}"),
         _ => bail!("the agent did not say that the command has started"),
@@ -107,131 +102,9 @@ pub async fn shell(api: &Api, shell: Shell) -> anyhow::Result<()> {
     if let Ok(kind) = std::env::var("TERM") {
         start.process.envs.entry("TERM".into()).or_insert(kind);
     }
-    exit_as(Session { agent, which }.run(START, &start, pty.is_some()).await?)
+    exit_as(Session::new(agent, which, pty.is_some()).start(&start).await?)
 }
 
 fn exit_as(end: End) -> ! {
     std::process::exit(end.signal.map_or(end.exit_code, |signal| signal.saturating_add(128)))
-}
-
-/// One command, joined to this process's input, output and signals.
-struct Session<'a> {
-    agent: Agent<'a>,
-    which: Which,
-}
-
-impl Session<'_> {
-    async fn run(
-        &self,
-        path: &str,
-        call: &impl serde::Serialize,
-        on_terminal: bool,
-    ) -> anyhow::Result<End> {
-        let stream = self.agent.stream(path, call).await?;
-        let _raw = on_terminal.then(Raw::enter).transpose()?;
-        tokio::select! {
-            end = self.follow(stream) => end,
-            Err(error) = self.feed(on_terminal) => Err(error.context("cannot send input")),
-            Err(error) = self.relay_signals(on_terminal) => Err(error),
-        }
-    }
-
-    /// Copies the command's output until it ends, and follows the machine if that moves.
-    async fn follow(&self, (mut events, mut epoch): super::Stream) -> anyhow::Result<End> {
-        let (mut pid, mut offset) = (0, 0);
-        loop {
-            let event = match events.next::<EventMessage>().await {
-                Ok(Some(told)) => told.event,
-                Err(fault) if fault.code != Code::Unavailable => return Err(harmless(fault).into()),
-                Ok(None) | Err(_) => {
-                    self.unless_suspended(pid, epoch).await?;
-                    let attach = Attach { process: self.which.clone(), offset: Some(offset) };
-                    (events, epoch) = self.agent.stream(CONNECT, &attach).await?;
-                    continue;
-                }
-            };
-            let (mut out, Blob(bytes)): (Box<dyn Write>, _) = match event {
-                Event::Data(Output::Stdout(bytes) | Output::Pty(bytes)) => {
-                    (Box::new(stdout()), bytes)
-                }
-                Event::Data(Output::Stderr(bytes)) => (Box::new(stderr()), bytes),
-                Event::End(end) => return Ok(end),
-                Event::Start { pid: started, offset: first } => {
-                    (pid, offset) = (started, first);
-                    continue;
-                }
-                Event::Keepalive(_) => continue,
-            };
-            offset = offset.saturating_add(bytes.len() as u64);
-            out.write_all(&bytes).and_then(|()| out.flush()).context("cannot write its output")?;
-        }
-    }
-
-    /// Finds out why a stream broke. To attach again would undo a suspend.
-    async fn unless_suspended(&self, pid: u32, epoch: u64) -> anyhow::Result<()> {
-        let (broke, mut last_running) = (Instant::now(), Instant::now());
-        loop {
-            let machine = self.agent.status().await?;
-            if machine["state"] != "asleep" {
-                last_running = Instant::now();
-            }
-            if machine["epoch"] != epoch || last_running - broke > MAX_RUNNING_IN_SUSPEND {
-                return Ok(());
-            }
-            if last_running.elapsed() > MAX_ASLEEP_IN_MOVE {
-                let name = &self.agent.machine;
-                bail!("{name} was suspended; `roost exec {name} --attach {pid}` carries on");
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    async fn feed(&self, on_terminal: bool) -> anyhow::Result<()> {
-        let mut pieces = terminal::input();
-        while let Some(mut bytes) = pieces.recv().await {
-            while bytes.len() < MAX_INPUT_BYTES
-                && let Ok(more) = pieces.try_recv()
-            {
-                bytes.extend(more);
-            }
-            let input = if on_terminal { Input::Pty } else { Input::Stdin }(Blob(bytes));
-            if !self.tell("SendInput", &SendInput { process: self.which.clone(), input }).await? {
-                return Ok(());
-            }
-        }
-        self.tell("CloseStdin", &Select { process: self.which.clone() }).await.map(drop)
-    }
-
-    /// The first signal goes to the command. The second ends this process, and leaves it running.
-    async fn relay_signals(&self, on_terminal: bool) -> anyhow::Result<Infallible> {
-        let mut interrupts = signal(SignalKind::interrupt())?;
-        let mut terminations = signal(SignalKind::terminate())?;
-        let mut resizes = signal(SignalKind::window_change())?;
-        let mut was_signalled = false;
-        loop {
-            let process = self.which.clone();
-            let signal = tokio::select! {
-                _ = interrupts.recv() => Signal::Interrupt,
-                _ = terminations.recv() => Signal::Terminate,
-                _ = resizes.recv(), if on_terminal => {
-                    let pty = terminal::terminal().unwrap_or_default();
-                    self.tell("Update", &Resize { process, pty }).await?;
-                    continue;
-                }
-            };
-            if std::mem::replace(&mut was_signalled, true) {
-                bail!("the command was left running");
-            }
-            self.tell("SendSignal", &SendSignal { process, signal }).await?;
-        }
-    }
-
-    /// Returns false if the command has ended or takes no more input. Its own stream will tell why.
-    async fn tell(&self, call: &str, message: &impl serde::Serialize) -> anyhow::Result<bool> {
-        match self.agent.call::<Empty>(&format!("/process.Process/{call}"), message).await {
-            Err(error) if is_fault(&error, Code::NotFound) => Ok(false),
-            Err(error) if is_fault(&error, Code::FailedPrecondition) => Ok(false),
-            outcome => outcome.map(|_| true),
-        }
-    }
 }

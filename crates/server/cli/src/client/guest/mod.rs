@@ -2,8 +2,12 @@
 
 pub mod copy;
 pub mod exec;
+mod output;
+mod session;
 mod terminal;
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
@@ -13,6 +17,8 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{Method, Response, StatusCode};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
+use roost_agent::protocol::filesystem::PLACE_HEADER;
+use roost_agent::protocol::process::Place;
 use roost_agent::protocol::{
     BASE64, Code, Envelopes, MAX_MESSAGE_BYTES, RpcError, STREAM_TYPE, envelope, parse,
 };
@@ -33,11 +39,15 @@ struct Agent<'a> {
     api: &'a Api,
     machine: Name,
     user: Option<String>,
+    /// For a copy, how many of its calls have succeeded.
+    place: Cell<Option<Place>>,
+    /// The epochs that have answered.
+    epochs: RefCell<BTreeSet<u64>>,
 }
 
 impl<'a> Agent<'a> {
     async fn find(api: &'a Api, machine: Name, user: Option<String>) -> anyhow::Result<Self> {
-        let agent = Self { api, machine, user };
+        let agent = Self { api, machine, user, place: None.into(), epochs: RefCell::default() };
         let is_probe = agent.status().await?["image"] == Settings::PROBE_IMAGE;
         ensure!(!is_probe, "{} is a probe, which has no commands or files", agent.machine);
         Ok(agent)
@@ -68,15 +78,42 @@ impl<'a> Agent<'a> {
                 let login = BASE64.encode(format!("{user}:"));
                 request = request.header(AUTHORIZATION, format!("Basic {login}"));
             }
+            if let Some(place) = self.place.get() {
+                request = request.header(PLACE_HEADER, serde_urlencoded::to_string(place)?);
+            }
             let may_retry = started.elapsed() < self.api.retry_timeout();
-            match entrance.http.request(request.body(body()?)?).await {
-                Ok(answer) if answer.status().is_success() => return Ok(answer),
+            let answer = entrance.http.request(request.body(body()?)?).await;
+            self.epochs.borrow_mut().extend(answer.as_ref().ok().and_then(epoch_of));
+            match answer {
+                Ok(answer) if answer.status().is_success() => {
+                    self.place.update(|it| it.map(|it| Place { offset: it.offset + 1, ..it }));
+                    return Ok(answer);
+                }
                 Ok(answer) if may_retry && had_no_effect(&answer) => {}
+                Ok(answer) if is_retryable(&answer) && !had_no_effect(&answer) => {
+                    return Err(cut_off(self.complaint(answer).await?));
+                }
                 Ok(answer) => return Err(self.complaint(answer).await?),
                 Err(error) if may_retry && error.is_connect() => drop(self.status().await?),
                 Err(error) => {
-                    return Err(error).context(format!("no answer from {}", entrance.address));
+                    let what = format!("no answer from {}", entrance.address);
+                    return Err(cut_off(anyhow::Error::new(error).context(what)));
                 }
+            }
+            tokio::time::sleep(MIN_RETRY_PAUSE).await;
+        }
+    }
+
+    /// Makes a call that does no harm if it is repeated, until it is not cut off.
+    async fn repeat<T>(&self, call: impl AsyncFn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let mut first_failure = None;
+        loop {
+            match call().await {
+                Err(error)
+                    if is_fault(&error, Code::Unavailable)
+                        && first_failure.get_or_insert_with(Instant::now).elapsed()
+                            < self.api.retry_timeout() => {}
+                outcome => return outcome,
             }
             tokio::time::sleep(MIN_RETRY_PAUSE).await;
         }
@@ -110,10 +147,13 @@ impl<'a> Agent<'a> {
         let message = envelope(message);
         let answer =
             self.send(Method::POST, path, STREAM_TYPE, || Ok(full(message.clone()))).await?;
-        let epoch =
-            answer.headers().get("roost-epoch").and_then(|it| it.to_str().ok()?.parse().ok());
+        let epoch = epoch_of(&answer);
         Ok((Envelopes::new(answer.into_body()), epoch.context("is this a Roost host?")?))
     }
+}
+
+fn epoch_of(answer: &Response<Incoming>) -> Option<u64> {
+    answer.headers().get("roost-epoch")?.to_str().ok()?.parse().ok()
 }
 
 fn had_no_effect(answer: &Response<Incoming>) -> bool {
@@ -122,7 +162,13 @@ fn had_no_effect(answer: &Response<Incoming>) -> bool {
 
 async fn whole(answer: Response<Incoming>) -> anyhow::Result<Bytes> {
     let body = Limited::new(answer.into_body(), MAX_MESSAGE_BYTES).collect().await;
-    Ok(body.map_err(anyhow::Error::from_boxed).context("cannot read the answer")?.to_bytes())
+    let body = body.map_err(anyhow::Error::from_boxed).context("cannot read the answer");
+    Ok(body.map_err(cut_off)?.to_bytes())
+}
+
+/// Marks the error of a call that may have had effect, and might succeed if it were repeated.
+fn cut_off(error: anyhow::Error) -> anyhow::Error {
+    Code::Unavailable.because(format!("{error:#}")).into()
 }
 
 fn is_fault(error: &anyhow::Error, code: Code) -> bool {

@@ -1,8 +1,11 @@
 //! The user's own terminal and standard input.
 
-use std::io::{self, Read};
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::BorrowedFd;
 
 use roost_agent::protocol::process::{Size, Terminal};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
 use rustix::stdio::stdin;
 use rustix::termios::{OptionalActions, Termios, tcgetattr, tcgetwinsize, tcsetattr};
 use tokio::sync::mpsc;
@@ -35,13 +38,39 @@ pub fn terminal() -> Option<Terminal> {
 }
 
 /// Standard input, read by a thread that nobody has to wait for.
-pub fn input() -> mpsc::Receiver<Vec<u8>> {
+pub fn input() -> mpsc::Receiver<io::Result<Vec<u8>>> {
     let (sender, receiver) = mpsc::channel(64);
     std::thread::spawn(move || {
         let mut buffer = vec![0; READ_BYTES];
-        while let Ok(length @ 1..) = io::stdin().read(&mut buffer)
-            && sender.blocking_send(buffer[..length].to_vec()).is_ok()
-        {}
+        loop {
+            let read = when_ready(stdin(), PollFlags::IN, || io::stdin().read(&mut buffer));
+            let (piece, is_last) = match read {
+                Ok(0) => return,
+                Ok(length) => (Ok(buffer[..length].to_vec()), false),
+                Err(error) => (Err(error), true),
+            };
+            if sender.blocking_send(piece).is_err() || is_last {
+                return;
+            }
+        }
     });
     receiver
+}
+
+/// Reads or writes as if `fd` were blocking. Any program that shares it may have made it otherwise.
+pub fn when_ready<T>(
+    fd: BorrowedFd,
+    ready: PollFlags,
+    mut call: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    loop {
+        match call() {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) =>
+            {
+                retry_on_intr(|| poll(&mut [PollFd::new(&fd, ready)], None))?;
+            }
+            outcome => return outcome,
+        }
+    }
 }

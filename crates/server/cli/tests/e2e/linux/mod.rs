@@ -6,6 +6,7 @@ mod e2b_control;
 mod exhaustion;
 mod flushing;
 mod images;
+mod interruptions;
 mod isolation;
 mod kvm;
 mod reboot;

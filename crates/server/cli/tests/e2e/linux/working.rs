@@ -23,35 +23,35 @@ async fn text(lab: &Lab, words: &str) -> String {
     succeeds(&mut lab.cli(words)).await
 }
 
-fn script(lab: &Lab, flags: &str, script: &str) -> Command {
+pub(super) fn script(lab: &Lab, flags: &str, script: &str) -> Command {
     let mut command = lab.cli(&format!("exec vole {flags} -- sh -c"));
     command.arg(script);
     command
 }
 
 /// A running `roost`, to talk to.
-struct Talk {
-    child: Child,
+pub(super) struct Talk {
+    pub child: Child,
     lines: Lines<BufReader<ChildStdout>>,
 }
 
 impl Talk {
-    fn start(mut command: Command) -> Self {
+    pub fn start(mut command: Command) -> Self {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = command.spawn().unwrap();
         Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
     }
 
-    async fn say(&mut self, words: &str) {
+    pub async fn say(&mut self, words: &str) {
         self.child.stdin.as_mut().unwrap().write_all(words.as_bytes()).await.unwrap();
     }
 
-    async fn hear(&mut self) -> Option<String> {
+    pub async fn hear(&mut self) -> Option<String> {
         tokio::time::timeout(TEST_TIMEOUT, self.lines.next_line()).await.unwrap().unwrap()
     }
 
     /// Its exit code and its complaint, once it has no more to say.
-    async fn end(mut self) -> (i32, String) {
+    pub async fn end(mut self) -> (i32, String) {
         assert_eq!(self.hear().await, None);
         let output = self.child.wait_with_output().await.unwrap();
         (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
@@ -80,6 +80,67 @@ async fn exec_joins_a_command_to_its_input_output_signals_and_exit_code() {
     assert!(fails(&mut lab.cli("exec nonesuch -- true")).await.contains("not_found"));
     text(&lab, "create probing").await;
     assert!(fails(&mut lab.cli("shell probing")).await.contains("is a probe"));
+}
+
+#[tokio::test]
+async fn input_may_be_opened_by_name_and_ends_only_at_its_end() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let (its, mut ours) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&its, true).unwrap();
+    let mut command = script(&lab, "", "exec 3</dev/stdin; touch began; cat <&3");
+    let exec = command.stdin(its).stdout(Stdio::piped()).spawn().unwrap();
+    let began = async || lab.sh("vole", "ls").await.contains("began");
+    until("it has opened its input", began).await;
+    std::io::Write::write_all(&mut ours, b"late").unwrap();
+    drop(ours);
+    assert_eq!(exec.wait_with_output().await.unwrap().stdout, b"late");
+
+    let unreadable = fs::File::open("/").unwrap();
+    let output = script(&lab, "", "cat").stdin(unreadable).output().await.unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot read standard input"));
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[tokio::test]
+async fn edits_of_the_hosts_file_outlast_a_reboot_and_a_fork() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "test ! -e /.roost/hosts && echo 127.0.0.9 mine | sudo tee -a /etc/hosts").await;
+    text(&lab, "fork vole wren").await;
+    text(&lab, "reboot vole").await;
+    for name in ["wren", "vole"] {
+        let hosts = format!("127.0.0.1 localhost {name}\n127.0.0.9 mine");
+        assert_eq!(lab.sh(name, "cat /etc/hosts").await, hosts);
+    }
+}
+
+#[tokio::test]
+async fn cp_copies_a_pipe() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let mut talk = Talk::start(lab.cli("cp /dev/stdin vole:piped"));
+    talk.say("through a pipe").await;
+    talk.child.stdin = None;
+    assert_eq!(talk.end().await, (0, String::new()));
+    assert_eq!(lab.sh("vole", "cat piped").await, "through a pipe");
+}
+
+#[tokio::test]
+async fn cp_takes_any_name_as_it_is() {
+    use std::os::unix::ffi::OsStrExt;
+
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let odd = std::ffi::OsStr::from_bytes(b"\xff");
+    fs::create_dir_all(lab.dir().join("~").join(odd)).unwrap();
+    fs::write(lab.dir().join("~/plain"), "1").unwrap();
+    text(&lab, "cp ./~ vole:").await;
+    assert_eq!(lab.sh("vole", "ls; cat ./~/plain").await, "~\n1");
+    fs::write(lab.dir().join("~").join(odd).join(odd), "2").unwrap();
+    text(&lab, "cp ./~ vole:").await;
+    text(&lab, "cp vole: back").await;
+    succeeds(Command::new("diff").args(["-r", "./~", "back/~"]).current_dir(lab.dir())).await;
 }
 
 #[tokio::test]

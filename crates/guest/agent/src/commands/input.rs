@@ -1,0 +1,104 @@
+//! A command's input. A client that says where each piece belongs may repeat a call whose answer it
+//! did not get, and is refused if the machine has gone back to before an earlier piece.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+
+use super::spawn::Pipe;
+use crate::protocol::process::Place;
+use crate::protocol::{Code, RpcError};
+
+pub struct Inlet {
+    /// Locked for a whole write, so that two clients' bytes are not mixed.
+    pipe: tokio::sync::Mutex<Option<Pipe>>,
+    /// How many of each client's bytes the kernel has taken.
+    taken: Mutex<BTreeMap<u64, u64>>,
+}
+
+pub fn closed() -> RpcError {
+    Code::FailedPrecondition.because("its stdin is closed, or was never open")
+}
+
+impl Inlet {
+    pub fn new(pipe: Option<Pipe>) -> Self {
+        Self { pipe: pipe.into(), taken: Mutex::default() }
+    }
+
+    /// Refuses a place that has a gap before it, and gives how many bytes after it were taken.
+    pub fn check(&self, place: Option<Place>) -> Result<usize, RpcError> {
+        let Some(Place { client, offset }) = place else { return Ok(0) };
+        let taken = self.taken.lock().get(&client).copied().unwrap_or(0);
+        taken.checked_sub(offset).map(|beyond| beyond as usize).ok_or_else(|| {
+            Code::DataLoss.because(format!(
+                "the machine has gone back to saved state, in which the command has only {taken} \
+                 of the {offset} bytes of input that it was given"
+            ))
+        })
+    }
+
+    /// This is cancel-safe: what has been taken is counted.
+    pub async fn write(&self, bytes: &[u8], place: Option<Place>) -> Result<(), RpcError> {
+        let pipe = self.pipe.lock().await;
+        let repeated = self.check(place)?;
+        let pipe = pipe.as_ref().ok_or_else(|| match place {
+            Some(Place { offset: 1.., .. }) => {
+                Code::DataLoss.because("another client has closed the command's input")
+            }
+            _ => closed(),
+        })?;
+        let mut rest = bytes.get(repeated..).unwrap_or_default();
+        while !rest.is_empty() {
+            let length =
+                pipe.write(rest).await.map_err(|error| RpcError::of("its stdin", error))?;
+            if let Some(place) = place {
+                *self.taken.lock().entry(place.client).or_default() += length as u64;
+            }
+            rest = &rest[length..];
+        }
+        Ok(())
+    }
+
+    pub async fn close(&self, place: Option<Place>) -> Result<(), RpcError> {
+        let mut pipe = self.pipe.lock().await;
+        self.check(place)?;
+        *pipe = None;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::time::Duration;
+
+    use super::*;
+
+    fn at(client: u64, offset: usize) -> Option<Place> {
+        Some(Place { client, offset: offset as u64 })
+    }
+
+    #[tokio::test]
+    async fn a_repeat_is_dropped_and_a_gap_is_refused() {
+        let (mut its, ours) = std::io::pipe().unwrap();
+        let inlet = Inlet::new(Some(Pipe::new(ours).unwrap()));
+        let long: Vec<u8> = (0..2 << 20).map(|n| (n % 251) as u8).collect();
+        // The pipe fills, and the call is cut off.
+        let cut = tokio::time::timeout(Duration::from_millis(100), inlet.write(&long, at(1, 0)));
+        cut.await.unwrap_err();
+        let command = std::thread::spawn(move || {
+            let mut read = Vec::new();
+            its.read_to_end(&mut read).map(|_| read)
+        });
+        for _ in 0..2 {
+            inlet.write(&long, at(1, 0)).await.unwrap();
+        }
+        inlet.write(b"another's", at(2, 0)).await.unwrap();
+        let gap = at(1, long.len() + 1);
+        assert_eq!(inlet.write(b"late", gap).await.unwrap_err().code, Code::DataLoss);
+        assert_eq!(inlet.close(gap).await.unwrap_err().code, Code::DataLoss);
+        inlet.close(at(1, long.len())).await.unwrap();
+        assert_eq!(inlet.write(b"more", at(2, 9)).await.unwrap_err().code, Code::DataLoss);
+        assert!(command.join().unwrap().unwrap() == [&long[..], b"another's"].concat());
+    }
+}

@@ -1,0 +1,34 @@
+# W1. `roost exec` exited with 0 though input was lost, and died in a move
+
+**State:** fixed
+
+## How it showed
+
+A host crashed while `cat > file` was fed. The file lacked its middle, and `exec` exited with 0. A non-blocking
+input ended at its first pause. A drain with input pending ended `exec` with "cannot send input".
+
+## Cause
+
+Input had no offset, so the agent could tell neither a gap nor a repeat. Any error in reading was taken for the end.
+
+## Fix
+
+Each piece of input, its end, and each new attachment say how much this client has sent. The agent counts what the
+pipe has taken from each client, drops a repeat and refuses a gap (`crates/guest/agent/src/commands/input.rs`).
+`exec` repeats a call that was cut off. It waits for an input that is not ready, and fails at any other error.
+
+Three siblings are fixed too. A machine that went back could write other output, which was joined to the old, so
+an attachment now carries a checksum of the output so far. After a suspend with input pending, `exec` advised an
+attachment that would have ended that input early. Input that another client had closed was dropped in silence.
+
+## Tests
+
+- `linux::interruptions::input_that_is_pending_follows_a_move`
+- `linux::interruptions::exec_fails_if_the_machine_forgets_input_or_writes_other_output`
+- `linux::working::input_may_be_opened_by_name_and_ends_only_at_its_end`
+- `commands::input::tests::a_repeat_is_dropped_and_a_gap_is_refused`, in `roost-agent`
+
+## Cost
+
+The agent's messages have new fields, and both ends compute a CRC of the output. A machine keeps the agent of its
+image. With an older one, `exec` and `shell` fail at a broken stream once they have sent input, even in a move.

@@ -1,0 +1,32 @@
+# W2. `roost cp` exited with 0 with files missing
+
+**State:** fixed
+
+## How it showed
+
+A host crashed between two files of an upload, and half the tree was gone. `cp /dev/stdin` copied nothing and exited
+with 0. A directory named `~` spilt into the home.
+
+## Cause
+
+Nothing tied one call of a copy to the next. A pipe was skipped as a special file. An empty path joined with `~` means the home.
+
+## Fix
+
+Each call says how many before it have succeeded. The agent keeps that count in the guest's memory, which goes back
+whenever the root disk does, and refuses a call that is ahead of it (`crates/guest/agent/src/files/copies.rs`). An upload asks
+once more after its last file. Downloads are checked alike, so a tree is from one history. That makes it safe to
+repeat a call that was cut off, and `cp` now does. A pipe is read into a temporary file first. The home is spelt `.`.
+
+Two siblings were found by reading, and have no test: a listing left out entries that it could not read, and a file of
+over 8 MiB that does not know its length was cut short. Both now fail.
+
+## Tests
+
+- `linux::interruptions::cp_follows_a_move_and_fails_if_the_machine_goes_back`
+- `linux::working::cp_copies_a_pipe` and `cp_takes_any_name_as_it_is`
+
+## Cost
+
+An upload takes one more call. It fails after a boot even if its files were on a volume and are all there. With the agent of an
+older image, a copy fails at any change of epoch. `cp` does not flush, so a later crash can undo it like any write to the root disk.
