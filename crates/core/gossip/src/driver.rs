@@ -53,7 +53,10 @@ impl Driver {
 
     async fn run_timers(self: Arc<Self>) {
         loop {
-            self.step(Protocol::on_time);
+            self.step(|protocol, now| {
+                protocol.set_stretch(self.env.stretch(), now);
+                protocol.on_time(now);
+            });
             let wake_at = {
                 let mut state = self.state.write();
                 self.meters.show(&state.protocol.stats());

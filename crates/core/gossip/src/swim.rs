@@ -65,9 +65,35 @@ impl foca::Identity for Identity {
 /// A member's identity and state, as SWIM passes them between hosts.
 pub type MemberUpdate = foca::Member<Identity>;
 
+/// The clock of foca's timers, which runs slowly while this host lags.
+struct Clock {
+    /// When its rate was last set, and what it read then.
+    set_at: Instant,
+    reading: Instant,
+    stretch: u32,
+}
+
+impl Default for Clock {
+    fn default() -> Self {
+        Self { set_at: Instant::default(), reading: Instant::default(), stretch: 1 }
+    }
+}
+
+impl Clock {
+    fn read(&self, now: Instant) -> Instant {
+        self.reading + (now - self.set_at) / self.stretch
+    }
+
+    fn when_it_reads(&self, reading: Instant) -> Instant {
+        self.set_at + (reading - self.reading) * self.stretch
+    }
+}
+
 /// What foca has asked for.
 #[derive(Default)]
 struct Requests {
+    clock: Clock,
+    /// This, and when each timer is due, go by that clock.
     now: Instant,
     timers: BTreeMap<(Instant, u64), Timer<Identity>>,
     timers_set: u64,
@@ -78,7 +104,7 @@ struct Requests {
 
 impl Requests {
     fn at(&mut self, now: Instant) -> &mut Self {
-        self.now = now;
+        self.now = self.clock.read(now);
         self
     }
 }
@@ -136,9 +162,18 @@ impl Swim {
         self.foca.handle_data(packet, self.requests.at(now)).is_ok()
     }
 
+    /// From now on every timer runs this many times as slowly, those that are set already too.
+    pub fn set_stretch(&mut self, stretch: u32, now: Instant) {
+        let clock = &mut self.requests.clock;
+        if clock.stretch != stretch {
+            *clock = Clock { set_at: now, reading: clock.read(now), stretch };
+        }
+    }
+
     /// Does what is due.
     pub fn on_time(&mut self, now: Instant) {
-        while let Some(due) = self.requests.timers.first_entry().filter(|due| due.key().0 <= now) {
+        let until = self.requests.clock.read(now);
+        while let Some(due) = self.requests.timers.first_entry().filter(|it| it.key().0 <= until) {
             let timer = due.remove();
             if self.was_refuted(&timer) {
                 continue;
@@ -175,7 +210,8 @@ impl Swim {
     }
 
     pub fn next_due(&self) -> Option<Instant> {
-        let timer = self.requests.timers.first_key_value().map(|(&(due, _), _)| due);
+        let Requests { timers, clock, .. } = &self.requests;
+        let timer = timers.first_key_value().map(|(&(due, _), _)| clock.when_it_reads(due));
         timer.into_iter().chain(self.has_news().then_some(self.next_gossip)).min()
     }
 

@@ -7,6 +7,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roost_types::{Env, Instant};
 
+use crate::tuning::background::GIVE_WAY_FOR;
+
 /// Allows something at a steady rate, and in bursts. Work that a request waits for is refused past
 /// the limit ([`RateLimit::spend`]), and background work is delayed ([`RateLimit::for_each`]).
 pub struct RateLimit {
@@ -26,6 +28,14 @@ pub(crate) struct Rate {
 impl From<Rate> for RateLimit {
     fn from(rate: Rate) -> Self {
         Self::new(rate.per_s, rate.burst)
+    }
+}
+
+/// Waits before a step of work that no request is waiting for, if this host lags. The work goes on
+/// however long that lasts, but at a few steps a second at most.
+pub(crate) async fn give_way(env: &Env) {
+    if env.stretch() > 1 {
+        env.sleep(GIVE_WAY_FOR * env.stretch()).await;
     }
 }
 

@@ -10,7 +10,7 @@ use futures::future::{AbortHandle, BoxFuture, FutureExt};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
-use crate::tuning::TICK;
+use crate::tuning::{LAG_PER_STRETCH, MAX_STRETCH, TICK};
 use crate::{FleetFormat, Formats};
 
 /// A reading of one host's steady clock, which keeps counting while the host is suspended.
@@ -113,11 +113,12 @@ pub struct Env {
     polls: Arc<Polls>,
 }
 
-/// How often each kind of thread has polled a task.
+/// How often each kind of thread has polled a task, and how long a task waits for that.
 #[derive(Default)]
 struct Polls {
     requests: AtomicU64,
     aside: AtomicU64,
+    lag_nanos: AtomicU64,
 }
 
 /// A deadline passed first.
@@ -240,6 +241,25 @@ impl Env {
             count(&polls).fetch_add(1, Relaxed);
             task.as_mut().poll(context)
         }))
+    }
+
+    /// How long tasks have lately waited for the threads that serve requests.
+    pub fn lag(&self) -> Duration {
+        Duration::from_nanos(self.polls.lag_nanos.load(Relaxed))
+    }
+
+    /// Sets [`Env::lag`], for every scope.
+    pub fn set_lag(&self, lag: Duration) {
+        self.polls.lag_nanos.store(nanos(lag), Relaxed);
+    }
+
+    /// By how much to multiply the time that a peer has to answer. It is 1 unless this host lags.
+    ///
+    /// An answer may be waiting for this host, whose lateness says nothing of its peers. Were it
+    /// held against them, a fleet that is short of CPU would spend what it has on hunting them.
+    /// Nothing about a lease, and no client's deadline, is ever stretched.
+    pub fn stretch(&self) -> u32 {
+        1 + (nanos(self.lag()) / nanos(LAG_PER_STRETCH)).min(u64::from(MAX_STRETCH - 1)) as u32
     }
 
     fn within_scope(

@@ -22,6 +22,13 @@ pub const TICK: Duration = Duration::from_millis(200);
 pub const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// How soon a task tries again after the bucket, a peer or a guest could not serve it just then.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// For each such time that a host's tasks wait to run, it gives its peers as long again to answer.
+/// See `Env::stretch`.
+pub const LAG_PER_STRETCH: Duration = Duration::from_millis(50);
+/// It gives them this many times as long at the most, as in Lifeguard.
+pub const MAX_STRETCH: u32 = 9;
+/// The same for connecting to a peer and searching for one, which requests wait for.
+pub const MAX_DIAL_STRETCH: u32 = 4;
 /// How often a stream is checked for whether its token, or its machine's being public, has ended.
 pub const ACCESS_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// An emulated guest's clock runs off the host's counter, at the rate that it was told at boot. It

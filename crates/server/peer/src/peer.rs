@@ -3,12 +3,14 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use roost_types::CallError::{self, NotDelivered, Unanswered};
+use roost_types::tuning::MAX_DIAL_STRETCH;
 use roost_types::{Env, Instant};
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
@@ -181,7 +183,8 @@ impl Peer {
         };
         // If the network has failed since the last ping, this one stays unacknowledged.
         old.state.lock().send(&Frame::Ping);
-        if old.is_responsive(now, HANDSHAKE_TIMEOUT).await || old.is_retired() {
+        if old.is_responsive(now, stretched(&self.env, HANDSHAKE_TIMEOUT)).await || old.is_retired()
+        {
             return Ok(None);
         }
         Err(io::ErrorKind::TimedOut.into())
@@ -221,10 +224,11 @@ impl Peer {
     }
 
     async fn dial(&self) -> io::Result<Arc<Connection>> {
-        let connected = timeout(CONNECT_TIMEOUT, OutboundSocket::connect(self.address)).await;
+        let connecting = OutboundSocket::connect(self.address);
+        let connected = timeout(stretched(&self.env, CONNECT_TIMEOUT), connecting).await;
         self.blocked.on_dial(self.address, matches!(connected, Ok(Ok(_))));
         let (stream, socket) = connected??;
-        let began = self.env.now();
+        let (began, limit) = (self.env.now(), stretched(&self.env, HANDSHAKE_TIMEOUT));
         let handshake = async {
             let mut stream = Box::new(self.tls.connect(self.address.ip().into(), stream).await?);
             match stream.read_u8().await? {
@@ -232,13 +236,13 @@ impl Peer {
                 other => Err(io::Error::other(format!("it speaks peer protocol {other}"))),
             }
         };
-        let (reading, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await?.inspect_err(|error| {
+        let (reading, stream) = timeout(limit, handshake).await?.inspect_err(|error| {
             if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Other) {
                 tracing::warn!(peer = %self.address, %error, "a peer has another key or version");
             }
         })?;
         let now = self.env.now();
-        if now - began > HANDSHAKE_TIMEOUT {
+        if now - began > limit {
             return Err(io::Error::other("this host stalled, so the clock's reading is old"));
         }
         let clock = PeerClock::new(Instant::from_nanos(reading), now);
@@ -286,6 +290,12 @@ impl Drop for Peer {
     }
 }
 
+/// A `limit` on making a connection, which is longer while this host lags. A handshake that is given
+/// up has to be made again, and that is the last thing that a host which is short of CPU needs.
+pub fn stretched(env: &Env, limit: Duration) -> Duration {
+    limit * env.stretch().min(MAX_DIAL_STRETCH)
+}
+
 /// Completes when a response is no longer worth waiting for. A call ends at its deadline. So does a
 /// forwarded request, unless it has been `receipted`: then it lasts while the peer answers pings.
 async fn response_timeout(
@@ -309,7 +319,6 @@ async fn response_timeout(
 #[cfg(test)]
 mod tests {
     use std::future::{pending, ready};
-    use std::time::Duration;
 
     use roost_types::TokioTimeRuntime;
     use tokio::io::{AsyncWriteExt, duplex, split};

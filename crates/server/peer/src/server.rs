@@ -227,9 +227,10 @@ impl<H: Handler> Server<H> {
         handshake: OwnedSemaphorePermit,
     ) {
         let Ok(_permit) = self.connections.try_acquire() else { return count_dropped("overload") };
+        let limit = crate::peer::stretched(&self.peer_client.env, ACCEPTED_HANDSHAKE_TIMEOUT);
         let established = tokio::select! {
             established = Box::pin(self.accept_tls(stream)) => established.ok(),
-            () = tokio::time::sleep(ACCEPTED_HANDSHAKE_TIMEOUT) => None,
+            () = tokio::time::sleep(limit) => None,
             _ = evicted => None,
         };
         drop(handshake);

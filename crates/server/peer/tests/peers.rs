@@ -418,6 +418,18 @@ async fn a_peer_that_is_slow_to_read_is_not_burdened_with_a_new_connection() {
 }
 
 #[tokio::test]
+async fn a_host_that_lags_gives_a_handshake_longer() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    a.env.set_lag(Duration::from_secs(1));
+    let (has_begun, begun) = tokio::sync::oneshot::channel();
+    let stall =
+        async move { (has_begun.send(()), std::thread::sleep(Duration::from_millis(1500))) };
+    b.runtime.as_ref().unwrap().spawn(stall);
+    begun.await.unwrap();
+    assert_eq!(a.call(b.address, "late").await.unwrap(), "late");
+}
+
+#[tokio::test]
 async fn a_peer_that_has_long_seemed_dead_keeps_its_connection() {
     let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
     // The line takes one connection, and refuses any other.

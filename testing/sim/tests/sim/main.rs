@@ -7,6 +7,7 @@ mod flushing;
 mod guests;
 mod hosts;
 mod itself;
+mod lagging;
 mod large_fleets;
 mod lease_hints;
 mod outages;

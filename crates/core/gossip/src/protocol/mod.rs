@@ -121,6 +121,11 @@ impl Protocol {
         }
     }
 
+    /// Gives members this many times as long to answer, because this host is late itself.
+    pub fn set_stretch(&mut self, stretch: u32, now: Instant) {
+        self.swim.set_stretch(stretch, now);
+    }
+
     /// Does what is due.
     pub fn on_time(&mut self, now: Instant) {
         self.swim.on_time(now);

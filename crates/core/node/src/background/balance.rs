@@ -55,7 +55,9 @@ pub async fn run(local: Arc<LocalIncarnation>) {
             };
             limit.for_each(&local.env, moves, MOVES_AT_ONCE, make).await;
         }
-        local.env.sleep_coarsely(began + local.env.jitter(round) - local.env.now()).await;
+        // A host that lags has better uses for its time.
+        let next = began + local.env.jitter(round * local.env.stretch());
+        local.env.sleep_coarsely(next - local.env.now()).await;
     }
 }
 

@@ -124,12 +124,14 @@ impl FailureDetector {
 
     /// Waits a moment, or until there is news of `peer`, if it is suspected. The moment is longer
     /// while many peers are, because as many calls then wait, and their polling would take the CPU.
+    /// So it is while this host lags.
     pub async fn await_news(&self, peer: IncarnationId) {
         let (news, suspected) = {
             let suspicions = self.suspicions.lock();
             (suspicions.get(&peer).map(|it| it.news.clone()), suspicions.len() as u32)
         };
         let moment = (POLL_PER_SUSPICION * suspected).clamp(GOSSIP_POLL, LONGEST_POLL);
+        let moment = moment * self.env.stretch();
         let _ = self.env.timeout(moment, news.unwrap_or_default().notified()).await;
     }
 
@@ -162,7 +164,7 @@ impl FailureDetector {
                 if gossip_suspects || self.is_silent(peer) {
                     self.await_news(peer).await;
                 } else {
-                    self.env.sleep(SUSPECT_AFTER).await;
+                    self.env.sleep(SUSPECT_AFTER * self.env.stretch()).await;
                 }
                 // Reports are rationed, so after a mass failure gossip may be first with the news.
                 gossip_suspects = status() != Some(Status::Alive);
@@ -207,10 +209,9 @@ impl FailureDetector {
 
     /// Asks the observers of `peer` again and again, until the suspicion has passed.
     async fn follow_suspicion(self: Arc<Self>, peer: IncarnationId) {
-        let mut is_behind = false;
         while let Some(is_unanswered) = self.keep_suspicion(peer) {
             // The answer may be waiting for this host, whose lateness says nothing of its peers.
-            let is_unanswered = is_unanswered && !is_behind;
+            let is_unanswered = is_unanswered && self.env.stretch() == 1;
             let mut observers = self.membership.observers_of(peer);
             if observers.extract_if(.., |observer| observer.id == self.me()).count() > 0 {
                 self.observe(peer, Duty::Appointed);
@@ -226,9 +227,7 @@ impl FailureDetector {
                 self.suspicions.lock().entry(peer).and_modify(|it| it.is_unanswered = true);
                 observers.iter().for_each(|observer| self.heartbeats.ask(observer.address, peer));
             }
-            let due = self.env.now() + self.env.jitter(ASK_OBSERVERS_EVERY);
-            self.env.sleep_until(due).await;
-            is_behind = self.env.now() > due + NO_BACKUP_DUTY_AFTER;
+            self.env.sleep(self.env.jitter(ASK_OBSERVERS_EVERY * self.env.stretch())).await;
         }
     }
 

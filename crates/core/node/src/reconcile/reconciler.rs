@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use futures::FutureExt;
 use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use roost_fence::FenceError;
@@ -14,7 +15,7 @@ use roost_types::{LogName, Position};
 
 use super::garbage::Collector;
 use crate::local::LocalIncarnation;
-use crate::rate_limit::RateLimit;
+use crate::rate_limit::{RateLimit, give_way};
 use crate::tuning::reconcile::{FLEET_LOOKUPS_PER_S, LOOKUPS_AT_ONCE, POLL_INTERVAL};
 
 /// A row to be checked against its log.
@@ -114,6 +115,7 @@ impl Reconciler {
         };
         let lookups =
             stream::repeat(()).then(|()| self.await_round()).flat_map(|()| self.admitted());
+        let lookups = lookups.then(|lookup| give_way(&self.local.env).map(|()| lookup));
         lookups.boxed().for_each_concurrent(LOOKUPS_AT_ONCE, serve).await;
     }
 

@@ -16,7 +16,7 @@ use super::reconciler::{Lookup, Reconciler};
 use crate::api::Node;
 use crate::calls::Command;
 use crate::local::LocalIncarnation;
-use crate::rate_limit::RateLimit;
+use crate::rate_limit::{RateLimit, give_way};
 use crate::tuning::reconcile::{
     FLEET_RESCUES_PER_S, HOST_RESCUES_PER_S, LOOKUPS_AT_ONCE, POLL_INTERVAL, RESCUE_DEADLINE,
     RESCUE_DELAY, RESCUE_INTERVAL_PER_ROW,
@@ -27,6 +27,7 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
     let (mut waiting, mut delays) = (BTreeSet::new(), Delays::default());
     loop {
         local.env.sleep_coarsely(local.env.jitter(POLL_INTERVAL)).await;
+        give_way(&local.env).await;
         if !local.lease.is_live() || local.machines.is_closing() {
             continue;
         }
@@ -44,7 +45,8 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
         delayed.retain(|row| delays.is_unchecked(row));
         let limit = rate_limit(&local, rows.len() + delayed.len(), in_fleet);
         let rescue = |row| rescue(&node, &local, &reconciler, &delays, row);
-        limit.for_each(&local.env, rows, LOOKUPS_AT_ONCE / 2, rescue).await;
+        let at_once = if local.env.stretch() > 1 { 1 } else { LOOKUPS_AT_ONCE / 2 };
+        limit.for_each(&local.env, rows, at_once, rescue).await;
         // An owner may have deleted a machine and told nobody, and that should not wait as long.
         let verify = async |row: Row| {
             if is_current(&local, &row) && has_headroom(&local) {
@@ -156,6 +158,7 @@ async fn rescue(
     delays: &Delays,
     row: Row,
 ) {
+    give_way(&local.env).await;
     // While requests are queueing for the bucket, the row is left for a later round.
     if !is_current(local, &row) || !has_headroom(local) {
         return;

@@ -208,7 +208,44 @@ impl Router {
 
     /// Takes in the outcome of the last action, and gives the next.
     pub fn step(&mut self, view: &impl View, event: Event) -> Action {
-        let (state, action) = match (std::mem::replace(&mut self.state, State::Idle), event) {
+        let was = std::mem::replace(&mut self.state, State::Idle);
+        // Only the outcome of a lookup or an attempt can say more than that the time is up.
+        let outcome = match event {
+            Event::Ready => self.check_time(view).map(|()| self.on_event(view, was, event)),
+            _ => match self.on_event(view, was, event) {
+                failure @ (_, Action::Fail(_)) => Ok(failure),
+                next => self.check_time(view).map(|()| next),
+            },
+        };
+        let (state, action) = match outcome {
+            Err(error) => self.fail(error),
+            // No verdict and no lease can help a host that is cut off, so it waits for neither.
+            Ok((
+                State::AwaitingVerdict
+                | State::AwaitingReplacedOwner { .. }
+                | State::AwaitingOwnLease,
+                _,
+            )) if view.is_cut_off() => self.fail_out_of_reach(),
+            Ok(next) => next,
+        };
+        self.state = state;
+        action
+    }
+
+    /// Refuses the call if its deadline has come, or this host is too slow to meet that.
+    fn check_time(&mut self, view: &impl View) -> Result<()> {
+        if view.now() >= self.deadline {
+            let late = || {
+                let name = &self.log.name;
+                Code::Unavailable.because(format!("the host of machine {name} is not answering"))
+            };
+            return Err(self.setbacks.last_error.take().unwrap_or_else(late));
+        }
+        if self.is_command { Ok(()) } else { view.check_pace() }
+    }
+
+    fn on_event(&mut self, view: &impl View, was: State, event: Event) -> Transition {
+        match (was, event) {
             (State::LookingUp { known }, Event::LookedUp(found)) => {
                 self.on_lookup(view, known, found)
             }
@@ -233,37 +270,12 @@ impl Router {
                 Event::Ready,
             ) => self.choose(view),
             (state, event) => unreachable!("{event:?} is no outcome of {state:?}"),
-        };
-        // No verdict and no lease can help a host that is cut off, so it waits for neither.
-        let (state, action) = match state {
-            State::AwaitingVerdict
-            | State::AwaitingReplacedOwner { .. }
-            | State::AwaitingOwnLease
-                if view.is_cut_off() =>
-            {
-                self.fail_out_of_reach()
-            }
-            state => (state, action),
-        };
-        self.state = state;
-        action
+        }
     }
 
     /// Decides afresh where the call should go.
     fn choose(&mut self, view: &impl View) -> Transition {
         let (now, name) = (view.now(), &self.log.name);
-        if now >= self.deadline {
-            let late = || {
-                Code::Unavailable.because(format!("the host of machine {name} is not answering"))
-            };
-            let error = self.setbacks.last_error.take().unwrap_or_else(late);
-            return self.fail(error);
-        }
-        if !self.is_command
-            && let Err(too_slow) = view.check_pace()
-        {
-            return self.fail(too_slow);
-        }
         if let Some(backlog_entry) =
             self.backlog_entry.take_if(|backlog_entry| view.has_ended(backlog_entry.owner))
         {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use roost_gossip::Status;
 use roost_types::Instant;
+use roost_types::tuning::MAX_DIAL_STRETCH;
 
 use super::reachability::{Reach, Reachability};
 use crate::calls::{Call, Route, RouteError};
@@ -62,7 +63,7 @@ fn is_answer<T>(outcome: &Result<T, RouteError>) -> bool {
 /// Pings a peer directly, and through a relay too if it does not answer that at once.
 async fn search(local: Arc<LocalIncarnation>, direct: Route) {
     metrics::counter!("roost_peer_searches_total").increment(1);
-    let deadline = local.env.now() + PING_TIMEOUT;
+    let deadline = local.env.now() + PING_TIMEOUT * local.env.stretch().min(MAX_DIAL_STRETCH);
     let ping = async |route| {
         let outcome = local.peers.call(route, Call::Ping, deadline).await;
         is_answer(&outcome).then_some((route, outcome))

@@ -236,6 +236,22 @@ fn a_host_that_becomes_short_of_cpu_refuses_the_requests_that_it_holds() {
 }
 
 #[test]
+fn lookups_that_follow_each_other_end_at_the_deadline_or_when_the_host_is_short_of_cpu() {
+    for (must_shed, code) in [(false, Code::Unavailable), (true, Code::Overloaded)] {
+        let (mut fleet, mut router) = fleet();
+        fleet.reach = Reach::Overdue;
+        let mut action = router.next(&fleet, Event::Ready);
+        fleet.must_shed = must_shed;
+        while action == Action::LookUp {
+            assert!(fleet.now < Instant::default() + REQUEST_DEADLINE, "it goes on for ever");
+            fleet.now = fleet.now + 2 * ASK_BUCKET_EVERY;
+            action = router.next(&fleet, Event::LookedUp(Ok((row(1, OWNER), None))));
+        }
+        assert_eq!(failure(action).0, code);
+    }
+}
+
+#[test]
 fn only_the_bucket_says_that_there_is_no_such_machine() {
     let (mut fleet, mut router) = fleet();
     (fleet.row, fleet.may_look_up) = (None.into(), false);

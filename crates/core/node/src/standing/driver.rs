@@ -101,7 +101,12 @@ impl RollCaller {
 
     /// Whether this host is so slow that it should refuse requests.
     pub fn must_shed(&self) -> bool {
-        self.must_shed.load(Relaxed) || self.is_resigning_as_slow()
+        self.is_short_of_cpu() || self.is_resigning_as_slow()
+    }
+
+    /// Whether its tasks have waited so long, round after round, that a request would be late.
+    pub fn is_short_of_cpu(&self) -> bool {
+        self.must_shed.load(Relaxed)
     }
 
     /// Whether some peer may be able to take this host's machines. In an outage of the bucket for
@@ -210,6 +215,7 @@ impl RollCaller {
         let state = &mut *guard;
         state.slowness.record(state.observing_since.map_or(state.delay, |since| now - since));
         self.must_shed.store(state.slowness.must_shed(), Relaxed);
+        self.env.set_lag(state.slowness.lag());
         let renewals = state.lease.renewals();
         state.slowness.set_renewals(renewals);
         let pace = self.pace(state);

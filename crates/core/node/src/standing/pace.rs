@@ -12,8 +12,8 @@ use roost_types::{IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::standing::{
-    MAX_CATCH_UP, NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY, SHED_DELAY, SHED_ROUNDS, SLOW_DELAY,
-    STAY_ASIDE_FOR,
+    LAG_ROUNDS, MAX_CATCH_UP, NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY, SHED_DELAY, SHED_ROUNDS,
+    SLOW_DELAY, STAY_ASIDE_FOR,
 };
 
 /// What a host says of itself when it answers the roll.
@@ -120,6 +120,11 @@ impl Slowness {
     /// Notes that an outage of the bucket has kept this host from answering for so long.
     pub fn on_lapse(&mut self, now: Instant, lapse: Duration) {
         self.catching_up_until = self.catching_up_until.max(now + lapse.min(MAX_CATCH_UP));
+    }
+
+    /// How long a task may have to wait just now.
+    pub fn lag(&self) -> Duration {
+        self.delays.iter().rev().take(LAG_ROUNDS).max().copied().unwrap_or_default()
     }
 
     fn rounds_over(&self, limit: Duration) -> usize {

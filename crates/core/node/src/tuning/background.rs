@@ -56,3 +56,8 @@ pub const FETCH_AHEAD_FOR: Duration = Duration::from_secs(20);
 pub const FETCH_AHEAD_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 const _: () = assert!(roost_types::tuning::is_shorter(FETCH_AHEAD_FOR, HAND_OVER_FOR));
+
+// A host that lags.
+
+/// It waits this long before each rescue and each check of a row, times its stretch.
+pub const GIVE_WAY_FOR: Duration = Duration::from_millis(200);

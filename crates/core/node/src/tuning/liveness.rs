@@ -47,8 +47,6 @@ pub const OBSERVERS: usize = 3;
 /// bounds. Each costs two reads a second. This binds only while hosts disagree about the ranking.
 pub const FLEET_OBSERVATIONS: usize = 6400;
 pub const HOST_OBSERVATIONS: std::ops::RangeInclusive<usize> = 8..=64;
-/// A host whose timers fire this late takes no duty as a backup observer.
-pub const NO_BACKUP_DUTY_AFTER: Duration = fraction(LEASE_TERM, 1, 50);
 /// How often a host asks the observers of a peer that it suspects.
 pub const ASK_OBSERVERS_EVERY: Duration = fraction(LEASE_TERM, 3, 25);
 /// How many questions an observer keeps, so as to tell their askers first of a lease's end.

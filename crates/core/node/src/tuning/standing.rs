@@ -39,6 +39,8 @@ pub const FORGET_GROUP_AFTER: Duration = fraction(ROUND, 3 * MAX_ROUNDS_BETWEEN_
 
 /// A host's pace is judged by how long its tasks waited to run, in so many of the last rounds.
 pub const PACE_ROUNDS: usize = 10;
+/// Its lag, by which it stretches its peers' timeouts, is the longest wait in so many rounds.
+pub const LAG_ROUNDS: usize = 4;
 /// It is slow if they waited this long in three rounds of every four. A wake waits some fifteen
 /// times, so it then takes seconds.
 pub const SLOW_DELAY: Duration = Duration::from_millis(100);

@@ -12,6 +12,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -125,7 +126,7 @@ impl SocketAge {
                 &mut (),
                 context,
                 |(), context| listener.poll_accept(context),
-                |()| MAX_UNACCEPTED,
+                |()| unaccepted(listener).unwrap_or(MAX_UNACCEPTED),
             )
         };
         let (stream, _) = socket::accept_with(accept).await;
@@ -206,6 +207,20 @@ impl SocketAge {
         }
         state.unparsed_since = state.unread_since;
     }
+}
+
+/// How many connections the kernel holds for `listener`, if it says.
+#[allow(unsafe_code)]
+fn unaccepted(listener: &TcpListener) -> Option<usize> {
+    // SAFETY: it consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (socket, mut size) = (listener.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `size` bytes.
+    let outcome = unsafe {
+        libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
+    };
+    // For a listener, Linux gives its queue's limit and length in these.
+    (outcome == 0 && info.tcpi_sacked > 0).then_some(info.tcpi_unacked as usize)
 }
 
 impl State {
@@ -289,5 +304,22 @@ mod tests {
             read_byte(&age, &mut stream).await;
         }
         assert!(age.arrived_at() > began);
+    }
+
+    #[tokio::test]
+    async fn nor_does_a_listener_that_is_never_empty() {
+        let clock = PollClock::start(&Env::new(SystemRuntime::current())).unwrap();
+        let listener = socket::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let connect = || std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (queue, mut newest) = (SocketAge::of_listener(&clock), clock.started);
+        let _first = connect();
+        queue.accept(&listener).await;
+        let (began, _waiting) = (clock.env.now(), connect());
+        // A task yields after 128.
+        for _ in 0..300 {
+            let _next = connect();
+            newest = queue.accept(&listener).await.1.state.lock().requests_since;
+        }
+        assert!(newest > began);
     }
 }

@@ -20,6 +20,7 @@ mod request_body;
 mod response;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -46,7 +47,7 @@ use crate::auth::{Caller, Tokens, is_public};
 use crate::body::Body;
 use crate::connection::Connection;
 use crate::metrics::WaitHistograms;
-use crate::tuning::FORWARDED_BYTES;
+use crate::tuning::{FORWARDED_BYTES, LAGS_TO_REFUSE, MOST_TIME_TO_REFUSE};
 
 /// Takes requests to guests, on this host or another, and brings their responses back.
 pub struct Ingress {
@@ -101,7 +102,7 @@ impl Ingress {
         arrived: Instant,
     ) -> Result<Response<Body>> {
         let (deadline, (mut request, incoming)) =
-            (arrived + REQUEST_DEADLINE, request.into_parts());
+            (deadline_of_request(&self.env, arrived), request.into_parts());
         let (credential, grant) = self.authorize(machine, port, &request, deadline).await?;
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
@@ -247,6 +248,12 @@ impl Ingress {
     }
 }
 
+/// When a request must have reached its guest, so that a refusal would still be in time.
+fn deadline_of_request(env: &Env, arrived: Instant) -> Instant {
+    let margin = if env.stretch() > 1 { env.lag() * LAGS_TO_REFUSE } else { Duration::ZERO };
+    arrived + REQUEST_DEADLINE - margin.min(MOST_TIME_TO_REFUSE)
+}
+
 /// One request, as the node sends it to one supposed owner after another.
 struct RoutedRequest<'a> {
     ingress: &'a Ingress,
@@ -314,5 +321,22 @@ impl RoutedCall for RoutedRequest<'_> {
 
     fn may_repeat(&self) -> bool {
         self.is_safe && self.body.is_intact()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_types::TokioTimeRuntime;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_host_that_lags_leaves_itself_more_time_to_refuse() {
+        let (env, arrived) = (Env::new(TokioTimeRuntime::seeded(1)), Instant::default());
+        let held_ms = [10, 300, 5000].map(|lag_ms| {
+            env.set_lag(Duration::from_millis(lag_ms));
+            (deadline_of_request(&env, arrived) - arrived).as_millis()
+        });
+        assert_eq!(held_ms, [9000, 8100, 7000]);
     }
 }

@@ -19,7 +19,7 @@ use crate::body::{Body, boxed, whole};
 use crate::connection::PollClock;
 use crate::error::{Reason, error_response, starting};
 use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
-use crate::tuning::MAX_CALL_HEADERS;
+use crate::tuning::{MAX_CALL_HEADERS, MOST_TIME_TO_REFUSE};
 
 /// The service behind `--listen`. It responds from the start, before the host has a lease.
 pub struct Dispatcher {
@@ -45,7 +45,7 @@ impl Dispatcher {
         // hyper would wait for the rest of a body that is not coming, and keep the connection.
         if has_http1_body
             && response.status().is_server_error()
-            && self.env.now() >= arrived + REQUEST_DEADLINE
+            && self.env.now() >= arrived + REQUEST_DEADLINE - MOST_TIME_TO_REFUSE
         {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }

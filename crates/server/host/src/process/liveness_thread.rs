@@ -53,4 +53,18 @@ mod tests {
         let slice = priority.recv().unwrap().slice();
         assert!(slice <= LIVENESS_SLICE, "{slice:?}");
     }
+
+    /// It needs no short slice then, which would only cost the computer more switches.
+    #[test]
+    fn with_privilege_it_has_the_priority_and_the_usual_slice() {
+        let hasten = || {
+            let usual = Priority::of(gettid()).unwrap().slice();
+            if hasten_this_thread().is_ok() {
+                let priority = Priority::of(gettid()).unwrap();
+                assert!(priority.nice() <= LIVENESS_NICE);
+                assert_eq!(priority.slice(), usual);
+            }
+        };
+        std::thread::spawn(hasten).join().unwrap();
+    }
 }

@@ -25,7 +25,7 @@ use roost_peer::{Handler, Message, PeerClient, PeerSockets, Receipt};
 use roost_qemu::Policy;
 use roost_store::Bucket;
 use roost_types::{Env, Instant, Service, SystemRuntime};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -49,21 +49,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     grow_descriptor_table();
     let cores = cores();
     let threads = args.threads.map_or(DEFAULT_THREADS.min(cores), |threads| threads.get().into());
-    let mut builder = if threads == 1 {
-        tokio::runtime::Builder::new_current_thread()
-    } else {
-        tokio::runtime::Builder::new_multi_thread()
-    };
-    let runtime = builder
-        .worker_threads(threads)
-        .max_blocking_threads(cores.clamp(2, 8))
-        .thread_name("roost-host")
-        .enable_all()
-        .build()?;
+    let runtime = serving_runtime(threads)?;
     // Commits are put together and uploaded on threads of their own. But a host that is held to one
     // thread is one of many on its computer, and takes no more.
     let commits = (threads > 1).then(|| {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let mut builder = Builder::new_multi_thread();
         builder.worker_threads(threads / 2).max_blocking_threads(cores.clamp(2, 8));
         builder.thread_name("roost-commit").enable_all().build()
     });
@@ -71,8 +61,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let aside = commits.as_ref().unwrap_or(&runtime).handle().clone();
     let outcome = runtime.block_on(serve(args, secrets, aside, liveness_thread::start()?));
     runtime.shutdown_background();
-    commits.into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
+    commits.into_iter().for_each(Runtime::shutdown_background);
     outcome
+}
+
+fn serving_runtime(threads: usize) -> std::io::Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    if threads == 1 {
+        builder = Builder::new_current_thread();
+        // Tasks that another thread has woken would otherwise get one poll in 31, and wait without
+        // bound on a busy host. With several threads, tokio tunes this by itself.
+        builder.global_queue_interval(2);
+    }
+    builder.worker_threads(threads).max_blocking_threads(cores().clamp(2, 8));
+    builder.thread_name("roost-host").enable_all().build()
 }
 
 fn cores() -> usize {
@@ -278,5 +280,26 @@ impl Handler for Peers {
         receipt: Receipt<'_>,
     ) -> Message {
         self.ingress.serve_peer(request, deadline, receipt).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    #[test]
+    fn one_serving_thread_gives_tasks_from_other_threads_an_equal_turn() {
+        let (runtime, polls) = (serving_runtime(1).unwrap(), Arc::new(AtomicUsize::new(0)));
+        let counted = polls.clone();
+        runtime.spawn(std::future::poll_fn(move |context| {
+            counted.fetch_add(1, Relaxed);
+            context.waker().wake_by_ref();
+            std::task::Poll::<()>::Pending
+        }));
+        (0..100).for_each(|_| drop(runtime.spawn(async {})));
+        let waited = runtime.block_on(runtime.spawn(async move { polls.load(Relaxed) })).unwrap();
+        assert!(waited <= 200, "a hundred of them waited for {waited} polls");
     }
 }

@@ -1,0 +1,66 @@
+# H2. A fleet that was short of CPU collapsed at a fault
+
+**State:** partly fixed. The collapse is gone. Some refusals are still late while the CPU is short.
+
+## How it showed
+
+In `scripts/test overloaded`, a fifth of the load was served 40 s after the cut had healed, and
+24,000 requests never were. Three reproductions on real processes showed parts of it.
+
+- Sixteen idle hosts whose tasks waited 600 ms called the bucket six to eight times as often.
+- A slow host held one request for 41 s, while it refused others in 1 s.
+- A host with under 1% of a core answered late or never, since its kernel went on taking connections.
+
+## Cause
+
+- **A host held its own lateness against its peers.** SWIM, suspicions and dials had fixed timeouts. So
+  living hosts were declared dead, their leases were read at high priority, and handshakes were made again.
+- The router's way from one lookup to the next looked at neither the deadline nor the host's pace.
+- With one serving thread, tokio gave tasks that other threads had woken one poll in 31.
+- An accept queue that was never found empty was taken to hold 4,097 connections, so new ones looked old.
+
+## Fix
+
+A host's *lag* is the longest that a task has waited to run in the last 2 s. `Env::stretch` is 1, and 1 more
+for each 50 ms of lag, up to 9. Leases and witnesses do not use it.
+
+- SWIM's clock runs that many times as slowly. The failure detector's waits are as many times as long, and
+  those of a dial and a search up to four times.
+- A host that lags takes no duty as a backup observer. This replaces `NO_BACKUP_DUTY_AFTER` of
+  [L22](L22-starved-host-loses-its-lease.md). It also paces its rescues, checks of rows and balancing.
+- A request's deadline comes earlier by three times its host's lag, up to 2 s.
+- The router checks the deadline and the pace at every step.
+- Tasks from other threads get every second poll, and the kernel is asked how long the accept queue is.
+- While a host sheds requests for want of CPU, its kernel holds 16 connections for it and makes no more.
+
+Passing over takers that the router had missed was tried too. In the simulator it made a hand-over no faster at
+any lag from 60 to 300 ms, so it was left out.
+
+## Tests
+
+Each of these was seen to fail with its part of the fix taken out.
+
+| test | without it |
+| --- | --- |
+| `hosts_that_lag_do_not_hunt_each_other` | 1,172 calls on leases, and not 374 |
+| `hosts_that_lag_leave_a_missing_peers_lease_to_a_few_observers` | 1,465 reads, and not 1,121 |
+| `hosts_that_lag_rescue_unwanted_orphans_slowly_but_surely` | all within 2 s |
+| `lookups_that_follow_each_other_end_at_the_deadline_or_when_the_host_is_short_of_cpu` | |
+| `one_serving_thread_gives_tasks_from_other_threads_an_equal_turn` | |
+| `nor_does_a_listener_that_is_never_empty` | |
+| `few_connections_are_made_for_a_host_while_it_is_short_of_cpu` | |
+| `a_host_that_lags_leaves_itself_more_time_to_refuse` | |
+| `a_host_that_lags_gives_a_handshake_longer` | |
+| `with_privilege_it_has_the_priority_and_the_usual_slice`, for L22's last change | |
+
+The rest of `lagging.rs` guards the failovers, and passes without the fix too. With every host lagging by 100 ms, a dead
+host's lease ends within 3 s, and the machines of a dead or cut-off host answer within 10 s.
+
+## Cost
+
+These apply only to a host that lags.
+
+- When 12 of 16 hosts die at once, some with all their observers, their machines answer after 13.5 to 14.6 s
+  at a lag of 100 ms. It was 11.5 to 12.5 s.
+- Gossip takes up to nine times as long to miss a dead host. Sixty orphans that nobody asked for were rescued in 18 s, and not 4 s.
+- A request is held for as little as 7 s. A client of a starved host may wait for its connection, on any path.

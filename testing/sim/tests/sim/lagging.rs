@@ -1,0 +1,146 @@
+//! Fleets in which every host's tasks wait long for their turn. No host holds that against its
+//! peers, and one that has really died is still replaced.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use roost_sim::{Hardware, Setup, World};
+
+use crate::script::*;
+
+const HOSTS: usize = 16;
+
+/// Runs `script` once every host has lagged by `lag_ms` for a while, which goes on until it ends.
+async fn while_lagging<T>(world: &World, lag_ms: u64, script: impl Future<Output = T>) -> T {
+    let (hosts, lag) = (world.hosts(), Duration::from_millis(lag_ms));
+    let swamped = join_all(hosts.iter().map(|host| world.swamp(host, lag, seconds(600))));
+    let script = async {
+        world.pass_ms(5000).await;
+        script.await
+    };
+    tokio::select! {
+        biased;
+        outcome = script => outcome,
+        _ = swamped => panic!("the script did not end"),
+    }
+}
+
+fn fleet() -> Setup {
+    Setup {
+        hardware: Some(Hardware { computers: HOSTS, cores: 8, bucket_servers: 1 }),
+        ..hosts(HOSTS)
+    }
+}
+
+async fn calls_on_leases_within(world: &World, length: Duration) -> u64 {
+    let before = world.oracle().counted("calls on leases");
+    world.executor.sleep(length).await;
+    world.oracle().counted("calls on leases") - before
+}
+
+#[test]
+fn hosts_that_lag_do_not_hunt_each_other() {
+    scenario_times(2, fleet(), async |world| {
+        world.pass_ms(5000).await;
+        let calm = calls_on_leases_within(world, seconds(20)).await;
+        let slow = while_lagging(world, 1000, calls_on_leases_within(world, seconds(20))).await;
+        assert!(slow <= 2 * calm, "{slow} calls against {calm}");
+    });
+}
+
+#[test]
+fn a_dead_host_is_replaced_in_time_by_hosts_that_lag() {
+    scenario_times(2, fleet(), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        let failover = async {
+            world.kill(&owner);
+            let answered = count_at(world, &others[0], name);
+            let ended = world.until(seconds(3), || world.oracle().counted("leases ended") == 1);
+            let (answered, has_ended) = futures::join!(answered, ended);
+            assert!(has_ended);
+            answered.expect("it is served at the first attempt");
+        };
+        while_lagging(world, 100, failover).await;
+    });
+}
+
+/// Some of them die with all their witnesses, and with all who should observe them instead.
+#[test]
+fn most_hosts_that_die_at_once_are_replaced_without_backup_observers() {
+    scenario_times(2, fleet(), async |world| {
+        let (names, hosts) = (populate(world, "m", 2 * HOSTS, 0).await, world.hosts());
+        let (living, dead) = hosts.split_at(HOSTS / 4);
+        let failover = async {
+            dead.iter().for_each(|host| assert!(world.kill(host)));
+            let began = world.now();
+            let insist = async |name| {
+                while count_at(world, &living[0], name).await.is_err() {
+                    world.pass_ms(500).await;
+                }
+            };
+            join_all(names.iter().map(insist)).await;
+            world.now() - began
+        };
+        let took = while_lagging(world, 100, failover).await;
+        assert!(took < seconds(18), "{took:?}");
+    });
+}
+
+#[test]
+fn hosts_that_lag_leave_a_missing_peers_lease_to_a_few_observers() {
+    scenario_times(2, fleet(), async |world| {
+        let (names, hosts) = (populate(world, "m", 4 * HOSTS, 0).await, world.hosts());
+        let (one, other) = hosts.split_at(HOSTS / 2);
+        let reads = async {
+            let _split = split(world, one, other);
+            let before = world.oracle().counted("leases read");
+            traffic(world, &hosts, &names[..2 * HOSTS], seconds(3)).await;
+            world.oracle().counted("leases read") - before
+        };
+        let reads = while_lagging(world, 150, reads).await;
+        assert!(reads < 1350, "{reads}");
+    });
+}
+
+#[test]
+fn hosts_that_lag_hand_their_machines_over_in_time_when_they_are_cut_off() {
+    scenario_times(2, fleet(), async |world| {
+        let (names, hosts) = (populate(world, "m", 30 * HOSTS, 0).await, world.hosts());
+        let (cut, rest) = hosts.split_at(HOSTS / 3);
+        let theirs = owned_by_any(world, &names, cut);
+        let ask_in_turn = async {
+            let _split = split(world, cut, rest);
+            let insist = async |(number, name)| {
+                world.pass_ms(100 * number as u64).await;
+                let began = world.now();
+                while count_at(world, &rest[0], name).await.is_err() {
+                    world.pass_ms(500).await;
+                }
+                world.now() - began
+            };
+            join_all(theirs.iter().enumerate().map(insist)).await
+        };
+        let slowest = while_lagging(world, 100, ask_in_turn).await.into_iter().max();
+        assert!(slowest < Some(seconds(10)), "{slowest:?}");
+    });
+}
+
+#[test]
+fn hosts_that_lag_rescue_unwanted_orphans_slowly_but_surely() {
+    scenario_times(2, fleet(), async |world| {
+        let (names, hosts) = (populate(world, "m", 16 * HOSTS, 0).await, world.hosts());
+        let dead = &hosts[..HOSTS / 4];
+        let orphans = owned_by_any(world, &names, dead).len();
+        let left = || owned_by_any(world, &names, dead).len();
+        let rescues = async {
+            dead.iter().for_each(|host| assert!(world.kill(host)));
+            assert!(world.until(seconds(40), || left() < orphans).await);
+            let began = world.now();
+            assert!(world.until(seconds(120), || left() == 0).await);
+            world.now() - began
+        };
+        let took = while_lagging(world, 100, rescues).await;
+        assert!(took > seconds(8), "{took:?}");
+    });
+}
