@@ -75,11 +75,14 @@ impl World {
     /// Demands that every host soon lists the volumes that the bucket has, and no others.
     async fn demand_volumes_listed(&self) {
         let give_up = self.now() + 2 * AGREE_WITHIN;
-        for node in self.hosts().iter().filter_map(|host| host.node()) {
+        for host in self.hosts().iter().filter(|host| host.node().is_some()) {
             loop {
-                let listed = node.volumes(None, usize::MAX).await.into_iter().map(|it| it.name);
-                let (listed, truth) = (listed.collect::<Vec<_>>(), self.living(Kind::Volume));
-                if listed == truth {
+                let node = host.node().expect("it has started");
+                let list = host.process.run(async move { node.volumes(None, usize::MAX).await });
+                let Some(listed) = list.await else { break };
+                let listed = listed.map(|it| Vec::from_iter(it.into_iter().map(|it| it.name)));
+                let truth = self.living(Kind::Volume);
+                if listed.as_ref().is_ok_and(|listed| *listed == truth) {
                     break;
                 }
                 let is_early = self.now() < give_up;

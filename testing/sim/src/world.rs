@@ -315,9 +315,14 @@ impl World {
 
     /// Starts a host with a new name, a new address and an empty cache.
     pub fn add_host(&self) -> Arc<Host> {
+        let number = self.hosts.lock().len();
+        self.add_host_named(format!("host-{number}").parse().expect("the name is lawful"))
+    }
+
+    /// Starts a host with a new address and an empty cache. Another may have its `name` too.
+    pub fn add_host_named(&self, name: HostName) -> Arc<Host> {
         let number = self.hosts.lock().len() as u32;
         let address = SocketAddr::from((Ipv4Addr::from_bits(0x0a00_0000 + number), 7000));
-        let name = format!("host-{number}").parse().expect("the name is lawful");
         self.start(name, address, MemoryMedium::default())
     }
 

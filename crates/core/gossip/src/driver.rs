@@ -17,7 +17,8 @@ use crate::message::{Fleet, Id, Reply, Request, Seq, size_of};
 use crate::meters::Meters;
 use crate::protocol::Protocol;
 use crate::tuning::{
-    MAX_COPY_ATTEMPTS, MAX_HOSTS_ASKED, MAX_PAGES, PAGE_BYTES, PAGE_TIMEOUT, SEARCH_TIMEOUT,
+    LOCAL_ROWS_PER_PAGE, MAX_COPY_ATTEMPTS, MAX_HOSTS_ASKED, MAX_PAGES, PAGE_BYTES, PAGE_TIMEOUT,
+    SEARCH_TIMEOUT,
 };
 
 struct State {
@@ -119,6 +120,9 @@ impl Driver {
                 let (driver, format) = (self.clone(), self.env.formats().current());
                 self.env.offload(move || driver.page(&versions).compress(format)).await
             }
+            Ok(Request::LocalRows(after)) => Reply::LocalRows(
+                self.read().replica.local_rows(after).take(LOCAL_ROWS_PER_PAGE).collect(),
+            ),
             Ok(Request::Join(newcomer)) => self.step(|protocol, now| {
                 protocol.on_members(vec![newcomer], now);
                 if protocol.caught_up { Reply::Fleet(protocol.fleet()) } else { Reply::Declined }
@@ -179,7 +183,8 @@ impl Driver {
         for _ in 0..MAX_COPY_ATTEMPTS {
             let Some((source, fleet)) = self.find_source(&mut candidates).await else { break };
             self.step(|protocol, now| protocol.on_fleet(fleet, now));
-            if copy.rows_from(source).await {
+            // In this order no row is missed that the source sends meanwhile.
+            if copy.local_rows_from(source).await && copy.rows_from(source).await {
                 self.step(|protocol, _| protocol.caught_up = true);
                 return true;
             }
@@ -223,6 +228,30 @@ impl Copying {
     fn begin(driver: &Arc<Driver>) -> Self {
         driver.state.write().protocol.copying += 1;
         Self(driver.clone())
+    }
+
+    /// Takes as hints the rows that `peer` lists and has not passed on, and says whether it got to
+    /// the end.
+    async fn local_rows_from(&self, peer: SocketAddr) -> bool {
+        let (driver, mut after) = (&self.0, None);
+        for _ in 0..MAX_PAGES {
+            let deadline = driver.env.now() + PAGE_TIMEOUT;
+            let rows = match driver.call(peer, Request::LocalRows(after), deadline).await {
+                Some(Reply::LocalRows(rows)) => rows,
+                // A host of an earlier build does not know the request.
+                Some(Reply::Declined) => return true,
+                _ => return false,
+            };
+            let is_last = rows.len() < LOCAL_ROWS_PER_PAGE;
+            after = rows.last().map(|last| last.row.key.clone());
+            driver.step(|protocol, now| {
+                rows.into_iter().for_each(|row| protocol.replica.learn_from_peer(row, now));
+            });
+            if is_last {
+                return true;
+            }
+        }
+        false
     }
 
     /// Fetches page after page, and says whether it got to the end.

@@ -207,8 +207,8 @@ impl Gossip {
         self.0.read().departures.get(incarnation).is_some()
     }
 
-    /// Tells the fleet that this incarnation's lease is deleted: every host drops the member and
-    /// its rows, and never takes them again.
+    /// Tells the fleet that this incarnation's lease is deleted: every host drops the member,
+    /// keeps its rows only as hints, and never takes them again.
     pub fn retire(&self, incarnation: IncarnationId) {
         self.0.step(|protocol, now| protocol.announce(incarnation, Stage::Retired, now));
     }
@@ -265,6 +265,17 @@ impl Gossip {
     /// The winning row for `key`, which may be [`Value::Gone`] for some minutes after a deletion.
     pub fn get(&self, key: &LogName) -> Option<Row> {
         self.0.read().replica.get(key)
+    }
+
+    /// Whether the row for `key` is one that gossip has dropped, and that is only shown until
+    /// another has come.
+    pub fn is_in_doubt(&self, key: &LogName) -> bool {
+        self.0.read().replica.is_in_doubt(key)
+    }
+
+    /// The machines in view that name `volume`. At most one still exists.
+    pub fn holders(&self, volume: &Name) -> Vec<Name> {
+        self.0.read().replica.holders(volume)
     }
 
     /// Up to `limit` rows of one kind that are not Gone, by name.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use roost_types::{Incarnation, IncarnationId, Instant};
+use roost_types::{HostName, Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::hash;
@@ -69,7 +69,7 @@ pub struct MemberState {
 impl MemberState {
     /// The member's rendezvous score for a key. The member with the lowest should act on the key.
     /// Only the host's name is hashed, so a host that restarts is given the keys that it has
-    /// cached.
+    /// cached. Live hosts of one name are told apart by their addresses.
     pub fn score(&self, key_hash: u64) -> (u64, IncarnationId) {
         (hash::pair(self.name_hash, key_hash), self.incarnation.id)
     }
@@ -126,12 +126,32 @@ impl MemberList {
             (member.status, member.since) = (status, now);
         }
         self.live = self.live + usize::from(is_live) - usize::from(was_live);
+        if is_live != was_live {
+            self.hash_namesakes(&incarnation.host);
+        }
         is_live && !was_live
     }
 
+    /// Gives each live host called `name` a hash of its own, or they would share one host's keys.
+    fn hash_namesakes(&mut self, name: &HostName) {
+        let is_namesake =
+            |it: &&mut MemberState| it.status != Status::Dead && it.incarnation.host == *name;
+        let namesakes = Vec::from_iter(self.by_id.values_mut().filter(is_namesake));
+        let is_shared =
+            namesakes.windows(2).any(|it| it[0].incarnation.address != it[1].incarnation.address);
+        for member in namesakes {
+            member.name_hash = match is_shared {
+                true => hash::text(&format!("{name} {}", member.incarnation.address)),
+                false => hash::text(name.as_str()),
+            };
+        }
+    }
+
     pub fn remove(&mut self, incarnation: IncarnationId) {
-        if self.by_id.remove(&incarnation).is_some_and(|member| member.status != Status::Dead) {
+        if let Some(member) = self.by_id.remove(&incarnation).filter(|it| it.status != Status::Dead)
+        {
             self.live -= 1;
+            self.hash_namesakes(&member.incarnation.host);
         }
     }
 }

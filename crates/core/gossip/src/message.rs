@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roost_types::codec::{DecodeError, Format};
-use roost_types::{FleetFormat, Incarnation, IncarnationId, MAX_DATAGRAM_BYTES};
+use roost_types::{FleetFormat, Incarnation, IncarnationId, LogName, MAX_DATAGRAM_BYTES, Row};
 use serde::{Deserialize, Serialize};
 
 use crate::compression;
@@ -122,6 +122,8 @@ pub enum Request {
     Join(MemberUpdate),
     /// Asks for a page of what follows these versions.
     Page(Vec<(Id, Seq)>),
+    /// A newcomer asks for a page of the rows that only the other host sees, after this key.
+    LocalRows(Option<LogName>),
 }
 
 impl Format for Request {
@@ -140,6 +142,16 @@ pub enum Reply {
     Page { deltas: Vec<Delta>, more: bool },
     /// A page, compressed. It is sent from [`FleetFormat::COMPRESSED_PAGES`] on.
     Compressed(Bytes),
+    /// Rows by key. There may be more if the page is full.
+    LocalRows(Vec<LocalRow>),
+}
+
+/// A hint, or a row that waits to be sent.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LocalRow {
+    pub row: Row,
+    /// Gossip has dropped it, and the bucket has yet to be asked.
+    pub in_doubt: bool,
 }
 
 impl Reply {

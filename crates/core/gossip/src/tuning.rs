@@ -75,6 +75,8 @@ pub const MAX_HOSTS_ASKED: u32 = 25;
 pub const MAX_COPY_ATTEMPTS: usize = 3;
 /// The size of one page of a copy.
 pub const PAGE_BYTES: usize = 64 << 10;
+/// How many hints and unsent rows one page has, which makes it about as large.
+pub const LOCAL_ROWS_PER_PAGE: usize = 512;
 /// How long one page may take to arrive.
 pub const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most pages in one copy, which is enough for ten million rows.
@@ -84,7 +86,7 @@ pub const MAX_PAGES: usize = 4096;
 
 /// How long a Gone row is kept while every member is in touch.
 pub const TOMBSTONE_RETENTION: Duration = Duration::from_secs(300);
-/// How long a hint is kept if gossip never brings its row.
+/// How long a hint is kept if gossip never brings its row, though every member is in touch.
 pub const HINT_RETENTION: Duration = fraction(TOMBSTONE_RETENTION, 2, 1);
 /// How long a key whose row left with its author waits for another row, before it is looked up.
 pub const LOST_ROW_TIMEOUT: Duration = Duration::from_secs(5);

@@ -39,7 +39,7 @@ impl Node {
         let delete_queue = DeleteQueue::start(fence.clone());
         let replica = Arc::new(Replica::new(env.clone(), gossip.clone(), fence.clone()));
         let roll_caller = RollCaller::new(&parts, fence.clone(), gossip.clone(), lease.clone());
-        let homes = Homes::new(config.host.clone(), &parts, gossip.clone());
+        let homes = Homes::new(config.address, &parts, gossip.clone());
         let host = Arc::new(Host {
             config,
             parts,

@@ -1,5 +1,6 @@
 //! Finds the home of a shared pack, which is the first host in its ranking, and reads through it.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use futures::future::BoxFuture;
 use metrics::counter;
 use roost_chunks::{Chunks, PackHomes, PackRead};
 use roost_gossip::{Gossip, Member, Status};
-use roost_types::{Env, HostName, LogName, Name};
+use roost_types::{Env, LogName, Name};
 
 use crate::calls::{Answer, Call, Peers, Route, RouteError};
 use crate::host::Parts;
@@ -19,7 +20,7 @@ use crate::tuning::routing::{
 };
 
 pub(crate) struct Homes {
-    me: HostName,
+    me: SocketAddr,
     env: Env,
     gossip: Gossip,
     peers: Peers,
@@ -28,7 +29,7 @@ pub(crate) struct Homes {
 }
 
 impl Homes {
-    pub fn new(me: HostName, parts: &Parts, gossip: Gossip) -> Arc<Self> {
+    pub fn new(me: SocketAddr, parts: &Parts, gossip: Gossip) -> Arc<Self> {
         let (env, chunks) = (parts.env.clone(), parts.chunks.clone());
         let peers = Peers(parts.network.clone());
         Arc::new(Self { me, env, gossip, peers, chunks, sends: HOME_SENDS.into() })
@@ -54,7 +55,7 @@ impl Homes {
         let is_well = |it: &Member| it.status == Status::Alive && !it.summary.draining;
         let ranking = self.gossip.rank_top(&read.id.key(), FIRST_CHOICES);
         let home = ranking.iter().find(|it| is_well(it)).filter(|_| ranking.len() > 1)?;
-        if home.incarnation.host == self.me {
+        if home.incarnation.address == self.me {
             return self.chunks.read_as_home(&read).await;
         }
         let (route, give_up_at) = (Route::to(&home.incarnation), self.env.now() + HOME_PATIENCE);

@@ -10,6 +10,7 @@ mod itself;
 mod lagging;
 mod large_fleets;
 mod lease_hints;
+mod lists;
 mod outages;
 mod paused;
 mod peak;

@@ -195,6 +195,7 @@ fn rows_that_only_one_host_got_from_a_dead_author_reach_the_rest() {
         drop(no_repair);
         world.pass_ms(10_000).await;
         let listed = unaware[0].node().expect("it has started").volumes(None, 100).await;
+        let listed = listed.expect("no machine names them");
         assert!(listed.len() >= 19, "{listed:?}");
     });
 }

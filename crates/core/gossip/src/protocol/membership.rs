@@ -93,7 +93,7 @@ impl Protocol {
     }
 
     /// The members that seem dead, and whose leases may still be held.
-    fn may_return(&self) -> impl Iterator<Item = &Incarnation> {
+    pub(super) fn may_return(&self) -> impl Iterator<Item = &Incarnation> {
         self.members.dead().map(|member| &member.incarnation).filter(|incarnation| {
             self.departures.get(incarnation.id).is_none() && incarnation.address != self.me.address
         })

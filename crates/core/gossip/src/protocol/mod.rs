@@ -136,6 +136,7 @@ impl Protocol {
             self.review_members(now);
             self.open_round(now);
             self.sweep(now);
+            self.take_back_rows();
             let period =
                 if now < self.busy_until { BUSY_ROUND_INTERVAL } else { QUIET_ROUND_INTERVAL };
             self.next_round = now + period.mul_f64(self.random.random_range(0.9..1.1));
@@ -166,6 +167,9 @@ impl Protocol {
         let in_touch_until = self.members.dead().map(|member| member.since).fold(now, Instant::min);
         self.gone_horizon = (self.gone_horizon + QUIET_ROUND_INTERVAL * 2)
             .min(in_touch_until - TOMBSTONE_RETENTION);
+        if self.may_return().next().is_some() {
+            self.replica.note_out_of_touch(now);
+        }
         self.replica.sweep(self.gone_horizon, now);
     }
 

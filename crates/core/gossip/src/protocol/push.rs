@@ -128,6 +128,15 @@ impl Protocol {
         self.replica.is_reported(owner, name, |report| &report.paused)
     }
 
+    /// Publishes again the rows that the load report must name, and that are another author's now.
+    pub(super) fn take_back_rows(&mut self) {
+        if self.departures.get(self.me.id).is_none() {
+            for name in self.outbox.awake.iter().chain(&self.outbox.paused) {
+                self.replica.take_back(self.me.id, name);
+            }
+        }
+    }
+
     pub(super) fn on_relay(&mut self, groups: u16, deltas: Vec<Delta>, now: Instant) {
         for delta in &deltas {
             self.on_delta(delta, now);

@@ -7,22 +7,23 @@
 //! A host that was away for the whole life of a Gone row finds out by comparing checksums: a peer
 //! has seen an entry that the host still holds, and no longer holds it. The host then drops the
 //! row. For a host that was not away, the same finding shows only that a newer row is late, so it
-//! keeps the old one in view as a hint and has the bucket asked.
+//! keeps the old one in view as a hint and has the bucket asked. So does any host with the rows of
+//! a retired author: their next author's copies may not have reached it.
 
 mod arena;
 mod entry;
 mod exchange;
+mod hints;
 mod shapes;
 mod sorted;
 mod stream;
 mod table;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use roost_types::{IncarnationId, Instant, Kind, LogName, Name, Position, Row, Value};
 
-use self::arena::Index;
 pub use self::entry::LoadReport;
 use self::entry::Reissue;
 use self::stream::{Item, Stream};
@@ -31,8 +32,8 @@ use self::table::{StoredRow, Table};
 use crate::hash;
 use crate::message::{Seq, follow_gaps};
 use crate::tuning::{
-    HINT_RETENTION, LATE_ROW_TIMEOUT, LONG_ABSENCE, LOST_ROW_TIMEOUT, MAX_LATE_ROW_TIMEOUT,
-    MAX_TRANSIENT_ROWS, SETTLING_TIME, SWEEP_ROWS,
+    LATE_ROW_TIMEOUT, LONG_ABSENCE, MAX_LATE_ROW_TIMEOUT, MAX_TRANSIENT_ROWS, SETTLING_TIME,
+    SWEEP_ROWS,
 };
 
 /// A row that only this host sees. It hides the table's row for its key, which is never newer.
@@ -40,8 +41,8 @@ struct Local {
     row: Row,
     /// This host wrote it, and it waits its turn to be sent. Otherwise it is a hint.
     unsent: bool,
-    /// It is a hint that is known to be out of date, and stands in for a newer row that is late.
-    superseded: bool,
+    /// It is a hint that gossip has dropped, and stands in for a newer row or a copy that is late.
+    in_doubt: bool,
 }
 
 /// This host's copy of the last-write-wins map, with the rows that only this host sees.
@@ -62,6 +63,8 @@ pub struct Replica {
     in_touch_at: Option<Instant>,
     /// Until this time the host counts as just back from a long absence.
     just_back_until: Instant,
+    /// When [`Replica::note_out_of_touch`] was last called.
+    out_of_touch_at: Option<Instant>,
     /// Keys whose rows were dropped with a retired author, and when.
     dropped: VecDeque<(Instant, LogName)>,
     /// Hints, and when each was last checked for being stale.
@@ -69,6 +72,8 @@ pub struct Replica {
     machines: usize,
     machines_sum: u64,
     owned: BTreeMap<IncarnationId, usize>,
+    /// Each volume with each machine in view that names it. None is only where a search begins.
+    holders: BTreeSet<(Name, Option<Name>)>,
 }
 
 impl Replica {
@@ -161,6 +166,12 @@ impl Replica {
         self.owned.get(&owner).copied().unwrap_or(0)
     }
 
+    /// The machines in view that name `volume`.
+    pub fn holders(&self, volume: &Name) -> Vec<Name> {
+        let pairs = self.holders.range((volume.clone(), None)..).take_while(|it| it.0 == *volume);
+        pairs.filter_map(|(_, machine)| machine.clone()).collect()
+    }
+
     /// How many rows the table holds, how many of those are Gone, and how many only this host sees.
     pub fn sizes(&self) -> (usize, usize, usize) {
         (self.table.len(), self.table.gone_count(), self.local.len())
@@ -186,29 +197,16 @@ impl Replica {
             if !queued {
                 self.unsent.push_back(row.key.clone());
             }
-            self.set_local(Local { row, unsent: true, superseded: false });
+            self.set_local(Local { row, unsent: true, in_doubt: false });
         }
         is_news
     }
 
-    /// Shows a row here alone, until gossip brings it or a later one.
-    pub fn learn(&mut self, row: Row, now: Instant) {
-        if self.get(&row.key).is_none_or(|known| known.stamp < row.stamp) {
-            self.set_hint(row, false, now);
-        }
-    }
-
-    fn set_hint(&mut self, row: Row, superseded: bool, now: Instant) {
-        let (key, stamp) = (row.key.clone(), row.stamp);
-        self.hints.push_back((now, key.clone(), stamp));
-        if self.unconfirmed.len() < MAX_TRANSIENT_ROWS && superseded {
-            self.unconfirmed.push_front((now - LATE_ROW_TIMEOUT, key, stamp));
-        } else if self.unconfirmed.len() < MAX_TRANSIENT_ROWS {
-            self.unconfirmed.push_back((now, key, stamp));
-        }
-        self.set_local(Local { row, unsent: false, superseded });
-        if self.hints.len() > MAX_TRANSIENT_ROWS {
-            self.expire_hint(now);
+    /// Queues the row of a machine that `me` owns, if the copy that stands is another author's.
+    pub fn take_back(&mut self, me: IncarnationId, name: &Name) {
+        let stored = self.table.get(&LogName::machine(name)).filter(|it| it.author() != me);
+        if let Some(row) = stored.map(StoredRow::row).filter(|row| is_owned_by(&row.value, me)) {
+            self.write(row, |_| true);
         }
     }
 
@@ -254,7 +252,8 @@ impl Replica {
     fn merge(&mut self, row: Row, reissue: Reissue, author: IncarnationId, seq: Seq, now: Instant) {
         let (key, stamp, is_gone) = (row.key.clone(), row.stamp, row.value == Value::Gone);
         // Between equals the owner's copy stands, because its load reports name machines by its
-        // entries.
+        // entries. A copy that was published again beats it, since the owner may be dead. An owner
+        // that is not takes its row back.
         let order =
             |it: StoredRow| (it.stamp(), it.reissue(), it.is_by_owner(), it.author(), it.seq());
         let by_owner = is_owned_by(&row.value, author);
@@ -307,6 +306,14 @@ impl Replica {
         let Some(fingerprint) = hash::machine(&row) else { return };
         self.machines = self.machines.wrapping_add_signed(by);
         self.machines_sum ^= fingerprint;
+        if let Some(volume) = row.machine().and_then(|machine| machine.settings.volume.clone()) {
+            let pair = (volume, Some(key.name.clone()));
+            if by > 0 {
+                self.holders.insert(pair);
+            } else {
+                self.holders.remove(&pair);
+            }
+        }
         if let Some(owner) = row.machine().and_then(|machine| machine.owner) {
             match self.owned_by(owner).wrapping_add_signed(by) {
                 0 => self.owned.remove(&owner),
@@ -315,15 +322,20 @@ impl Replica {
         }
     }
 
-    /// Drops an author and its rows. Its Gone rows are kept until they expire, and are returned.
+    /// Drops an author, whose rows become hints. Its Gone rows are kept until they expire, and are
+    /// returned.
     pub fn retire(&mut self, author: IncarnationId, now: Instant) -> Vec<Row> {
         let mut gone = Vec::new();
         for item in self.streams.remove(&author).unwrap_or_default().items() {
             match item {
                 Item::Row(index) => {
-                    let key = self.drop_at(index);
+                    let row = self.table.at(index).row();
+                    self.drop_row(&row.key);
                     if self.dropped.len() < MAX_TRANSIENT_ROWS {
-                        self.dropped.push_back((now, key));
+                        self.dropped.push_back((now, row.key.clone()));
+                    }
+                    if !self.local.contains_key(&row.key) {
+                        self.set_hint(row, true, now);
                     }
                 }
                 Item::Gone(index) => gone.push(self.table.at(index).row()),
@@ -331,48 +343,6 @@ impl Replica {
             }
         }
         gone
-    }
-
-    fn drop_at(&mut self, index: Index) -> LogName {
-        let key = self.table.at(index).key();
-        self.drop_row(&key);
-        key
-    }
-
-    /// Takes the next key that was dropped with its author, and that no row has come for since.
-    pub fn take_lost(&mut self, now: Instant) -> Option<LogName> {
-        while let Some((_, key)) = self.dropped.pop_front_if(|it| now - it.0 >= LOST_ROW_TIMEOUT) {
-            if self.table.get(&key).is_none() && !self.local.get(&key).is_some_and(|it| it.unsent) {
-                return Some(key);
-            }
-        }
-        None
-    }
-
-    /// Takes the next key whose hint gossip has not replaced and perhaps never will. Either the
-    /// hint is known to be superseded, or its owner `has_ended` and may have died with a row
-    /// unsent.
-    pub fn take_stale_hint(
-        &mut self,
-        has_ended: impl Fn(IncarnationId) -> bool,
-        now: Instant,
-    ) -> Option<LogName> {
-        while let Some((_, key, stamp)) =
-            self.unconfirmed.pop_front_if(|it| now - it.0 >= LATE_ROW_TIMEOUT)
-        {
-            let hint = self.local.get(&key).filter(|it| !it.unsent && it.row.stamp == stamp);
-            // A deletion matters only while gossip still carries what was deleted.
-            let is_carried = self.table.get(&key).is_some_and(|stored| !stored.is_gone());
-            let hint = hint.filter(|it| it.row.value != Value::Gone || is_carried);
-            let Some(hint) = hint else { continue };
-            let owner = hint.row.machine().and_then(|it| it.owner);
-            // It stays in doubt until some row has replaced it.
-            self.unconfirmed.push_back((now, key.clone(), stamp));
-            if hint.superseded || owner.is_none_or(&has_ended) {
-                return Some(key);
-            }
-        }
-        None
     }
 
     /// Notes that this host can reach every member, and has the same version vector as some peer.
@@ -408,7 +378,7 @@ impl Replica {
                     // revoked.
                     let may_stay = !is_just_back && row.key.kind != Kind::Token;
                     if may_stay && !self.local.contains_key(&row.key) {
-                        self.set_hint(row, true, now);
+                        self.set_superseded_hint(row, now);
                     }
                 }
                 Some(Item::Unreadable) => stream.remove(seq),
@@ -429,24 +399,6 @@ impl Replica {
                 self.drop_row(&key);
             }
         }
-        for _ in 0..SWEEP_ROWS {
-            if self.hints.front().is_none_or(|&(heard, ..)| now - heard < HINT_RETENTION) {
-                break;
-            }
-            self.expire_hint(now);
-        }
-    }
-
-    /// Drops the oldest hint, unless that would bring an older row back into view.
-    fn expire_hint(&mut self, now: Instant) {
-        let Some((_, key, stamp)) = self.hints.pop_front() else { return };
-        if !self.local.get(&key).is_some_and(|local| !local.unsent && local.row.stamp == stamp) {
-            return;
-        }
-        if self.table.get(&key).is_some_and(|stored| !stored.is_gone()) {
-            self.hints.push_back((now, key, stamp));
-        } else {
-            self.changing(&key, |replica| drop(replica.local.remove(&key)));
-        }
+        self.expire_hints(now);
     }
 }

@@ -88,12 +88,16 @@ async fn a_superseded_row_does_not_win_again_when_the_winners_author_is_retired(
     world.host(2).gossip.retire(second.incarnation.id);
     world.env.sleep(secs(1)).await;
     world.heal();
-    stays_deleted(&world, 2..5).await;
-    assert!(world.all(|gossip| gossip.stats().rows == 0));
+    for _ in 0..600 {
+        let shown = |number| world.host(number).gossip.get(&key(1));
+        assert!((2..5).all(|number| shown(number) == Some(machine(1, 2, &second))));
+        world.env.sleep(Duration::from_millis(50)).await;
+    }
+    assert!(world.all(|gossip| gossip.stats().rows == 0 && gossip.is_in_doubt(&key(1))));
     // Its author cannot tell what became of the machine, so it has the bucket asked.
     assert_eq!(first.gossip.take_doubtful(), Some(key(1)));
     first.gossip.publish(gone(1, 2));
-    assert!(world.agree_on(0));
+    world.until(Duration::from_millis(100), "the deletion", || world.agree_on(0)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,9 +111,13 @@ async fn a_retired_incarnations_rows_are_never_taken_again() {
     world.heal();
     world.begin_incarnation(0);
     stays_deleted(&world, 1..4).await;
-    assert!(
-        world.agree_on(0) && world.all(|gossip| !gossip.authors().contains(&away.incarnation.id))
-    );
+    assert!(world.all(|gossip| !gossip.authors().contains(&away.incarnation.id)));
+    assert!(world.all(|gossip| gossip.stats().rows == 0));
+    // The host that wrote it shows it until it has asked the bucket.
+    assert_eq!(away.gossip.get(&key(1)), Some(machine(1, 1, &away)));
+    assert_eq!(away.gossip.take_doubtful(), Some(key(1)));
+    away.gossip.publish(gone(1, 1));
+    assert!(world.agree_on(0));
 }
 
 #[tokio::test(start_paused = true)]

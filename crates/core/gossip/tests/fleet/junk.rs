@@ -32,7 +32,7 @@ static REAL: LazyLock<Vec<Bytes>> = LazyLock::new(|| {
         world.env.sleep(secs(3)).await;
         let mut kinds = std::collections::BTreeMap::<_, Vec<Bytes>>::new();
         for bytes in seen.lock().drain(..) {
-            kinds.entry(bytes[9]).or_default().push(bytes);
+            kinds.entry(bytes.get(9).copied()).or_default().push(bytes);
         }
         kinds.into_values().flat_map(|kind| kind.into_iter().take(40)).collect()
     })

@@ -373,3 +373,44 @@ async fn a_machine_stays_listed_and_is_looked_up_while_its_next_row_is_minutes_l
     world.env.sleep(secs(30)).await;
     assert_eq!((gossip.take_doubtful(), gossip.stats().hints), (None, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_takes_back_the_row_of_a_machine_that_is_awake_or_paused() {
+    let world = World::settled(15, 3).await;
+    let (owner, bystander) = (world.host(0), world.host(1).gossip);
+    owner.take([1, 2], 1);
+    owner.gossip.set_awake(&[key(1).name]);
+    owner.gossip.set_paused(&[key(2).name]);
+    world.env.sleep(secs(1)).await;
+    world.cut(|from, to| (from == 0) != (to == 0));
+    world.env.sleep(secs(30)).await;
+    [1, 2].into_iter().for_each(|number| bystander.publish(machine(number, 1, &owner)));
+    world.env.sleep(secs(1)).await;
+    world.heal();
+    world.env.sleep(secs(10)).await;
+    assert!(world.all(|gossip| gossip.is_awake(owner.incarnation.id, &key(1).name)));
+    assert!(world.all(|gossip| gossip.is_paused(owner.incarnation.id, &key(2).name)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_sees_its_peers_hints_and_unsent_rows() {
+    let world = World::settled(16, 2).await;
+    let peer = world.host(0);
+    world.cut(|from, to| from == 2 && to == 1);
+    (0..2000).for_each(|number| peer.gossip.learn(machine(number, 1, &world.host(1))));
+    peer.take(2000..22_000, 1);
+    let (leases, newcomer) = (world.runs(), world.start(2).gossip);
+    assert!(newcomer.catch_up(&leases).await);
+    assert_eq!(newcomer.digest(), peer.gossip.digest());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hint_is_kept_for_as_long_as_its_author_is_out_of_reach() {
+    let world = World::settled(17, 2).await;
+    let (author, other) = (world.host(0), world.host(1).gossip);
+    world.cut(|_, _| true);
+    author.take([1], 1);
+    other.learn(machine(1, 1, &author));
+    world.env.sleep(secs(1800)).await;
+    assert_eq!(other.get(&key(1)), Some(machine(1, 1, &author)));
+}

@@ -82,13 +82,17 @@ impl Node {
         naming: &Naming,
         outcome: Result<MachineInfo>,
     ) -> Result<MachineInfo> {
-        match outcome {
+        let deadline = naming.began + REQUEST_DEADLINE;
+        let machine = match outcome {
             Err(refusal) if !refusal.code.is_retryable() => {
-                let made = self.already_made(naming, naming.began + REQUEST_DEADLINE).await?;
-                made.map(|(machine, _)| machine).ok_or(refusal)
+                self.already_made(naming, deadline).await?.ok_or(refusal)?.0
             }
-            outcome => outcome,
+            outcome => outcome?,
+        };
+        if let Some(volume) = &machine.settings.volume {
+            self.show_volume(volume, Some(&machine.name), deadline).await;
         }
+        Ok(machine)
     }
 
     /// Creates a machine with the memory and root disk of `parent`, now or at a checkpoint.

@@ -107,9 +107,7 @@ async fn check_unattached(
     volume: &LogName,
     remains: &Remains,
 ) -> Result<()> {
-    let gossip = local.gossip().clone();
-    let mut holders = local.env.offload(move || super::volumes::holders(&gossip)).await;
-    let mut holder = holders.remove(&volume.name);
+    let mut holder = local.gossip().holders(&volume.name).pop();
     if let Some(last) = remains.readable.as_ref().and_then(|it| it.volume()?.holder.as_ref()) {
         let machine = LogName::machine(&last.machine);
         match local.fence.outcome_of(machine, last.birth, Class::Waiting).await {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::join_all;
 use roost_gossip::{Member, Status};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, HostName, Result};
@@ -40,36 +41,53 @@ pub enum HostStatus {
 }
 
 impl Node {
-    /// Every host by name, each as its healthiest incarnation.
+    /// Every host by name, each as its healthiest incarnation. Several may have one name.
     pub fn hosts(&self) -> Vec<HostInfo> {
-        self.hosts_by_name().into_values().map(|(_, info)| info).collect()
+        self.hosts_by_name().into_values().flatten().map(|(_, info)| info).collect()
     }
 
-    /// Has a host give its machines away and take none, or take them again.
+    /// Has every host of this name give its machines away and take none, or take them again.
     pub async fn drain(&self, name: &HostName, draining: bool) -> Result<()> {
-        let local = self.local();
+        let local = &self.local();
         let no_such_host = || Code::NotFound.because(format!("there is no host {name}"));
-        let (member, _) = self.hosts_by_name().remove(name).ok_or_else(no_such_host)?;
+        let hosts = self.hosts_by_name().remove(name).ok_or_else(no_such_host)?;
         let deadline = local.env.now() + REQUEST_DEADLINE;
-        match call_on(&local, &member.incarnation, Call::Drain(draining), deadline).await {
-            Ok(_) => {
-                self.state.draining_hints.insert(member.incarnation.id, draining, local.env.now());
-                Ok(())
-            }
-            Err(RouteError::Unanswered) => {
-                Err(Code::Interrupted.because(format!("host {name} did not answer")))
-            }
-            Err(_) => Err(Code::Unavailable.because(format!("host {name} cannot be reached"))),
+        let tell = |(member, _): (Member, HostInfo)| async move {
+            call_on(local, &member.incarnation, Call::Drain(draining), deadline).await?;
+            self.state.draining_hints.insert(member.incarnation.id, draining, local.env.now());
+            Ok(())
+        };
+        let outcomes: Vec<Result<(), RouteError>> = join_all(hosts.into_iter().map(tell)).await;
+        if outcomes.iter().all(Result::is_ok) {
+            Ok(())
+        } else if outcomes.iter().any(|it| matches!(it, Ok(()) | Err(RouteError::Unanswered))) {
+            Err(Code::Interrupted.because(format!("host {name} did not answer")))
+        } else {
+            Err(Code::Unavailable.because(format!("host {name} cannot be reached")))
         }
     }
 
-    fn hosts_by_name(&self) -> BTreeMap<HostName, (Member, HostInfo)> {
+    /// The hosts of each name, the healthiest first.
+    fn hosts_by_name(&self) -> BTreeMap<HostName, Vec<(Member, HostInfo)>> {
         let local = &self.local();
-        let mut hosts: Vec<_> =
+        let has_ended = |member: &Member| local.gossip().has_ended(member.incarnation.id);
+        let mut members: Vec<_> =
             local.gossip().members().into_iter().map(|m| self.host_info(local, m)).collect();
-        // Of the incarnations with one name, the last to be inserted stays.
-        hosts.sort_by_key(|(_, info)| std::cmp::Reverse(info.status));
-        hosts.into_iter().map(|host| (host.1.name.clone(), host)).collect()
+        members.sort_by_key(|(member, info)| (info.status, has_ended(member)));
+        let mut hosts = BTreeMap::<_, Vec<(Member, HostInfo)>>::new();
+        for (member, info) in members {
+            let namesakes = hosts.entry(info.name.clone()).or_default();
+            // Any other is taken for an earlier incarnation of one that is shown.
+            let is_another_host = !has_ended(&member)
+                && (member.status != Status::Dead || info.slots > 0)
+                && namesakes
+                    .iter()
+                    .all(|it| it.0.incarnation.address != member.incarnation.address);
+            if namesakes.is_empty() || is_another_host {
+                namesakes.push((member, info));
+            }
+        }
+        hosts
     }
 
     fn host_info(&self, local: &LocalIncarnation, member: Member) -> (Member, HostInfo) {

@@ -150,9 +150,10 @@ impl Node {
     fn known_to_be_valid(&self, log: &LogName) -> Option<bool> {
         let TokenLookups { revoked, trusted, confirmed, .. } = &self.state.token_lookups;
         let now = self.env().now();
+        let is_in_doubt = self.host.gossip.is_in_doubt(log);
         match self.host.gossip.get(log) {
             Some(row) if row.value == Value::Gone => Some(false),
-            Some(_) if trusted.lock().contains(&now) => Some(true),
+            Some(_) if !is_in_doubt && trusted.lock().contains(&now) => Some(true),
             _ if revoked.lock().contains(&log.name) => Some(false),
             Some(_) => confirmed.lock().get(&log.name).filter(|until| now < **until).map(|_| true),
             None => None,

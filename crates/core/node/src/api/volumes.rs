@@ -3,14 +3,14 @@
 //! A volume's record names a holder, and the volume is attached exactly while that machine lives.
 //! So deleting a machine detaches its volume with no second write that could be lost.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::{join_all, try_join_all};
 use roost_fence::log::Fenced;
 use roost_fence::record::{RequestId, State, Volume};
 use roost_store::Class;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
+use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Result, Row, Settings, Value};
 
 use super::Node;
 use crate::gc::collect_deleted;
@@ -41,6 +41,7 @@ impl Node {
         let (local, log) = (self.local(), LogName::volume(&name));
         let deadline = local.env.now() + REQUEST_DEADLINE;
         self.see_through(create_volume(local, log, size_mib, request, deadline)).await?;
+        self.show_volume(&name, None, deadline).await;
         Ok(VolumeInfo { name, size_mib, machine: None })
     }
 
@@ -63,19 +64,42 @@ impl Node {
         Ok(VolumeInfo { name: name.clone(), size_mib: volume.size_mib, machine })
     }
 
-    /// Up to `limit` volumes by name, from this host's replica.
-    pub async fn volumes(&self, after: Option<&Name>, limit: usize) -> Vec<VolumeInfo> {
-        let rows = self.host.gossip.list(Kind::Volume, after, limit);
-        let gossip = self.host.gossip.clone();
-        let mut holders = self.env().offload(move || holders(&gossip)).await;
-        let volumes = rows.into_iter().filter_map(|row| match row.value {
-            Value::Volume { size_mib } => {
-                let machine = holders.remove(&row.key.name);
-                Some(VolumeInfo { name: row.key.name, size_mib, machine })
+    /// Up to `limit` volumes by name, from this host's replica. The bucket is asked only about a
+    /// volume that several machines name there, of which all but one are gone.
+    pub async fn volumes(&self, after: Option<&Name>, limit: usize) -> Result<Vec<VolumeInfo>> {
+        let gossip = &self.host.gossip;
+        let describe = |row: Row| async move {
+            let Value::Volume { size_mib } = row.value else { return Ok(None) };
+            let (mut holders, name) = (gossip.holders(row.name()), row.key.name);
+            let mut machine = holders.pop();
+            if !holders.is_empty() {
+                machine = match self.volume(&name).await {
+                    Err(error) if error.code == Code::NotFound => None,
+                    volume => volume?.machine,
+                };
             }
-            _ => None,
-        });
-        volumes.collect()
+            Ok::<_, Error>(Some(VolumeInfo { name, size_mib, machine }))
+        };
+        let volumes =
+            try_join_all(gossip.list(Kind::Volume, after, limit).into_iter().map(describe));
+        Ok(volumes.await?.into_iter().flatten().collect())
+    }
+
+    /// Brings the replica up to a call that has just left `volume` with `holder`, or with none. The
+    /// call succeeded whatever becomes of this, and nothing is read unless the replica lags.
+    pub(super) async fn show_volume(
+        &self,
+        volume: &Name,
+        holder: Option<&Name>,
+        deadline: Instant,
+    ) {
+        let (gossip, log) = (&self.host.gossip, LogName::volume(volume));
+        let former = gossip.holders(volume).into_iter().filter(|it| Some(it) != holder);
+        let mut stale = Vec::from_iter(former.map(|machine| LogName::machine(&machine)));
+        if gossip.get(&log).is_none_or(|row| row.value == Value::Gone) {
+            stale.push(log);
+        }
+        join_all(stale.iter().map(|log| self.host.replica.read(log, deadline))).await;
     }
 
     /// Deletes a volume that is not attached.
@@ -86,13 +110,6 @@ impl Node {
         let deleted = self.see_through(delete_volume(local, log.clone(), deadline)).await;
         self.or_delete_damaged(deleted, log, deadline).await
     }
-}
-
-/// Which machine has which volume, going by the replica.
-pub(super) fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
-    let holding =
-        |row: roost_types::Row| Some((row.machine()?.settings.volume.clone()?, row.key.name));
-    super::status::machine_rows(gossip, None).filter_map(holding).collect()
 }
 
 /// Refuses to act on a tail that may have been read after the caller gave up: the name may have

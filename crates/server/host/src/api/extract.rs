@@ -249,14 +249,14 @@ impl Page {
     /// The page's items, and the next `after` if there are more.
     pub async fn of<T>(
         &self,
-        list: impl AsyncFnOnce(Option<Name>, usize) -> Vec<T>,
+        list: impl AsyncFnOnce(Option<Name>, usize) -> roost_types::Result<Vec<T>>,
         name: impl FnOnce(&T) -> &Name,
     ) -> Reply<(Vec<T>, Option<String>)> {
         let limit = self.limit.map_or(MAX_PAGE, |limit| limit.min(MAX_PAGE as u64) as usize);
         if limit == 0 {
             return Err(bad("limit must be at least 1"));
         }
-        let mut items = list(self.after.as_deref().and_then(Name::at_or_before), limit + 1).await;
+        let mut items = list(self.after.as_deref().and_then(Name::at_or_before), limit + 1).await?;
         let next = (items.len() > limit).then(|| name(&items[limit - 1]).to_string());
         items.truncate(limit);
         Ok((items, next))

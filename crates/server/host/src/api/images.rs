@@ -48,7 +48,7 @@ pub async fn list(call: Call, page: Page) -> Reply<Json<Images>> {
     let all = call.node.images().await?;
     let list = async |after: Option<roost_types::Name>, limit| {
         let later = all.iter().filter(|image| Some(&image.name) > after.as_ref());
-        later.take(limit).cloned().collect()
+        Ok(later.take(limit).cloned().collect())
     };
     let (images, next) = page.of(list, |image: &ImageInfo| &image.name).await?;
     Ok(Json(Images { images: images.into_iter().map(Image::from).collect(), next }))

@@ -265,8 +265,8 @@ pub async fn list(
     Search { search }: Search,
 ) -> Reply<Json<Machines>> {
     let list = async |after: Option<Name>, limit| match search.filter(|text| !text.is_empty()) {
-        Some(text) => call.node.search(text, after, limit).await,
-        None => call.node.machines(after.as_ref(), limit),
+        Some(text) => Ok(call.node.search(text, after, limit).await),
+        None => Ok(call.node.machines(after.as_ref(), limit)),
     };
     let (machines, next) = page.of(list, |machine| &machine.name).await?;
     let machines = machines.into_iter().map(|machine| api.describe(machine)).collect();

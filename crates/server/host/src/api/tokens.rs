@@ -103,7 +103,7 @@ pub async fn create(
 #[utoipa::path(get, path = "/v1/tokens", operation_id = "list_tokens", tag = "tokens",
     params(Page), responses((status = 200, description = "One page", body = Tokens)))]
 pub async fn list(call: Call, page: Page) -> Reply<Json<Tokens>> {
-    let list = async |after: Option<Name>, limit| call.node.tokens(after.as_ref(), limit);
+    let list = async |after: Option<Name>, limit| Ok(call.node.tokens(after.as_ref(), limit));
     let (tokens, next) = page.of(list, |token| &token.id).await?;
     Ok(Json(Tokens { tokens: tokens.into_iter().map(Token::from).collect(), next }))
 }

@@ -1,0 +1,27 @@
+# W11b. A host that joined was healthy with machines missing from its list
+
+**State:** fixed
+
+## How it showed
+
+Every host was lost, and clients asked a new one for ten of 40 machines while it started. A second host
+joined it, and was healthy with 30 machines for 12 s.
+
+## Cause
+
+The first host had looked those ten up, and so held them as hints. A newcomer copied only the rows that
+its peer had passed on, which leaves out hints and rows that wait for the rate limit.
+
+## Fix
+
+A newcomer first takes those as hints of its own, and then copies the rest. It reads nothing more from the
+bucket before it is healthy.
+
+## Tests
+
+`lists::a_newcomer_that_is_ready_lists_the_machines_that_its_peer_has_only_looked_up`, in the simulator,
+and `a_newcomer_sees_its_peers_hints_and_unsent_rows` failed without the fix.
+
+## Cost
+
+One more call to the peer as a host starts, and another for each 512 such rows. The call is new in format 3.

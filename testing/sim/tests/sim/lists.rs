@@ -1,0 +1,188 @@
+//! What hosts list, while their replicas lag and after.
+
+use std::sync::Arc;
+
+use roost_node::{HostStatus, MachineState, Node, TokenInfo};
+use roost_sim::{Ask, Host, NetworkFault, Symptom, World, name, ways};
+use roost_types::{Name, Settings};
+
+use crate::script::*;
+
+fn node(host: &Host) -> Node {
+    host.node().expect("it has started")
+}
+
+/// Each volume that `host` lists, with its machine.
+async fn volumes(host: &Host) -> Vec<(Name, Option<Name>)> {
+    let node = node(host);
+    let listed = host.process.run(async move { node.volumes(None, 100).await });
+    let listed = listed.await.expect("it lives").expect("it has the bucket if it needs it");
+    listed.into_iter().map(|volume| (volume.name, volume.machine)).collect()
+}
+
+async fn attach(world: &World, host: &Arc<Host>, machine: &Name, volume: &Name) {
+    let settings = Settings { volume: Some(volume.clone()), ..Settings::default() };
+    let call = Ask::Create { settings, is_named: true }.of(machine);
+    while world.call_at(host, call.clone()).await.is_err_and(|it| it.is_refusal()) {
+        world.pass_ms(100).await;
+    }
+}
+
+#[test]
+fn a_running_machine_is_listed_as_running_though_another_host_published_its_row_again() {
+    scenario_times(3, hosts(2), async |world| {
+        let (hosts, machine) = (world.hosts(), &name("m"));
+        let cut = split(world, &hosts[..1], &hosts[1..]);
+        world.pass_ms(6000).await;
+        world.call_at(&hosts[0], create(0).of(machine)).await.expect("it has the bucket");
+        count_at(world, &hosts[0], machine).await.expect("it owns the machine");
+        let state = || node(&hosts[1]).machines(None, 1).pop().map(|it| it.state);
+        assert!(world.until(seconds(60), || state().is_some()).await);
+        let stopped = world.pause(&hosts[1]);
+        await_lease_end(world, &hosts[1]).await;
+        drop(stopped);
+        world.pass_ms(5000).await;
+        drop(cut);
+        world.pass_ms(15_000).await;
+        assert_eq!(state(), Some(MachineState::Running));
+    });
+}
+
+#[test]
+fn a_newcomer_that_is_ready_lists_the_machines_that_its_peer_has_only_looked_up() {
+    scenario_times(3, hosts(3), async |world| {
+        let names = populate(world, "m", 40, 200).await;
+        world.hosts().iter().for_each(|host| assert!(world.kill(host)));
+        let first = world.add_host();
+        assert!(world.until(seconds(10), || first.node().is_some()).await);
+        for name in &names[..10] {
+            let (node, name) = (node(&first), name.clone());
+            let status = first.process.run(async move { node.machine((&name).into()).await });
+            world.spawn(async { drop(status.await) });
+        }
+        for host in [Some(first), None] {
+            let host = host.unwrap_or_else(|| world.add_host());
+            assert!(world.until(seconds(20), || host.node().is_some_and(|it| it.is_ready())).await);
+            assert_eq!(node(&host).machines(None, 100).len(), 40, "at {}", host.name);
+        }
+    });
+}
+
+#[test]
+fn hosts_of_one_name_are_all_listed_share_the_machines_and_are_all_drained() {
+    scenario_times(2, hosts(2), async |world| {
+        let clone = world.hosts()[0].name.clone();
+        (0..2).for_each(|_| drop(world.add_host_named(clone.clone())));
+        world.pass_ms(10_000).await;
+        populate(world, "m", 200, 200).await;
+        world.pass_ms(2000).await;
+        let other = &world.hosts()[1];
+        let listed = node(other).hosts();
+        assert_eq!(listed.len(), 4, "{listed:?}");
+        assert!(listed.iter().all(|host| (30..=70).contains(&host.machines)), "{listed:?}");
+
+        world.drain(&world.hosts()[0], true).await;
+        world.pass_ms(20_000).await;
+        for host in node(other).hosts().iter().filter(|host| host.name == clone) {
+            assert_eq!((host.status, host.machines), (HostStatus::Draining, 0));
+        }
+    });
+}
+
+#[test]
+fn a_host_that_comes_back_at_another_address_is_listed_once() {
+    scenario_times(2, hosts(3), async |world| {
+        let old = &world.hosts()[0];
+        world.kill(old);
+        let new = world.add_host_named(old.name.clone());
+        await_lease_end(world, old).await;
+        world.gather().await;
+        world.pass_ms(2000).await;
+        let statuses = Vec::from_iter(node(&new).hosts().iter().map(|host| host.status));
+        assert_eq!(statuses, [HostStatus::Alive; 3]);
+    });
+}
+
+#[test]
+fn a_host_that_returns_after_its_lease_was_removed_lists_what_it_made_and_trusts_no_old_token() {
+    scenario_times(3, hosts(3), async |world| {
+        let (hosts, volume) = (world.hosts(), &name("v"));
+        let (away, [kept, revoked]) = (&hosts[0], ["kept", "revoked"].map(name));
+        world.call_at(away, Ask::CreateVolume.of(volume)).await.expect("all is well");
+        for id in [&kept, &revoked] {
+            let (node, token) = (node(away), TokenInfo { id: id.clone(), expires_unix_ms: !0 });
+            let made = away.process.run(async move { node.create_token(token, vec![]).await });
+            made.await.expect("it lives").expect("all is well");
+        }
+        world.pass_ms(2000).await;
+        let _cut = split(world, &hosts[..1], &hosts[1..]);
+        let outage = world.break_bucket(bucket(Some(away), Symptom::Refused));
+        let (other, id) = (node(&hosts[1]), revoked.clone());
+        let revocation = hosts[1].process.run(async move { other.revoke_token(&id).await });
+        revocation.await.expect("it lives").expect("it has the bucket");
+        assert!(world.until(seconds(200), || node(&hosts[1]).hosts().len() == 2).await);
+        drop(outage);
+        let ids = || Vec::from_iter(node(away).tokens(None, 9).into_iter().map(|it| it.id));
+        for _ in 0..600 {
+            assert_eq!(volumes(away).await, [(volume.clone(), None)]);
+            assert!(ids().contains(&kept));
+            let (node, id) = (node(away), revoked.clone());
+            let stands = async move { node.token_stands(&id, true, Default::default()).await };
+            assert_ne!(away.process.run(stands).await.expect("it lives").ok(), Some(true));
+            world.pass_ms(50).await;
+        }
+        assert_eq!(ids(), [kept]);
+    });
+}
+
+/// Has a machine `old` take the volume `v`, and deletes it unseen by the host that is returned.
+async fn delete_the_holder_unseen(world: &World, old: &Name) -> (Arc<Host>, roost_sim::Fault) {
+    world.call(Ask::CreateVolume.of(&name("v"))).await.expect("all is well");
+    attach(world, &world.hosts()[0], old, &name("v")).await;
+    world.pass_ms(2000).await;
+    let (owner, mut others) = owner_and_others(world, old);
+    let owners = [owner];
+    let cut = NetworkFault::Cut([ways(&owners, &others), ways(&others, &owners)].concat());
+    let cut = world.break_network(cut);
+    world.call_at(&owners[0], Ask::Delete.of(old)).await.expect("it has the bucket");
+    (others.remove(0), cut)
+}
+
+#[test]
+fn a_host_lists_a_volume_with_the_machine_that_it_has_attached_and_then_with_none() {
+    for [old, new] in [["a", "b"], ["d", "c"]].map(|names| names.map(name)) {
+        scenario_times(2, hosts(2), async |world| {
+            let (host, _cut) = delete_the_holder_unseen(world, &old).await;
+            attach(world, &host, &new, &name("v")).await;
+            assert_eq!(volumes(&host).await, [(name("v"), Some(new.clone()))]);
+            world.call_at(&host, Ask::Delete.of(&new)).await.expect("it owns the machine");
+            assert_eq!(volumes(&host).await, [(name("v"), None)]);
+        });
+    }
+}
+
+#[test]
+fn a_host_lists_a_volume_that_it_has_made_again_with_no_machine() {
+    scenario_times(2, hosts(2), async |world| {
+        let (host, _cut) = delete_the_holder_unseen(world, &name("old")).await;
+        for ask in [Ask::DeleteVolume, Ask::CreateVolume] {
+            world.call_at(&host, ask.of(&name("v"))).await.expect("it has the bucket");
+        }
+        assert_eq!(volumes(&host).await, [(name("v"), None)]);
+    });
+}
+
+#[test]
+fn a_host_lists_a_volume_that_it_has_attached_though_it_never_heard_of_it() {
+    scenario_times(2, hosts(2), async |world| {
+        let hosts = world.hosts();
+        let _cut = split(world, &hosts[..1], &hosts[1..]);
+        world.pass_ms(6000).await;
+        world
+            .call_at(&hosts[0], Ask::CreateVolume.of(&name("v")))
+            .await
+            .expect("it has the bucket");
+        attach(world, &hosts[1], &name("m"), &name("v")).await;
+        assert_eq!(volumes(&hosts[1]).await, [(name("v"), Some(name("m")))]);
+    });
+}
