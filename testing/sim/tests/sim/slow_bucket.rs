@@ -169,7 +169,7 @@ fn a_leaving_host_waits_for_the_commits_of_a_machine_that_it_comes_to_own_late()
 #[test]
 #[should_panic(expected = "machines are stranded")]
 fn known_bug_machines_are_stranded_while_only_one_host_in_five_is_prompt() {
-    scenario_times(1, hosts(5), async |world| {
+    scenario(hosts(5), async |world| {
         let names = populate(world, "m", 6, 0).await;
         world.pass_ms(3000).await;
         let (_, others) = owner_and_others(world, &names[0]);
