@@ -10,7 +10,8 @@ joined it, and was healthy with 30 machines for 12 s.
 ## Cause
 
 The first host had looked those ten up, and so held them as hints. A newcomer copied only the rows that
-its peer had passed on, which leaves out hints and rows that wait for the rate limit.
+its peer had passed on, which leaves out hints, rows that wait for the rate limit, and rows that came after
+a gap in their author's entries.
 
 ## Fix
 
@@ -20,8 +21,10 @@ bucket before it is healthy.
 ## Tests
 
 `lists::a_newcomer_that_is_ready_lists_the_machines_that_its_peer_has_only_looked_up`, in the simulator,
-and `a_newcomer_sees_its_peers_hints_and_unsent_rows` failed without the fix.
+`a_newcomer_sees_its_peers_hints_and_unsent_rows` and
+`a_newcomer_sees_the_rows_that_reached_its_peer_after_a_gap` failed without the fix.
 
 ## Cost
 
 One more call to the peer as a host starts, and another for each 512 such rows. The call is new in format 3.
+Of rows after gaps it copies at most 4,096.

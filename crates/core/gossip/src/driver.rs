@@ -120,9 +120,9 @@ impl Driver {
                 let (driver, format) = (self.clone(), self.env.formats().current());
                 self.env.offload(move || driver.page(&versions).compress(format)).await
             }
-            Ok(Request::LocalRows(after)) => Reply::LocalRows(
-                self.read().replica.local_rows(after).take(LOCAL_ROWS_PER_PAGE).collect(),
-            ),
+            Ok(Request::LocalRows(after)) => {
+                Reply::LocalRows(self.read().replica.local_rows(after))
+            }
             Ok(Request::Join(newcomer)) => self.step(|protocol, now| {
                 protocol.on_members(vec![newcomer], now);
                 if protocol.caught_up { Reply::Fleet(protocol.fleet()) } else { Reply::Declined }

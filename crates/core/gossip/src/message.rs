@@ -146,7 +146,7 @@ pub enum Reply {
     LocalRows(Vec<LocalRow>),
 }
 
-/// A hint, or a row that waits to be sent.
+/// A hint, a row that waits to be sent, or one that came after a gap in its author's entries.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LocalRow {
     pub row: Row,

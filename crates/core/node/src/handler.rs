@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roost_types::codec::Format;
 use roost_types::{Code, Incarnation, Instant, Name};
 
-use crate::calls::{Answer, Call, Priority, Request, Response, Route, RouteError};
+use crate::calls::{Answer, Call, Command, Priority, Request, Response, Route, RouteError};
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::tuning::routing::NETWORK_DELAY;
@@ -93,15 +93,13 @@ pub(crate) async fn execute(
         Call::Command { name, command, if_epoch, life, attempt } => {
             let last = attempt.and_then(|attempt| attempt.last_epoch);
             let call = attempt.map(|attempt| attempt.call);
-            local
-                .machines
-                .send_command(
-                    &name,
-                    command,
-                    Preconditions { only: if_epoch, last, life, call },
-                    deadline,
-                )
-                .await
+            let is_suspend = matches!(command, Command::Suspend);
+            let preconditions = Preconditions { only: if_epoch, last, life, call };
+            let answer = local.machines.send_command(&name, command, preconditions, deadline).await;
+            if is_suspend {
+                local.machines.report_awake_soon(&name);
+            }
+            answer
         }
         Call::Status { name } => {
             // A machine that is yet to be claimed again is neither certainly here nor elsewhere.
@@ -109,7 +107,12 @@ pub(crate) async fn execute(
             if report.is_none() && local.machines.is_unclaimed(&name) {
                 return Err(RouteError::Moved(None));
             }
-            let answer = report.map_or(Answer::NotHere, |it| Answer::Report(Box::new(it)));
+            let answer = match report {
+                Some(report) => Answer::Report(Box::new(report)),
+                // Its tombstone is on its way.
+                None if local.machines.is_stopping(&name) => Answer::Working,
+                None => Answer::NotHere,
+            };
             local.lease.is_live().then_some(answer).ok_or(RouteError::Moved(None))
         }
         Call::Console { name, life } => {

@@ -77,10 +77,11 @@ pub use api::{
     TokenInfo, VolumeInfo,
 };
 pub use background::Unsaved;
-pub use calls::{CheckpointInfo, Route, RouteError, Timeout};
+pub use calls::{CheckpointInfo, Route, RouteError, Timeout, Transition};
 pub use fair_limit::{FairLimit, Portion, Quota};
 pub use host::{Config, Parts};
 pub use machine::{Permit, Wake};
 pub use rate_limit::RateLimit;
 pub use roost_types::tuning::REQUEST_DEADLINE;
 pub use routing::RoutedCall;
+pub use tuning::api::INTERRUPTION_TTL;

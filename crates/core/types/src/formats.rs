@@ -30,6 +30,10 @@ impl FleetFormat {
     pub const UNSYNCED_MEMORY: Self = Self(3);
     /// From here on a host can be asked to fetch a machine's memory ahead of a move.
     pub const FETCH_AHEAD: Self = Self(3);
+    /// From here on a sandbox's record can name the snapshot that it was made from.
+    pub const SANDBOX_ORIGINS: Self = Self(3);
+    /// From here on a machine's status can say that its guest is being stopped, or was cut off.
+    pub const TRANSITIONS: Self = Self(3);
 
     /// The format after this one.
     pub const fn next(self) -> Self {

@@ -39,6 +39,15 @@ pub enum Purpose {
     Sandbox,
     /// It stays asleep as a copy of another machine, in order to be forked.
     SnapshotOf(Name),
+    /// It is a sandbox that was made from this snapshot, or a fork of one that was.
+    SandboxFrom(Name),
+}
+
+impl Purpose {
+    /// Whether it is an E2B sandbox, whatever it was made from.
+    pub fn is_sandbox(&self) -> bool {
+        matches!(self, Self::Sandbox | Self::SandboxFrom(_))
+    }
 }
 
 /// What happens to a machine at its timeout.

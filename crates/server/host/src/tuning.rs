@@ -163,10 +163,7 @@ pub const MAX_CONNECT_BACKOFF: Duration = Duration::from_millis(50);
 
 // E2B's API.
 
-/// How long an interrupted call on an agent counts as evidence that its sandbox was running. This
-/// is the SDKs' default timeout for a command, within which a client comes back to look at it.
-pub const INTERRUPTION_TTL: Duration = Duration::from_secs(60);
-/// How often an agent's `/health` looks again at a machine that is being rescued.
+/// How often an agent's `/health` looks again at a machine that is being rescued or stopped.
 pub const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How many machines are examined for one page of a list. So a page may be short, or even empty.
 pub const MAX_SEARCH_CANDIDATES: usize = 1000;

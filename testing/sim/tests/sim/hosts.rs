@@ -74,6 +74,22 @@ fn joiners_take_a_fair_share_and_nothing_moves_twice() {
 }
 
 #[test]
+fn joiners_take_a_fair_share_of_machines_that_never_sleep() {
+    scenario_times(3, hosts(1), async |world| {
+        let names = populate(world, "m", 90, 0).await;
+        let joiners = [world.add_host(), world.add_host()];
+        world.executor.sleep(seconds(120)).await;
+        for joiner in &joiners {
+            let share = owned_by(world, &names, joiner).len();
+            assert!((21..=39).contains(&share), "{} has {share} of 90", joiner.name);
+        }
+        assert!(epochs(world, &names).iter().all(|epoch| *epoch <= Epoch(2)));
+        assert_eq!(world.oracle().counted("boots"), 90);
+        world.demand_answers().await;
+    });
+}
+
+#[test]
 fn a_rolling_restart_refuses_nothing_and_loses_nothing() {
     scenario(hosts(3), async |world| {
         let names = [populate(world, "awake", 4, 0).await, populate(world, "sleepy", 4, 300).await];

@@ -186,3 +186,20 @@ fn a_host_lists_a_volume_that_it_has_attached_though_it_never_heard_of_it() {
         assert_eq!(volumes(&hosts[1]).await, [(name("v"), Some(name("m")))]);
     });
 }
+
+#[test]
+fn a_host_that_cannot_reach_an_owner_asks_for_a_status_through_another() {
+    scenario(hosts(3), async |world| {
+        let name = populate(world, "m", 1, 0).await.remove(0);
+        let (owner, others) = owner_and_others(world, &name);
+        world.pass_ms(3000).await;
+        let _cut = split(world, &others[..1], &[owner]);
+        for _ in 0..5 {
+            let (node, name) = (node(&others[0]), name.clone());
+            let status = others[0].process.run(async move { node.machine((&name).into()).await });
+            let said = status.await.expect("it lives").expect("it exists");
+            assert_eq!((said.state, said.was_suspended), (MachineState::Running, Some(false)));
+            world.pass_ms(3000).await;
+        }
+    });
+}

@@ -7,8 +7,8 @@ use roost_types::{IncarnationId, Instant, LogName, Row, Value};
 use super::{Local, Replica};
 use crate::message::LocalRow;
 use crate::tuning::{
-    HINT_RETENTION, LATE_ROW_TIMEOUT, LOST_ROW_TIMEOUT, MAX_LATE_ROW_TIMEOUT, MAX_TRANSIENT_ROWS,
-    SWEEP_ROWS,
+    HINT_RETENTION, LATE_ROW_TIMEOUT, LOCAL_ROWS_PER_PAGE, LOST_ROW_TIMEOUT, MAX_LATE_ROW_TIMEOUT,
+    MAX_TRANSIENT_ROWS, SWEEP_ROWS,
 };
 
 impl Replica {
@@ -24,11 +24,24 @@ impl Replica {
         }
     }
 
-    /// The rows that only this host sees, by key.
-    pub fn local_rows(&self, after: Option<LogName>) -> impl Iterator<Item = LocalRow> {
+    /// A page of the rows that this host shows and does not pass on, by key.
+    pub fn local_rows(&self, after: Option<LogName>) -> Vec<LocalRow> {
+        let is_wanted = |row: &Row| {
+            after.as_ref().is_none_or(|after| row.key > *after)
+                && !self.local.contains_key(&row.key)
+        };
+        // Only a flood leaves more of these, and anti-entropy is then about to fill the gaps.
+        let after_gaps = self.authors().flat_map(|it| self.rows_after_gap(it)).take(SWEEP_ROWS);
+        let mut rows = Vec::from_iter(
+            after_gaps.filter(is_wanted).map(|row| LocalRow { row, in_doubt: false }),
+        );
         let later =
             self.local.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        later.map(|(_, local)| LocalRow { row: local.row.clone(), in_doubt: local.in_doubt })
+        let later = later.map(|(_, it)| LocalRow { row: it.row.clone(), in_doubt: it.in_doubt });
+        rows.extend(later.take(LOCAL_ROWS_PER_PAGE));
+        rows.sort_by(|a, b| a.row.key.cmp(&b.row.key));
+        rows.truncate(LOCAL_ROWS_PER_PAGE);
+        rows
     }
 
     pub fn is_in_doubt(&self, key: &LogName) -> bool {

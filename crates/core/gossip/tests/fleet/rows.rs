@@ -414,3 +414,21 @@ async fn a_hint_is_kept_for_as_long_as_its_author_is_out_of_reach() {
     world.env.sleep(secs(1800)).await;
     assert_eq!(other.get(&key(1)), Some(machine(1, 1, &author)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_sees_the_rows_that_reached_its_peer_after_a_gap() {
+    let world = World::settled(18, 2).await;
+    let (author, peer) = (world.host(0), world.host(1));
+    world.env.sleep(secs(5)).await;
+    world.cut(|_, _| true);
+    author.take([1], 1);
+    world.env.sleep(Duration::from_millis(50)).await;
+    world.cut(|_, to| to == 0);
+    author.take([2], 1);
+    world.env.sleep(Duration::from_millis(50)).await;
+    world.kill(0);
+    assert_eq!(peer.gossip.rows_after_gap(author.incarnation.id), [machine(2, 1, &author)]);
+    let (leases, newcomer) = (world.runs(), world.start(2).gossip);
+    assert!(newcomer.catch_up(&leases).await);
+    assert_eq!(newcomer.digest(), peer.gossip.digest());
+}

@@ -2,7 +2,9 @@
 
 use roost_fence::record::{Receipt, RequestId};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, Instant, Life, LogName, Name, Profile, Result, Settings};
+use roost_types::{
+    Code, Epoch, FleetFormat, Instant, Life, LogName, Name, Profile, Purpose, Result, Settings,
+};
 use serde::Serialize;
 
 use super::command::strange_answer;
@@ -144,7 +146,13 @@ impl Node {
                 return Err(strange_answer());
             };
             let mut settings = Settings { volume: None, ..row.settings.clone() };
-            let profile = extras.apply(&inherited, &mut settings, self.unix_time_ms())?;
+            let mut profile = extras.apply(&inherited, &mut settings, self.unix_time_ms())?;
+            if profile.purpose.is_sandbox()
+                && matches!(inherited.purpose, Purpose::SnapshotOf(_))
+                && self.env().formats().current() >= FleetFormat::SANDBOX_ORIGINS
+            {
+                profile.purpose = Purpose::SandboxFrom(parent.name.clone());
+            }
             let create = naming.create(settings, profile, Some(*forked));
             // A large parent may have used up the time in moving data, which is allowed for.
             let deadline = (began + REQUEST_DEADLINE).max(self.env().now() + PLACE_WITHIN);
@@ -236,6 +244,7 @@ fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
         settings: receipt.settings.map_or(settings, |first| *first),
         state: MachineState::Asleep,
         was_suspended: Some(false),
+        transition: None,
         host: Some(receipt.host),
         epoch: receipt.epoch,
         life: Some(Life(receipt.epoch)),

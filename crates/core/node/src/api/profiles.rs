@@ -44,7 +44,10 @@ impl Extras {
         environment.extend(self.environment.clone());
         let inherited = self.timeout_s.map(|_| parent.on_timeout);
         let profile = Profile {
-            purpose: self.purpose.clone(),
+            purpose: match (&self.purpose, &parent.purpose) {
+                (Purpose::Sandbox, inherited @ Purpose::SandboxFrom(_)) => inherited.clone(),
+                (purpose, _) => purpose.clone(),
+            },
             created_unix_ms: now_unix_ms,
             labels: self.labels.as_ref().unwrap_or(&parent.labels).clone(),
             environment,

@@ -11,10 +11,10 @@ use roost_types::{
 };
 
 use super::{Node, Target};
-use crate::calls::{Answer, Call, Detail, Report};
-use crate::handler::call_on;
+use crate::calls::{Answer, Call, Detail, Report, Transition};
 use crate::local::LocalIncarnation;
 use crate::replica::not_found;
+use crate::routing;
 use crate::tuning::api::STATUS_TIMEOUT;
 use crate::tuning::reconcile::ROWS_PER_PAGE;
 
@@ -31,6 +31,8 @@ pub struct MachineInfo {
     /// asleep after a crash or a move, though nobody wanted that. None if its owner is alive and
     /// does not answer.
     pub was_suspended: Option<bool>,
+    /// The transition that its owner says it is in.
+    pub transition: Option<Transition>,
     /// Its owner, or its last one, if that is known.
     pub host: Option<HostName>,
     /// Its epoch.
@@ -132,6 +134,7 @@ impl Node {
         }
         let has_owner = row.machine().is_some_and(|machine| machine.owner.is_some());
         let has_answered = answer.is_some();
+        let transition = matches!(answer, Some(Answer::Working)).then_some(Transition::Stopping);
         let is_orphaned = match answer {
             Some(Answer::Report(report)) => return Ok(from_report(*report)),
             // The owner's lease is live, so the machine is just leaving it or just arriving.
@@ -142,7 +145,7 @@ impl Node {
             let state = if is_orphaned { MachineState::Orphaned } else { MachineState::Unknown };
             let (life, profile) = stored.unzip();
             let was_suspended = info.was_suspended.filter(|_| is_orphaned || has_answered);
-            MachineInfo { life, profile, state, was_suspended, ..info }
+            MachineInfo { life, profile, state, was_suspended, transition, ..info }
         }))
     }
 
@@ -180,6 +183,7 @@ impl Node {
             settings,
             state,
             was_suspended: Some(false),
+            transition: None,
             host,
             epoch: machine.epoch,
             life: None,
@@ -192,7 +196,7 @@ async fn ask_owner(local: &Arc<LocalIncarnation>, row: Option<&Row>) -> Option<A
     let (name, owner) = (row?.name().clone(), row?.machine()?.owner?);
     let owner = local.gossip().member(owner).filter(|member| member.status != Status::Dead)?;
     let deadline = local.env.now() + STATUS_TIMEOUT;
-    let answer = call_on(local, &owner.incarnation, Call::Status { name }, deadline).await;
+    let answer = routing::ask(local, &owner.incarnation, Call::Status { name }, deadline).await;
     match &answer {
         Ok(Answer::Report(report)) => local.gossip().learn(report.row.clone()),
         Ok(_) => {}
@@ -230,6 +234,11 @@ pub(crate) fn machine_rows(gossip: &Gossip, mut after: Option<Name>) -> impl Ite
 }
 
 pub(super) fn from_report(report: Report) -> Option<MachineInfo> {
+    let (profile, transition) = match report.detail {
+        Detail::Profile(profile) => (Some(profile), None),
+        Detail::Transition(profile, transition) => (Some(profile), Some(transition)),
+        _ => (None, None),
+    };
     Some(MachineInfo {
         name: report.row.name().clone(),
         settings: report.row.machine()?.settings.clone(),
@@ -242,6 +251,7 @@ pub(super) fn from_report(report: Report) -> Option<MachineInfo> {
         host: report.host,
         epoch: report.epoch,
         life: report.life,
-        profile: if let Detail::Profile(profile) = report.detail { Some(profile) } else { None },
+        profile,
+        transition,
     })
 }

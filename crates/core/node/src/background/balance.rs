@@ -17,6 +17,7 @@ use crate::ranking::Fit;
 use crate::rate_limit::RateLimit;
 use crate::tuning::background::{
     FLEET_MOVES_PER_S, MOVES_AT_ONCE, SETTLE_FOR, SETTLE_PER_NEWCOMER, SHORTEST_BALANCE_ROUND,
+    STARVED_BELOW,
 };
 
 struct Balancer {
@@ -105,7 +106,7 @@ impl Balancer {
             let Some(first) = local.ranking().eligible(&name).next() else { continue };
             let Some(taker) = needy.get_mut(&first.incarnation.id) else { continue };
             let has = f64::from(taker.summary.machines);
-            let is_starved = has < share(taker) / 2.0 && age(taker) > SETTLE_FOR.end;
+            let is_starved = has < share(taker) * STARVED_BELOW && age(taker) > SETTLE_FOR.end;
             is_fruitless = false;
             let (settings, platform) = local.ranking().describe(&name);
             let fit = |host| Fit::of(settings.memory_mib, platform, host);

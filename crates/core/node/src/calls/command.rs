@@ -151,6 +151,17 @@ pub(crate) enum Detail {
     Profile(Arc<Profile>),
     /// The machine was running and has no idle timeout, so its new owner should wake it unasked.
     WakeIt,
+    /// A status with its profile, of a machine in a transition.
+    Transition(Arc<Profile>, Transition),
+}
+
+/// What a machine's state leaves unsaid, and a client whose call has just been cut off needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Transition {
+    /// A delete, or a client's suspend, has begun and is not durable yet.
+    Stopping,
+    /// It was awake when its last owner was lost, which was lately, and has not been woken since.
+    Interrupted,
 }
 
 /// A checkpoint, as the API shows it.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use roost_types::codec::Format;
 use roost_types::{CallError, Code, Instant, Network, Service, TraceId};
 
-pub use self::command::{CheckpointInfo, Timeout};
+pub use self::command::{CheckpointInfo, Timeout, Transition};
 pub(crate) use self::command::{
     Command, Create, Detail, ForkCleanup, Forked, Offer, Priority, Report,
 };

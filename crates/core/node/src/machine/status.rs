@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::Mutex;
 use roost_driver::Console;
 use roost_fence::record::{Machine, Record};
-use roost_types::{Epoch, LogName, Name};
+use roost_types::{Epoch, Instant, LogName, Name};
 use tokio::sync::Notify;
 
 use super::gate::RequestGate;
 use crate::admission::CommitQueue;
-use crate::calls::{Detail, Report};
+use crate::calls::{Detail, Report, Transition};
 
 /// A machine's last commit, for as long as this host owns it.
 pub(super) type LastCommit = Arc<Mutex<Option<Arc<Record>>>>;
@@ -43,6 +43,10 @@ pub(super) struct MachineStatus {
     pub long_syncs: Arc<()>,
     /// The last epoch in which a client asked for a suspend.
     pub suspended_in: Mutex<Option<Epoch>>,
+    /// Whether the actor is carrying out a delete, or a client's suspend.
+    pub is_stopping: AtomicBool,
+    /// Until when the machine counts as [`Transition::Interrupted`].
+    pub interrupted_until: Mutex<Option<Instant>>,
     pub console: Console,
 }
 
@@ -62,6 +66,8 @@ impl MachineStatus {
             is_uploading: AtomicBool::new(false),
             long_syncs: Arc::default(),
             suspended_in: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
+            interrupted_until: Mutex::default(),
             console: Console::default(),
         }
     }
@@ -82,6 +88,30 @@ impl MachineStatus {
     /// Whether the machine is asleep or paused.
     pub fn is_asleep(&self) -> bool {
         !self.is_starting.load(SeqCst) && !self.is_awake()
+    }
+
+    /// Shows the machine as [`Transition::Stopping`], until the guard is dropped.
+    pub fn begin_stopping(&self) -> impl Drop + use<'_> {
+        struct Guard<'a>(&'a AtomicBool);
+        impl Drop for Guard<'_> {
+            fn drop(&mut self) {
+                self.0.store(false, SeqCst);
+            }
+        }
+        self.is_stopping.store(true, SeqCst);
+        Guard(&self.is_stopping)
+    }
+
+    /// The transition that the machine is in, if any, in this `epoch`.
+    pub fn transition(&self, epoch: Epoch, now: Instant) -> Option<Transition> {
+        // This is read first, because the actor clears it last.
+        let is_stopping = self.is_stopping.load(SeqCst);
+        let was_suspended = *self.suspended_in.lock() == Some(epoch);
+        if is_stopping || was_suspended && self.gate.lock().is_none() && self.commits.has_sleeps() {
+            return Some(Transition::Stopping);
+        }
+        let is_interrupted = self.interrupted_until.lock().is_some_and(|until| now < until);
+        (is_interrupted && !was_suspended).then_some(Transition::Interrupted)
     }
 
     pub fn report(&self, name: &Name, record: &Record, detail: Detail) -> Report {

@@ -7,10 +7,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::{Mutex, RwLock};
 use roost_fence::Fence;
 use roost_fence::lease::Lease;
-use roost_fence::record::Record;
+use roost_fence::record::{Machine, Record};
 use roost_gossip::{Gossip, Summary};
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Drivers, Env, IncarnationId, Instant, Life, LogName, Name, Row};
+use roost_types::{
+    Code, Drivers, Env, FleetFormat, IncarnationId, Instant, Life, LogName, Name, Row,
+};
 
 use super::gate::RequestGate;
 use super::mailbox::{self, Mailbox};
@@ -51,6 +53,8 @@ pub(crate) struct Machines {
     pub(super) fetching_ahead_since: Mutex<Option<Instant>>,
     /// Tells a host that is leaving to wait no longer for its busy guests.
     pub stop_waiting: tokio::sync::Notify,
+    /// Notified by [`Machines::report_awake_soon`].
+    pub awake_changed: tokio::sync::Notify,
 }
 
 #[derive(Default)]
@@ -132,6 +136,7 @@ impl Machines {
             commits: HostCommits::default(),
             fetching_ahead_since: Mutex::default(),
             stop_waiting: Default::default(),
+            awake_changed: Default::default(),
             wake_queue: WakeQueue::new(
                 host.config.starts_at_once,
                 host.config.linux_starts_at_once,
@@ -357,9 +362,19 @@ impl Machines {
         // This is read before the record, or an epoch that ends meanwhile could be shown as asleep.
         let was_asleep = status.is_asleep();
         let record = status.record.lock().clone().filter(|record| self.is_claimed(record))?;
-        let report =
-            status.report(name, &record, Detail::Profile(record.machine()?.profile.clone()));
+        let profile = record.machine()?.profile.clone();
+        let may_say = self.env.formats().current() >= FleetFormat::TRANSITIONS;
+        let detail = match status.transition(record.epoch, self.env.now()).filter(|_| may_say) {
+            Some(transition) => Detail::Transition(profile, transition),
+            None => Detail::Profile(profile),
+        };
+        let report = status.report(name, &record, detail);
         Some(Report { is_awake: report.is_awake || !was_asleep, ..report })
+    }
+
+    /// Whether a delete of the machine, or a client's suspend, is being carried out here.
+    pub fn is_stopping(&self, name: &Name) -> bool {
+        self.status(name).is_some_and(|status| status.is_stopping.load(SeqCst))
     }
 
     /// What the machine has printed, if this host owns it.
@@ -419,6 +434,24 @@ impl Machines {
         let was_running = std::mem::replace(&mut *status.gate.lock(), gate).is_some();
         let mut inner = self.inner.lock();
         inner.running = inner.running + u32::from(is_running) - u32::from(was_running);
+        drop(inner);
+        if is_running {
+            *status.interrupted_until.lock() = None;
+            self.report_if_linux(status);
+        }
+    }
+
+    /// Has the fleet told without the usual delay that a Linux machine has woken or been suspended.
+    /// If this host is lost, that is all that shows whether E2B's clients took it to be running.
+    pub fn report_awake_soon(&self, name: &Name) {
+        self.status(name).inspect(|status| self.report_if_linux(status));
+    }
+
+    fn report_if_linux(&self, status: &MachineStatus) {
+        let is_linux = |machine: &Machine| machine.settings.needs() != Drivers::NONE;
+        if status.record.lock().as_ref().and_then(|record| record.machine()).is_some_and(is_linux) {
+            self.awake_changed.notify_one();
+        }
     }
 
     /// Posts to the actor of `name`. If there is none, this enters one in the table, and returns

@@ -13,7 +13,7 @@ use super::message::Message;
 use super::table::Slot;
 use crate::calls::{Answer, Call, Command, Detail, RouteError};
 use crate::tuning::admission::MAX_TAKEOVER_PERMIT_TIME;
-use crate::tuning::api::LONGEST_UPLOAD;
+use crate::tuning::api::{INTERRUPTION_TTL, LONGEST_UPLOAD};
 
 /// What a successful takeover gives its actor.
 pub(super) struct Takeover {
@@ -128,9 +128,14 @@ impl ActorContext {
         let (owner, saved) = (Some(self.lease.incarnation().clone()), machine.saved.usable());
         let prefetched = self.prefetch_for(message, &machine.settings, &saved);
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
+        // No wake is written to the bucket, so only the last owner's load report can show this.
+        let was_awake =
+            machine.owner.as_ref().is_some_and(|it| machines.gossip().is_awake(it.id, &self.name));
         let claimed = log.take_over(vacancy, state, self.class_for(message)).await;
         if let Ok(writer) = &claimed {
             machines.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
+            *self.status.interrupted_until.lock() =
+                was_awake.then(|| machines.env.now() + INTERRUPTION_TTL);
             let how = if machine.owner.is_some() { "rescue" } else { "move" };
             metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
             tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");

@@ -17,7 +17,7 @@ mod tests;
 mod view;
 
 pub(crate) use self::driver::route;
-pub(crate) use self::search::Searches;
+pub(crate) use self::search::{Searches, ask};
 use crate::calls::{Route, RouteError};
 
 /// Work to be done at a machine's owner: a request for its address, or a call on it.

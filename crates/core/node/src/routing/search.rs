@@ -1,17 +1,20 @@
 //! Keeps this host's [`Reachability`] up to date, and makes the searches that it asks for.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future::{FusedFuture, FutureExt};
 use parking_lot::{Mutex, MutexGuard};
 use roost_gossip::Status;
-use roost_types::Instant;
 use roost_types::tuning::MAX_DIAL_STRETCH;
+use roost_types::{Incarnation, Instant};
 
 use super::reachability::{Reach, Reachability};
-use crate::calls::{Call, Route, RouteError};
+use crate::calls::{Answer, Call, Route, RouteError};
+use crate::handler::call_on;
 use crate::local::LocalIncarnation;
-use crate::tuning::routing::{PING_TIMEOUT, RELAY_AFTER};
+use crate::tuning::routing::{ASK_RELAY_AFTER, PING_TIMEOUT, RELAY_AFTER};
 
 /// What the routed calls of one incarnation share.
 #[derive(Default)]
@@ -70,9 +73,7 @@ async fn search(local: Arc<LocalIncarnation>, direct: Route) {
     };
     let relayed = async {
         local.env.sleep(RELAY_AFTER).await;
-        let relays = relays(&local, direct);
-        let chosen = (local.env.random() as usize).checked_rem(relays.len())?;
-        ping(Route { via: Some(relays[chosen]), ..direct }).await
+        ping(through_a_relay(&local, direct)?).await
     };
     let answered = tokio::select! {
         biased;
@@ -92,6 +93,39 @@ async fn search(local: Arc<LocalIncarnation>, direct: Route) {
         None => local.detector.failed_to_reach(direct.incarnation),
     }
     local.searches.reachability.lock().end_search(direct.incarnation);
+}
+
+/// Asks `host` a question that has no effect, and asks through a relay too if no answer comes soon.
+pub(crate) async fn ask(
+    local: &Arc<LocalIncarnation>,
+    host: &Incarnation,
+    question: Call,
+    deadline: Instant,
+) -> Result<Answer, RouteError> {
+    let mut direct = pin!(call_on(local, host, question.clone(), deadline).fuse());
+    let failure = match local.env.timeout(ASK_RELAY_AFTER, &mut direct).await {
+        Ok(outcome) if is_answer(&outcome) => return outcome,
+        Ok(failure) => failure,
+        Err(_) => Err(RouteError::Unanswered),
+    };
+    let relayed = async {
+        let route = through_a_relay(local, Route::to(host))?;
+        let answer = local.peers.call(route, question, deadline);
+        local.detector.unless_ended(host.id, answer).await.ok()
+    };
+    tokio::select! {
+        biased;
+        Ok(answer) = &mut direct, if !direct.is_terminated() => Ok(answer),
+        Some(answer) = relayed => Ok(answer),
+        else => failure,
+    }
+}
+
+/// The same way through one of the [`relays`], chosen at random.
+fn through_a_relay(local: &LocalIncarnation, direct: Route) -> Option<Route> {
+    let relays = relays(local, direct);
+    let chosen = (local.env.random() as usize).checked_rem(relays.len())?;
+    Some(Route { via: Some(relays[chosen]), ..direct })
 }
 
 /// The hosts that could pass a call on to the end of `direct`.

@@ -41,8 +41,11 @@ pub const MOVES_AT_ONCE: usize = 8;
 /// In a large fleet a round is longer: as long as a host's share of the rate takes for one move.
 pub const SHORTEST_BALANCE_ROUND: Duration = Duration::from_secs(3);
 /// How long a new host waits to be given sleeping machines. At the upper bound it is given running
-/// ones too, if it still has less than half of its share.
+/// ones too, if it still has less than [`STARVED_BELOW`] of its share.
 pub const SETTLE_FOR: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(60);
+/// A move closes a running machine's connections, so those are moved only until their new host has
+/// this much of its share. Where most machines sleep, they alone bring it further.
+pub const STARVED_BELOW: f64 = 0.8;
 /// The wait grows by this for each other new host. Many come at once after an outage or a
 /// partition, and then the fleet has takeovers to finish first.
 pub const SETTLE_PER_NEWCOMER: Duration = Duration::from_secs(1);

@@ -57,6 +57,9 @@ pub const LARGEST_MINORITY_PERCENT: usize = 40;
 pub const SEARCH_INTERVAL: Duration = fraction(PING_TIMEOUT, 1, 4);
 /// How long a search waits for a direct answer before it tries a relay too.
 pub const RELAY_AFTER: Duration = Duration::from_millis(100);
+/// The same for a question such as a machine's status. It is longer, so that a host which is only
+/// busy is not asked twice.
+pub const ASK_RELAY_AFTER: Duration = Duration::from_secs(1);
 /// How long a call that would be refused waits for a search, which may have to make a connection.
 pub const SEARCH_WAIT: Duration = RELAY_AFTER.saturating_add(NETWORK_DELAY);
 /// Limits a host's searches, and so the rate at which it connects again when a partition heals.

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use parking_lot::Mutex;
 use roost_node::{MachineInfo, Node, Target};
 use roost_types::codec::Format;
-use roost_types::{Code, Env, Instant, Life, Name, Purpose, Result};
+use roost_types::{Code, Env, Instant, Life, Name, Result};
 
 use super::{Claims, HALF_TAG_BYTES, PREFIX, Tokens};
 use crate::tuning::{ACCESS_TOKEN_TRUST, MAX_CONFIRMED_ACCESS_TOKENS};
@@ -26,7 +26,7 @@ impl Tokens {
             return Some(String::from_utf8_lossy(token).into_owned());
         }
         // A sandbox that has just been made comes with no profile.
-        let profile = machine.profile.as_ref().filter(|it| it.purpose != Purpose::Sandbox);
+        let profile = machine.profile.as_ref().filter(|it| !it.purpose.is_sandbox());
         Some(self.access_token(&machine.name, life, profile.map(|it| it.created_unix_ms)))
     }
 

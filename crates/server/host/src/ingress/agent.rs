@@ -14,7 +14,7 @@ use http::header::{
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use roost_agent::protocol::{BASE64, ENVIRONMENT_HEADER};
-use roost_node::{MachineInfo, MachineState, Node, Target};
+use roost_node::{INTERRUPTION_TTL, MachineInfo, MachineState, Node, Target, Transition};
 use roost_peer::Content;
 use roost_types::{Code, Env, Instant, Name, Pairs, Result, Settings};
 
@@ -22,7 +22,7 @@ use super::forward::{GuestResponse, RequestHead};
 use super::headers::TOKEN;
 use crate::body::{Body, whole};
 use crate::error::{Reason, add_e2b_error_fields};
-use crate::tuning::{HEALTH_POLL_INTERVAL, INTERRUPTION_TTL, MAX_IN_FLIGHT};
+use crate::tuning::{HEALTH_POLL_INTERVAL, MAX_IN_FLIGHT};
 
 pub const PORT: Option<u16> = Some(Settings::AGENT_PORT);
 
@@ -102,9 +102,9 @@ pub fn counts_as_running(machine: &MachineInfo, now_unix_ms: u64) -> bool {
 
 /// The machines whose last call on the agent through this host was cut off, and when.
 ///
-/// No wake is written to the bucket, so a machine's next owner cannot tell whether it was running
-/// when the last one crashed. For a machine with no timeout, the call that was cut off is the only
-/// evidence.
+/// No wake is written to the bucket, so a machine's next owner has only a load report, which may be
+/// late, to tell whether it was running when the last one crashed. For a machine with no timeout,
+/// the call that was cut off is the surer evidence.
 #[derive(Clone, Default)]
 pub struct Interruptions(Arc<Mutex<HashMap<Name, Instant>>>);
 
@@ -163,8 +163,13 @@ pub async fn health(
                 Code::Interrupted => Code::Unavailable.because(error.message),
                 _ => error,
             })?;
-            let was_cut_off =
-                interruptions.is_recent(name, env.now()) && machine.was_suspended != Some(true);
+            // The call that has just broken may have been cut off by this very kill or pause.
+            if machine.transition == Some(Transition::Stopping) {
+                env.sleep(HEALTH_POLL_INTERVAL).await;
+                continue;
+            }
+            let was_cut_off = machine.transition == Some(Transition::Interrupted)
+                || interruptions.is_recent(name, env.now()) && machine.was_suspended != Some(true);
             if was_cut_off || counts_as_running(&machine, node.unix_time_ms()) {
                 return Ok(());
             }
@@ -179,7 +184,10 @@ pub async fn health(
             env.sleep(HEALTH_POLL_INTERVAL).await;
         }
     };
-    let late = |_| Code::Unavailable.because(format!("machine {name} has no host that answers"));
+    let late = |_| {
+        Code::Unavailable
+            .because(format!("machine {name} is being stopped, or has no host that answers"))
+    };
     env.timeout_at(deadline, settled).await.map_err(late)??;
     let mut response = Response::default();
     *response.status_mut() = StatusCode::NO_CONTENT;

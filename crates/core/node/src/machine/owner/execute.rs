@@ -32,6 +32,9 @@ impl Owner<'_> {
             return answer(reply, Err(refusal));
         }
         let (by, call) = (envelope.deadline - NETWORK_DELAY, envelope.preconditions.call);
+        let status = self.context.status.clone();
+        let is_clients_suspend = matches!(command, Command::Suspend) && call.is_some();
+        let _stopping = is_clients_suspend.then(|| status.begin_stopping());
         let edit = match command {
             Command::Create(offer) => {
                 let record = self.record();
@@ -50,10 +53,7 @@ impl Owner<'_> {
                 return step;
             }
             Command::Release { .. } => return self.release(by, reply).await,
-            Command::Delete => {
-                self.sync_volume_briefly(by).await;
-                return self.delete(reply).await;
-            }
+            Command::Delete => return self.delete(by, reply).await,
             Command::Reboot => return self.reboot(by, reply).await,
             Command::Kill => {
                 if matches!(self.guest, Guest::Running { .. }) {
@@ -233,12 +233,14 @@ impl Owner<'_> {
 
     /// Deletes the machine at its timeout.
     pub(super) async fn time_out(&mut self) -> Step {
-        self.sync_volume_briefly(self.context.machines.env.now() + REQUEST_DEADLINE).await;
-        self.delete(tokio::sync::oneshot::channel().0).await
+        let by = self.context.machines.env.now() + REQUEST_DEADLINE;
+        self.delete(by, tokio::sync::oneshot::channel().0).await
     }
 
-    async fn delete(&mut self, reply: Reply<Report>) -> Step {
+    async fn delete(&mut self, by: Instant, reply: Reply<Report>) -> Step {
         let status = self.context.status.clone();
+        let _stopping = status.begin_stopping();
+        self.sync_volume_briefly(by).await;
         status.is_deleting_unsaved.store(status.is_awake(), SeqCst);
         self.stop_answering().await;
         let birth = machine_of(&self.record()).birth;

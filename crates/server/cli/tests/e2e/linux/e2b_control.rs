@@ -140,3 +140,84 @@ async fn a_snapshot_may_have_the_name_of_a_deleted_image_that_a_host_still_remem
     let made: Value = retried(async || client.call_json(&create).await).await;
     assert_eq!(made["templateID"], "base");
 }
+
+#[tokio::test]
+async fn a_list_by_a_snapshot_has_the_sandboxes_that_were_made_from_it_and_their_forks() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let parent = make(&client, json!({"templateID": "base"})).await;
+    let snapshot = post(format!("/sandboxes/{parent}/snapshots")).json(&json!({"name": "mine"}));
+    retried(async || client.call(&snapshot).await).await;
+    let made = make(&client, json!({"templateID": "mine"})).await;
+    let fork = post(format!("/sandboxes/{made}/fork")).header("idempotency-key", "key");
+    let fork = fork.json(&json!({}));
+    let forks: Value = retried(async || client.call_json(&fork).await).await;
+    let mut expected = [made.as_str(), forks[0]["sandbox"]["sandboxID"].as_str().unwrap()];
+    expected.sort();
+    for template in ["mine", "mine:default"] {
+        let list = get(format!("/v2/sandboxes?template={template}"));
+        let listed: Vec<Value> = client.call_json(&list).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| &it["sandboxID"])), expected);
+    }
+}
+
+/// What the SDKs' `is_running` asks.
+async fn health(lab: &Lab, client: &Client, name: &str) -> u16 {
+    let request =
+        get("/health").header("e2b-sandbox-id", name).header("x-access-token", &lab.spec().token);
+    status(client, request).await
+}
+
+#[tokio::test]
+async fn a_sandbox_that_is_being_killed_or_paused_is_not_said_to_run() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    for is_kill in [true, false] {
+        let name = &format!("vole-{is_kill}");
+        lab.create_linux(name, "").await;
+        lab.sh(name, "true").await;
+        if is_kill {
+            let timeout = post(format!("/sandboxes/{name}/timeout"));
+            client.call(&timeout.json(&json!({"timeout": 600}))).await.unwrap();
+        }
+        assert_eq!(health(&lab, &client, name).await, 204);
+        let hold = lab.tap.hold_writes(&format!("machines/{name}/"), Stage::Request);
+        let stop = if is_kill { delete(format!("/sandboxes/{name}")) } else { pause(name) };
+        let ask_meanwhile = async {
+            hold.caught_one().await;
+            let release = async {
+                tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+                lab.tap.stop_catching();
+                hold.release().await
+            };
+            tokio::join!(health(&lab, &client, name), release).0
+        };
+        let (stopped, said) = tokio::join!(status(&client, stop), ask_meanwhile);
+        assert_eq!((stopped, said), (204, 502), "is_kill: {is_kill}");
+    }
+}
+
+#[tokio::test]
+async fn a_machine_that_ran_on_a_host_that_crashed_is_said_to_run_and_a_paused_one_is_not() {
+    let lab = Lab::with_linux(2).await;
+    succeeds(&mut lab.cli("drain host-0")).await;
+    for name in ["ran", "paused"] {
+        lab.create_linux(name, "--idle-timeout-ms 600000").await;
+    }
+    succeeds(&mut lab.cli("drain host-0 --undo")).await;
+    let (other, owner) = (lab.client(0), lab.client(1));
+    for name in ["paused", "ran"] {
+        retried(async || owner.call(&post(format!("/v1/machines/{name}/wake"))).await).await;
+    }
+    retried(async || owner.suspend("paused").await).await;
+    until("the other host has heard", async || {
+        let list: Value = other.call_json(&get("/v1/machines")).await.unwrap();
+        list["machines"][0]["state"] != "running" && list["machines"][1]["state"] == "running"
+    })
+    .await;
+    lab.destroy_owner("ran").await;
+    for (name, expected) in [("ran", 204), ("paused", 502)] {
+        until("it has an owner", async || health(&lab, &other, name).await != 503).await;
+        assert_eq!(health(&lab, &other, name).await, expected, "{name}");
+    }
+}

@@ -271,7 +271,7 @@ pub async fn connect(
     ])?;
     let machine = find(&call.node, call.target()).await?;
     // A machine that came through Roost's own API keeps to its idle timeout, unless told otherwise.
-    let usual = (profile_of(&machine)?.purpose == Purpose::Sandbox).then_some(DEFAULT_TIMEOUT_S);
+    let usual = profile_of(&machine)?.purpose.is_sandbox().then_some(DEFAULT_TIMEOUT_S);
     let extending = async {
         let seconds = connect.timeout.or(usual)?;
         Some(call.node.set_timeout(call.target(), Timeout::InAtLeast(seconds)).await)
@@ -364,6 +364,7 @@ mod tests {
                 settings: Settings::default(),
                 state: MachineState::Unknown,
                 was_suspended,
+                transition: None,
                 host: None,
                 epoch: Epoch(1),
                 life: None,

@@ -95,13 +95,11 @@ impl Search {
 pub async fn sandboxes(State(api): State<Arc<Api>>, call: Call, uri: Uri) -> Reply<Response> {
     let search = Search::read(&uri)?;
     let (labels, started_after) = (search.labels()?, search.started_after_unix_ms()?);
+    let template = search.template.as_deref().map(|it| it.strip_suffix(":default").unwrap_or(it));
     let show = |machine: &MachineInfo, profile: &Profile| {
         let fits = !matches!(profile.purpose, Purpose::SnapshotOf(_))
             && labels.iter().all(|(name, value)| profile.labels.get(name) == Some(value))
-            && search
-                .template
-                .as_ref()
-                .is_none_or(|image| image == machine.settings.image.as_str())
+            && template.is_none_or(|wanted| is_made_from(wanted, machine, profile))
             && started_after.is_none_or(|after| profile.created_unix_ms.cast_signed() >= after);
         let has_state = |shown: &Value| {
             search
@@ -112,6 +110,12 @@ pub async fn sandboxes(State(api): State<Arc<Api>>, call: Call, uri: Uri) -> Rep
         Ok(fits.then(|| api.detail(&call.node, machine)).transpose()?.filter(has_state))
     };
     Ok(search.page(&api, &call.node, Sketch::of_labels(&labels), show).await?)
+}
+
+/// Whether `template` is the sandbox's image, or the snapshot that it was made from.
+fn is_made_from(template: &str, machine: &MachineInfo, profile: &Profile) -> bool {
+    machine.settings.image.as_str() == template
+        || matches!(&profile.purpose, Purpose::SandboxFrom(it) if it.as_str() == template)
 }
 
 pub async fn snapshots(State(api): State<Arc<Api>>, call: Call, uri: Uri) -> Reply<Response> {

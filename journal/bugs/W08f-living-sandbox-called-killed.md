@@ -1,0 +1,38 @@
+# W8f. A living sandbox was reported as killed after its host crashed
+
+**State:** partly fixed
+
+## How it showed
+
+A running machine had no timeout, and its owner was the host that the client talked to. That host crashed.
+On another host `/health` gave the 502 that the SDKs word as killed.
+
+## Cause
+
+No wake is written to the bucket, so the next owner took the machine for one that had been asleep.
+
+## Fix
+
+The last owner's load report lists its awake machines, and every host has it. A host that takes over a machine
+which is listed there says so in its status for a minute, or until the machine is woken or suspended, and
+`/health` then says 204. A Linux machine's wake or suspend is reported at once, within the fleet's rate for
+reports, where it could take 2 s.
+
+## What is left
+
+A crash between the wake and that report. A host may report every 12.5 ms for each host in the fleet, so the gap
+is at most 38 ms with three hosts and 5 s with 400. The other way round, a sandbox that was paused so shortly
+before the crash is said to run for that minute.
+
+To close the gap a wake would have to wait for the bucket, which `warm-wake` forbids, or to be gossiped by
+itself, which is the flood that `quiet-gossip` forbids.
+
+## Tests
+
+`linux::e2b_control::a_machine_that_ran_on_a_host_that_crashed_is_said_to_run_and_a_paused_one_is_not` got 502
+without the fix. The script `W08f-crash-before-a-wake-is-reported.py` shows what is left.
+
+## Cost
+
+A small fleet of Linux machines sends more load reports, up to the 80 a second that a host of a large one receives.
+The status is new in format 3.
