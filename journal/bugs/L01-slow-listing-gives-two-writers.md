@@ -1,6 +1,6 @@
 # L1. A slow listing confirmed a claim that had lost, and two hosts wrote in one epoch
 
-**State:** partly fixed
+**State:** fixed
 
 ## How it showed
 
@@ -33,10 +33,21 @@ log's entries at most twice in 40 s, and four listings within that time are beli
 The first attempt kept every other entry for 40 s instead. Seed 108974964660893 then broke `collected`,
 because a fleet whose guests flush now and then was never free of garbage.
 
-This rests on the rates of two hosts' clocks, and stored data is promised to be safe without that. So the
-bug is still there where a store's listings are of no one instant, and a clock also runs at a wrong rate
-or does not count a time for which its host was frozen.
-`known_bug_a_slow_listing_that_a_wrong_clock_times_gives_two_writers`, which is expected to fail, shows it.
+That rested on the rates of two hosts' clocks, and stored data is promised to be safe without them. So
+claims and forks now have rules of their own, which need none.
+
+- An owner deletes an entry that no fence entry follows only once it has renewed its lease after the commit
+  that dropped it, and not if that commit came after it sent a release or a tombstone. A volume goes by
+  its machine's lease. A sweep deletes such entries only up to one that it knows to have been deleted.
+- A claim is confirmed by two listings, for its author and for whoever reads it as the tail.
+- A second claim is a fence entry, which is never deleted and costs no more writes.
+- A parent raises a *closing mark*, one object that is read by its key, before it lists a closed share's pins.
+  A fork believes no record that is older. A fence entry for each closing passed in the model too, but the
+  log of a machine that is often forked would have grown for ever.
+
+The timing stays for readers that write nothing, such as a status or an export. With a wrong clock and slow
+listings one of those can still take an old entry for the tail. That is a stale answer, which the promises
+allow a wrong clock, and it changes nothing in the fleet.
 
 These ways that need no clock were weighed and not built:
 
@@ -44,15 +55,17 @@ These ways that need no clock were weighed and not built:
   deleter that first looks for a taker's marker.
 - Keeping the entries at each binary prefix of the index keeps their packs for as long as the writer
   lasts, and a confirmation takes a listing for each bit.
-- An owner could delete an entry only after a renewal of its lease that was sent later, and leave a
-  durable progress mark at each second claim and each closing of a share. Takers and forks would list
-  twice. It is the one to try next, and the last section says what the model made of it.
 
 ## Tests
 
-- The model's worlds `slow_listings` and `a_fork_lists_slowly` list in two steps. Without the rule they
-  break `NothingAcknowledgedIsLost` and `NoNeededPackIsDeleted`. The model has the rule for one listing,
-  and not the argument for four.
+- The model's worlds `slow_listings`, `slow_listings_and_second_claims`, `slow_listings_of_a_volume` and
+  `a_fork_lists_slowly` list in two steps, and no longer time anything. Without any one of the four rules
+  they break `NothingAcknowledgedIsLost` or `NoNeededPackIsDeleted`.
+- With a clock at a tenth of the true rate,
+  `a_wrong_clock_confirms_no_late_claim_though_a_writer_goes_on_without_its_lease`,
+  `a_wrong_clock_confirms_no_late_claim_though_a_deleted_machines_volume_is_written` and
+  `a_wrong_clock_confirms_no_late_claim_though_a_rival_takes_over_and_collects` said "there are two writers",
+  and `a_wrong_clock_does_not_show_a_fork_a_closed_share_as_open` found the share open.
 - In the simulator every listing of a log now misses what changes before its answer comes.
   `a_late_claim_with_slow_listings_does_not_make_a_second_owner` said "an outdated copy of m
   answered".
@@ -68,9 +81,13 @@ The reproduction on real processes holds.
 
 A busy log's dropped entries stay for up to 40 s, and a deleted machine's for 2 s longer. Where
 a listing takes over 1.92 s, each search for a log's end takes four, so a request that needs a takeover
-may get 503 while the takeover goes on. On a store whose listings are not of one instant, the safety of
-stored data now rests on clocks that run within 2% of the true rate. Before, it was not safe there at all.
-No format changes, but the rule holds only once every host has it.
+may get 503 while the takeover goes on.
+
+A takeover from a writer makes one more listing, and so does reading a log that ends in a fence entry other
+than its birth or a machine's tombstone. A sleep and a wake make no more calls. An entry is deleted only after
+the next renewal, which is up to 7 s at the longest ride-out. Each second claim leaves a fence entry for good, as
+a move does. A fork of a machine makes one more read, and closing a share one more read and write. No encoding
+changes, but the rules hold only once every host has them.
 
 ## Attempts to break it
 
@@ -80,14 +97,14 @@ Made separately from the fix.
   second claims, takers of machines and volumes, tombstones, the detaching of a volume, and sweeps.
   Abandoned drafts and imports delete only side packs, and fsck deletes nothing. Late deletes, repeated
   attempts at a page and empty pages were read for too. No way round was found. The argument left out
-  the sweep of a living log, which is safe because it waits 40 s, and now has it. It is still not modelled.
+  the sweep of a living log, which is safe because it waited 40 s. That argument is not modelled, and now covers only readers.
 - A clock at a tenth of the true rate gave two writers. The fix had reworded the promise to allow that,
   and the promise has its words back.
 - Every world of the model passes, and the reproduction on real processes holds on a later build.
 - The simulator's listings had become stricter in one way and milder in another: none showed an entry
   that had been deleted before its answer came. Half of the prompt ones now do, as all did before.
 
-The design without a clock was tried in a copy of the model, which is not kept, with slow listings and
+The design without a clock was first tried in a copy of the model, which is not kept, with slow listings and
 no timeouts. An owner deleted only while nobody had seen the end of the lease that its record named, and
 every search for a log's end listed twice.
 

@@ -29,6 +29,8 @@ None.
 ## Attempts to break it
 
 Made separately from the fix, by reading. If a second claim is in doubt while its lease ends too, its row
-names neither the record's owner nor the present incarnation, and `Machines::owns` says no until the answer
-comes. The guest is not killed, since the actor is waiting for that very commit. This was not staged.
+names neither the record's owner nor the present incarnation, and `Machines::owns` said no until the answer
+came. So the host sent its own clients' requests to a peer, which took the machine. A machine now remembers
+the incarnation that its latest second claim named, and
+`a_host_does_not_take_the_row_of_a_second_claim_that_is_in_doubt_for_a_takeover` failed without that.
 The reproduction on real processes holds on a later build.

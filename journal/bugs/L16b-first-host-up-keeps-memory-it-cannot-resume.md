@@ -30,7 +30,10 @@ Such a machine's first request waits for a move.
 
 ## Attempts to break it
 
-Made separately from the fix, by reading. Two limits were found, and neither was staged or changed. An offer
-that has failed counts until the next wake, however much later that is, and that wake boots the machine. And a
-taker that is listed as live but never answers can make each of the eight offers take 9 s, during which
-requests get 503. The reproduction on real processes holds on a later build.
+Made separately from the fix, by reading. An offer that had failed counted until the next wake, however much
+later that was, and that wake booted the machine. It now counts for 30 s, and
+`an_offer_that_failed_long_ago_does_not_cost_a_machine_its_memory` saw a boot without that.
+
+A taker that is listed as live but never answers can make each of the eight offers take 9 s, during which
+requests get 503. That is kept, since to give up sooner would lose the memory.
+The reproduction on real processes holds on a later build.

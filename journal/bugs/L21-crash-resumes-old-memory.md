@@ -1,6 +1,6 @@
 # L21. A crash resumed memory of any age
 
-**State:** partly fixed
+**State:** fixed
 
 ## How it showed
 
@@ -24,24 +24,25 @@ a flush that a client had asked for could be acknowledged over older memory.
 - A flush that is acknowledged without the memory expires the older memory.
 - Expiry is a commit too. If none has landed 55 s after the guest ran on from the saved memory, the machine
   stops answering until one does, as for a late root disk. Sleeps and wakes meanwhile do not restart that time.
+- In an outage that began before the memory was due to expire, answers stop at 58 s. So that this does not cut a
+  long ride-out short, such a host saves memory sooner: every 8 s at `--ride-out-s 55`, and as before up to 26.
+- A capture that is waiting for the bucket counts like saved memory, since it may land at any moment.
 
 `linux-crash` has its earlier words again. The README's limit had never changed.
 
 A whole capture of any size was not built, since it would hold the root disk's flush up until the machine
 stopped answering; see [flushing-memory.md](../decisions/flushing-memory.md).
 
-**What is left.** Answers are not held back in an outage that began before the memory was due to expire. With
-the default ride-out they end within the minute anyway. With a longer one, a host that crashes before its next
-commit leaves memory that is older by as long as the outage lasted, up to the ride-out. To hold answers there too
-would stop every running Linux machine 25 to 55 s into an outage, against `ride-out`. Nor can the taker refuse
-old memory: a wake writes nothing, so the record of a machine that ran looks like that of one that slept.
-`old_memory_is_not_resumed_after_a_crash_that_ends_a_long_ride_out` shows it, and is expected to fail.
+A taker cannot refuse old memory instead: a wake writes nothing, so the record of a machine that ran looks like that
+of one that slept.
 
 ## Tests
 
 In the simulator, `flushing::memory_that_changes_faster_than_it_is_staged_is_still_captured_every_minute`
 (without the fix, no capture in 45 s) and
 `memory_that_cannot_be_saved_again_is_not_resumed_after_a_minute_or_an_acknowledged_flush` (it was resumed).
+`old_memory_is_not_resumed_after_a_crash_that_ends_a_long_ride_out` had memory of 70 s ago, and
+`a_machine_stops_answering_before_a_capture_that_waits_for_the_bucket_is_a_minute_old` got an answer.
 The reproduction on real processes holds.
 
 `staging_leaves_the_saved_memory_whole` demanded the resume of memory that was a minute old. It now kills the
@@ -54,6 +55,10 @@ A guest that changes its memory fast pauses every 40 s, and uploads up to 256 Mi
 crash, a machine whose memory could not be saved boots where it used to be resumed from older memory. A
 machine whose commits do not land, or are stuck behind a long upload such as a large checkpoint's, answers nothing
 from 55 s after its last capture that did land. No format changed.
+
+With a ride-out of over 26 s a running Linux guest is paused and uploaded more often, up to four times as often. One
+whose memory could not be saved in that time stops answering before the ride-out is over, as it does for a late
+root disk.
 
 ## Attempts to break it
 
@@ -71,6 +76,6 @@ These were made separately from the fix.
   changed, and not from its capture. `a_machine_is_resumed_after_a_crash_whenever_that_comes_and_whatever_it_wrote`
   would show an early expiry. The oracle has no upper limit on the age of resumed memory; only the scenarios check that.
 
-A third reading found one more window, which is left and has no test. Answers are held only while the record has memory
-to resume. If it has none, a capture waits over a minute for the bucket, and the host crashes just after that lands, the
-memory that is resumed is too old.
+A third reading found one more window, which is now closed. Answers were held only while the record had memory to
+resume. If it had none, a capture waited over a minute for the bucket, and the host crashed just after that landed, the
+memory that was resumed was too old.

@@ -23,10 +23,14 @@ log is lost.
 - A machine that is imported into the fleet that it came from begins above the epoch that it was
   exported in, even if its log was lost. That keeps old machine tokens out of it too.
 
-A *machine* token still names only an epoch, since it may be made before its machine. So if an
-operator deletes a lost log's intent record by hand and then creates a machine of that name, a token
-for the name's first life opens it until that token expires or is revoked. `roost token ls` shows
-such tokens.
+- From format 3, a *machine* token that is made for a machine which exists also carries 24 random bits of
+  that machine's birth, and the owner compares them. So it opens no later machine, whatever the bucket loses.
+
+**What is left cannot be fixed.** A token that is made for a free name is good for the next machine to take
+it. If that machine is made, and the bucket then loses its log, and its intent record is deleted by hand, the
+bucket is exactly as it was before the machine was made. No host can tell the two apart, and in one of them the
+token must work. Any further record of the birth could be lost or deleted likewise. Until it is deleted, the
+intent record is that record, and keeps the name from being used. `roost fsck` says to revoke the name's tokens first.
 
 ## Tests
 
@@ -34,12 +38,15 @@ such tokens.
 token good in another fleet without the fix.
 `linux::e2b::an_access_token_does_not_open_a_later_machine_though_the_bucket_has_forgotten_its_own`
 and `recoveries::a_deleted_machines_token_does_not_open_one_that_is_imported_after_its_log_was_lost`
-each got 200. The reproduction on real processes now holds.
+each got 200, and so did
+`recoveries::a_machines_token_does_not_open_the_next_of_its_name_though_the_bucket_has_forgotten_it`. The reproduction on real processes now holds.
 
 ## Cost
 
 Access tokens that earlier builds gave out no longer work, and during an upgrade old and new hosts
-refuse each other's. A client gets a new one when it connects. Machine tokens are not affected. An
+refuse each other's. A client gets a new one when it connects. Machine tokens go on working, and have the
+mark only if they are made in format 3. It takes 7 bytes a name, so the largest token names about 360 machines
+and not 450. An
 access token for a machine that was made through Roost's own API costs each host that sees it a call
 to the owner every 30 s.
 
@@ -49,10 +56,7 @@ Made separately from the fix. Reading found no way round for an access token, un
 puts the bucket back and then gives a new machine the generated name of a sandbox that was lost with
 it.
 
-What is left for *machine* tokens was staged, and is real:
-`testing/blackbox/known-bugs/S04-machine-token-outlives-a-lost-log.py`. `roost fsck` advised that
-very deletion, and now says to revoke the name's tokens first. That is no fix. One would be for a
-DELETE to give a wholly lost log a tombstone above every epoch that it can have had. It changes the
-fence, needs the model first, and has not been tried.
+What is left for a token that is made before its machine is staged by
+`testing/blackbox/known-bugs/S04-machine-token-outlives-a-lost-log.py`.
 
 The two unit tests in `auth` that were changed only join a fleet first, and assert what they did.

@@ -1,6 +1,6 @@
 # S6. A revoked token went on working, through a host without the bucket and in open streams
 
-**State:** partly fixed. The bug is gone, but its fix breaks `token-expiry`; see the cost.
+**State:** fixed
 
 ## How it showed
 
@@ -19,6 +19,10 @@ its replica, and owners take its word. A request was checked only when it began.
   again once it has had a live one for 20 s. In between it answers 503 while it has no lease. With
   one, it asks the bucket about each token, and believes the answer for 20 s. A host that has a
   lease and no peers already found revocations by scanning the index.
+- It never reads a token twice, as `token-expiry` says. A host that kept its lease through an outage,
+  and heard most of the fleet all along, has missed no gossip and believes its replica again at once.
+  Any other holds a request whose token it has read before, until the 20 s are over or gossip brings
+  the revocation.
 - The host that a client came to checks each stream, in both directions, once a second, and breaks
   it off if its token has ended or, if it had none, its port is no longer public. While it cannot
   tell, it lets nothing through. The owner also ends a response that was let in only because its
@@ -29,13 +33,15 @@ its replica, and owners take its word. A request was checked only when it began.
 `tokens::a_host_that_is_cut_off_in_any_way_accepts_a_revoked_token_for_under_a_minute`, in the
 simulator, found the token good on a host without the bucket.
 `streams::a_websocket_ends_with_whatever_let_it_in` waited in vain for the first socket to close.
-The reproduction on real processes now holds.
+`tokens::a_host_does_not_read_a_token_again_after_each_long_outage` and
+`tokens::a_host_that_loses_its_lease_twice_reads_a_token_once_and_misses_no_revocation` needed the
+bucket a second time. The reproduction on real processes now holds.
 
 ## Cost
 
 A host that has been without a lease for 20 s answers 503 to good machine tokens too, where it used
-to forward their requests. Its `/healthz` already fails. After such a time a host reads each token
-in use from the bucket once or twice more, which `token-expiry` does not allow for: that is a known issue. A
+to forward their requests. Its `/healthz` already fails. If it lost that lease, or its peers too, a token that it had read before gets 503
+there for up to 20 s more. It remembers 65,536 such tokens, and then begins again. A
 stream ends when its token expires, so a long one needs a token that lasts. Each request with a
 machine token parses it twice, and each such or public stream has a timer.
 

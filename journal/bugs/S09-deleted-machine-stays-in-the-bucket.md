@@ -1,6 +1,6 @@
 # S9. A deleted machine's memory and settings stayed in the bucket for ever
 
-**State:** partly fixed
+**State:** fixed
 
 ## How it showed
 
@@ -19,26 +19,27 @@ commit or a claim that lost, and after losing a machine with unsaved state. A sw
 It reads the log's tail and deletes what that has no use for. A fenced writer cannot simply delete its side
 packs, since its entry may have landed before the takeover.
 
-These still leak. `known_bug_a_copy_that_lands_after_the_last_sweep_stays`, which is expected to fail, shows
-the first.
+A write may land later than that, or its sweepers may all end first. So one host also *scavenges*: it lists every log,
+and sweeps each deleted life that has more than its fence entries and no intent record. It rests for two minutes
+between passes, or four times as long as the last took.
 
-- a write that lands over 140 s after both its sending and the delete;
-- what a host left that ends before its sweeps, if the deleter's sweeps are over or it has ended too;
-- a volume's side packs, if its machine is lost in mid-upload and long after the delete.
-
-A sweep that needs no living host would take a pass over all deleted names, which was not tried.
+A log that lives on is not scavenged. What lands there after its last sweep goes at its next takeover, or with it.
 
 ## Tests
 
 Without the sweeps, `a_writer_that_was_fenced_sweeps_the_side_packs_that_it_had_uploaded`,
 `a_late_copy_of_a_commit_is_swept_from_a_log_that_lives_on` and
 `a_copy_of_a_commit_that_lands_after_its_machine_was_collected_is_swept` each found the object still there.
-The simulator's `collected` and `erased` now count every object of a deleted life, unless its writer or the
-deleter has ended. Both reproductions on real processes hold.
+So did `a_copy_that_lands_after_the_last_sweep_is_scavenged` and
+`a_copy_of_a_commit_that_lands_when_its_writer_and_all_sweeps_have_ended_is_scavenged` without the scavenger.
+The simulator's `collected` and `erased` now count every object of a deleted life, whoever has ended.
+ Both reproductions on real processes hold.
 
 ## Cost
 
-Two more listings for each delete, and a few more calls after each write in doubt.
+Two more listings for each delete, and a few more calls after each write in doubt. A pass takes a listing for every
+1,000 objects in the index and the logs, and at least four. For 180,000 machines that is some 2,000 listings every 20
+minutes, by arithmetic.
 
 ## Attempts to break it
 
@@ -55,6 +56,4 @@ being built, names that live again, damaged logs and slow listings. Two faults w
 - **A delete that abandoned an upload, and whose tombstone then lost to a takeover, swept nothing.**
   `a_writer_whose_tombstone_lost_sweeps_the_upload_that_it_had_abandoned` said "the abandoned pack stays".
 
-The simulator's `collected` and `erased` count all that they did before, and more. They still excuse an object
-whose writer lives if the deleter has ended, which the promise does not. The new text of `erased` had widened
-the excuse for an upload that a delete abandoned to any volume's. That sentence has its old terms again.
+The simulator's `collected` and `erased` count all that they did before, and more.

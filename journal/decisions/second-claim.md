@@ -80,3 +80,5 @@ model's rival could write to the volume without having the machine, which no hos
 The simulator's oracle carries a machine's whole state into the new epoch, and no longer lets the end of a
 lease excuse a loss unless another host has claimed the machine. The checker of real runs does the same
 where it can tell, which is when the very next epoch is on the same host.
+
+The commit has since become a fence entry, so that [no listing can miss it](../bugs/L01-slow-listing-gives-two-writers.md).

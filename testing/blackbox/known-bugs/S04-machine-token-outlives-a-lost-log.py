@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """`token-life`: every token ends with the machine that it was for, though the name is used again.
 
-The bucket loses a machine's whole log. The operator deletes its intent record by hand, and does not revoke its tokens,
-though `roost fsck` says to. The next machine of that name begins at the first epoch again, and the old token opens it.
+A token is made before its machine. The bucket loses that machine's whole log. The operator deletes its intent record by
+hand, and does not revoke the token, though `roost fsck` says to.
+The next machine of that name begins at the first epoch again, and the old token opens it.
 """
 import hmac, re, sys
 from pathlib import Path
@@ -26,8 +27,8 @@ def s3(fleet, method, key="", query=""):
 
 with Fleet() as fleet:
     fleet.start(1)
-    given(fleet.insist("POST", "/v1/machines", {"name": "vole"}).status == 201, "no machine")
     token = fleet.insist("POST", "/v1/tokens", {"machines": ["vole"], "expires_in_s": 3600}).json["token"]
+    given(fleet.insist("POST", "/v1/machines", {"name": "vole"}).status == 201, "no machine")
     fleet.terminate(0)
     for key in re.findall("<Key>(.*?)</Key>", s3(fleet, "GET", query="list-type=2").body.decode()):
         if "vole" in key:

@@ -1,6 +1,6 @@
 //! The bucket, and `roost_fence::log` as steps of one bucket call each.
 
-use crate::record::{Birth, Key, Name, Record, State};
+use crate::record::{Birth, HostId, Key, Name, Record, State};
 use crate::{Safeguard, World};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -17,6 +17,10 @@ pub struct Bucket {
     /// Entries that someone has read in order to redact them. Each write may land at any time.
     pub redactions: Vec<Record>,
     pub timeouts: u8,
+    /// The leases whose end some host has acted on. Only slow listings make that matter.
+    pub ended: Vec<HostId>,
+    /// The closing mark of the one parent that a world with slow listings has.
+    pub closed_at: Option<Key>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -96,17 +100,37 @@ impl Bucket {
         })
     }
 
-    /// What `Writer::append` returns: bins the packs that `before` needed and `after` does not.
-    pub fn discard_dropped(&mut self, world: &World, before: &Record, after: &Record) {
+    pub fn note_end(&mut self, world: &World, lease: HostId) {
+        if world.has_slow_listings {
+            insert(&mut self.ended, lease);
+        }
+    }
+
+    /// `DeleteQueue::discard_dropped`: bins the packs that `before` needed and `after` does not.
+    pub fn discard_dropped(
+        &mut self,
+        world: &World,
+        before: &Record,
+        after: &Record,
+        has_tenure: bool,
+    ) {
         let entry =
             (!before.is_fence || !world.upholds(Safeguard::FenceEntriesStay)).then_some(before.key);
         for pack in before.packs().chain(entry) {
             let is_own = before.owns(pack) || !world.upholds(Safeguard::DeleteOnlyOwnPacks);
-            if is_own && after.packs().all(|kept| kept != pack) {
+            let must_stay =
+                !has_tenure && pack.position.generation == after.next().position.generation;
+            if is_own && !must_stay && after.packs().all(|kept| kept != pack) {
                 insert(&mut self.delete_queue, pack);
             }
         }
     }
+}
+
+/// How many listings follow the first in `Log::ends_at`. Where each is of one instant, the last
+/// alone shows as much, and saves states.
+fn further_listings(world: &World) -> u8 {
+    u8::from(world.has_slow_listings && world.upholds(Safeguard::ListsTwice))
 }
 
 /// `Log::tail`, by the call that it makes next.
@@ -114,7 +138,8 @@ impl Bucket {
 pub enum Read {
     List(Name),
     Get(Key),
-    ListAgain(Record),
+    /// With how many listings are still to come after this one.
+    ListAgain(Record, u8),
 }
 
 impl Read {
@@ -123,7 +148,7 @@ impl Read {
         match self {
             Self::List(log) => Some(*log),
             Self::Get(_) => None,
-            Self::ListAgain(fence_entry) => Some(fence_entry.key.log),
+            Self::ListAgain(fence_entry, _) => Some(fence_entry.key.log),
         }
     }
 
@@ -151,16 +176,15 @@ impl Read {
                         && key != Key::first(key.log)
                         && world.upholds(Safeguard::ReaderListsAgain) =>
                 {
-                    Self::ListAgain(found)
+                    Self::ListAgain(found, further_listings(world))
                 }
                 found => return Some(found),
             },
-            Self::ListAgain(fence_entry)
-                if bucket.list(fence_entry.key.log, began) == Some(fence_entry.key) =>
-            {
-                return Some(Some(fence_entry));
+            Self::ListAgain(Record { key, .. }, _) if bucket.list(key.log, began) != Some(key) => {
+                Self::List(key.log)
             }
-            Self::ListAgain(fence_entry) => Self::List(fence_entry.key.log),
+            Self::ListAgain(fence_entry, 0) => return Some(Some(fence_entry)),
+            Self::ListAgain(fence_entry, more) => Self::ListAgain(fence_entry, more - 1),
         };
         None
     }
@@ -178,7 +202,8 @@ pub struct Write {
 enum Call {
     Put,
     ReadBack,
-    Confirm,
+    /// With how many listings are still to come after this one.
+    Confirm(u8),
 }
 
 impl Write {
@@ -210,7 +235,7 @@ impl Write {
 
     /// The log that its next call lists, if that is a listing.
     pub fn lists(&self) -> Option<Name> {
-        (self.next == Call::Confirm).then_some(self.record.key.log)
+        matches!(self.next, Call::Confirm(_)).then_some(self.record.key.log)
     }
 
     /// Makes one call. Gives whether the entry counts as written, once that is known.
@@ -226,13 +251,16 @@ impl Write {
                 || Some(found) == self.record.redacted()
                 || !world.upholds(Safeguard::Nonce)
         };
+        let confirm = Call::Confirm(further_listings(world));
         self.next = match self.next {
-            Call::Put if bucket.create(world, self.record) => Call::Confirm,
+            Call::Put if bucket.create(world, self.record) => confirm,
             Call::Put if world.upholds(Safeguard::ReadBack) => Call::ReadBack,
-            Call::ReadBack if bucket.get(key).is_some_and(is_ours) => Call::Confirm,
+            Call::ReadBack if bucket.get(key).is_some_and(is_ours) => confirm,
             Call::Put | Call::ReadBack => return Some(false),
-            Call::Confirm => return Some(bucket.list(key.log, began) == Some(key)),
+            Call::Confirm(_) if bucket.list(key.log, began) != Some(key) => return Some(false),
+            Call::Confirm(0) => return Some(true),
+            Call::Confirm(more) => Call::Confirm(more - 1),
         };
-        (self.next == Call::Confirm && !self.confirms).then_some(true)
+        (self.next == confirm && !self.confirms).then_some(true)
     }
 }

@@ -310,7 +310,10 @@ impl Sight {
 fn has_kept_guest(world: &World, fleet: &Fleet) -> bool {
     answering(world, fleet).any(|(record, _)| {
         let owner = record.machine().and_then(|machine| machine.owner);
-        !record.is_fence && owner != Some(record.author)
+        let before = fleet.bucket.entries.iter().find(|entry| entry.next() == record.key);
+        let was_its_own =
+            before.and_then(Record::machine).is_some_and(|it| it.owner == Some(record.author));
+        was_its_own && owner != Some(record.author)
     })
 }
 

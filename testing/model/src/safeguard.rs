@@ -11,8 +11,15 @@ pub enum Safeguard {
     TakerConfirms,
     /// So does whoever reads a fence entry as the tail.
     ReaderListsAgain,
-    /// A listing that took as long as the delete delay does not show where a log ends.
-    SlowListingIsRepeated,
+    /// Each of those lists twice, since one listing can miss a fence entry and all before it.
+    ListsTwice,
+    /// A writer deletes an entry of its own generation only if its lease outlasted the next commit.
+    DeleteUnderTheLease,
+    /// A second claim is a fence entry, so that a generation is written under one lease.
+    SecondClaimIsAFence,
+    /// A parent marks where its share had closed before it lists the pins, and a fork believes no
+    /// older record.
+    ClosingMark,
     /// A refused write is read back, since an earlier copy of it may be what is in the way.
     ReadBack,
     /// What is read back counts as one's own only if it has one's nonce.

@@ -8,14 +8,20 @@
 //!
 //! Whichever way the two race, one of them sees the other. Pins are separate objects so that the
 //! parent's record, written at every sleep, does not grow with its number of forks.
+//!
+//! A listing can miss the end of the parent's log, and so show a share as open that has closed. So
+//! before it lists the pins, the parent raises its *closing mark* to the position of a record in
+//! which the share is closed. A fork reads that mark after its pin, and believes no older record.
 
 use std::collections::BTreeSet;
 
-use roost_store::{Class, Condition};
+use roost_chunks::PackId;
+use roost_store::{Class, Condition, ETag, Part, StoreError};
 use roost_types::{Kind, LogName, Name, Position};
 
 use crate::index::Intent;
-use crate::record::{Birth, Origin, Share, Snapshot};
+use crate::listing::CLOSING_TAG;
+use crate::record::{Birth, Origin, Record, Share, Snapshot};
 use crate::tuning::{LATE_PIN_INTERVAL, LATE_PIN_LOOKS};
 use crate::{Fence, FenceError};
 
@@ -32,6 +38,10 @@ fn shares_prefix(LogName { kind, name }: &LogName) -> String {
         Kind::Machine => format!("forks/{name}/"),
         _ => format!("forks/{}.{name}/", kind.as_str()),
     }
+}
+
+fn closing_key(parent: &LogName, birth: Position) -> String {
+    PackId { log: parent.clone(), position: birth, side: Some(CLOSING_TAG) }.key()
 }
 
 fn pins_prefix(parent: &LogName, share: Position) -> String {
@@ -84,9 +94,41 @@ impl Fence {
         if origin.parent.kind == Kind::Image {
             return self.image_lives(&origin.parent, origin.parent_birth, class).await;
         }
-        let parent = self.log(origin.parent.clone()).tail_from(origin.share, class).await?;
+        let mark = self.closing_mark(&origin.parent, origin.parent_birth, class).await?;
+        let from = mark.map_or(origin.share, |(closed, _)| closed.max(origin.share));
+        let parent = self.log(origin.parent.clone()).tail_from(from, class).await?;
         let shares = parent.as_ref().and_then(|tail| tail.record.machine()).map(|m| &m.shares);
         Ok(shares.into_iter().flatten().any(|share| share.id == origin.share && share.open))
+    }
+
+    /// Shows every later fork of `parent` that shares have closed as in its committed `record`. Only
+    /// then does a listing of such a share's pins show all that it will ever have.
+    pub async fn mark_closed(&self, parent: &LogName, record: &Record) -> Result<(), FenceError> {
+        let (birth, class) = (record.birth().expect("a parent lives").position, Class::Background);
+        // The condition keeps a late write from lowering the mark.
+        let condition = match self.closing_mark(parent, birth, class).await? {
+            Some((closed, _)) if closed >= record.position => return Ok(()),
+            Some((_, etag)) => Condition::Matches(etag),
+            None => Condition::Absent,
+        };
+        let body = vec![record.position.to_string().into()];
+        self.bucket.put(&closing_key(parent, birth), body, condition, class).await?;
+        Ok(())
+    }
+
+    async fn closing_mark(
+        &self,
+        parent: &LogName,
+        birth: Position,
+        class: Class,
+    ) -> Result<Option<(Position, ETag)>, FenceError> {
+        let object = match self.bucket.get(&closing_key(parent, birth), Part::Whole, class).await {
+            Err(StoreError::NotFound) => return Ok(None),
+            object => object?,
+        };
+        // A damaged mark says nothing, and is replaced at the next closing.
+        let closed = str::from_utf8(&object.bytes).ok().and_then(Position::parse);
+        Ok(Some((closed.unwrap_or(birth), object.etag)))
     }
 
     /// Removes the pin of a `child` that will never read an ancestor's pack again.

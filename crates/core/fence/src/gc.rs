@@ -9,90 +9,25 @@
 //! replaces each record with [`Record::redacted`]. It does the same to the entries that stay
 //! because forks read their chunks. The key exists throughout, so the fence holds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_chunks::PackId;
 use roost_store::{Class, Condition, StoreError};
 use roost_types::codec::DecodeError;
-use roost_types::{Instant, LogName, Name, Position};
-use tokio::sync::mpsc;
+use roost_types::{LogName, Name, Position};
 
+pub use crate::delete_queue::{DeleteQueue, Tenure};
 use crate::entry::{self, FILLER, Suffix};
 use crate::index::Intent;
-use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG, fence_entries};
+use crate::listing::{CLOSING_TAG, MAY_FENCE_TAG, PROGRESS_TAG, fence_entries};
 use crate::log::{Fenced, Tail};
 use crate::record::{Birth, Record, State, Tombstone, Volume, follows};
-use crate::tuning::{
-    DELETE_DELAY, DELETE_WINDOW, DELETES_PER_WINDOW, FIRST_READ_BYTES, MAX_QUEUED_DELETES,
-    OBJECTS_AT_ONCE,
-};
+use crate::tuning::{DELETE_DELAY, FIRST_READ_BYTES, OBJECTS_AT_ONCE};
 use crate::{Fence, FenceError};
 
 /// The most keys that S3 deletes in one call.
-const DELETE_BATCH: usize = 1000;
-
-/// Deletes dropped packs in the background, in batches.
-#[derive(Clone)]
-pub struct DeleteQueue(mpsc::Sender<PackId>);
-
-impl DeleteQueue {
-    /// Starts the task that empties the queue.
-    pub fn start(fence: Fence) -> Self {
-        let (sender, receiver) = mpsc::channel::<PackId>(MAX_QUEUED_DELETES);
-        fence.env.clone().spawn(Self::empty(fence, receiver));
-        Self(sender)
-    }
-
-    async fn empty(fence: Fence, mut receiver: mpsc::Receiver<PackId>) {
-        let (mut packs, mut recent) = (Vec::new(), RecentDeletes::default());
-        while !packs.is_empty() || receiver.recv_many(&mut packs, 1).await > 0 {
-            let room = MAX_QUEUED_DELETES - packs.len();
-            packs.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(room));
-            fence.env.sleep(DELETE_DELAY).await;
-            for batch in recent.admit(&mut packs, fence.env.now()).chunks(DELETE_BATCH) {
-                while let Err(error) = fence.delete(batch).await {
-                    tracing::debug!(%error, "deleting dropped packs failed");
-                    fence.env.sleep(DELETE_DELAY).await;
-                }
-            }
-        }
-    }
-
-    /// Has `packs` deleted soon.
-    pub fn discard(&self, packs: impl IntoIterator<Item = PackId>) {
-        for pack in packs {
-            if self.0.try_send(pack).is_err() {
-                metrics::counter!("roost_packs_leaked_total").increment(1);
-            }
-        }
-    }
-}
-
-/// When entries of each log were let go, within the last [`DELETE_WINDOW`].
-#[derive(Default)]
-struct RecentDeletes(BTreeMap<LogName, Vec<Instant>>);
-
-impl RecentDeletes {
-    /// Takes from `packs` those that may be deleted now. A busy log's entries must wait.
-    fn admit(&mut self, packs: &mut Vec<PackId>, now: Instant) -> Vec<PackId> {
-        self.0.retain(|_, times| {
-            times.retain(|&time| now < time + DELETE_WINDOW);
-            !times.is_empty()
-        });
-        let is_busy =
-            |log: &LogName| self.0.get(log).is_some_and(|times| times.len() >= DELETES_PER_WINDOW);
-        let (waiting, admitted): (_, Vec<_>) = std::mem::take(packs)
-            .into_iter()
-            .partition(|pack| pack.side.is_none() && is_busy(&pack.log));
-        *packs = waiting;
-        let entries = admitted.iter().filter(|pack| pack.side.is_none());
-        for log in BTreeSet::from_iter(entries.map(|entry| &entry.log)) {
-            self.0.entry(log.clone()).or_default().push(now);
-        }
-        admitted
-    }
-}
+pub(crate) const DELETE_BATCH: usize = 1000;
 
 /// Among a log's `objects`, those that the living thing in `record` has no use for: what a crash
 /// left undeleted, and what failed or late writes left behind.
@@ -103,6 +38,7 @@ pub fn garbage(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId
     garbage.retain(|pack| {
         pack.side != Some(PROGRESS_TAG) || pack.position.generation < record.next().generation
     });
+    garbage.retain(|pack| pack.side != Some(CLOSING_TAG));
     garbage
 }
 

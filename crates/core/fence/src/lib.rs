@@ -14,6 +14,7 @@
 
 pub mod claim;
 pub mod damage;
+mod delete_queue;
 mod entry;
 pub mod fleet;
 pub mod fork;
@@ -25,6 +26,7 @@ pub mod listing;
 pub mod log;
 mod packs;
 pub mod record;
+mod scavenge;
 pub mod shard_snapshot;
 mod sweep;
 pub mod takeover;

@@ -1,15 +1,23 @@
 //! Listing a log, and what the keys show without any of the objects being read.
 //!
 //! A listing is sure to show only what exists from its beginning to its end. It can miss both the
-//! last entry, if that is deleted meanwhile, and the one that replaced it. So entries are deleted
-//! late, and a reader times its listings.
+//! last entry, if that is deleted meanwhile, and the one that replaced it.
+//!
+//! **Stored data** is safe from that with no clock.
+//!
+//! - Whoever claims a log knows that its writer's [`Tenure`](crate::gc::Tenure) is over. So an entry
+//!   later than all that the writer may delete stays until a fence entry follows it. One listing can
+//!   miss both of those, but the next shows the fence entry. So a claim is confirmed by two.
+//! - A fork believes no record that is older than its parent's closing mark: see [`crate::fork`].
+//!
+//! **A reader that only answers,** as for a status or an export, may list while the writer is at
+//! work. So entries are also deleted late, and a reader times its listings.
 //!
 //! - Every entry stays for [`DELETE_DELAY`] after it has been replaced. So a listing that took less
 //!   shows the entry that was last when it began.
 //! - So a slower listing can miss the end only if a batch of deletes is made up while it runs. A
-//!   writer makes few of those in a [`DELETE_WINDOW`]. A sweep waits out a whole window. Anyone
-//!   else deletes only what a fence entry follows, and the next listing shows that entry. So one of
-//!   [`SLOW_LISTINGS`] reaches the end.
+//!   writer makes few of those in a [`DELETE_WINDOW`]. Anyone else deletes only what a fence entry
+//!   follows, and the next listing shows that entry. So one of [`SLOW_LISTINGS`] reaches the end.
 
 use std::collections::BTreeSet;
 
@@ -19,13 +27,15 @@ use roost_types::{Instant, Position};
 
 use crate::FenceError;
 use crate::log::Log;
-use crate::tuning::{DELETE_DELAY, DELETE_WINDOW, SLOW_LISTINGS, held_for};
+use crate::tuning::{CONFIRMING_LISTINGS, DELETE_DELAY, DELETE_WINDOW, SLOW_LISTINGS, held_for};
 
 /// The side tag of a progress mark. Like any side pack, it shows that the entry before it landed.
 pub(crate) const PROGRESS_TAG: u64 = 0;
 /// The side tag of an empty object which says that the damaged entry at its position may be a fence
 /// entry.
 pub(crate) const MAY_FENCE_TAG: u64 = 1;
+/// The side tag, at a machine's birth, of its closing mark.
+pub(crate) const CLOSING_TAG: u64 = 2;
 
 impl Log {
     /// Every entry and side pack at `from` or later, in order. If the log is being written, its
@@ -34,10 +44,12 @@ impl Log {
         Ok(self.list(from, class).await?.0)
     }
 
-    /// The same, and certain to reach the entry that was last when the call began.
+    /// The same, and certain to reach the entry that was last when the call began. It takes at
+    /// least so many `listings`.
     pub(crate) async fn objects_to_end(
         &self,
         mut from: Position,
+        listings: usize,
         class: Class,
     ) -> Result<Vec<PackId>, FenceError> {
         let (mut objects, mut beginnings) = (Vec::<PackId>::new(), Vec::new());
@@ -52,7 +64,9 @@ impl Log {
                 let first = beginnings.iter().nth_back(count - 1);
                 first.is_some_and(|&first| self.fence.env.now() < first + held_for(delay))
             };
-            if were_within(1, DELETE_DELAY) || were_within(SLOW_LISTINGS, DELETE_WINDOW) {
+            let is_timely =
+                were_within(1, DELETE_DELAY) || were_within(SLOW_LISTINGS, DELETE_WINDOW);
+            if is_timely && beginnings.len() >= listings {
                 return Ok(objects);
             }
             // Only the end is in doubt, and a long history may be what took the time.
@@ -67,7 +81,8 @@ impl Log {
         position: Position,
         class: Class,
     ) -> Result<bool, FenceError> {
-        Ok(last_entry(&self.objects_to_end(position, class).await?) == Some(position))
+        Ok(last_entry(&self.objects_to_end(position, CONFIRMING_LISTINGS, class).await?)
+            == Some(position))
     }
 
     async fn list(
@@ -96,10 +111,10 @@ pub fn fence_entries(objects: &[PackId]) -> BTreeSet<Position> {
     entries.into_iter().rev().filter(is_last).chain(damaged.map(|tag| tag.position)).collect()
 }
 
-/// Whether `object` is one of the empty marks that [`crate::damage`] leaves among a log's side
-/// packs.
+/// Whether `object` is one of the marks that [`crate::damage`] and [`crate::fork`] leave among a
+/// log's side packs.
 pub fn is_mark(object: &PackId) -> bool {
-    matches!(object.side, Some(PROGRESS_TAG | MAY_FENCE_TAG))
+    matches!(object.side, Some(PROGRESS_TAG | MAY_FENCE_TAG | CLOSING_TAG))
 }
 
 pub(crate) fn last_entry(objects: &[PackId]) -> Option<Position> {

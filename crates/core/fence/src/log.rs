@@ -16,12 +16,14 @@ use bytes::Bytes;
 use roost_chunks::PackId;
 use roost_store::{Class, Condition, Part, StoreError};
 use roost_types::codec::{DecodeError, Format};
-use roost_types::{Epoch, LogName, Position, Safeguard};
+use roost_types::{Epoch, Kind, LogName, Position, Safeguard};
 
 use crate::entry::{self, FILLER, IS_FILLER, Suffix};
 use crate::listing::{fence_entries, last_entry};
 use crate::record::{Base, Record, State};
-use crate::tuning::{FIRST_READ_BYTES, MAX_FENCE_ENTRIES_RECALLED, TAIL_ATTEMPTS};
+use crate::tuning::{
+    CONFIRMING_LISTINGS, FIRST_READ_BYTES, MAX_FENCE_ENTRIES_RECALLED, TAIL_ATTEMPTS,
+};
 use crate::{Fence, FenceError};
 
 /// One name's log.
@@ -91,7 +93,7 @@ impl Log {
     ) -> Result<Option<Tail>, FenceError> {
         let mut overtaken = None;
         for _ in 0..TAIL_ATTEMPTS {
-            let mut objects = self.objects_to_end(from, class).await?;
+            let mut objects = self.objects_to_end(from, 1, class).await?;
             let Some(last) = last_entry(&objects) else { return Ok(None) };
             let Some(record) = self.read(last, class).await? else { continue };
             // A record is redacted only after its tombstone, and a side object is written only
@@ -114,7 +116,10 @@ impl Log {
                 // The first listing may lack fence entries that were made while it ran, and the
                 // reader of a tombstone looks for earlier lives among them.
                 State::Tombstone(_) => {
-                    objects = self.objects_to_end(from, class).await?;
+                    // Only a volume's or an image's is ever a claim from another writer.
+                    let is_claim = matches!(self.name.kind, Kind::Volume | Kind::Image);
+                    let listings = if is_claim { CONFIRMING_LISTINGS } else { 1 };
+                    objects = self.objects_to_end(from, listings, class).await?;
                     last_entry(&objects) == Some(last)
                 }
                 _ => self.ends_at(last, class).await?,
@@ -377,8 +382,13 @@ impl Writer {
             if epoch == self.last.epoch && !is_updated { self.last.stamp } else { position };
         let nonce = self.log.fence.env.random();
         let format = self.log.fence.env.formats().current();
+        // No listing may hide a second claim from a taker that has seen the end of the first lease.
+        let is_fence = matches!((&self.last.state, &state),
+            (State::Machine(old), State::Machine(new)) if old.owner != new.owner);
+        assert!(!is_fence || pack.is_empty(), "a fence entry carries no chunks");
         let base = entry::base_after(&self.log.name, &self.last, &state, format);
-        let record = Record { position, nonce, is_fence: false, stamp, epoch, state, base };
+        let base = base.filter(|_| !is_fence);
+        let record = Record { position, nonce, is_fence, stamp, epoch, state, base };
 
         let name = &self.log.name;
         let (mut dropped, kept) = (self.last.packs(name), record.packs(name));

@@ -289,6 +289,11 @@ pub struct Tombstone {
 }
 
 impl Record {
+    /// Whether `object`, of this record's log, is an entry that no fence entry follows as yet.
+    pub(crate) fn is_unfenced(&self, object: &PackId) -> bool {
+        object.side.is_none() && object.position.generation == self.next().generation
+    }
+
     /// The one position at which the log can go on, whoever writes it.
     pub fn next(&self) -> Position {
         let Position { generation, index } = self.position;
@@ -429,7 +434,7 @@ pub(crate) fn follows(pack: &PackId, birth: Position) -> bool {
 impl Machine {
     /// Which of the machines that have had its name this is, as tokens tell it.
     pub fn life(&self) -> Life {
-        Life(self.receipt.epoch)
+        Life::born(self.receipt.epoch, self.birth.nonce)
     }
 
     /// The saved state and every checkpoint.

@@ -16,7 +16,7 @@ use crate::index::{BirthOutcome, Intent};
 use crate::listing::fence_entries;
 use crate::log::{Log, Tail};
 use crate::record::{Record, State};
-use crate::tuning::{DELETE_WINDOW, MAX_SWEEPS, SWEEP_DELAYS};
+use crate::tuning::{MAX_SWEEPS, SWEEP_DELAYS};
 use crate::{Fence, FenceError};
 
 /// The lives that are waiting to be swept.
@@ -29,6 +29,10 @@ struct Sweep {
     step: usize,
     /// The last of this host's commits that it has seen land meanwhile.
     acknowledged: Option<Position>,
+    /// The last entry that this host's queue has deleted meanwhile.
+    deleted: Option<Position>,
+    /// Where this host has sent claims that may have come too late.
+    claims: BTreeSet<Position>,
 }
 
 impl Sweeps {
@@ -40,6 +44,17 @@ impl Sweeps {
         sweep.step += 1;
         sweeps.insert(life.clone(), sweep);
         Some(delay)
+    }
+
+    /// Tells the log's waiting sweeps that this host may delete `pack`.
+    pub fn note_deleted(&self, pack: &PackId) {
+        let life = |position| Intent { log: pack.log.clone(), position };
+        if pack.side.is_none() {
+            let lives = life(Position::default())..life(pack.position);
+            for (_, sweep) in self.0.lock().range_mut(lives) {
+                sweep.deleted = sweep.deleted.max(Some(pack.position));
+            }
+        }
     }
 
     fn is_acknowledged(&self, life: &Intent, commit: Position) -> bool {
@@ -75,7 +90,7 @@ impl Fence {
     }
 
     /// Deletes what the life has no use for. Intent records and pins are left to its collector.
-    async fn sweep(&self, life: &Intent) -> Result<(), FenceError> {
+    pub(crate) async fn sweep(&self, life: &Intent) -> Result<(), FenceError> {
         let (log, class) = (self.log(life.log.clone()), Class::Background);
         let objects = log.objects(life.position, class).await?;
         if objects.len() == fence_entries(&objects).len() {
@@ -91,11 +106,10 @@ impl Fence {
                     let in_use = log.needed_before(&tail, class).await?;
                     garbage.retain(|pack| !in_use.contains(pack));
                 }
-                // The writer is pacing its deletes of these very entries, for slow listings' sake.
-                if garbage.iter().any(|pack| pack.side.is_none()) {
-                    self.env.sleep(DELETE_WINDOW).await;
-                }
-                self.delete(&garbage).await
+                // Only the writer may move on the point up to which its entries are deleted.
+                let deleted = self.deleted_up_to(life, &garbage, class).await?;
+                garbage.retain(|it| !tail.record.is_unfenced(it) || Some(it.position) <= deleted);
+                self.delete_fenced(&garbage).await
             }
             BirthOutcome::Over(tail) => {
                 let Some((end, _, tombstone)) = self.find_tombstone(life, &tail).await? else {
@@ -106,6 +120,25 @@ impl Fence {
                 self.delete_fenced(&unneeded(&tail.objects, life.position, end, &kept)).await
             }
         }
+    }
+
+    /// The last position at which this host knows an entry of `life` to have been deleted. A claim
+    /// among the `garbage` shows that, since the key was free although the log had passed it.
+    async fn deleted_up_to(
+        &self,
+        life: &Intent,
+        garbage: &[PackId],
+        class: Class,
+    ) -> Result<Option<Position>, FenceError> {
+        let log = self.log(life.log.clone());
+        let known = self.sweeps.0.lock().get(life).map(|it| (it.deleted, it.claims.clone()));
+        let (mut deleted, claims) = known.unwrap_or_default();
+        for claim in claims.into_iter().filter(|&claim| garbage.contains(&log.entry(claim))) {
+            if log.read(claim, class).await?.is_some_and(|found| found.is_fence) {
+                deleted = deleted.max(Some(claim));
+            }
+        }
+        Ok(deleted)
     }
 }
 
@@ -144,13 +177,17 @@ impl Log {
     /// Has the life that `record` belongs to swept, since its write may have left something.
     pub(crate) fn sweep_after(&self, record: &Record) {
         if let Some(life) = self.life_of(record) {
-            self.fence.sweep_later(life);
+            self.fence.sweep_later(life.clone());
+            if let Some(sweep) = self.fence.sweeps.0.lock().get_mut(&life) {
+                sweep.claims.extend(record.is_fence.then_some(record.position));
+            }
         }
     }
 
-    fn life_of(&self, record: &Record) -> Option<Intent> {
+    pub(crate) fn life_of(&self, record: &Record) -> Option<Intent> {
         let birth = match &record.state {
             State::Tombstone(tombstone) => tombstone.birth,
+            State::Redacted(birth) => Some(*birth),
             _ => record.birth(),
         };
         birth.map(|birth| Intent { log: self.name().clone(), position: birth.position })

@@ -125,6 +125,9 @@ pub const CLAIM_ATTEMPTS: u32 = 8;
 /// How often a reader looks for a log's tail again after its writer has moved on and deleted it.
 /// Each failure is another host's progress, and a name that is fought over makes several in a row.
 pub const TAIL_ATTEMPTS: u32 = 2 * CLAIM_ATTEMPTS;
+/// How many listings show that a claim is the end of its log. The first can miss a fence entry that
+/// is made while it runs, and all that this lets be deleted.
+pub const CONFIRMING_LISTINGS: usize = 2;
 /// How many bytes of an entry are read first. They hold a usual record whole, and few of its pages.
 pub const FIRST_READ_BYTES: u64 = 2048;
 /// The first read of a whole pack asks for this much, which is a little more than a side pack.
@@ -137,7 +140,7 @@ pub const OBJECTS_AT_ONCE: usize = 4;
 
 // Garbage collection.
 
-/// How long a dropped pack stays. Safety rests on this: a listing that takes less cannot miss the
+/// How long a dropped pack stays. A listing that takes less cannot miss the
 /// entry that was last when it began.
 pub const DELETE_DELAY: Duration = Duration::from_secs(2);
 /// A writer deletes entries of its log in at most so many batches in any [`DELETE_WINDOW`].
@@ -154,6 +157,8 @@ pub const MAX_QUEUED_DELETES: usize = 250_000;
 pub const SWEEP_DELAYS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(120)];
 /// How many logs may be waiting for those sweeps. Any more are not swept.
 pub const MAX_SWEEPS: usize = 100_000;
+/// The pause between two pages of a pass over all the logs.
+pub const SCAVENGE_PAGE_INTERVAL: Duration = Duration::from_millis(100);
 
 // Damage.
 

@@ -17,7 +17,7 @@ pub(crate) async fn answer(
     request: &[u8],
     deadline: Instant,
 ) -> Bytes {
-    let outcome = match Request::decode(request) {
+    let mut outcome = match Request::decode(request) {
         Ok(request @ Request { trace: Some(id), .. }) => {
             let (machine, relays) = (request.call.machine().cloned(), request.pass_on_to.is_some());
             let outcome = id.follow(answer_for_client(local, request, deadline)).await;
@@ -28,6 +28,9 @@ pub(crate) async fn answer(
         Ok(request) => execute_or_relay(local, request, deadline).await,
         Err(error) => Err(RouteError::Failed(Code::Unavailable.because(error))),
     };
+    if let Ok(Answer::Report(report)) = &mut outcome {
+        report.life = report.life.map(|life| life.in_format(local.env.formats().current()));
+    }
     Response(outcome).encode().into()
 }
 

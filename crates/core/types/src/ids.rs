@@ -1,12 +1,13 @@
 //! Numbers that must not be confused with each other.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Error, HostName, Name};
+use crate::{Code, Error, FleetFormat, HostName, Name};
 
 /// A number that rises whenever a machine changes owner or goes back to saved state, also across
 /// reuse of its name.
@@ -30,20 +31,55 @@ impl fmt::Display for Epoch {
 
 /// Tells apart the machines that have had one name. It is the first epoch of one of them, so a
 /// later machine has a higher one.
+///
+/// Epochs begin again if a name's log is lost. So the life of a machine that exists also has a
+/// *mark* of its birth, in bits that no epoch reaches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Life(pub Epoch);
 
 impl Life {
+    const EPOCH_BITS: u32 = 32;
+
+    /// The life that began in `epoch`, with a birth that has this random `nonce`.
+    pub fn born(epoch: Epoch, nonce: u64) -> Self {
+        let mark = (nonce % (1 << 24)).max(1);
+        Self(Epoch(Self(epoch).unmarked().0.0 | mark << Self::EPOCH_BITS))
+    }
+
+    /// The same life, as it was known before its birth.
+    pub fn unmarked(self) -> Self {
+        Self(Epoch(self.0.0 % (1 << Self::EPOCH_BITS)))
+    }
+
+    /// This life as it may be shown to the hosts of a fleet in `format`.
+    pub fn in_format(self, format: FleetFormat) -> Self {
+        if format >= FleetFormat::MARKED_LIVES { self } else { self.unmarked() }
+    }
+
+    fn is_marked(self) -> bool {
+        self != self.unmarked()
+    }
+
     /// Refuses a caller whose token is for the life `wanted`, unless that is this one.
     pub fn check(self, wanted: Option<Self>) -> Result<(), Error> {
-        match wanted {
-            Some(wanted) if wanted.0 < self.0 => Err(Code::Forbidden
-                .because("this token was for an earlier machine of that name, which is deleted")),
-            Some(wanted) if wanted.0 > self.0 => {
+        let Some(wanted) = wanted else { return Ok(()) };
+        match wanted.unmarked().0.cmp(&self.unmarked().0) {
+            Ordering::Equal if wanted == self || !wanted.is_marked() || !self.is_marked() => Ok(()),
+            Ordering::Less | Ordering::Equal => Err(Self::is_over()),
+            Ordering::Greater => {
                 Err(Code::Unavailable.because("an earlier machine of that name is being deleted"))
             }
-            _ => Ok(()),
         }
+    }
+
+    /// The same, for a life that has yet to begin. No token for a machine that existed is for that.
+    pub fn check_unborn(self, wanted: Option<Self>) -> Result<(), Error> {
+        if wanted.is_some_and(Self::is_marked) { Err(Self::is_over()) } else { self.check(wanted) }
+    }
+
+    fn is_over() -> Error {
+        Code::Forbidden
+            .because("this token was for an earlier machine of that name, which is deleted")
     }
 }
 

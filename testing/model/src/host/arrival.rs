@@ -22,6 +22,9 @@ impl Turn<'_> {
         if !machine.owner.is_none_or(has_ended) && self.world.upholds(Safeguard::AwaitLeaseEnd) {
             return None;
         }
+        if let Some(owner) = machine.owner.filter(|&owner| owner != self.incarnation()) {
+            self.bucket.note_end(self.world, owner);
+        }
         let machine =
             Machine { owner: Some(self.incarnation()), saved: machine.saved.usable(), ..machine };
         let mut claim =
@@ -52,7 +55,7 @@ impl Turn<'_> {
         });
         Some(match (op, share) {
             (_, Some(_)) if self.world.upholds(Safeguard::PinThenCheck) => Task::Pinning(birth),
-            (_, Some(share)) => read(share.id.log, AfterRead::CheckShare(birth)),
+            (_, Some(share)) => read(share.id.log, AfterRead::CheckShare(birth, None)),
             (Op::CreateWithVolume, _) => {
                 read(Name::Volume, AfterRead::FindHolder(Want::Birth(birth)))
             }
@@ -80,7 +83,8 @@ impl Turn<'_> {
         let share = child.origin?;
         insert(&mut self.bucket.pins, Pin { share, child: child.birth });
         Some(match self.world.upholds(Safeguard::PinThenCheck) {
-            true => read(share.log, AfterRead::CheckShare(birth)),
+            true if self.marks_closings() => Task::ReadingClosingMark(birth),
+            true => read(share.log, AfterRead::CheckShare(birth, None)),
             false => give_birth(birth),
         })
     }

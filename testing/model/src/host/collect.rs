@@ -9,8 +9,16 @@ use crate::record::{Birth, Key, Machine, Name, Record, Share, State, Volume};
 impl Turn<'_> {
     pub(super) fn drop_share(&mut self, last: Record) -> Option<Task> {
         let is_open = last.machine()?.share?.open;
+        if !is_open && self.marks_closings() && self.bucket.closed_at < Some(last.key) {
+            return Some(Task::MarkingClosed(last));
+        }
         (!is_open || !self.world.upholds(Safeguard::CloseThenList))
             .then_some(Task::ListingPins(last))
+    }
+
+    /// Where each listing is of one instant the mark changes nothing, and only adds states.
+    pub(super) fn marks_closings(&self) -> bool {
+        self.world.has_slow_listings && self.world.upholds(Safeguard::ClosingMark)
     }
 
     /// A machine's tombstone is a fence entry that nothing undoes, so finding it needs no steps of
@@ -63,6 +71,7 @@ impl Turn<'_> {
         let kept =
             if self.world.upholds(Safeguard::TombstoneKeepsShares) { &shared[..] } else { &[] };
         self.bucket.sweep(self.world, &record, kept);
+        self.bucket.closed_at.take_if(|mark| mark.log == record.key.log);
         if shared.iter().all(|&pack| record.owns(pack))
             || !self.world.upholds(Safeguard::TombstoneKeepsItsPin)
         {

@@ -9,7 +9,7 @@ mod owner;
 use crate::bucket::{Bucket, Pin, Read, Write, insert};
 use crate::promise::Ledger;
 use crate::record::{Birth, Deeds, HostId, Key, Machine, Name, Record, Resume};
-use crate::{Fleet, Op, Safeguard, World};
+use crate::{Fleet, Op, World};
 
 const MAX_OPS: u8 = 12;
 
@@ -64,6 +64,10 @@ pub enum Task {
     Marking(Write),
     /// This intent record, which has been looked into.
     Unmarking(Key),
+    /// With the position of this record, whose share has closed.
+    MarkingClosed(Record),
+    /// For this birth, which has its pin.
+    ReadingClosingMark(Record),
     /// Of the share in this record.
     ListingPins(Record),
     JudgingPins(Record, Vec<Pin>),
@@ -73,8 +77,8 @@ pub enum Task {
 pub enum AfterRead {
     TakeOver,
     Create(Op),
-    /// Check that the share is open for this birth.
-    CheckShare(Record),
+    /// Check that the share is open for this birth, in a record no older than this closing mark.
+    CheckShare(Record, Option<Key>),
     FindHolder(Want),
     /// Judge the holder named in this tail of the volume.
     JudgeHolder(Want, Record),
@@ -161,12 +165,6 @@ impl<'a> Turn<'a> {
     /// Makes the task's next call. None if it is waiting.
     pub fn step(&mut self) -> Option<()> {
         let began = self.host.listing.take();
-        // An entry outlives its successor's commit by the delete delay. So a listing during which
-        // the last entry was both replaced and deleted has taken that long, and is made again.
-        let was_slow = began.is_some_and(|last| self.bucket.get(last.key) != Some(last));
-        if was_slow && self.world.upholds(Safeguard::SlowListingIsRepeated) {
-            return Some(());
-        }
         self.host.task = match std::mem::take(&mut self.host.task) {
             Task::Idle | Task::AwaitingVolume(..) => return None,
             Task::Reading(mut read, then) => match read.step(self.world, self.bucket, began) {
@@ -188,6 +186,14 @@ impl<'a> Turn<'a> {
                 self.bucket.intents.retain(|other| *other != intent);
                 Task::Idle
             }
+            Task::MarkingClosed(record) => {
+                self.bucket.closed_at = self.bucket.closed_at.max(Some(record.key));
+                Task::ListingPins(record)
+            }
+            Task::ReadingClosingMark(birth) => {
+                let mark = self.bucket.closed_at;
+                read(birth.machine()?.origin?.log, AfterRead::CheckShare(birth, mark))
+            }
             Task::ListingPins(record) => self.list_pins(record),
             Task::JudgingPins(record, pins) => self.judge_pin(record, pins),
         };
@@ -205,7 +211,9 @@ impl<'a> Turn<'a> {
         match then {
             AfterRead::TakeOver => self.take_over(tail?),
             AfterRead::Create(op) => self.create(tail, op),
-            AfterRead::CheckShare(birth) => self.check_share(tail?, birth),
+            AfterRead::CheckShare(birth, mark) => {
+                self.check_share(tail.filter(|tail| Some(tail.key) >= mark)?, birth)
+            }
             AfterRead::FindHolder(want) => self.find_holder(tail?, want),
             AfterRead::JudgeHolder(want, volume) => self.judge_holder(tail, volume, want),
             AfterRead::ClaimVolume => self.claim_volume(tail?),

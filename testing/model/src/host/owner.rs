@@ -90,18 +90,28 @@ impl Turn<'_> {
     pub(super) fn commit(&mut self, machine: Machine) -> Option<Task> {
         let entry = self.entry(machine)?;
         if !self.world.upholds(Safeguard::CommitThenDelete) {
-            self.bucket.discard_dropped(self.world, &self.host.owned?, &entry);
+            self.bucket.discard_dropped(self.world, &self.host.owned?, &entry, true);
         }
         Some(Task::Writing(Write::append(entry), AfterWrite::Committed))
     }
 
     pub(super) fn committed(&mut self, entry: Record) {
         if let Some(before) = self.host.owned.replace(entry) {
-            self.bucket.discard_dropped(self.world, &before, &entry);
+            self.bucket.discard_dropped(self.world, &before, &entry, self.has_tenure());
         }
         if let Some(share) = entry.machine().and_then(|m| m.share).filter(|s| s.id == entry.key) {
             self.ledger.offered = Some(share);
         }
+    }
+
+    /// `Tenure`: whether entries that no fence entry follows may be deleted. The worst case is that
+    /// the lease is renewed just after each commit, and ends as late as it can.
+    fn has_tenure(&self) -> bool {
+        let lease = self.owned().and_then(|(_, machine)| machine.owner);
+        let has_ended = lease.is_some_and(|lease| self.bucket.ended.contains(&lease));
+        let is_resigning = matches!(self.host.task, Task::Writing(_, AfterWrite::Resigned));
+        !(self.world.has_slow_listings && (has_ended || is_resigning))
+            || !self.world.upholds(Safeguard::DeleteUnderTheLease)
     }
 
     fn once_durable(&self, writes: u8, entry: Record, then: AfterWrite) -> Task {
@@ -128,14 +138,16 @@ impl Turn<'_> {
         Some(self.once_durable(self.terms(None).volume_writes, entry, AfterWrite::WentBack))
     }
 
-    /// The second claim is an ordinary commit, and so comes after the host's commits in doubt.
+    /// The second claim is written like any commit, and so comes after the host's commits in doubt.
     fn reclaim(&mut self, last: Record, machine: Machine) -> Option<Task> {
         self.leases[usize::from(self.incarnation())].has_ended().then_some(())?;
+        self.bucket.note_end(self.world, self.incarnation());
         self.end_frozen_guest();
         self.host.new_lease = Some(self.leases.len() as u8);
         self.leases.push(self.world.new_lease());
         let mut claim = self.entry(Machine { owner: self.host.new_lease, ..machine })?;
         claim.epoch += 1;
+        claim.is_fence = self.world.upholds(Safeguard::SecondClaimIsAFence);
         let tail = self.bucket.last(self.name)?;
         if !self.world.upholds(Safeguard::ReclaimAtOwnPosition) {
             claim.key = tail.next();
@@ -150,6 +162,11 @@ impl Turn<'_> {
     /// The guest answers again once the volume has been claimed too.
     pub(super) fn reclaimed(&mut self, claim: Record) {
         self.committed(claim);
+        // What had to stay for want of a lease may go now.
+        if self.world.has_slow_listings {
+            self.sweep(&claim);
+            self.host.volume.inspect(|volume| self.sweep(&volume.last));
+        }
         if let Some(volume) = &mut self.host.volume {
             volume.wanted_epoch = claim.epoch;
             self.begin_volume_commit();
@@ -203,12 +220,13 @@ impl Turn<'_> {
 
     /// Makes the next call of the volume's commit.
     pub fn step_volume(&mut self) -> Option<()> {
+        let may_delete = self.has_tenure();
         let attached = self.host.volume.as_mut()?;
         let commit = attached.commit.as_mut()?;
         match (commit.step(self.world, self.bucket, None), commit.record) {
             (None, _) => {}
             (Some(true), entry) => {
-                self.bucket.discard_dropped(self.world, &attached.last, &entry);
+                self.bucket.discard_dropped(self.world, &attached.last, &entry, may_delete);
                 self.ledger.acknowledge(Name::Volume, entry.deeds);
                 (attached.last, attached.commit) = (entry, None);
                 self.begin_volume_commit()?;

@@ -27,6 +27,8 @@ every_promise_holds! {
     paused_guests_and_epochs,
     rival_takers,
     slow_listings,
+    slow_listings_and_second_claims,
+    slow_listings_of_a_volume,
     a_fork_lists_slowly,
     stale_volume_owners,
     rival_creators,
@@ -70,8 +72,10 @@ without! {
     keeping_fence_entries: FenceEntriesStay in rival_takers breaks NothingAcknowledgedIsLost;
     the_takers_confirm: TakerConfirms in rival_takers breaks NothingAcknowledgedIsLost;
     the_readers_second_listing: ReaderListsAgain in rival_takers breaks NothingAcknowledgedIsLost;
-    repeating_a_slow_listing: SlowListingIsRepeated in slow_listings breaks NothingAcknowledgedIsLost;
-    repeating_a_forks_slow_listing: SlowListingIsRepeated in a_fork_lists_slowly breaks NoNeededPackIsDeleted;
+    listing_twice: ListsTwice in slow_listings breaks NothingAcknowledgedIsLost;
+    deleting_under_the_lease: DeleteUnderTheLease in slow_listings breaks NothingAcknowledgedIsLost;
+    a_second_claims_fence: SecondClaimIsAFence in slow_listings_and_second_claims breaks NothingAcknowledgedIsLost;
+    the_closing_mark: ClosingMark in a_fork_lists_slowly breaks NoNeededPackIsDeleted;
     nonces: Nonce in rival_takers breaks NothingAcknowledgedIsLost;
     reading_back: ReadBack in rival_creators breaks RefusedCreateHadNoEffect;
 

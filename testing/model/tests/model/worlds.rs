@@ -111,10 +111,34 @@ pub fn slow_listings() -> World {
     World { has_slow_listings: true, timeouts: 0, ..world(&hosts, &[TwoOwners, DoomedClaim]) }
 }
 
-/// A parent closes and drops its share while a fork's listing of its log is under way.
+/// An owner claims its machine again, and goes on collecting, while a taker's listings are under way.
+pub fn slow_listings_and_second_claims() -> World {
+    let hosts = [
+        host(A, &[Create, Flush], 6, &[Flush, Reclaim, Delete, ClearTombstone(A)]),
+        host(A, &[], 2, &[TakeOver, Flush]),
+    ];
+    World { has_slow_listings: true, timeouts: 0, ..world(&hosts, &[KeptGuest, DoomedClaim]) }
+}
+
+/// A volume's writer commits and collects while others list its log, for its machine or another.
+pub fn slow_listings_of_a_volume() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume, WriteVolume], 4, &[WriteVolume, Reclaim, Delete]),
+        host(A, &[], 2, &[TakeOver, WriteVolume]),
+        host(B, &[], 1, &[CreateWithVolume]),
+    ];
+    World { has_slow_listings: true, timeouts: 0, ..world(&hosts, &[MovedVolume, DoomedClaim]) }
+}
+
+/// A parent closes and drops its share, or is deleted, while a fork's listing of its log is under way.
 pub fn a_fork_lists_slowly() -> World {
     let hosts = [
-        host(A, &[Create, Flush, Share], 5, &[Flush, CloseShare, DropShare, Checkpoint]),
+        host(
+            A,
+            &[Create, Flush, Share],
+            6,
+            &[Flush, CloseShare, DropShare, Checkpoint, Delete, ClearTombstone(A)],
+        ),
         host(B, &[], 1, &[Fork]),
     ];
     World { has_slow_listings: true, timeouts: 0, ..world(&hosts, &[CollectedShare]) }

@@ -128,7 +128,9 @@ impl Oracle {
                 if epoch == record.epoch {
                     return self.saved_within_epoch(name, epoch, machine, saved);
                 }
-                if before.owner != machine.owner && !record.is_fence {
+                let is_fenced = before.owner == machine.owner || record.is_fence;
+                demand!(self, is_fenced, "one-host", "{name} changed owners without a fence entry");
+                if self.is_second_claim(name, epoch, before, machine) {
                     return self.claimed_again(name, epoch, record, before, saved);
                 }
                 self.epoch_ended(name, epoch, before, machine, saved);
@@ -186,8 +188,6 @@ impl Oracle {
         before: &Machine,
         saved: Saved,
     ) {
-        let is_same = record.machine().is_some_and(|it| self.has_same_process(before, it));
-        demand!(self, is_same, "one-host", "{name} changed hosts without a fence entry");
         self.demand_owner_froze_none(name, before);
         let old = self.epoch_states.get_mut(&(name.clone(), epoch)).expect("it had an owner");
         let (durable, unflushed) = (old.durable(), old.unflushed.clone());
@@ -199,6 +199,22 @@ impl Oracle {
         }
         self.count(if new.guest.is_some() { "guests kept" } else { "sleeping machines kept" });
         self.epoch_states.insert((name.clone(), record.epoch), new);
+    }
+
+    /// Whether a host has claimed what it had under its last lease, and so must carry on from there.
+    /// One that resigned takes its own machine over instead, which differs only if the guest failed.
+    fn is_second_claim(
+        &self,
+        name: &Name,
+        epoch: Epoch,
+        before: &Machine,
+        after: &Machine,
+    ) -> bool {
+        let Some(owner) = before.owner.as_ref().filter(|_| before.owner != after.owner) else {
+            return false;
+        };
+        let has_failed = self.epoch_states[&(name.clone(), epoch)].has_failed;
+        self.has_same_process(before, after) && (self.leases[&owner.id].was_taken || !has_failed)
     }
 
     fn has_same_process(&self, before: &Machine, after: &Machine) -> bool {

@@ -63,7 +63,6 @@ impl Oracle {
     pub(super) fn object_was_put(&mut self, pack: PackId, writer: ProcessId) {
         let existed = self.objects.contains_key(&pack);
         self.objects.entry(pack.clone()).or_insert(false);
-        self.writers.insert(pack.clone(), writer);
         if pack.side.is_some() {
             return self.count("side packs");
         }
@@ -214,7 +213,6 @@ impl Oracle {
     }
 
     pub(super) fn object_was_deleted(&mut self, pack: &PackId) {
-        self.writers.remove(pack);
         if self.objects.remove(pack).is_some() {
             self.count("objects collected");
             let need = self.need_for(pack);
@@ -223,22 +221,14 @@ impl Oracle {
     }
 
     /// Whether `pack` must be collected once nothing needs it. One that no record ever counted on
-    /// must be if it is in a deleted life, unless a host that would have swept it has ended.
+    /// must be if it is in a deleted life.
     fn must_be_collected(&self, pack: &PackId) -> bool {
-        let ends_its_life = |record: &&Record| {
+        let ends_its_life = |record: &Record| {
             matches!(&record.state, State::Tombstone(Tombstone { birth: Some(birth), .. })
                 if birth.owns(&pack.log, pack) && pack.position <= record.position)
         };
-        let lives = |object: &PackId| {
-            self.writers.get(object).is_some_and(|writer| !self.ended_hosts.contains(writer))
-        };
-        let records = self.logs.get(&pack.log).into_iter().flatten().map(|it| &it.record);
-        let mut tombstones = records.filter(ends_its_life);
-        self.objects[pack]
-            || !is_mark(pack)
-                && lives(pack)
-                && tombstones
-                    .any(|it| lives(&PackId { position: it.position, side: None, ..pack.clone() }))
+        let mut records = self.logs.get(&pack.log).into_iter().flatten().map(|it| &it.record);
+        self.objects[pack] || !is_mark(pack) && records.any(ends_its_life)
     }
 
     /// Objects that should have been collected, apart from what a living fork has pinned.

@@ -94,8 +94,6 @@ pub struct Oracle {
     commits: u64,
     /// The logs' objects that exist, and whether each was there when its entry was committed.
     objects: BTreeMap<PackId, bool>,
-    /// Who wrote each of them last.
-    writers: BTreeMap<PackId, ProcessId>,
     chunks_read: BTreeSet<LogName>,
     epoch_states: BTreeMap<(Name, Epoch), epoch_state::EpochState>,
     guests: Vec<epoch_state::Birthplace>,
@@ -126,7 +124,6 @@ impl Oracle {
             logs: BTreeMap::new(),
             commits: 0,
             objects: BTreeMap::new(),
-            writers: BTreeMap::new(),
             chunks_read: BTreeSet::new(),
             epoch_states: BTreeMap::new(),
             guests: Vec::new(),

@@ -178,6 +178,24 @@ async fn demand_erased(world: &World, name: &Name) {
 }
 
 #[test]
+fn a_copy_of_a_commit_that_lands_when_its_writer_and_all_sweeps_have_ended_is_scavenged() {
+    scenario(Setup { listing_page: 2, ..hosts(1) }, async |world| {
+        let (name, host) = (&populate(world, "m", 3, 0).await[1], &world.hosts()[0]);
+        let late = bucket(Some(host), Symptom::Late(600_000));
+        let late = world.break_bucket(BucketFault { spares_leases: true, ..late });
+        futures::join!(ask(world, Ask::Suspend, name), async {
+            world.pass_ms(300).await;
+            drop(late);
+        });
+        ask(world, Ask::Delete, name).await;
+        world.kill(host);
+        world.restart(host);
+        world.pass_ms(750_000).await;
+        demand_erased(world, name).await;
+    });
+}
+
+#[test]
 fn a_copy_of_a_commit_that_lands_after_its_machine_was_collected_is_swept() {
     scenario(hosts(1), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];

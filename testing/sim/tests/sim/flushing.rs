@@ -1,6 +1,8 @@
 //! Guests whose flushes save their memory: what a crash leaves of them, and what the root disk is
 //! promised when their memory cannot be kept up with.
 
+use std::time::Duration;
+
 use roost_sim::{Ask, BucketFault, Call, Fault, Setup, Symptom, Work, World};
 use roost_types::{LogName, Name, PAGES_PER_MIB};
 
@@ -154,22 +156,33 @@ fn a_machine_whose_memory_is_overdue_answers_again_once_commits_land() {
     }
 }
 
-/// Has a machine's memory be 25 s old, and then 45 s more in an outage that its host rides out.
-fn after_a_long_outage(then: impl AsyncFn(&World, &Name, Fault)) {
+/// Has a machine run for 25 s after a checkpoint, and then 45 s more in an outage that its host rides
+/// out. Also gives a time at or before which its saved memory cannot have been captured.
+fn after_a_long_outage(then: impl AsyncFn(&World, &Name, Fault, Duration)) {
     scenario_times(2, Setup { ride_out: seconds(55), hosts: 6, ..fleet() }, async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         world.pass_ms(60_000).await;
         world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
-        keep_at(world, name, Work::Count, 25).await;
+        let memory = || {
+            let oracle = world.oracle();
+            let machine = oracle.tail(&LogName::machine(name)).and_then(|it| it.machine());
+            machine.expect("it lives").saved.memory.clone()
+        };
+        let mut saved_at = world.now();
+        for _ in 0..25 {
+            let (before, began) = (memory(), world.now());
+            keep_at(world, name, Work::Count, 1).await;
+            saved_at = if memory() == before { saved_at } else { began - seconds(1) };
+        }
         let outage = world.break_bucket(bucket(None, Symptom::Refused));
         keep_at(world, name, Work::Count, 44).await;
-        then(world, name, outage).await;
+        then(world, name, outage, saved_at).await;
     });
 }
 
 #[test]
 fn memory_that_grows_old_in_an_outage_does_not_cut_the_ride_out_short() {
-    after_a_long_outage(async |world, name, outage| {
+    after_a_long_outage(async |world, name, outage, _| {
         drop(outage);
         for _ in 0..30 {
             count(world, name).await.expect("it waits for a commit at most");
@@ -178,13 +191,32 @@ fn memory_that_grows_old_in_an_outage_does_not_cut_the_ride_out_short() {
     });
 }
 
-/// This is a known issue: with a long ride-out, `ride-out` and `linux-crash` cannot both be kept.
 #[test]
-#[should_panic(expected = "memory of over a minute ago was resumed")]
 fn old_memory_is_not_resumed_after_a_crash_that_ends_a_long_ride_out() {
-    after_a_long_outage(async |world, name, outage| {
+    after_a_long_outage(async |world, name, outage, saved_at| {
+        assert!(world.now() - saved_at < seconds(59), "memory of over a minute ago is resumed");
         drop(outage);
-        assert!(!outlives_its_host(world, name).await, "memory of over a minute ago was resumed");
+        assert!(outlives_its_host(world, name).await);
+    });
+}
+
+#[test]
+fn a_machine_stops_answering_before_a_capture_that_waits_for_the_bucket_is_a_minute_old() {
+    scenario(fleet(), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        // Its root disk is saved, and it has no memory to resume.
+        world.guests()[0].keep_busy(seconds(5));
+        world.pass_ms(10).await;
+        world.call(Ask::Flush.of(name)).await.expect("the root disk needs no pause");
+        world.guests()[0].churn(1);
+        let refused = world.break_bucket(bucket(None, Symptom::NoLogWrites));
+        let before = world.oracle().counted("captures");
+        assert!(world.until(seconds(60), || world.oracle().counted("captures") > before).await);
+        keep_at(world, name, Work::Count, 45).await;
+        world.pass_ms(15_000).await;
+        assert!(count(world, name).await.is_err(), "a crash could resume memory of a minute ago");
+        drop(refused);
+        count(world, name).await.expect("it waits only for a commit");
     });
 }
 

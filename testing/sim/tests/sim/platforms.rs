@@ -121,3 +121,30 @@ fn a_machine_goes_to_a_host_that_can_resume_it_though_an_unlike_one_started_firs
         assert_eq!(world.oracle().counted("boots"), 60);
     });
 }
+
+#[test]
+fn an_offer_that_failed_long_ago_does_not_cost_a_machine_its_memory() {
+    scenario(hosts(5), async |world| {
+        let (old, names) = mid_upgrade(world).await;
+        let (name, new) = (&names[0], world.hosts().split_off(3));
+        world.hosts().iter().for_each(|host| assert!(world.kill(host)));
+        new.iter().for_each(|host| drop(world.restart(host)));
+        assert!(world.until(seconds(120), || owned_by_any(world, &names, &new) == names).await);
+        let old = Vec::from_iter(old.iter().map(|host| world.restart(host)));
+        world.gather().await;
+
+        // The hosts that could resume it die as it is offered, and so does the one that asked for it.
+        old.iter().for_each(|host| assert!(world.kill(host)));
+        let entry = new.iter().find(|host| !is_on(world, name, host)).expect("there are two");
+        let (asked, ()) = futures::join!(count_at(world, entry, name), async {
+            world.pass_ms(100).await;
+            world.kill(entry);
+        });
+        asked.expect_err("it is on offer");
+        world.pass_ms(120_000).await;
+        old.iter().for_each(|host| drop(world.restart(host)));
+        world.gather().await;
+        count(world, name).await.expect("all is well");
+        assert_eq!(world.oracle().counted("boots"), 60);
+    });
+}

@@ -291,6 +291,43 @@ fn a_host_does_not_take_the_row_of_its_own_commit_for_a_takeover() {
 }
 
 #[test]
+fn a_host_does_not_take_the_row_of_a_second_claim_that_is_in_doubt_for_a_takeover() {
+    scenario(hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        // Some of these rank ahead of its owner, which would send its requests there.
+        (0..6).for_each(|_| drop(world.add_host()));
+        world.gather().await;
+        let (host, others) = owner_and_others(world, name);
+
+        let lose_lease = async || {
+            let (stopped, lost) = (world.pause(&host), incarnation(&host));
+            await_lease_end(world, &host).await;
+            drop(stopped);
+            assert!(world.until(seconds(20), || incarnation(&host) != lost).await);
+        };
+        let hold_writes = || world.break_bucket(bucket(Some(&host), Symptom::NoLogWrites));
+
+        // The claim lands, and the host does not hear so until its next lease has ended too.
+        let held = hold_writes();
+        lose_lease().await;
+        let unanswered = bucket(Some(&host), Symptom::AnswerLost);
+        let unanswered = world.break_bucket(BucketFault { spares_leases: true, ..unanswered });
+        drop(held);
+        await_epoch(world, name, 2).await;
+        let held = hold_writes();
+        world.pass_ms(1000).await;
+        drop(unanswered);
+        lose_lease().await;
+        drop(world.call_at(&others[0], Ask::Status.of(name)).await);
+        world.pass_ms(3000).await;
+        count_at(world, &host, name).await.expect_err("it went to a host that took the machine");
+        drop(held);
+        await_epoch(world, name, 3).await;
+        assert_eq!(world.oracle().counted("guests kept"), 2);
+    });
+}
+
+#[test]
 fn a_host_that_never_heard_from_the_owner_leaves_it_the_same_time_to_return() {
     scenario(hosts(2), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];

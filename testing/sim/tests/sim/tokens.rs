@@ -98,10 +98,8 @@ fn a_token_is_refused_at_once_in_a_long_outage_and_works_as_soon_as_that_ends() 
     });
 }
 
-/// This is a known issue: `token-expiry` allows each host one call to the bucket for a token.
 #[test]
-#[should_panic(expected = "it needs the bucket a second time")]
-fn known_bug_a_host_reads_a_token_again_after_each_long_outage() {
+fn a_host_does_not_read_a_token_again_after_each_long_outage() {
     scenario_times(1, hosts(3), async |world| {
         let all = world.hosts();
         make_tokens(world, &all[1]).await;
@@ -119,7 +117,33 @@ fn known_bug_a_host_reads_a_token_again_after_each_long_outage() {
         let _refused =
             world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..refused });
         let (id, never) = (name("kept"), roost_types::Instant::from_nanos(u64::MAX));
+        let began = world.now();
         let checked = node.token_stands(&id, true, never).await;
         assert!(checked.is_ok(), "it needs the bucket a second time");
+        assert!(checked.unwrap() && world.now() - began < seconds(2));
+    });
+}
+
+#[test]
+fn a_host_that_loses_its_lease_twice_reads_a_token_once_and_misses_no_revocation() {
+    scenario_times(2, hosts(3), async |world| {
+        let all = world.hosts();
+        make_tokens(world, &all[1]).await;
+        let node = all[0].node().expect("it has started");
+        for is_second in [false, true] {
+            let cut = world.break_bucket(bucket(Some(&all[0]), Symptom::Refused));
+            world.pass_ms(40_000).await;
+            if is_second {
+                let revoker = all[2].node().expect("it has started");
+                revoker.revoke_token(&name("revoked")).await.expect("the bucket is there");
+            }
+            drop(cut);
+            assert!(world.until(seconds(20), || node.is_ready()).await);
+            let refused = bucket(Some(&all[0]), Symptom::Refused);
+            let refused = roost_sim::BucketFault { spares_leases: true, ..refused };
+            let _refused = is_second.then(|| world.break_bucket(refused));
+            assert_eq!(stands(&all[0], "revoked").await, !is_second);
+            assert!(stands(&all[0], "kept").await);
+        }
     });
 }

@@ -46,6 +46,8 @@ struct Shared {
     live_until_nanos: AtomicU64,
     /// When a write was last found to have landed.
     renewed_at_nanos: AtomicU64,
+    /// When the renewal that made that write began.
+    stood_at_nanos: AtomicU64,
     /// Whether the last write failed without the bucket's saying anything of the lease.
     is_bucket_away: AtomicBool,
     /// When the renewal that is under way will have taken half a ride-out, or else the end of time.
@@ -103,6 +105,7 @@ impl Lease {
             incarnation,
             live_until_nanos: live_until.as_nanos().into(),
             renewed_at_nanos: now.as_nanos().into(),
+            stood_at_nanos: sent.as_nanos().into(),
             is_bucket_away: AtomicBool::new(false),
             at_risk_nanos: u64::MAX.into(),
             checking_since_nanos: u64::MAX.into(),
@@ -156,6 +159,16 @@ impl Lease {
     /// When the bucket was last found to have taken a write of the lease.
     pub fn renewed_at(&self) -> Instant {
         Instant::from_nanos(self.0.renewed_at_nanos.load(SeqCst))
+    }
+
+    /// The latest moment at which the lease is known not to have been ended. Unlike
+    /// [`Lease::is_live`], this rests on no clock's rate.
+    pub(crate) fn stood_at(&self) -> Instant {
+        Instant::from_nanos(self.0.stood_at_nanos.load(SeqCst))
+    }
+
+    pub(crate) fn is_over(&self) -> bool {
+        self.0.over.is_cancelled()
     }
 
     /// When the lease lapses, or did, unless a renewal or a grant comes.

@@ -7,7 +7,7 @@ use super::*;
 const BIRTH: Birth = Birth { position: Position { generation: 0, index: 0 }, nonce: 1 };
 
 /// A machine with so many checkpoints, whose record has at least `padding` bytes besides.
-fn machine(checkpoints: usize, padding: usize) -> State {
+pub fn machine(checkpoints: usize, padding: usize) -> State {
     let host = "host".parse().expect("a good name");
     let receipt = Receipt {
         request: RequestId([0; 16]),
@@ -186,7 +186,7 @@ async fn a_late_copy_of_a_commit_is_swept_from_a_log_that_lives_on() {
     commit(&mut owner, 1).await.unwrap();
     let key = host.log.entry(owner.last().position).key();
     let copy = host.link.get(&key, Part::Whole).await.unwrap().bytes;
-    host.append(&mut owner, state(2)).await;
+    Collector::of(&host).await.commit(&mut owner, state(2)).await;
     sleep(Duration::from_secs(60)).await;
     host.link.put(&key, vec![copy], Condition::Absent).await.unwrap();
     sleep(Duration::from_secs(240)).await;
@@ -238,19 +238,37 @@ async fn a_sweep_spares_what_a_commit_dropped_until_its_writer_has_heard_that_it
     }
 }
 
-/// Expected to fail, until something sweeps the logs of all deleted names. This is bug S9.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late copy stays")]
-async fn known_bug_a_copy_that_lands_after_the_last_sweep_stays() {
-    let [host] = hosts();
-    let mut owner = host.claim(None).await.unwrap();
-    host.suffer(Fault::LoseOneAnswer);
-    commit(&mut owner, 1).await.unwrap();
-    let key = host.log.entry(owner.last().position).key();
-    let copy = host.link.get(&key, Part::Whole).await.unwrap().bytes;
-    host.delete_and_collect(owner).await;
-    sleep(Duration::from_secs(200)).await;
-    host.link.put(&key, vec![copy], Condition::Absent).await.unwrap();
-    sleep(Duration::from_secs(300)).await;
-    assert!(host.link.get(&key, Part::Whole).await.is_err(), "the late copy stays");
+async fn a_copy_that_lands_after_the_last_sweep_is_scavenged() {
+    for lives_again in [false, true] {
+        let [host, other] = hosts();
+        let mut owner = host.claim(None).await.unwrap();
+        host.suffer(Fault::LoseOneAnswer);
+        commit(&mut owner, 1).await.unwrap();
+        let key = host.log.entry(owner.last().position).key();
+        let copy = host.link.get(&key, Part::Whole).await.unwrap().bytes;
+        host.delete_and_collect(owner).await;
+        if lives_again {
+            let born = |birth| {
+                let State::Volume(volume) = state(0) else { unreachable!() };
+                State::Volume(Volume { birth, ..*volume }.into())
+            };
+            let last = host.tail().await;
+            let born = host.log.claim_for_birth(Some(&last), born, CLASS).await;
+            commit_as_it_is(&mut born.unwrap().unwrap()).await;
+        }
+        sleep(Duration::from_secs(200)).await;
+        let before = host.log.objects(Position::default(), CLASS).await.unwrap();
+        host.link.put(&key, vec![copy], Condition::Absent).await.unwrap();
+        other.fence.scavenge().await.unwrap();
+        assert!(host.link.get(&key, Part::Whole).await.is_err(), "the late copy stays");
+        assert_eq!(host.log.objects(Position::default(), CLASS).await.unwrap(), before);
+    }
+}
+
+async fn commit_as_it_is(writer: &mut Writer) {
+    writer
+        .append(Vec::new(), Epoch(1), writer.last().state.clone(), CLASS)
+        .await
+        .expect("no rival");
 }

@@ -1,26 +1,21 @@
 //! Listings that are of no one instant, and so can miss every entry of a log that is being written.
 
 use futures::future::BoxFuture;
-use roost_fence::record::Tombstone;
+use roost_fence::record::{Share, Tombstone};
 use roost_fence::tuning::{DELETE_DELAY, DELETE_WINDOW, DELETES_PER_WINDOW};
 use roost_types::Runtime;
 
+use super::collection::machine;
 use super::*;
 
-/// Longer than a dropped entry stays, however the delete queue batches it.
+/// Longer than a dropped entry stays, however the delete collector batches it.
 const SLOW: Duration = Duration::from_secs(5);
 
-/// Commits, and has the host's `queue` delete what that drops.
-async fn commit_and_discard(writer: &mut Writer, queue: &DeleteQueue, writes: u64) {
-    let dropped = writer.append(Vec::new(), Epoch(1), state(writes), CLASS).await;
-    queue.discard(dropped.expect("no rival has won"));
-}
-
 /// Commits twice a second, from `writes` on.
-async fn keep_committing(writer: &mut Writer, queue: &DeleteQueue, writes: u64) {
+async fn keep_committing(writer: &mut Writer, collector: &Collector, writes: u64) {
     for writes in writes.. {
         sleep(Duration::from_millis(500)).await;
-        commit_and_discard(writer, queue, writes).await;
+        collector.commit(writer, state(writes)).await;
     }
 }
 
@@ -39,12 +34,12 @@ async fn collected_log(host: &Host) -> (Writer, Record) {
 async fn a_slow_listing_does_not_confirm_a_claim_of_a_collected_position() {
     let [old, paused] = hosts();
     let (mut owner, seen) = collected_log(&old).await;
-    let queue = DeleteQueue::start(old.fence.clone());
+    let collector = Collector::of(&old).await;
     paused.suffer(Fault::SlowListings(SLOW));
     tokio::select! {
         biased;
         claimed = paused.claim(Some(&seen)) => assert!(claimed.is_err(), "there are two writers"),
-        () = keep_committing(&mut owner, &queue, 3) => {}
+        () = keep_committing(&mut owner, &collector, 3) => {}
     }
 }
 
@@ -53,7 +48,7 @@ async fn a_slow_listing_does_not_show_an_old_entry_as_the_tail() {
     let [old, reader] = hosts();
     let mut owner = old.claim(None).await.unwrap();
     commit(&mut owner, 1).await.unwrap();
-    let queue = DeleteQueue::start(old.fence.clone());
+    let collector = Collector::of(&old).await;
     reader.suffer(Fault::SlowListings(SLOW));
     tokio::select! {
         biased;
@@ -61,7 +56,7 @@ async fn a_slow_listing_does_not_show_an_old_entry_as_the_tail() {
             Ok(tail) => assert!(writes(&tail.unwrap().record) >= Some(1)),
             Err(error) => assert!(!error.is_damage(), "{error}"),
         },
-        () = keep_committing(&mut owner, &queue, 2) => {}
+        () = keep_committing(&mut owner, &collector, 2) => {}
     }
 }
 
@@ -95,14 +90,14 @@ async fn a_log_is_taken_over_though_every_listing_is_slower_than_the_delete_dela
 async fn a_busy_logs_entries_go_in_few_batches_and_all_go_in_the_end() {
     let [host] = hosts();
     let mut owner = host.claim(None).await.unwrap();
-    let queue = DeleteQueue::start(host.fence.clone());
+    let collector = Collector::of(&host).await;
     let entries = async || {
         let objects = host.log.objects(Position::default(), CLASS).await.unwrap();
         objects.iter().filter(|object| object.side.is_none()).count()
     };
     let (mut batches, began) = (0, Instant::now());
     for writes in 1.. {
-        commit_and_discard(&mut owner, &queue, writes).await;
+        collector.commit(&mut owner, state(writes)).await;
         let before = entries().await;
         sleep(Duration::from_millis(700)).await;
         batches += usize::from(entries().await < before);
@@ -149,20 +144,123 @@ impl Runtime for SlowClock {
     }
 }
 
-/// Expected to fail, until a log's end is found without a clock. This is bug L1.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "there are two writers")]
-async fn known_bug_a_slow_listing_that_a_wrong_clock_times_gives_two_writers() {
-    let [old] = hosts();
-    let paused = Host::new(Env::new(SlowClock(TokioTimeRuntime::seeded(1))), &old.link.store);
-    let (mut owner, seen) = collected_log(&old).await;
-    let queue = DeleteQueue::start(old.fence.clone());
-    paused.suffer(Fault::SlowListings(SLOW));
-    let (claimed, ()) = tokio::join!(paused.claim(Some(&seen)), async {
-        sleep(Duration::from_millis(500)).await;
-        commit_and_discard(&mut owner, &queue, 3).await;
+/// A host whose clock has its slow listings pass for prompt ones.
+fn misled_by_its_clock(beside: &Host) -> Host {
+    let host = Host::new(Env::new(SlowClock(TokioTimeRuntime::seeded(1))), &beside.link.store);
+    host.suffer(Fault::SlowListings(SLOW));
+    host
+}
+
+/// Makes a late claim after `seen`, while the log's writer does `meanwhile`.
+async fn assert_late_claim_loses(old: &Host, seen: &Record, meanwhile: impl Future) {
+    let paused = misled_by_its_clock(old);
+    let (claimed, _) = tokio::join!(paused.claim(Some(seen)), async {
+        sleep(Duration::from_millis(100)).await;
+        meanwhile.await
     });
-    let Ok(mut rival) = claimed else { return };
-    let commits = [commit(&mut rival, 4).await, commit(&mut owner, 4).await];
-    assert!(commits.contains(&Err(Fenced)), "there are two writers");
+    assert!(claimed.is_err(), "there are two writers");
+}
+
+/// Commits, and then waits as long as a slow listing takes.
+async fn spoil_listings(writer: &mut Writer, collector: &Collector) {
+    for writes in 3..6 {
+        collector.commit(writer, state(writes)).await;
+        sleep(SLOW).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_clock_confirms_no_late_claim_though_a_writer_goes_on_without_its_lease() {
+    let [old] = hosts();
+    let (mut owner, seen) = collected_log(&old).await;
+    let collector = Collector::of(&old).await;
+    collector.lease.resign().await;
+    assert_late_claim_loses(&old, &seen, spoil_listings(&mut owner, &collector)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_clock_confirms_no_late_claim_though_a_deleted_machines_volume_is_written() {
+    let [old] = hosts();
+    let (mut owner, seen) = collected_log(&old).await;
+    let collector = Collector::of(&old).await;
+    collector.tenure.end();
+    assert_late_claim_loses(&old, &seen, spoil_listings(&mut owner, &collector)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_clock_confirms_no_late_claim_though_a_rival_takes_over_and_collects() {
+    let [old, new] = hosts();
+    let (_, seen) = collected_log(&old).await;
+    let rival = async {
+        let writer = new.take_over().await;
+        let last = new.log.entry(Position { generation: 1, index: 1 });
+        assert!(last.position < writer.last().position);
+        new.link.delete(&[last.key()]).await.unwrap();
+    };
+    assert_late_claim_loses(&old, &seen, rival).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn entries_that_waited_for_a_lease_go_after_the_second_claim() {
+    let [host] = hosts();
+    let mut owner = host.claim(None).await.unwrap();
+    let collector = Collector::of(&host).await;
+    collector.lease.resign().await;
+    spoil_listings(&mut owner, &collector).await;
+    let entries = async || {
+        let objects = host.log.objects(Position::default(), CLASS).await.unwrap();
+        objects.iter().filter(|object| object.side.is_none()).count()
+    };
+    // Nor may another host's sweep delete them.
+    let other = Host::new(Env::new(TokioTimeRuntime::seeded(1)), &host.link.store);
+    other.fence.sweep_later(Intent { log: host.log.name().clone(), position: Position::default() });
+    sleep(Duration::from_secs(300)).await;
+    assert_eq!(entries().await, 4);
+    collector.tenure.continue_under(host.lease().await);
+    sleep(SLOW).await;
+    assert_eq!(entries().await, 2, "the birth and the tail");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_claim_is_swept_from_a_log_that_lives_on() {
+    let [old, paused] = hosts();
+    let (_owner, seen) = collected_log(&old).await;
+    assert!(paused.claim(Some(&seen)).await.is_err());
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(old.log.read(seen.next(), CLASS).await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_clock_does_not_show_a_fork_a_closed_share_as_open() {
+    let [host] = hosts();
+    let collector = Collector::of(&host).await;
+    let mut owner = host.log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();
+    let (share, birth) = (owner.last().next(), owner.last().birth().unwrap());
+    let with_share = |open| {
+        let State::Machine(mut machine) = machine(0, 0) else { unreachable!() };
+        machine.shares.push(Share { id: share, open, packs: vec![(share, None)], inherits: false });
+        State::Machine(machine)
+    };
+    collector.commit(&mut owner, with_share(true)).await;
+    collector.commit(&mut owner, with_share(false)).await;
+    let parent = host.log.name().clone();
+    host.fence.mark_closed(&parent, owner.last()).await.unwrap();
+    host.collect(owner.last()).await;
+    let origin = Origin { parent, parent_birth: birth.position, share };
+    let (fork, child) = (misled_by_its_clock(&host), name());
+    let (is_open, ()) = tokio::join!(fork.fence.pin(&origin, &child, birth, CLASS), async {
+        sleep(Duration::from_millis(100)).await;
+        collector.commit(&mut owner, with_share(false)).await;
+    });
+    assert_eq!(is_open, Ok(false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_claim_is_a_fence_entry() {
+    let [host] = hosts();
+    let mut owner = host.log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();
+    let State::Machine(mut claimed) = machine(0, 0) else { unreachable!() };
+    claimed.owner = Some(host.lease().await.incarnation().clone());
+    owner.append(Vec::new(), Epoch(2), State::Machine(claimed), CLASS).await.unwrap();
+    assert!(host.tail().await.is_fence);
 }

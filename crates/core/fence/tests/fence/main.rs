@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use proptest::prelude::*;
 use roost_fence::fork::pin_key;
-use roost_fence::gc::{DeleteQueue, garbage};
+use roost_fence::gc::{DeleteQueue, Tenure, garbage};
 use roost_fence::index::{BirthOutcome, Intent};
 use roost_fence::lease::{Lease, ListedVersion};
 use roost_fence::log::{Fenced, Log, Writer};
@@ -136,6 +136,26 @@ fn state(writes: u64) -> State {
 
 async fn commit(writer: &mut Writer, writes: u64) -> Result<(), Fenced> {
     writer.append(Vec::new(), Epoch(1), state(writes), CLASS).await.map(drop)
+}
+
+/// A host's delete queue, and its tenure of the log.
+struct Collector {
+    queue: DeleteQueue,
+    lease: Lease,
+    tenure: Tenure,
+}
+
+impl Collector {
+    async fn of(host: &Host) -> Self {
+        let (queue, lease) = (DeleteQueue::start(host.fence.clone()), host.lease().await);
+        Self { queue, tenure: Tenure::new(lease.clone()), lease }
+    }
+
+    /// Commits, and has the queue delete what that drops.
+    async fn commit(&self, writer: &mut Writer, state: State) {
+        let dropped = writer.append(Vec::new(), Epoch(1), state, CLASS).await;
+        self.queue.discard_dropped(dropped.expect("no rival has won"), writer.last(), &self.tenure);
+    }
 }
 
 impl Host {

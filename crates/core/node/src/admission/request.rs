@@ -40,7 +40,7 @@ impl Credential {
 impl Access {
     /// Whether its token is good for the machine that has this `life`.
     pub(crate) fn has_token_for(self, life: Life) -> bool {
-        [Credential::Operator, Credential::For(life)].contains(&self.credential)
+        self.credential != Credential::None && life.check(self.credential.life()).is_ok()
     }
 
     /// Whether the request may reach the machine that has these `settings`, and this `life`.

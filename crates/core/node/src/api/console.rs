@@ -21,7 +21,7 @@ impl Node {
             && let Ok(Answer::Console(bytes)) = call_on(
                 &local,
                 &owner.incarnation,
-                Call::Console { name: name.clone(), life },
+                Call::Console { name: name.clone(), life: life.unmarked() },
                 deadline,
             )
             .await

@@ -5,7 +5,8 @@
 //!
 //! A host that is cut off from its peers finds revocations when it scans the index. One that has
 //! lost its lease neither scans nor hears gossip. So it soon refuses every token, and when it has a
-//! lease again it asks the bucket about each until its replica has had time to catch up.
+//! lease again it asks the bucket about each, but never twice, until its replica has had time to
+//! catch up. A host that kept its lease and heard the fleet throughout has nothing to catch up with.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::record::{Machine, Record, State, Token};
+use roost_gossip::Status;
 use roost_store::Class;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Code, Instant, Kind, Life, LogName, Name, Result, Row, Value};
@@ -22,7 +24,7 @@ use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
 use crate::replica::not_found;
 use crate::tuning::api::{
-    LEASE_NOTED_EVERY, MAX_REVOKED_TOKENS, TOKEN_LOOKUPS_AT_ONCE, TOKEN_TRUST,
+    IN_TOUCH_FOR, LEASE_NOTED_EVERY, MAX_REMEMBERED_TOKENS, TOKEN_LOOKUPS_AT_ONCE, TOKEN_TRUST,
 };
 
 /// A token, as the API lists it.
@@ -43,8 +45,8 @@ pub(crate) struct TokenLookups {
     revoked: Mutex<BTreeSet<Name>>,
     /// When the replica's word for a token is good enough.
     trusted: Mutex<std::ops::Range<Instant>>,
-    /// Outside that time, the tokens that the bucket has shown to be valid, and until when that
-    /// counts.
+    /// The tokens that the bucket has shown to be valid, and until when that counts outside that
+    /// time. None of them is read again.
     confirmed: Mutex<BTreeMap<Name, Instant>>,
 }
 
@@ -58,9 +60,9 @@ impl Node {
             let tail =
                 log.tail_near(local.replica.known_position(log.name()), Class::Waiting).await?;
             let last = tail.as_ref().map(|tail| &tail.record);
-            Ok(last
-                .and_then(Record::machine)
-                .map_or_else(|| Record::next_life(last), Machine::life))
+            let life = last.and_then(Record::machine).map(Machine::life);
+            let life = life.unwrap_or_else(|| Record::next_life(last));
+            Ok(life.in_format(local.env.formats().current()))
         };
         let lives =
             stream::iter(names.to_vec()).map(life).buffered(TOKEN_LOOKUPS_AT_ONCE).try_collect();
@@ -132,19 +134,29 @@ impl Node {
 
     /// Keeps track of when the replica may have missed a revocation, for as long as the host runs.
     pub(crate) async fn watch_trust_in_tokens(self) {
-        let TokenLookups { trusted, confirmed, .. } = &self.state.token_lookups;
+        let trusted = &self.state.token_lookups.trusted;
+        // The incarnation that has had a live lease or heard the fleet all along, and until when.
+        let mut in_touch = None;
         loop {
-            let now = self.env().now();
-            if self.local().lease.is_live() {
+            let (now, local) = (self.env().now(), self.local());
+            let was_in_touch = in_touch.is_some_and(|(id, until)| id == local.id() && now < until);
+            let is_live = local.lease.is_live();
+            if is_live {
                 let mut trusted = trusted.lock();
-                if trusted.end != Instant::default() && now >= trusted.end {
+                if trusted.end != Instant::default() && now >= trusted.end && !was_in_touch {
                     trusted.start = now + TOKEN_TRUST;
                 }
                 trusted.end = now + TOKEN_TRUST;
             }
-            confirmed.lock().retain(|_, until| now < *until);
+            in_touch = (is_live || was_in_touch && self.hears_a_majority())
+                .then_some((local.id(), now + IN_TOUCH_FOR));
             self.env().sleep_coarsely(LEASE_NOTED_EVERY).await;
         }
+    }
+
+    fn hears_a_majority(&self) -> bool {
+        let statuses = self.host.gossip.statuses();
+        2 * statuses.iter().filter(|(_, status)| *status == Status::Alive).count() > statuses.len()
     }
 
     fn known_to_be_valid(&self, log: &LogName) -> Option<bool> {
@@ -162,6 +174,16 @@ impl Node {
 
     async fn look_up_token(&self, log: &LogName, deadline: Instant) -> Result<bool> {
         let TokenLookups { locks, revoked, confirmed, .. } = &self.state.token_lookups;
+        // It was read before, so only the replica can say more.
+        while confirmed.lock().contains_key(&log.name) && self.host.gossip.get(log).is_some() {
+            if let Some(is_valid) = self.known_to_be_valid(log) {
+                return Ok(is_valid);
+            }
+            if self.env().now() + SHORT_PAUSE >= deadline || !self.local().lease.is_live() {
+                return Err(Code::Unavailable.because("this host has not caught up with the fleet"));
+            }
+            self.env().sleep(SHORT_PAUSE).await;
+        }
         let index =
             log.name.as_str().bytes().map(usize::from).sum::<usize>() % TOKEN_LOOKUPS_AT_ONCE;
         let guard = self.env().timeout_at(deadline, locks[index].lock()).await;
@@ -174,13 +196,17 @@ impl Node {
         let until = self.env().now() + TOKEN_TRUST;
         match self.local().replica.read(log, deadline).await {
             Ok(_) => {
-                confirmed.lock().insert(log.name.clone(), until);
+                let mut confirmed = confirmed.lock();
+                if confirmed.len() >= MAX_REMEMBERED_TOKENS {
+                    confirmed.clear();
+                }
+                confirmed.insert(log.name.clone(), until);
                 Ok(true)
             }
             // Nobody is given a token before its birth has landed, so this is final.
             Err(error) if error.code == Code::NotFound => {
                 let mut revoked = revoked.lock();
-                if revoked.len() >= MAX_REVOKED_TOKENS {
+                if revoked.len() >= MAX_REMEMBERED_TOKENS {
                     revoked.clear();
                 }
                 revoked.insert(log.name.clone());

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use roost_fence::FenceError;
-use roost_fence::record::Machine;
+use roost_fence::record::{Machine, Record};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{LogName, Name};
 
@@ -55,7 +55,18 @@ async fn tidy(
         let is_closed = !share.open
             || !local.fence.is_pinned(&log, share.id).await?
                 && commit(ForkCleanup::CloseShare(share.id)).await;
-        if is_closed && !local.fence.is_pinned(&log, share.id).await? {
+        let shows_it_closed = |record: &Arc<Record>| {
+            record
+                .machine()
+                .is_some_and(|it| it.shares.iter().any(|it| it.id == share.id && !it.open))
+        };
+        let Some(record) =
+            local.machines.record(name).filter(|it| is_closed && shows_it_closed(it))
+        else {
+            continue;
+        };
+        local.fence.mark_closed(&log, &record).await?;
+        if !local.fence.is_pinned(&log, share.id).await? {
             commit(ForkCleanup::DropShare(share.id)).await;
         }
     }

@@ -51,7 +51,7 @@ impl ActorContext {
                 let why = format!("{} was created, and has been deleted since", log.name());
                 return Err(RouteError::Failed(Code::Interrupted.because(why)));
             }
-            Record::next_life(last).check(create.life)?;
+            Record::next_life(last).check_unborn(create.life)?;
             volume_refusal.lock().take().map_or(has_slot.clone(), Err)?;
             match self.write_birth(log, last, create, envelope).await {
                 // The volume may have gone to an earlier copy of this very request.

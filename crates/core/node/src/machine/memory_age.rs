@@ -3,16 +3,18 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
-use crate::tuning::machine::FLUSH_MEMORY_AFTER;
+use crate::tuning::machine::flush_memory_after;
 
 /// A guest's time is made of runs. Each begins with a wake or a resume, and ends with a capture.
-#[derive(Default)]
 pub struct MemoryAge {
+    /// How old saved memory may get before it is saved again.
+    pub flush_after: Duration,
     runs: Mutex<Runs>,
     has_begun: Notify,
 }
@@ -23,6 +25,8 @@ struct Runs {
     saved: usize,
     /// When each of the others began.
     unsaved: VecDeque<Instant>,
+    /// How many runs each capture holds that may yet be committed, oldest first.
+    captures: Vec<usize>,
     is_running: bool,
 }
 
@@ -33,6 +37,11 @@ pub struct CapturedRuns {
 }
 
 impl MemoryAge {
+    pub fn new(ride_out: Duration) -> Arc<Self> {
+        let flush_after = flush_memory_after(ride_out);
+        Arc::new(Self { flush_after, runs: Mutex::default(), has_begun: Notify::new() })
+    }
+
     /// Notes that the guest runs, if it did not already.
     pub fn begin_run(&self, now: Instant) {
         let mut runs = self.runs.lock();
@@ -45,12 +54,29 @@ impl MemoryAge {
     pub fn capture(self: &Arc<Self>) -> CapturedRuns {
         let mut runs = self.runs.lock();
         runs.is_running = false;
-        CapturedRuns { age: self.clone(), count: runs.saved + runs.unsaved.len() }
+        let count = runs.saved + runs.unsaved.len();
+        runs.captures.push(count);
+        CapturedRuns { age: self.clone(), count }
+    }
+
+    /// When the guest first ran on from the oldest capture that is on its way to the bucket.
+    pub fn uncaptured_since(&self) -> Option<Instant> {
+        let runs = self.runs.lock();
+        runs.unsaved.get(runs.captures.first()?.saturating_sub(runs.saved)).copied()
     }
 
     /// When the guest first ran on from the last capture that is in the bucket.
     pub fn unsaved_since(&self) -> Option<Instant> {
         self.runs.lock().unsaved.front().copied()
+    }
+}
+
+impl Drop for CapturedRuns {
+    fn drop(&mut self) {
+        let captures = &mut self.age.runs.lock().captures;
+        if let Some(index) = captures.iter().position(|&count| count == self.count) {
+            captures.remove(index);
+        }
     }
 }
 
@@ -73,7 +99,7 @@ impl CapturedRuns {
                 runs.unsaved.front().copied().filter(|_| runs.is_running)
             };
             match since {
-                Some(since) => return env.sleep_until(since + FLUSH_MEMORY_AFTER).await,
+                Some(since) => return env.sleep_until(since + self.age.flush_after).await,
                 None => has_begun.await,
             }
         }

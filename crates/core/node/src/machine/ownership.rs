@@ -11,12 +11,12 @@ use roost_driver::Gate;
 use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Env, Epoch, Life, Profile, Settings};
+use roost_types::{Env, Epoch, Instant, Life, Profile, Settings};
 
 use super::disks::RootDisk;
 use super::memory_age::MemoryAge;
 use super::status::LastCommit;
-use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, OVERDUE_AFTER};
+use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, MAX_MEMORY_AGE, OVERDUE_AFTER};
 
 /// The lease under which a machine was claimed, and the epoch that it has under that lease.
 #[derive(Clone)]
@@ -64,17 +64,21 @@ impl Ownership {
             && !self.is_memory_overdue(&claim.lease)
     }
 
-    /// Whether a crash could resume memory that is older than was promised. An outage that began
-    /// before that memory was due to expire is ridden out all the same.
+    /// Whether a crash could resume memory that is older than was promised: the record's, or that of
+    /// a capture which may land at any moment. An outage that began before that memory was due to
+    /// expire is ridden out for as long as the promise allows.
     fn is_memory_overdue(&self, lease: &Lease) -> bool {
-        let is_old = self.memory_age.unsaved_since().is_some_and(|since| {
-            self.env.now() >= since + OVERDUE_AFTER
-                && lease.renewed_at() >= since + EXPIRE_MEMORY_AFTER
-        });
+        let is_old = |since: Instant| {
+            let is_outage = lease.renewed_at() < since + EXPIRE_MEMORY_AFTER;
+            self.env.now() >= since + if is_outage { MAX_MEMORY_AGE } else { OVERDUE_AFTER }
+        };
         let is_resumable = |record: &Arc<Record>| {
             record.machine().is_some_and(|machine| machine.saved.resume.is_some())
         };
-        is_old && self.record.lock().as_ref().is_some_and(is_resumable)
+        // A capture is forgotten only once the record has it, so that is looked at last.
+        self.memory_age.uncaptured_since().is_some_and(is_old)
+            || self.memory_age.unsaved_since().is_some_and(is_old)
+                && self.record.lock().as_ref().is_some_and(is_resumable)
     }
 
     /// Waits until such bytes may leave, through a lapse of the lease or a late flush. Returns

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::Mutex;
 use roost_driver::Console;
 use roost_fence::record::{Machine, Record};
-use roost_types::{Epoch, Instant, LogName, Name};
+use roost_types::{Epoch, IncarnationId, Instant, LogName, Name};
 use tokio::sync::Notify;
 
 use super::gate::RequestGate;
@@ -47,6 +47,8 @@ pub(super) struct MachineStatus {
     pub is_stopping: AtomicBool,
     /// Until when the machine counts as [`Transition::Interrupted`].
     pub interrupted_until: Mutex<Option<Instant>>,
+    /// The incarnation that its latest second claim names. That may be in doubt, and have ended.
+    pub claimant: Mutex<Option<IncarnationId>>,
     pub console: Console,
 }
 
@@ -68,6 +70,7 @@ impl MachineStatus {
             suspended_in: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             interrupted_until: Mutex::default(),
+            claimant: Mutex::default(),
             console: Console::default(),
         }
     }

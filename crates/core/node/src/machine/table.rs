@@ -183,14 +183,15 @@ impl Machines {
         // row names another owner, so while the row names this one, only the fence can tell.
         let is_anothers = |row: Row| {
             let named = row.machine().and_then(|machine| machine.owner);
-            let is_ours = named == owner || named == Some(self.lease().incarnation().id);
+            let claimant = || self.status(name).and_then(|status| *status.claimant.lock());
+            let is_ours = named == owner || named.is_some() && named == claimant();
             row.stamp > record.position && !is_ours
         };
         owner.is_some_and(|owner| self.has_given_up(owner))
             || self.gossip().get(&LogName::machine(name)).is_some_and(is_anothers)
     }
 
-    fn record(&self, name: &Name) -> Option<Arc<Record>> {
+    pub fn record(&self, name: &Name) -> Option<Arc<Record>> {
         self.status(name)?.record.lock().clone()
     }
 
@@ -382,7 +383,7 @@ impl Machines {
         let status = self.status(name)?;
         let record = status.record.lock();
         let record = record.as_ref().filter(|record| self.is_claimed(record))?;
-        (record.machine()?.life() == life).then(|| status.console.read())
+        (record.machine()?.life().unmarked() == life).then(|| status.console.read())
     }
 
     /// Each machine that this host owns or has yet to claim again: its name, its last commit, and

@@ -21,6 +21,7 @@ use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
 use crate::tuning::reconcile::{
     BIRTH_TIMEOUT, FLEET_TOKEN_COLLECTIONS_PER_S, LOOKUPS_AT_ONCE, PINNED_RECHECK_INTERVAL,
+    SCAVENGE_INTERVAL, SCAVENGE_REST,
 };
 
 /// Why an intent record could not be removed.
@@ -82,6 +83,35 @@ impl Collector {
             self.deferred.lock().insert(intent.clone(), (Obstacle::Pinned, local.env.now()));
         }
         Ok(())
+    }
+}
+
+/// Looks now and then for writes that have landed in deleted lives.
+pub(super) struct Scavenger {
+    /// When the next pass is due. None while one is under way.
+    due: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Scavenger {
+    pub fn new(now: Instant) -> Self {
+        Self { due: Arc::new(Mutex::new(Some(now + SCAVENGE_INTERVAL))) }
+    }
+
+    /// Begins a pass if one is due, and this host ranks first for that.
+    pub fn begin_if_due(&self, local: &Arc<LocalIncarnation>) {
+        let (began, due) = (local.env.now(), self.due.clone());
+        if !local.gossip().is_first("scavenge/") || due.lock().take_if(|it| *it <= began).is_none()
+        {
+            return;
+        }
+        let (env, fence) = (local.env.clone(), local.fence.clone());
+        local.env.spawn(async move {
+            if let Err(error) = fence.scavenge().await {
+                tracing::debug!(%error, "cannot list the logs");
+            }
+            let now = env.now();
+            *due.lock() = Some(now + SCAVENGE_INTERVAL.max((now - began) * SCAVENGE_REST));
+        });
     }
 }
 

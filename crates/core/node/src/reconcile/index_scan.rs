@@ -31,12 +31,14 @@ pub(super) async fn run(local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler
         snapshots: SavedSnapshots::default(),
         next_walk: started,
     };
+    let scavenger = garbage::Scavenger::new(started);
     let mut interval = SCAN_RETRY_INTERVAL;
     loop {
         local.env.sleep_coarsely(local.env.jitter(interval)).await;
         interval = SCAN_RETRY_INTERVAL;
         if local.gossip().is_caught_up() && local.lease.is_live() {
             let_hosts_meet(&local, started).await;
+            scavenger.begin_if_due(&local);
             match scanner.scan().await {
                 Ok(()) => interval = SCAN_INTERVAL,
                 Err(error) => tracing::debug!(%error, "cannot scan the index"),

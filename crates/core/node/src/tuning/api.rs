@@ -20,14 +20,17 @@ pub const MAX_KNOWN_IMAGES: usize = 256;
 
 /// How many tokens, or names for one new token, may be looked up at once.
 pub const TOKEN_LOOKUPS_AT_ONCE: usize = 32;
-/// How many revoked tokens a host remembers, so that showing one again costs no lookup.
-pub const MAX_REVOKED_TOKENS: usize = 1 << 16;
+/// How many revoked tokens a host remembers, and how many valid ones that it has looked up, so that
+/// showing one again costs no lookup.
+pub const MAX_REMEMBERED_TOKENS: usize = 1 << 16;
 /// A host believes its replica about tokens until its lease has not been live for this long, and
 /// again once it has been for this long, which is time for the replica to catch up. In between it
 /// refuses tokens while it has no live lease, and believes each look in the bucket for this long.
 pub const TOKEN_TRUST: Duration = Duration::from_secs(20);
 /// How often a host notes that its lease is live, for that purpose.
 pub const LEASE_NOTED_EVERY: Duration = Duration::from_secs(1);
+/// A host that has not got round to that for this long was stopped, and may have missed gossip.
+pub const IN_TOUCH_FOR: Duration = Duration::from_secs(5);
 
 // Placing a new machine.
 

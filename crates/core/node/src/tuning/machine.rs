@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_fence::tuning::renewal_interval;
 use roost_types::PAGES_PER_MIB;
 use roost_types::tuning::{
     PROMISED_DISK_AGE, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter,
@@ -100,6 +101,17 @@ const _: () = assert!(is_shorter(FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL), 
 
 /// How old saved memory may get before a flush begins, even if the root disk has not changed.
 pub const FLUSH_MEMORY_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
+/// How old it may get before its machine stops answering, even in an outage that is ridden out.
+pub const MAX_MEMORY_AGE: Duration = fraction(PROMISED_DISK_AGE, 29, 30);
+
+/// [`FLUSH_MEMORY_AFTER`], or sooner if the memory would otherwise get too old in an outage that a
+/// host with this `ride_out` has to answer through. A flush needs a tick, and a second to land.
+pub fn flush_memory_after(ride_out: Duration) -> Duration {
+    let outage = ride_out.saturating_sub(renewal_interval(ride_out));
+    let needed = outage + MAX_TICK_INTERVAL + Duration::from_secs(1);
+    MAX_MEMORY_AGE.saturating_sub(needed).min(FLUSH_MEMORY_AFTER)
+}
+
 /// Once memory that a crash would resume is this old, it is captured without staging or rate limit.
 pub const CAPTURE_AT_ONCE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 2, 3);
 /// Once it is this old it expires, and a crash would boot the machine. The rest of the promised age
@@ -132,6 +144,7 @@ const _: () =
 const _: () = assert!(is_shorter(FLUSH_MEMORY_AFTER, CAPTURE_AT_ONCE_AFTER));
 const _: () = assert!(is_shorter(CAPTURE_AT_ONCE_AFTER, EXPIRE_MEMORY_AFTER));
 const _: () = assert!(is_shorter(EXPIRE_MEMORY_AFTER, OVERDUE_AFTER));
+const _: () = assert!(is_shorter(OVERDUE_AFTER, MAX_MEMORY_AGE));
 const _: () = assert!(FLUSH_ALONE_AT_PAGES < MAX_UNSAVED_PAGES);
 
 // A machine's record, which is written whole at every sleep.
@@ -151,3 +164,6 @@ pub const BIRTH_TAKES: Duration = Duration::from_millis(600);
 pub const OFFERS_BEFORE_BOOT: usize = 8;
 /// The pause after an offer that has failed.
 pub const OFFER_INTERVAL: Duration = Duration::from_millis(500);
+/// A wake boots the machine if it comes this soon after the last of those has failed. A later one
+/// offers the machine afresh, since the other hosts may have recovered.
+pub const FAILED_OFFER_COUNTS_FOR: Duration = Duration::from_secs(30);

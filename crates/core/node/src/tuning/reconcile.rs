@@ -46,6 +46,10 @@ pub const BIRTH_TIMEOUT: Duration = fraction(PROMISED_WAIT, 3, 2);
 const _: () = assert!(is_shorter(REQUEST_DEADLINE, BIRTH_TIMEOUT));
 /// How often a tombstone that forks pin is looked at. Normally the last of the forks clears it.
 pub const PINNED_RECHECK_INTERVAL: Duration = fraction(SCAN_INTERVAL, 6, 1);
+/// The pause between two passes over all the logs, which one host makes for the fleet.
+pub const SCAVENGE_INTERVAL: Duration = Duration::from_secs(120);
+/// That pause is at least this many times as long as the last pass took.
+pub const SCAVENGE_REST: u32 = 4;
 /// How far a chain of deleted parents is followed at once.
 pub const MAX_ANCESTORS: usize = 1000;
 /// How many expired tokens the fleet deletes in a second. Each is about a dozen bucket calls.

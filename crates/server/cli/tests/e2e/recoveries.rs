@@ -108,6 +108,24 @@ async fn a_deleted_machines_token_does_not_open_one_that_is_imported_after_its_l
 }
 
 #[tokio::test]
+async fn a_machines_token_does_not_open_the_next_of_its_name_though_the_bucket_has_forgotten_it() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    let dead = client.create_token(&["vole"], 3600).await.unwrap().token;
+    retried(async || client.with_token(&dead).count("vole").await).await;
+    stop(&lab).await;
+    let keys = lab.objects("").await.into_iter().map(|(key, _)| key);
+    lab.store.delete(&Vec::from_iter(keys.filter(|key| key.contains("vole")))).await.unwrap();
+
+    let client = start(&lab).await;
+    client.make("vole").await;
+    retried(async || client.wake("vole").await).await;
+    assert_eq!(refusal(client.with_token(&dead).count("vole").await), 403);
+    assert_eq!(refusal(client.with_token(&dead).delete("vole").await), 403);
+}
+
+#[tokio::test]
 async fn an_export_fails_for_a_lost_log_and_finds_a_machine_that_the_index_has_lost() {
     let lab = Lab::start(1).await;
     for name in ["lost", "unlisted"] {

@@ -21,7 +21,7 @@ impl Tokens {
     /// The token that the holder of `token` is given for working in `machine`. It never grants more
     /// than `token` does. None if the machine's life is not known.
     pub fn for_sandbox(&self, machine: &MachineInfo, token: &[u8]) -> Option<String> {
-        let life = machine.life?;
+        let life = machine.life?.unmarked();
         if !self.is_operators(token) {
             return Some(String::from_utf8_lossy(token).into_owned());
         }

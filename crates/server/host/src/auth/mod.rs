@@ -23,7 +23,7 @@ use roost_types::{Code, Env, Epoch, Error, Instant, Life, Name, Result};
 use serde::{Deserialize, Serialize};
 
 const PREFIX: &str = "e2b_";
-/// About 180 machines with the longest names, and 450 with generated ones.
+/// About 165 machines with the longest names, and 360 with generated ones.
 const MAX_TOKEN_BYTES: usize = 24 << 10;
 const ID_BYTES: usize = 16;
 const HALF_TAG_BYTES: usize = blake3::OUT_LEN / 2;

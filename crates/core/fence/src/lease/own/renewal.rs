@@ -204,6 +204,7 @@ impl<'a> Renewal<'a> {
         let has_lapsed = lease.live_until() <= now && now - self.began > SLOW_CALL;
         lease.0.is_bucket_away.store(false, SeqCst);
         lease.0.renewed_at_nanos.store(now.as_nanos(), SeqCst);
+        lease.0.stood_at_nanos.store(self.began.as_nanos(), SeqCst);
         lease.update(|state| {
             if version.record.state == LeaseState::Held {
                 state.holder.on_landed(version.record.number);

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use roost_chunks::{PageRun, Space};
 use roost_driver::{Disk, DiskError};
+use roost_fence::gc::Tenure;
 use roost_fence::log::Writer;
 use roost_fence::record::State;
 use roost_store::Class;
@@ -22,6 +23,7 @@ use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR};
 pub struct Volume {
     env: Env,
     pub(super) space: Space,
+    tenure: Tenure,
     progress: Mutex<Progress>,
     wanted: Notify,
     committed: Notify,
@@ -52,12 +54,13 @@ impl Progress {
 
 impl Volume {
     /// Opens the volume that `writer` has claimed. It commits until the task is dropped.
-    pub fn open(machines: &Arc<Machines>, writer: Writer) -> (Arc<Self>, Task) {
+    pub fn open(machines: &Arc<Machines>, writer: Writer, tenure: Tenure) -> (Arc<Self>, Task) {
         let record = writer.last().volume().expect("a volume's writer holds a volume");
         let pages = u64::from(record.size_mib) * PAGES_PER_MIB;
         let volume = Arc::new(Self {
             env: machines.env.clone(),
             space: Space::open(&machines.host.parts.chunks, record.data.clone(), pages),
+            tenure,
             progress: Mutex::new(Progress {
                 written: record.writes,
                 wanted: 0,
@@ -179,7 +182,7 @@ impl Volume {
         }
         let dropped = writer.append(pack, epoch, State::Volume(Box::new(record)), class).await?;
         staged.into_iter().for_each(roost_chunks::Staged::committed);
-        machines.host.delete_queue.discard(dropped);
+        machines.host.delete_queue.discard_dropped(dropped, writer.last(), &self.tenure);
         metrics::counter!("roost_commits_total", "of" => "volume").increment(1);
         let mut progress = self.progress.lock();
         (progress.durable, progress.durable_epoch) = (writes, epoch);

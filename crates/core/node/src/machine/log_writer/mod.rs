@@ -11,6 +11,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use roost_fence::gc::Tenure;
+use roost_fence::lease::Lease;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, State};
 use roost_store::Class;
@@ -51,6 +53,7 @@ pub enum WriterFailure {
 
 /// The actor's end of the log writer.
 pub struct LogWriter {
+    pub tenure: Tenure,
     jobs: mpsc::UnboundedSender<Box<Job>>,
     queue: CommitQueue,
     /// The ids of the checkpoints that jobs not yet done will drop. Each job keeps its own alive.
@@ -63,7 +66,13 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn start(machines: &Arc<Machines>, status: Arc<MachineStatus>, writer: Writer) -> Self {
+    pub fn start(
+        machines: &Arc<Machines>,
+        status: Arc<MachineStatus>,
+        writer: Writer,
+        lease: Lease,
+    ) -> Self {
+        let tenure = Tenure::new(lease);
         let (jobs, queue) = mpsc::unbounded_channel();
         let (failures, failure) = mpsc::channel(1);
         let name = writer.log().name().name.clone();
@@ -74,11 +83,13 @@ impl LogWriter {
             name,
             status,
             failures,
+            tenure: tenure.clone(),
             deleting: deleting.clone(),
         };
         context.publish(writer.last(), true);
         let task = machines.env.spawn_aside(context.work(writer, queue));
         Self {
+            tenure,
             jobs,
             queue: commits,
             drops: Mutex::default(),
@@ -153,12 +164,19 @@ impl LogWriter {
     }
 }
 
+impl Drop for LogWriter {
+    fn drop(&mut self) {
+        self.tenure.end();
+    }
+}
+
 /// The task that takes jobs from the queue and writes them.
 struct WriterTask {
     machines: Arc<Machines>,
     name: Name,
     status: Arc<MachineStatus>,
     failures: mpsc::Sender<WriterFailure>,
+    tenure: Tenure,
     /// Cancelled once a tombstone is waiting to be written.
     deleting: CancellationToken,
 }
@@ -256,7 +274,7 @@ impl WriterTask {
             let epoch = if is_new_epoch { writer.last().epoch.next() } else { writer.last().epoch };
             let dropped = writer.append(pack, epoch, State::Machine(machine.into()), class).await?;
             staged.into_iter().for_each(roost_chunks::Staged::committed);
-            self.machines.host.delete_queue.discard(dropped);
+            self.machines.host.delete_queue.discard_dropped(dropped, writer.last(), &self.tenure);
             self.publish(writer.last(), is_new_epoch);
             if matches!(edit, Edit::Service(_)) {
                 self.status.updated.notify_one();
@@ -286,6 +304,7 @@ impl WriterTask {
         // Other hosts act on the entry as soon as it lands, however late this host hears of that.
         // So this host stops showing the machine as its own first.
         *self.status.record.lock() = None;
+        self.tenure.end();
         let record =
             writer.resign(state, Class::Waiting).await.map_err(|_| RouteError::Unanswered)?;
         let report = self.status.report(&self.name, &record, Detail::None);

@@ -5,12 +5,13 @@ use std::time::Duration;
 use roost_types::Instant;
 
 use crate::tuning::machine::{
-    CAPTURE_AT_ONCE_AFTER, EXPIRE_MEMORY_AFTER, FLUSH_BURST, FLUSH_MEMORY_AFTER,
-    FLUSHED_PAGES_PER_S, LARGE_COMMIT_PAGES, MAX_TICK_INTERVAL, OUTRUN_REST, OVERDUE_AFTER,
-    VOLUME_QUIET_FOR,
+    CAPTURE_AT_ONCE_AFTER, EXPIRE_MEMORY_AFTER, FLUSH_BURST, FLUSHED_PAGES_PER_S,
+    LARGE_COMMIT_PAGES, MAX_TICK_INTERVAL, OUTRUN_REST, OVERDUE_AFTER, VOLUME_QUIET_FOR,
 };
 
 pub(super) struct FlushSchedule {
+    /// How old saved memory may get before a flush begins.
+    interval: Duration,
     /// When the memory was last captured, or else when the guest began to run.
     saved_at: Instant,
     /// When the rate limit will have its whole burst again.
@@ -32,8 +33,9 @@ pub(super) struct FlushSchedule {
 }
 
 impl FlushSchedule {
-    pub fn new(now: Instant, volume_writes: u64) -> Self {
+    pub fn new(now: Instant, volume_writes: u64, interval: Duration) -> Self {
         Self {
+            interval,
             saved_at: now,
             refilled_at: now,
             staged_pages: 0,
@@ -48,7 +50,7 @@ impl FlushSchedule {
 
     /// Whether the memory should be flushed even if the root disk need not be.
     pub fn is_due(&self, now: Instant) -> bool {
-        now >= self.saved_at + FLUSH_MEMORY_AFTER || self.staged_pages > 0
+        now >= self.saved_at + self.interval || self.staged_pages > 0
     }
 
     /// Whether the saved memory is too old to wait for staging.
@@ -138,12 +140,12 @@ impl FlushSchedule {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tuning::machine::MEMORY_STEP_PAGES;
+    use crate::tuning::machine::{FLUSH_MEMORY_AFTER, MEMORY_STEP_PAGES};
 
     /// How many pages are staged in ten minutes for a guest that is never caught up with.
     fn staged_in_vain(memory_pages: u64) -> u64 {
         let began = Instant::default();
-        let (mut schedule, mut staged) = (FlushSchedule::new(began, 0), 0);
+        let (mut schedule, mut staged) = (FlushSchedule::new(began, 0, FLUSH_MEMORY_AFTER), 0);
         for now in (0..6000).map(|tenth| began + Duration::from_millis(100 * tenth)) {
             if schedule.is_due(now) && !schedule.is_resting(now) && schedule.may_step(now) {
                 schedule.note_staged(now, MEMORY_STEP_PAGES, memory_pages);
@@ -157,7 +159,7 @@ mod tests {
     fn a_slow_upload_leaves_room_for_fewer_pages_before_the_saved_memory_is_overdue() {
         let at = |seconds| Instant::default() + Duration::from_secs(seconds);
         let room_after_a_step_of = |seconds: u64| {
-            let mut schedule = FlushSchedule::new(at(0), 0);
+            let mut schedule = FlushSchedule::new(at(0), 0, FLUSH_MEMORY_AFTER);
             schedule.note_staged(at(40 - seconds), MEMORY_STEP_PAGES, u64::MAX);
             schedule.note_uploaded(at(40));
             schedule.pages_in_time(at(40)) / MEMORY_STEP_PAGES

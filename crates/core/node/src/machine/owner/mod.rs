@@ -39,6 +39,7 @@ use super::context::ActorContext;
 use super::disks::Spaces;
 use super::gate::RequestGate;
 use super::log_writer::{Edit, LogWriter, WriterFailure};
+use super::memory_age::MemoryAge;
 use super::message::Message;
 use super::ownership::{Claim, Ownership};
 use crate::admission::{PausedGuest, WakeHistory};
@@ -110,7 +111,12 @@ impl<'a> Owner<'a> {
             }),
             timer: Timer::new(&context.machines, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
-            log_writer: LogWriter::start(&context.machines, context.status.clone(), writer),
+            log_writer: LogWriter::start(
+                &context.machines,
+                context.status.clone(),
+                writer,
+                context.lease.clone(),
+            ),
             has_unstarted_writes: false,
             synced_calls: VecDeque::new(),
             offer: None,
@@ -326,7 +332,7 @@ fn ownership(context: &ActorContext, record: &Record) -> Arc<Ownership> {
         life: machine_of(record).life(),
         record: context.status.record.clone(),
         profile: machine_of(record).profile.clone(),
-        memory_age: Arc::default(),
+        memory_age: MemoryAge::new(context.machines.host.config.ride_out),
         is_over: AtomicBool::new(false),
     })
 }

@@ -3,42 +3,42 @@
 //! A host takes such a machine only while it knows of no better one, as when it is among the first
 //! of a fleet to start. By the time that the machine is asked for, there may be one.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 
 use roost_gossip::Member;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Name};
+use roost_types::{Code, Instant, Name};
 
 use super::Owner;
 use crate::calls::{Answer, Call, Command, RouteError};
 use crate::machine::table::Machines;
 use crate::ranking::Ranking;
-use crate::tuning::machine::{OFFER_INTERVAL, OFFERS_BEFORE_BOOT};
+use crate::tuning::machine::{FAILED_OFFER_COUNTS_FOR, OFFER_INTERVAL, OFFERS_BEFORE_BOOT};
 
 /// An offer that runs beside the actor, which must be free to release the machine.
 pub(super) struct Offer {
-    has_ended: Arc<AtomicBool>,
+    ended_at: Arc<OnceLock<Instant>>,
 }
 
 impl Owner<'_> {
     /// Puts a wake off while a host that can resume the memory may yet take the machine.
     pub(super) fn offer_before_boot(&mut self) -> Result<(), RouteError> {
         let (machines, name) = (&self.context.machines, &self.context.name);
-        if self.offer.take_if(|offer| offer.has_ended.load(SeqCst)).is_some() {
+        let failed = self.offer.take_if(|offer| offer.ended_at.get().is_some());
+        let failed_at = failed.and_then(|offer| offer.ended_at.get().copied());
+        if failed_at.is_some_and(|at| machines.env.now() < at + FAILED_OFFER_COUNTS_FOR) {
             return Ok(());
         }
         if self.offer.is_none() {
             if takers(machines, name).is_empty() {
                 return Ok(());
             }
-            let has_ended = Arc::<AtomicBool>::default();
-            self.offer = Some(Offer { has_ended: has_ended.clone() });
+            let (ended_at, env) = (Arc::<OnceLock<_>>::default(), machines.env.clone());
+            self.offer = Some(Offer { ended_at: ended_at.clone() });
             let offering = offer(machines.clone(), name.clone());
             machines.env.spawn(async move {
                 offering.await;
-                has_ended.store(true, SeqCst);
+                ended_at.get_or_init(|| env.now());
             });
         }
         let why = format!("machine {name} is moving to a host that can resume its memory");

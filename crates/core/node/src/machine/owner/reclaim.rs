@@ -3,7 +3,7 @@
 //! A host that takes a machine over writes a fence entry where the old owner's next commit would
 //! go, and no such entry is ever deleted. So if that next commit lands, nobody has taken the
 //! machine, nobody else has answered for it, and what this host has is still the machine's state.
-//! The second claim is therefore an ordinary commit, which names the new incarnation and the next
+//! The second claim is therefore the owner's next commit, which names the new incarnation and the next
 //! epoch. It queues behind the host's earlier commits, and so settles those that were in doubt.
 
 use std::ops::ControlFlow::{Break, Continue};
@@ -66,6 +66,7 @@ impl Owner<'_> {
         }
         self.drop_paused_guest().await;
         let lease = self.context.machines.lease();
+        *self.context.status.claimant.lock() = Some(lease.incarnation().id);
         let epoch = match self.log_writer.commit(Edit::Reclaim(lease.incarnation().clone())).await {
             Ok(report) => report.epoch,
             Err(RouteError::Unanswered) => return Break(()),
@@ -73,6 +74,7 @@ impl Owner<'_> {
             Err(_) => return Continue(()),
         };
         self.context.lease = lease.clone();
+        self.log_writer.tenure.continue_under(lease.clone());
         let has_guest = matches!(self.guest, Guest::Running { .. });
         // If the machine is asleep, its next wake finds out that the volume was lost.
         if let Some(volume) = &self.spaces.volume

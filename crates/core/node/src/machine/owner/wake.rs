@@ -133,7 +133,8 @@ impl Owner<'_> {
             self.settings().idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
         let (tick_at, has_new_memory) =
             (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
-        let flushes = FlushSchedule::new(gate.opened, self.spaces.volume_writes());
+        let interval = self.ownership.memory_age.flush_after;
+        let flushes = FlushSchedule::new(gate.opened, self.spaces.volume_writes(), interval);
         self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory, flushes };
         self.begin_run();
         self.declare_service();
@@ -259,7 +260,8 @@ impl Owner<'_> {
     }
 
     pub(super) fn attach(&mut self, writer: Writer) {
-        let (volume, task) = Volume::open(&self.context.machines, writer);
+        let (volume, task) =
+            Volume::open(&self.context.machines, writer, self.log_writer.tenure.clone());
         (self.spaces.volume, self.volume_task) = (Some(volume), Some(task));
     }
 }
