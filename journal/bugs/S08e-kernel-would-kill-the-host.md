@@ -13,7 +13,7 @@ Nothing set `oom_score_adj`. And a capture copies all that a guest has changed, 
 
 ## Fix
 
-QEMU and the probes' zygote get an `oom_score_adj` of 1000, so every guest goes before the host, the largest first.
+Each QEMU and each probe gets an `oom_score_adj` of 1000, so every guest goes before the host, the largest first.
 
 Before a sleep, a move, a checkpoint or a fork, the owner compares what the guest has changed with half of the memory
 that is available. If it does not fit, it is staged in the bucket in steps that do, while the guest runs on

@@ -135,8 +135,10 @@ impl Zygote {
         // The kernel leaves out the descriptors that this process has no room for.
         let [pidfd, userfaultfd, connection] =
             descriptors.try_into().map_err(|_| io::Error::from(Errno::MFILE))?;
+        let handle = Process::new(pidfd)?;
+        crate::oom::kill_first(process.pid)?;
         Ok(UnassignedGuest {
-            process: Process::new(pidfd)?,
+            process: handle,
             memory: GuestMemory::new(process, userfaultfd)?,
             channel,
             inbox,
@@ -213,6 +215,5 @@ fn start_zygote(socket: OwnedFd) -> io::Result<OwnedFd> {
         // Ctrl-C is for the host, which wants its guests alive until it has saved them.
         .process_group(0)
         .spawn()?;
-    crate::oom::kill_first(zygote.id())?;
     Ok(rustix::process::pidfd_open(Pid::from_child(&zygote), PidfdFlags::empty())?)
 }
