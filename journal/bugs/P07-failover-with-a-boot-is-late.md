@@ -18,7 +18,9 @@ start its programs again, and those are the tenant's: they may need any amount o
 and the survivors have k cores, the last cannot answer before 2.5 + n c / k seconds, in whatever order they start. To save
 the memory with every write to the volume would avoid the boot, at the price of a capture for each `fsync`.
 
-Meanwhile a request gets a refusal that it may retry, within 10 s, and the boot goes on.
+Meanwhile a request gets a refusal that it may retry, within 10 s, and the boot goes on. In a run of the five machines on
+a busy computer, their host used 31 s of its two cores, the last answered after 19.2 s, and every attempt was served or got 503
+within 9.3 s.
 
 ## Tests
 

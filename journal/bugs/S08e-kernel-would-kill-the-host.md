@@ -30,6 +30,9 @@ a guest, and never the host first.
 `paused::a_host_with_no_memory_for_a_copy_of_a_guest_saves_it_in_steps`. Both failed without the fix.
 `memory::a_capture_leaves_out_what_was_copied_ahead_and_not_written_since` stages a real probe.
 
+By hand, a host was shown 490 MiB of available memory and suspended a probe that had written 1.5 GiB. Its peak size fell from
+2,157 MiB to 635 MiB, and the probe's memory was whole afterwards. So was a Linux guest's, with 900 MiB in a file in memory.
+
 ## Cost
 
 Guests are killed before any other program on the computer. On a host that is short of memory a large save takes longer, and
