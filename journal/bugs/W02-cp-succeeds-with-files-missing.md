@@ -23,7 +23,7 @@ over 8 MiB that does not know its length was cut short. Both now fail.
 
 ## Tests
 
-- `linux::interruptions::cp_follows_a_move_and_fails_if_the_machine_goes_back`
+- `linux::interruptions::cp_follows_a_move_and_fails_if_the_machine_goes_back` and `cp_sends_again_a_file_that_was_cut_off`
 - `linux::working::cp_copies_a_pipe` and `cp_takes_any_name_as_it_is`
 
 ## Cost

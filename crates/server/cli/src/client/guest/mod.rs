@@ -10,7 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use base64::Engine;
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
@@ -91,9 +91,9 @@ impl<'a> Agent<'a> {
                 }
                 Ok(answer) if may_retry && had_no_effect(&answer) => {}
                 Ok(answer) if is_retryable(&answer) && !had_no_effect(&answer) => {
-                    return Err(cut_off(self.complaint(answer).await?));
+                    return Err(cut_off(self.complaint(answer).await));
                 }
-                Ok(answer) => return Err(self.complaint(answer).await?),
+                Ok(answer) => return Err(self.complaint(answer).await),
                 Err(error) if may_retry && error.is_connect() => drop(self.status().await?),
                 Err(error) => {
                     let what = format!("no answer from {}", entrance.address);
@@ -119,14 +119,18 @@ impl<'a> Agent<'a> {
         }
     }
 
-    async fn complaint(&self, answer: Response<Incoming>) -> anyhow::Result<anyhow::Error> {
-        let (status, body) = (answer.status(), whole(answer).await?);
+    async fn complaint(&self, answer: Response<Incoming>) -> anyhow::Error {
+        let status = answer.status();
+        let body = match whole(answer).await {
+            Ok(body) => body,
+            Err(error) => return error,
+        };
         if let Ok(fault) = parse::<RpcError>(&body) {
-            return Ok(harmless(fault).into());
+            return harmless(fault).into();
         }
         match parse::<Value>(&body).unwrap_or_default()["error"]["message"].as_str() {
-            Some(message) => bail!("{}", printable(message)),
-            None => bail!("the agent of {} answered {status}", self.machine),
+            Some(message) => anyhow!("{}", printable(message)),
+            None => anyhow!("the agent of {} answered {status}", self.machine),
         }
     }
 

@@ -178,6 +178,22 @@ async fn cp_follows_a_move_and_fails_if_the_machine_goes_back() {
 }
 
 #[tokio::test]
+async fn cp_sends_again_a_file_that_was_cut_off() {
+    let lab = lab(1).await;
+    // The marker is so far in that the request has set off, and so many that no read splits all.
+    fs::write(lab.dir().join("file"), [vec![0; 70_000], b"marker".repeat(3)].concat()).unwrap();
+    let (url, mut holds) = front(&lab.client(0), "marker").await;
+    let copy = spawn(lab.cli("cp file vole:").env("ROOST_URL", url));
+    let _hold = timeout(TEST_TIMEOUT, holds.recv()).await.unwrap();
+    drop(holds);
+    until_there(&lab, "sudo ls -l /proc/*/fd 2>&1 | grep -q /home/user/#").await;
+    succeeds(&mut lab.cli("suspend vole")).await;
+    let (output, complaint) = ended(copy).await;
+    assert!(output.status.success(), "{complaint}");
+    assert_eq!(lab.sh("vole", "wc -c <file").await, "70018");
+}
+
+#[tokio::test]
 async fn a_detached_command_keeps_its_output_and_a_gap_in_that_is_told() {
     let lab = lab(1).await;
     let (url, _) = front(&lab.client(0), "never sent").await;
