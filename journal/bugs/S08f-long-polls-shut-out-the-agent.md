@@ -34,5 +34,7 @@ A guest may be given 384 requests at once, where it was given 128.
 ## Attempts to break it
 
 A separate reading found no way for strangers to take the agent's places. With streams whose answers
-have begun, they can still take all of a Linux guest's 1,024 other connections, and so keep a token
-from its other ports. That was not staged. The reproduction was run again, and holds.
+have begun, they could still take all of a Linux guest's 1,024 other connections, and so keep a token
+from its other ports. So strangers now get no connection, new or idle, while a guest has that many, and 256 more
+are kept for clients with a token (`strangers_connections_do_not_shut_out_those_who_have_a_token`). That costs a guest's
+host up to 64 MiB more. The reproduction was run again, and holds.

@@ -98,13 +98,12 @@ class StreamsVerdict(Verdict):
     def judge(self):
         for op in (op for op in self.of(None, "download") if op.status):
             faults = self.during(op.sent - 10, op.done)
-            if op.ok and op.ended and not any(op.via in f.hosts for f in self.crashes(op.sent, op.done + 0.5)):
+            if op.ok and op.ended:
                 self.expect("stream-ends", op.whole, "an answer that was cut ended cleanly", op, faults)
-            if self.crashes(op.sent - 30, op.done + 0.5) or any(f.fault == "suspend" and f.end > op.sent or f.fault == "term" and op.via in f.hosts and f.end > op.sent for f in faults):
+            if self.crashes(op.sent - 30, op.done + 0.5) or any(f.fault == "suspend" and f.end > op.sent for f in faults):
                 continue
             moved = any(f.fault in ("term", "drain") for f in faults)
-            if not (moved and op.half_closes):  # So that each breach has one cause.
-                self.expect("drain" if moved else "plain-http", op.ok and op.whole, "a request failed, though nothing crashed", op, faults)
+            self.expect("drain" if moved else "plain-http", op.ok and op.whole, "a request failed, though nothing crashed", op, faults)
         uploads = {op.number: op for op in self.of(None, "upload")}
         for note in (note for note in self.notes["sunk"] if note.got is not None):
             upload = uploads[note.number]

@@ -117,7 +117,8 @@ pub struct Host {
     pub process: Process,
     /// Its cache's disk.
     pub medium: MemoryMedium,
-    pub(crate) env: Env,
+    /// Its clock, its tasks and its chance.
+    pub env: Env,
     pub(crate) port: Port,
     pub(crate) leaving: CancellationToken,
     node: OnceLock<Node>,

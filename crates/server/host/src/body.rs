@@ -1,6 +1,9 @@
 //! The body of any response that a host gives a client.
 
 use bytes::Bytes;
+use http::Response;
+use http::header::CONTENT_LENGTH;
+use http_body::Body as _;
 use http_body_util::{BodyExt, Full, combinators::UnsyncBoxBody};
 
 /// Why a body ended early.
@@ -21,6 +24,20 @@ where
     body.map_err(Into::into).boxed_unsync()
 }
 
+/// Whether a response has no stated length, and so may never end.
+pub fn is_open_ended(response: &Response<Body>) -> bool {
+    response.body().size_hint().exact().is_none()
+        && !response.headers().contains_key(CONTENT_LENGTH)
+}
+
+/// Keeps `guard` until all of a response has been taken. One that is in memory is taken at once.
+pub fn keep_until_end(response: Response<Body>, guard: impl Send + 'static) -> Response<Body> {
+    if response.body().size_hint().exact().is_some() {
+        return response;
+    }
+    response.map(|body| body.inspect_err(move |_| _ = &guard).boxed_unsync())
+}
+
 /// Reads all of a body, whose length the caller has limited.
 ///
 /// Each piece is copied as it comes, since even one byte keeps the whole
@@ -29,10 +46,18 @@ pub async fn gather<B: http_body::Body<Data = Bytes> + Unpin>(
     mut body: B,
 ) -> Result<Bytes, B::Error> {
     let mut whole = Vec::with_capacity(body.size_hint().exact().unwrap_or(0) as usize);
+    gather_into(&mut whole, &mut body).await.map(|()| whole.into())
+}
+
+/// Like [`gather`], but what has been read is not lost if this is dropped.
+pub async fn gather_into<B: http_body::Body<Data = Bytes> + Unpin>(
+    whole: &mut Vec<u8>,
+    body: &mut B,
+) -> Result<(), B::Error> {
     while let Some(frame) = body.frame().await {
         whole.extend_from_slice(&frame?.into_data().unwrap_or_default());
     }
-    Ok(whole.into())
+    Ok(())
 }
 
 #[cfg(test)]

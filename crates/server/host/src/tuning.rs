@@ -27,6 +27,9 @@ pub const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a host that has left the fleet goes on serving its peers, so that the news reaches them
 /// before one of their requests finds the process gone.
 pub const EXIT_GRACE: Duration = Duration::from_millis(500);
+/// How long a drain waits for an answer that has begun and has no stated length, and so may be
+/// endless.
+pub const FINISH_STREAMS_FOR: Duration = Duration::from_secs(15);
 /// How long the crash monitor tries to end a lease. Later, peers have little left to wait out.
 pub const CRASH_MONITOR_TIMEOUT: Duration = fraction(LEASE_TERM, 2, 5);
 
@@ -59,12 +62,18 @@ pub const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that begins no request in one such period is closed once its responses have ended.
 /// This is longer than most load balancers keep a connection, so that they are the ones to close.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
-/// A client is taken to have gone when it has sent nothing of an unfinished body for this long, or
-/// has shut down its sending half and read nothing for this long.
+/// How long a small body is waited for, so that it can be sent again. A slower one is streamed.
+pub const GATHER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a small body, or any body that comes with no token, may pause.
 pub const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// Once a client has shut down its sending half, the connection stays open this long for more of a
-/// response, or for a guest's last messages on a WebSocket.
+/// Once a client has shut down its sending half, the host looks this often whether it has gone. If
+/// it is owed no response in HTTP/1, the connection ends when nothing has been written for this
+/// long. A guest has as long for its last messages on a WebSocket.
 pub const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client that shuts down its sending half this soon after its request is presumed to be there,
+/// and is sent nothing ahead of its response unless that takes [`HALF_CLOSE_PROBE_AFTER`].
+pub const HALF_CLOSE_FOLLOWS_WITHIN: Duration = Duration::from_millis(250);
+pub const HALF_CLOSE_PROBE_AFTER: Duration = Duration::from_secs(20);
 /// How long a closed connection goes on discarding input, for its client to finish and hang up.
 pub const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// While this many connections are lingering, others are closed outright.

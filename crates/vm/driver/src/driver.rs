@@ -150,6 +150,11 @@ pub trait Guest: Any + Send + Sync {
         None
     }
 
+    /// Whether the connections that it has left are to be kept for clients with a token.
+    fn is_crowded(&self) -> bool {
+        false
+    }
+
     /// How long a connection may be kept with nothing to do, unless that is for ever.
     fn idle_connection_limit(&self) -> Option<Duration> {
         None

@@ -113,7 +113,10 @@ pub const MAX_IDLE_COPIES: usize = KEPT_PAGES / 2;
 
 /// The most TCP connections that one guest may have, in both directions together.
 pub const MAX_CONNECTIONS: usize = 1024;
-/// So many more may go to its agent, which clients of its other ports must not shut out.
+/// So many more are kept for clients with a token. Strangers who were already waiting for their
+/// handshakes may take half of them.
+pub const TOKEN_CONNECTIONS: usize = MAX_CONNECTIONS / 4;
+/// And so many more may go to its agent, which clients of its other ports must not shut out.
 pub const AGENT_CONNECTIONS: usize = MAX_CONNECTIONS / 8;
 /// How many connections and name look-ups a guest may have going outward. The rest of the
 /// connections are kept for requests, so that a guest cannot make itself unreachable.

@@ -11,6 +11,7 @@ mod lagging;
 mod large_fleets;
 mod lease_hints;
 mod lists;
+mod long_requests;
 mod outages;
 mod paused;
 mod peak;

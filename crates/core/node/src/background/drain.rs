@@ -37,7 +37,12 @@ pub(super) async fn offer_all(
             if !local.machines.is_draining() || !local.machines.owns(&name) {
                 break;
             }
+            let began = local.env.now();
             hand_over(local, &name, &taker, true).await;
+            // That was no fault of the taker's, and other machines should have their turn.
+            if local.machines.was_put_off(&name, began) {
+                break;
+            }
         }
     };
     RateLimit::new(DRAIN_PER_S, 1).for_each(&local.env, owned, DRAIN_AT_ONCE, hand_on).await;

@@ -15,6 +15,7 @@ use crate::machine::Preconditions;
 use crate::tuning::background::{
     ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_STEP_FOR, RESIGN_FOR, SAVE_FOR,
 };
+use crate::tuning::machine::FINISH_REQUESTS_FOR;
 
 /// Why a host has left with guests whose state may not be in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,7 +38,7 @@ pub enum Unsaved {
 pub async fn vacate(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
     local.machines.begin_leaving();
     local.machines.advertise();
-    let _ = local.env.timeout(HAND_OVER_FOR, hand_over_all(local)).await;
+    hand_over_all(local).await;
     local.machines.close();
     await_transfers(local).await;
     let (unsaved, never_paused) = loop {
@@ -73,16 +74,29 @@ pub async fn resign(local: &Arc<LocalIncarnation>) {
     }
 }
 
-/// Drains until a pass moves no machine.
+/// Drains until a pass neither moves a machine nor waits for its requests, or time is up.
 async fn hand_over_all(local: &Arc<LocalIncarnation>) {
-    loop {
-        let owned = local.machines.owned();
-        let before = owned.len();
-        offer_all(local, owned).await;
-        if local.machines.owned().len() >= before {
-            return;
+    let (env, began) = (&local.env, local.env.now());
+    let mut passes = Box::pin(async {
+        loop {
+            let (owned, began) = (local.machines.owned(), env.now());
+            let before = owned.len();
+            offer_all(local, owned).await;
+            if was_put_off(local, began) {
+                env.sleep(SHORT_PAUSE).await;
+            } else if local.machines.owned().len() >= before {
+                return;
+            }
         }
+    });
+    if env.timeout(HAND_OVER_FOR, &mut passes).await.is_err() && was_put_off(local, began) {
+        let _ = env.timeout(FINISH_REQUESTS_FOR, passes).await;
     }
+}
+
+/// Whether any machine has been kept for its requests after `then`.
+fn was_put_off(local: &LocalIncarnation, then: Instant) -> bool {
+    local.machines.unsaved().iter().any(|name| local.machines.was_put_off(name, then))
 }
 
 /// Lets the callers of creates, takeovers, releases and deletes be answered.
@@ -102,7 +116,7 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
     // A signal counts only once the host has said what it would cost.
     let mut stop_waiting = std::pin::pin!(Fuse::terminated());
     while !unsaved.is_empty() {
-        let deadline = env.now() + REQUEST_DEADLINE;
+        let (began, deadline) = (env.now(), env.now() + REQUEST_DEADLINE);
         let is_waiting = !stop_waiting.is_terminated();
         let round = async {
             command_each(local, &unsaved, Command::Suspend, deadline).await;
@@ -124,6 +138,10 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
         unsaved.extend(local.machines.unsaved());
         unsaved.sort();
         unsaved.dedup();
+        // The wait for requests ends by itself, so no signal should cost a guest its memory for it.
+        if was_put_off(local, began) {
+            warn_at = env.now() + REQUEST_DEADLINE / 2;
+        }
         if !unsaved.is_empty() && env.now() >= warn_at {
             warn_at = env.now() + HAND_OVER_FOR;
             if !is_waiting {

@@ -22,7 +22,7 @@ use crate::admission::{Access, ExpiringPermit};
 use crate::calls::RouteError;
 use crate::tuning::admission::QUIET_AFTER;
 use crate::tuning::machine::{
-    MIN_PROGRESS_READS, OVERDUE_CHECK_INTERVAL, OVERDUE_WINDOW, STARVED_AFTER,
+    FINISH_REQUESTS_FOR, MIN_PROGRESS_READS, OVERDUE_CHECK_INTERVAL, OVERDUE_WINDOW, STARVED_AFTER,
 };
 
 /// What a request waited for.
@@ -75,7 +75,7 @@ pub(super) struct RequestGate {
     start: Start,
     has_answered: AtomicBool,
     activity: Mutex<Activity>,
-    /// Notified, while the gate is closed, when there is one request less to wait for.
+    /// Notified, while the gate is closed or a move is waiting, when there is one request less to wait for.
     left: Notify,
     closed: CancellationToken,
     attachment: OnceLock<Arc<dyn Any + Send + Sync>>,
@@ -83,8 +83,11 @@ pub(super) struct RequestGate {
 
 struct Activity {
     is_open: bool,
-    /// When each request that is inside was let in, in that order.
-    permits: VecDeque<Instant>,
+    /// When each request that is inside was let in, in that order, and how long a planned move
+    /// waits for it.
+    permits: VecDeque<(Instant, Duration)>,
+    /// Since when a planned move has been waiting for the requests that were inside then.
+    move_wanted: Option<Instant>,
     /// How many of the permits may never end by themselves, such as a WebSocket's.
     long_lived: usize,
     last: Instant,
@@ -113,6 +116,7 @@ impl RequestGate {
             activity: Mutex::new(Activity {
                 is_open: true,
                 permits: VecDeque::new(),
+                move_wanted: None,
                 long_lived: 0,
                 last: opened,
                 wake_permit,
@@ -136,7 +140,7 @@ impl RequestGate {
         let mut activity = self.activity.lock();
         activity.is_open.then(|| {
             let entered = self.ownership.env.now();
-            activity.permits.push_back(entered);
+            activity.permits.push_back((entered, FINISH_REQUESTS_FOR));
             let deadline = access.deadline;
             let public_access = Some(access).filter(|access| !access.has_token_for(life));
             Ok(Permit {
@@ -146,7 +150,8 @@ impl RequestGate {
                 deadline,
                 public_access,
                 waited,
-                is_long_lived: AtomicBool::new(false),
+                patience: FINISH_REQUESTS_FOR,
+                is_long_lived: false,
             })
         })
     }
@@ -182,16 +187,7 @@ impl RequestGate {
     /// Closes the gate, and gives the requests inside up to `grace` to finish.
     pub async fn close(&self, grace: Duration) {
         self.activity.lock().is_open = false;
-        let quiet = async {
-            loop {
-                let left = self.left.notified();
-                if self.activity.lock().is_drained() {
-                    break;
-                }
-                left.await;
-            }
-        };
-        let _ = self.ownership.env.timeout(grace, quiet).await;
+        let _ = self.ownership.env.timeout(grace, self.until(Activity::is_drained)).await;
     }
 
     /// Closes the gate, and waits until each request inside has finished or been there for `age`.
@@ -200,10 +196,36 @@ impl RequestGate {
         self.activity.lock().is_open = false;
         loop {
             let left = self.left.notified();
-            let Some(youngest) = self.activity.lock().permits.back().copied() else { return };
+            let Some((youngest, _)) = self.activity.lock().permits.back().copied() else { return };
             if env.timeout_at(youngest + age, left).await.is_err() {
                 return;
             }
+        }
+    }
+
+    /// Waits for the requests that were inside when a move was first wanted, and lets others in
+    /// meanwhile. The move has `waited` so long already.
+    pub async fn await_earlier_requests(&self, waited: Duration) {
+        let env = &self.ownership.env;
+        let since = *self.activity.lock().move_wanted.get_or_insert(env.now());
+        self.until(|activity| !activity.holds_move_up(since, waited, env.now())).await;
+        self.activity.lock().move_wanted = None;
+    }
+
+    /// Closes the gate, and waits for the requests that hold up a move which has `waited` so long.
+    pub async fn close_for_move(&self, waited: Duration) {
+        self.activity.lock().is_open = false;
+        let (env, closed) = (&self.ownership.env, self.ownership.env.now());
+        self.until(|activity| !activity.holds_move_up(closed, waited, env.now())).await;
+    }
+
+    async fn until(&self, holds: impl Fn(&Activity) -> bool) {
+        loop {
+            let left = self.left.notified();
+            if holds(&self.activity.lock()) {
+                return;
+            }
+            left.await;
         }
     }
 
@@ -236,7 +258,7 @@ impl RequestGate {
         change(&mut activity);
         activity.wake_permit = None;
         activity.last = self.ownership.env.now();
-        if !activity.is_open {
+        if !activity.is_open || activity.move_wanted.is_some() {
             self.left.notify_waiters();
         }
     }
@@ -247,6 +269,18 @@ impl Activity {
         let is_in_use = !self.permits.is_empty();
         let idle_at = if is_in_use { now } else { self.last } + timeout;
         if idle_at > now || is_in_use { Err(idle_at) } else { Ok(()) }
+    }
+
+    /// Whether a move that has `waited` so long must wait on, for a request that was in `by` then.
+    fn holds_move_up(&self, by: Instant, waited: Duration, now: Instant) -> bool {
+        let mut earlier = self.permits.iter().take_while(|(entered, _)| *entered <= by);
+        waited < FINISH_REQUESTS_FOR
+            && earlier.any(|&(entered, patience)| waited.min(now - entered) < patience)
+    }
+
+    fn position(&self, permit: (Instant, Duration)) -> usize {
+        let first = self.permits.partition_point(|(entered, _)| *entered < permit.0);
+        first + self.permits.range(first..).position(|it| *it == permit).expect("it is inside")
     }
 
     fn is_drained(&self) -> bool {
@@ -264,7 +298,9 @@ pub struct Permit {
     /// What the request asked for, if it was let in only because that was public.
     public_access: Option<Access>,
     waited: Option<Duration>,
-    is_long_lived: AtomicBool,
+    /// How long a planned move waits for it.
+    patience: Duration,
+    is_long_lived: bool,
 }
 
 impl Permit {
@@ -313,10 +349,20 @@ impl Permit {
 
     /// Says that this request may never end by itself, as with a WebSocket. A suspend then does not
     /// wait for it.
-    pub fn mark_long_lived(&self) {
-        if !self.is_long_lived.swap(true, SeqCst) {
+    pub fn mark_long_lived(&mut self) {
+        self.hold_moves_up_for(Duration::ZERO);
+        if !std::mem::replace(&mut self.is_long_lived, true) {
             self.gate.change_activity(|activity| activity.long_lived += 1);
         }
+    }
+
+    /// Has a planned move wait only so long for this request, whose answer may be endless.
+    pub fn hold_moves_up_for(&mut self, patience: Duration) {
+        let before = std::mem::replace(&mut self.patience, patience);
+        self.gate.change_activity(|activity| {
+            let own = activity.position((self.entered, before));
+            activity.permits[own].1 = patience;
+        });
     }
 
     /// Whether the guest's writes to its volume are stuck, because the bucket does not take them.
@@ -432,11 +478,10 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let was_long_lived = *self.is_long_lived.get_mut();
         self.gate.change_activity(|activity| {
-            let own = activity.permits.partition_point(|entered| *entered < self.entered);
+            let own = activity.position((self.entered, self.patience));
             activity.permits.remove(own);
-            activity.long_lived -= usize::from(was_long_lived);
+            activity.long_lived -= usize::from(self.is_long_lived);
         });
     }
 }

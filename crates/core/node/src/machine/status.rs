@@ -41,6 +41,8 @@ pub(super) struct MachineStatus {
     pub is_uploading: AtomicBool,
     /// Each save or reboot holds a clone while its guest's sync takes it past its deadline.
     pub long_syncs: Arc<()>,
+    /// Until when the last attempt to move the machine waited for its requests, or may.
+    pub put_off_until: Mutex<Option<Instant>>,
     /// The last epoch in which a client asked for a suspend.
     pub suspended_in: Mutex<Option<Epoch>>,
     /// Whether the actor is carrying out a delete, or a client's suspend.
@@ -67,6 +69,7 @@ impl MachineStatus {
             is_frozen: AtomicBool::new(false),
             is_uploading: AtomicBool::new(false),
             long_syncs: Arc::default(),
+            put_off_until: Mutex::default(),
             suspended_in: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             interrupted_until: Mutex::default(),

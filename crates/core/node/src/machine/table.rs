@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use roost_fence::Fence;
@@ -65,6 +66,8 @@ struct Inner {
     /// The host is saving its machines so as to end its lease: nothing may be claimed or woken.
     resigning: bool,
     draining: bool,
+    /// When this drain began to wait for the requests in its guests.
+    waiting_since: Option<Instant>,
     /// The host is draining so as to exit, and its slots will probably be back soon.
     leaving: bool,
     /// The process is about to exit: nothing may be woken.
@@ -309,11 +312,34 @@ impl Machines {
     pub fn set_draining(&self, draining: bool) {
         let mut inner = self.inner.lock();
         inner.draining = draining || inner.leaving;
+        inner.waiting_since = inner.waiting_since.filter(|_| inner.draining);
     }
 
     pub fn begin_leaving(&self) {
         let mut inner = self.inner.lock();
+        if !inner.leaving {
+            inner.waiting_since = Some(self.env.now());
+        }
         (inner.draining, inner.leaving) = (true, true);
+    }
+
+    /// Notes that a move has waited in vain for requests. Only a drain's time runs out: nobody is
+    /// waiting for the balancer.
+    pub(super) fn note_waiting_for_requests(&self, since: Instant) {
+        let mut inner = self.inner.lock();
+        if inner.draining {
+            inner.waiting_since.get_or_insert(since);
+        }
+    }
+
+    /// For how long this host's drain has been waiting for requests.
+    pub(super) fn waited_for_requests(&self) -> Duration {
+        self.inner.lock().waiting_since.map_or(Duration::ZERO, |since| self.env.now() - since)
+    }
+
+    /// Whether the machine's move has waited for its requests after `then`.
+    pub fn was_put_off(&self, name: &Name, then: Instant) -> bool {
+        self.status(name).is_some_and(|status| *status.put_off_until.lock() > Some(then))
     }
 
     pub fn is_leaving(&self) -> bool {

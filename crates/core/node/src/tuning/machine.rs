@@ -1,5 +1,6 @@
 //! Tunables of a machine's life on its owner.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use roost_fence::tuning::renewal_interval;
@@ -39,6 +40,17 @@ pub const IDLE_BEFORE_TIMEOUT: Duration = Duration::from_millis(500);
 // A request that arrives while an idle guest is pausing must still reach it in time.
 const _: () =
     assert!(is_shorter(IDLE_PAUSE_TIMEOUT.saturating_add(FREEZE_TIMEOUT), REQUEST_DEADLINE));
+
+// Requests that are in a guest when it is to move.
+
+/// How long a drain, or a host that is leaving, waits for requests before it cuts them off.
+pub const FINISH_REQUESTS_FOR: Duration = Duration::from_secs(45);
+/// How long one attempt to move waits for them while the guest takes new ones.
+pub const FINISH_ATTEMPT_FOR: Duration = Duration::from_secs(2);
+/// How long it then holds new requests, at first and when its time is nearly up. The longer they
+/// are held, the less time they leave for the move, but a refusal is better than a cut.
+pub const HOLD_FOR_MOVE: Range<Duration> =
+    fraction(REQUEST_DEADLINE, 1, 3)..fraction(REQUEST_DEADLINE, 5, 6);
 
 // The sync in which a guest writes its caches to its disks.
 

@@ -159,6 +159,26 @@ async fn a_new_certificate_is_served_without_a_restart_and_half_of_one_never() {
 }
 
 #[tokio::test]
+async fn a_client_of_http_1_0_is_answered_after_it_has_shut_down_its_sending_half() {
+    let (lab, issued) = secure_host().await;
+    let pid = issued.client(&lab).status("vole").await.unwrap().0.pid;
+    let mut tls = issued.trusted();
+    Arc::make_mut(&mut tls.config).alpn_protocols = vec![b"http/1.0".into()];
+    let mut stream = tls.connect(connect(&lab).await).await.unwrap();
+    let token = &lab.spec().token;
+    let request =
+        format!("GET / HTTP/1.0\r\nHost: vole.kestrel.test\r\nRoost-Token: {token}\r\n\r\n");
+    processes::freeze(pid).await;
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    assert!(issued.client(&lab).is_healthy().await);
+    processes::signal(pid, Signal::CONT);
+    let mut answer = String::new();
+    tokio::time::timeout(TEST_TIMEOUT, stream.read_to_string(&mut answer)).await.unwrap().unwrap();
+    assert!(answer.starts_with("HTTP/1.0 200 "), "{answer}");
+}
+
+#[tokio::test]
 async fn a_host_does_not_start_with_a_key_that_is_not_its_certificates() {
     let lab = Lab::start(1).await;
     respawn_with(&lab, &Issued::new(&lab, "one.pem").chain, &Issued::new(&lab, "other.pem").key);

@@ -8,6 +8,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
+use crate::hostile_guests::forge_answer;
 
 /// A public machine, whose owner is one of two hosts. Each test goes through both.
 async fn two_ways_in() -> Lab {
@@ -99,6 +100,108 @@ async fn a_client_that_shuts_down_its_sending_half_during_the_answer_gets_all_of
         stream.shutdown().await.unwrap();
         assert_eq!(read_to_end(stream).await.len(), 8000 * PAGE_BYTES);
     }
+}
+
+/// One shuts down at once, and one so late that it is taken for a client that may have given up.
+#[tokio::test]
+async fn a_client_that_has_shut_down_its_sending_half_waits_for_a_slow_answer() {
+    let lab = two_ways_in().await;
+    let pid = lab.client(0).status("vole").await.unwrap().0.pid;
+    processes::freeze(pid).await;
+    let mut streams = Vec::new();
+    for (client, pause_ms) in lab.clients().into_iter().zip([0, 500]) {
+        let mut stream = write(&client, "GET / HTTP/1.1\r\nhost: vole.localhost\r\n\r\n").await;
+        sleep(Duration::from_millis(pause_ms)).await;
+        stream.shutdown().await.unwrap();
+        streams.push(stream);
+    }
+    sleep(Duration::from_secs(3)).await;
+    processes::signal(pid, Signal::CONT);
+    for stream in streams {
+        let answer = String::from_utf8(read_to_end(stream).await).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 200 ") && answer.ends_with('}'), "{answer:?}");
+    }
+}
+
+/// Sends a request in HTTP/1.0, to which the guest says so much and then nothing more.
+async fn answered_in_part(lab: &Lab, part: &str) -> TcpStream {
+    let (client, token) = (lab.client(0), &lab.spec().token);
+    let head =
+        format!("POST /forge HTTP/1.0\r\nhost: vole.localhost\r\nroost-token: {token}\r\n\r\n");
+    forge_answer(&client, write(&client, &head), part).await.1
+}
+
+#[tokio::test]
+async fn a_request_that_is_never_answered_ends_soon_after_its_client_gives_up() {
+    let lab = two_ways_in().await;
+    let stream = answered_in_part(&lab, "").await;
+    let is_held = async || lab.total("roost_requests_held").await > 0.0;
+    until("it is held", is_held).await;
+    drop(stream);
+    // TCP's own keepalive would take over a minute.
+    until_within(Duration::from_secs(45), "it has ended", async || !is_held().await).await;
+}
+
+#[tokio::test]
+async fn an_answer_in_http_1_0_that_is_cut_short_ends_in_a_reset() {
+    let lab = two_ways_in().await;
+    for is_host_killed in [false, true] {
+        let mut stream = answered_in_part(&lab, "HTTP/1.0 200 OK\r\n\r\nhalf").await;
+        read_head(&mut stream).await;
+        match is_host_killed {
+            true => lab.signal(0, Signal::KILL),
+            false => stream.shutdown().await.unwrap(),
+        }
+        let end = timeout(TEST_TIMEOUT, stream.read_to_end(&mut Vec::new())).await.unwrap();
+        assert!(end.is_err(), "it looked complete; killed: {is_host_killed}");
+    }
+}
+
+#[tokio::test]
+async fn a_small_body_may_take_longer_than_a_request_is_held() {
+    let lab = two_ways_in().await;
+    let upload = async |(client, page): (Client, u64)| {
+        let length = format!("content-length: {PAGE_BYTES}");
+        let head = format!("PUT /disk/{page} HTTP/1.1\r\nhost: vole.localhost\r\n{length}\r\n\r\n");
+        let mut stream = write(&client, &head).await;
+        for piece in page_bytes(1, page).chunks(PAGE_BYTES / 16) {
+            sleep(Duration::from_millis(700)).await;
+            stream.write_all(piece).await.unwrap();
+        }
+        assert!(read_head(&mut stream).await.starts_with("HTTP/1.1 204"));
+    };
+    futures::future::join_all(lab.clients().into_iter().zip(0..).map(upload)).await;
+    lab.client(0).check("vole", Disk, 0..2, Some(1)).await;
+}
+
+#[tokio::test]
+async fn an_upload_that_its_client_breaks_off_is_not_blamed_on_the_machine() {
+    let lab = Lab::start(2).await;
+    let (_, mut stream) = begin_upload_through_two_hosts(&lab).await;
+    stream.shutdown().await.unwrap();
+    let answer = String::from_utf8(read_to_end(stream).await).unwrap();
+    assert!(answer.contains("the client broke off the request's body"), "{answer}");
+}
+
+#[tokio::test]
+async fn an_upload_outlasts_a_sigterm_for_its_machines_host_or_for_its_own() {
+    let upload = async |leaves_owner: bool| {
+        let lab = Lab::start(2).await;
+        let (entry, mut stream) = begin_upload_through_two_hosts(&lab).await;
+        until("the guest has it", async || entry.machine("vole").await.unwrap().state == "running")
+            .await;
+        let owner = lab.owner("vole").await;
+        let leaver = if leaves_owner { owner } else { 1 - owner };
+        lab.signal(leaver, Signal::TERM);
+        for page in 0..128 {
+            sleep(Duration::from_millis(100)).await;
+            stream.write_all(&page_bytes(1, page)).await.unwrap();
+        }
+        assert!(read_head(&mut stream).await.starts_with("HTTP/1.1 204"));
+        assert!(lab.wait_exit(leaver, TEST_TIMEOUT).await.unwrap().success());
+        lab.besides(leaver).check("vole", Disk, 0..128, Some(1)).await;
+    };
+    tokio::join!(upload(true), upload(false));
 }
 
 #[tokio::test]

@@ -13,7 +13,6 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, HeaderValue, Request, Response};
 use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
@@ -21,7 +20,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::limit::Connection;
-use crate::body::{Body, BoxError};
+use crate::body::{Body, BoxError, is_open_ended};
 use crate::tuning::{
     BODY_READ_BYTES, CUT_ONE_PART_IN, HEADER_BYTES, MAX_RECEIVED_BYTES, MAX_UNREAD_BYTES,
     PIECE_OVERHEAD_BYTES, REQUEST_BYTES, UPSTREAM_BYTES,
@@ -227,8 +226,7 @@ impl BufferAccount {
 
     /// Wraps a response so that each piece of its body is charged until it has been written.
     pub fn track(self: &Arc<Self>, response: Response<Body>) -> Response<AccountedBody> {
-        self.usage.lock().is_stream = http_body::Body::size_hint(response.body()).exact().is_none()
-            && !response.headers().contains_key(CONTENT_LENGTH);
+        self.usage.lock().is_stream = is_open_ended(&response);
         response.map(|body| AccountedBody { body, upstream: self.charge(0) })
     }
 }

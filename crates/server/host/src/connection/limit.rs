@@ -13,7 +13,7 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 use std::task::{Context, Poll};
 
@@ -21,6 +21,7 @@ use futures::task::AtomicWaker;
 use http::Extensions;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use rustix::net::sockopt::set_socket_linger;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -47,6 +48,7 @@ pub struct Connections {
 pub struct Connection {
     socket: Mutex<Option<(TcpStream, OwnedSemaphorePermit)>>,
     holder: AtomicU64,
+    is_unfinished: AtomicBool,
     /// A WebSocket is read by one task and written by another. Both must hear of a close.
     reader: AtomicWaker,
     writer: AtomicWaker,
@@ -82,6 +84,7 @@ impl Connections {
         let connection = Arc::new(Connection {
             socket: Mutex::new(Some((stream, permit))),
             holder: AtomicU64::new(ANONYMOUS),
+            is_unfinished: AtomicBool::new(false),
             reader: AtomicWaker::new(),
             writer: AtomicWaker::new(),
         });
@@ -146,19 +149,36 @@ impl Connection {
         }
     }
 
-    /// Makes the connection end in a reset if `body` breaks off. This is for a client of HTTP/1.0,
-    /// to which an orderly close says that the response is complete.
-    pub fn reset_if_broken(self: Arc<Self>, body: Body) -> Body {
-        let reset = move |error| {
-            self.socket.lock().iter().for_each(|(stream, _)| drop(stream.set_zero_linger()));
-            self.close();
-            error
-        };
-        body.map_err(reset).boxed_unsync()
+    /// Makes the connection end in a reset, even if this process dies, unless it is shut down after
+    /// all of `body`. This is for a client of HTTP/1.0, to which an orderly close says that the
+    /// response is complete.
+    pub fn reset_unless_complete(self: Arc<Self>, body: Body) -> Body {
+        self.socket.lock().iter().for_each(|(stream, _)| drop(stream.set_zero_linger()));
+        self.is_unfinished.store(true, Relaxed);
+        body.inspect_err(move |_| self.close()).boxed_unsync()
+    }
+
+    /// Whether a close would be a reset.
+    pub(super) fn is_unfinished(&self) -> bool {
+        self.is_unfinished.load(Relaxed)
+    }
+
+    /// All that was to be written has been, so the close may be orderly.
+    pub(super) fn finish(&self) -> io::Result<()> {
+        match (self.is_unfinished.swap(false, Relaxed), &*self.socket.lock()) {
+            (true, Some((stream, _))) => Ok(set_socket_linger(stream, None)?),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the connection has been reset, has timed out, or has been closed here. After the end
+    /// of the input, a read does not tell.
+    pub fn is_reset(&self) -> bool {
+        self.socket.lock().as_ref().is_none_or(|(stream, _)| stream.peer_addr().is_err())
     }
 
     /// Frees its descriptor now.
-    fn close(&self) {
+    pub(super) fn close(&self) {
         drop(self.socket.lock().take());
         self.reader.wake();
         self.writer.wake();

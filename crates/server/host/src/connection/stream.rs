@@ -1,11 +1,8 @@
-//! A client's byte stream, with a lingering close and support for a half-close.
+//! A client's byte stream, with a lingering close.
 //!
 //! A socket that is closed with bytes unread is reset. A client that is still sending a refused
 //! body would then see a broken pipe, and never the reason. So input is discarded for a while
 //! first.
-//!
-//! A client that has shut down its sending half, as `nc` does, looks to hyper like one that has
-//! gone. So the end of its input is reported late, while it may be waiting for a response.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
@@ -13,20 +10,18 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, Sleep};
 
 use super::buffers::{BufferAccount, Charge};
 use super::limit::Connection;
 use super::socket_age::SocketAge;
 use crate::tuning::{
-    BACKED_UP_BYTES, CLIENT_STALL_TIMEOUT, CONNECTION_BYTES, HALF_CLOSE_TIMEOUT, LINGER_TIMEOUT,
-    MAX_LINGERING, MAX_TLS_INPUT_BYTES, TLS_BYTES,
+    BACKED_UP_BYTES, CONNECTION_BYTES, LINGER_TIMEOUT, MAX_LINGERING, MAX_TLS_INPUT_BYTES,
+    TLS_BYTES,
 };
 
 /// Limits how many connections linger at once.
@@ -36,35 +31,26 @@ static LINGERING: Semaphore = Semaphore::const_new(MAX_LINGERING);
 pub struct ClientStream {
     connection: Arc<Connection>,
     age: Arc<SocketAge>,
-    account: Arc<BufferAccount>,
     /// The charge for the connection itself, and for the buffers that depend on its socket.
     charge: Charge,
     /// If it has TLS: how much has been read since that last had something to give.
     undecrypted_bytes: Option<usize>,
-    /// Whether the client was the last to say something.
-    awaits_response: bool,
     /// Whether the last write found no room.
     is_backed_up: bool,
-    /// When the end of what the client sends is to be reported.
-    half_closed: Option<Pin<Box<Sleep>>>,
 }
 
 impl ClientStream {
     pub fn new(
         connection: Arc<Connection>,
         age: Arc<SocketAge>,
-        account: Arc<BufferAccount>,
         received: &Arc<BufferAccount>,
     ) -> Self {
         Self {
             connection,
             age,
-            account,
             charge: received.charge(CONNECTION_BYTES),
             undecrypted_bytes: None,
-            awaits_response: false,
             is_backed_up: false,
-            half_closed: None,
         }
     }
 
@@ -80,32 +66,23 @@ impl ClientStream {
         self.charge.resize(CONNECTION_BYTES + tls + output);
     }
 
-    /// Each write postpones the end of input, so that a long response is not cut short. The timer
-    /// is reset and never dropped, because it alone wakes a WebSocket's reader, which is another
-    /// task than its writer.
     fn write_with<T>(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
         write: impl FnOnce(Pin<&mut TcpStream>, &mut Context) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
-        self.awaits_response = false;
         let written = self.connection.poll_write(cx, write);
         self.is_backed_up = written.is_pending();
         self.update_charge();
-        let half_close_timeout = self.half_close_timeout();
-        if let Some(timer) = &mut self.half_closed {
-            timer.as_mut().reset(Instant::now() + half_close_timeout);
-        }
         written
-    }
-
-    fn half_close_timeout(&self) -> Duration {
-        if self.is_backed_up { CLIENT_STALL_TIMEOUT } else { HALF_CLOSE_TIMEOUT }
     }
 }
 
 impl Drop for ClientStream {
     fn drop(&mut self) {
+        if self.connection.is_unfinished() {
+            return self.connection.close();
+        }
         let (Ok(permit), Ok(runtime)) = (LINGERING.try_acquire(), Handle::try_current()) else {
             return;
         };
@@ -144,14 +121,8 @@ impl AsyncRead for ClientStream {
             buffer
         )))?;
         if buffer.filled().len() > before {
-            self.awaits_response = true;
             self.undecrypted_bytes.iter_mut().for_each(|it| *it += buffer.filled().len() - before);
             self.update_charge();
-        } else if self.awaits_response || self.half_closed.is_some() || self.account.is_responding()
-        {
-            let half_close_timeout = self.half_close_timeout();
-            let wait = || Box::pin(tokio::time::sleep(half_close_timeout));
-            ready!(self.half_closed.get_or_insert_with(wait).as_mut().poll(cx));
         }
         Poll::Ready(Ok(()))
     }
@@ -179,6 +150,7 @@ impl AsyncWrite for ClientStream {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.connection.finish()?;
         self.connection.poll_write(cx, AsyncWrite::poll_shutdown)
     }
 }

@@ -27,7 +27,6 @@ use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
-use hyper::body::Incoming;
 use roost_node::{
     Credential, FairLimit, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target,
 };
@@ -41,13 +40,14 @@ use self::grant::Grant;
 pub use self::headers::{TOKEN, machine_addressed};
 use self::in_flight::InFlight;
 use self::owner::call_guest;
-use self::request_body::Upgrade;
+use self::request_body::{Received, Upgrade};
 use self::response::to_client;
 use crate::auth::{Caller, Tokens, is_public};
 use crate::body::Body;
 use crate::connection::Connection;
+use crate::listener::ClientBody;
 use crate::metrics::WaitHistograms;
-use crate::tuning::{FORWARDED_BYTES, LAGS_TO_REFUSE, MOST_TIME_TO_REFUSE};
+use crate::tuning::{FORWARDED_BYTES, GATHER_TIMEOUT, LAGS_TO_REFUSE, MOST_TIME_TO_REFUSE};
 
 /// Takes requests to guests, on this host or another, and brings their responses back.
 pub struct Ingress {
@@ -98,7 +98,7 @@ impl Ingress {
         id: TraceId,
         machine: &Name,
         port: Option<u16>,
-        request: Request<Incoming>,
+        request: Request<ClientBody>,
         arrived: Instant,
     ) -> Result<Response<Body>> {
         let (deadline, (mut request, incoming)) =
@@ -118,13 +118,11 @@ impl Ingress {
         if self.env.now() >= deadline {
             return Err(Code::Unavailable.because("the request waited too long for this host"));
         }
-        let late = |_| Code::Unavailable.because("the request's body did not arrive in time");
-        let received = self
-            .env
-            .timeout_at(deadline, request_body::receive(incoming, &self.tokens))
-            .await
-            .map_err(late)?;
-        let (mut content, _room) = received.map_err(|broken| Code::BadRequest.because(broken))?;
+        let within = GATHER_TIMEOUT.min((deadline - self.env.now()) / 2);
+        let has_token = credential != Credential::None;
+        let received = request_body::receive(incoming, &self.tokens, within, has_token).await;
+        let Received { mut content, room: _room, failure } =
+            received.map_err(|broken| Code::BadRequest.because(broken))?;
         let upgrade =
             request.extensions.remove().filter(|_| framing == Framing::Tunnel).map(|it| {
                 let upgrade;
@@ -149,6 +147,8 @@ impl Ingress {
         let lapsed = OptionFuture::from(grant.as_deref().map(Grant::lapsed));
         let mut outcome = tokio::select! {
             biased;
+            // The guest's connection breaks with the body, which must not look like its failure.
+            Some(Ok(why)) = OptionFuture::from(failure) => return Err(Code::Interrupted.because(why)),
             outcome = self.node.dispatch(machine, deadline, &mut routed) => outcome,
             Some(()) = lapsed => Err(grant::ended()),
         };

@@ -7,19 +7,20 @@
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::future::pending;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use roost_node::{Access, Node, Permit, RouteError, Wake};
+use roost_node::{Access, Credential, Node, Permit, RouteError, Wake};
 use roost_peer::{Broken, Content, Piece, RECEIPT_AHEAD, Receipt, RequestBody};
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Env, Instant};
 
 use super::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use super::guest_connection::{Failure, GuestConnection};
-use super::http1::Head;
+use super::http1::{Head, Rest};
 use super::pool::GuestPool;
 use super::{agent, grant};
-use crate::tuning::{MAX_CONNECT_BACKOFF, MIN_CONNECT_BACKOFF};
+use crate::tuning::{FINISH_STREAMS_FOR, MAX_CONNECT_BACKOFF, MIN_CONNECT_BACKOFF};
 
 /// Gets the guest's response to a request, if this host owns the machine. A request that a peer has
 /// forwarded comes with a `receipt`.
@@ -59,7 +60,10 @@ pub async fn call_guest(
     match head.switches {
         Some(true) if request.framing == Framing::Tunnel => permit.mark_long_lived(),
         Some(_) => return Err(interrupted("the guest switched protocols unasked")),
-        None => {}
+        None if matches!(head.rest, Rest::Bytes(_)) => {}
+        // A client of the agent can attach again, and often stays for hours.
+        None if request.port == agent::PORT => permit.hold_moves_up_for(Duration::ZERO),
+        None => permit.hold_moves_up_for(FINISH_STREAMS_FOR),
     }
     tracing::debug!(request = %request.id, machine = %request.machine, "the guest answered");
     let head = ResponseHead {
@@ -107,6 +111,9 @@ async fn send_request(
         RouteError::Failed(Code::Overloaded.because("the guest is busy with other requests"))
     })?;
     loop {
+        if request.credential == Credential::None && permit.guest().is_crowded() {
+            return Ok(Err(NotListening("too many connections".into())));
+        }
         let kept = pool.take(request.port);
         let is_new = kept.is_none();
         let mut connection = match kept {

@@ -2,21 +2,24 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use http_body::Body;
 use http_body_util::BodyExt;
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
-use roost_peer::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Piece};
+use roost_peer::{Broken, Content, MAX_WHOLE_BYTES, Piece};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::time::timeout;
 use tokio_util::io::ReaderStream;
 
 use super::headers::write_trailers;
 use crate::auth::Tokens;
-use crate::body::gather;
+use crate::body::gather_into;
 use crate::tuning::{CLIENT_STALL_TIMEOUT, MAX_BUFFERED_BODY_BYTES, TUNNEL_READ_BYTES};
 
 /// The room that is left for buffered bodies. When it runs out, small bodies are streamed too.
@@ -27,40 +30,65 @@ pub fn length(body: &impl Body) -> Option<u64> {
     if body.is_end_stream() { Some(0) } else { body.size_hint().exact() }
 }
 
-/// Takes a body in. A small one is read now, so that it can be sent again, and takes up room until
-/// the permit is dropped. Any other is left untouched.
+/// A request's body, as it is taken in.
+pub struct Received {
+    pub content: Content,
+    /// The room that a body in memory takes up.
+    pub room: Option<SemaphorePermit<'static>>,
+    /// Gets the reason if a streamed body fails at the client's end.
+    pub failure: Option<oneshot::Receiver<&'static str>>,
+}
+
+/// Takes a body in. A small one is read now, so that it can be sent again, unless it has not come
+/// `within` that time. Any other is left untouched, and if it `has_token`, may pause as it likes.
 pub async fn receive<B>(
-    body: B,
+    mut body: B,
     tokens: &Arc<Tokens>,
-) -> Result<(Content, Option<SemaphorePermit<'static>>), Broken>
+    within: Duration,
+    has_token: bool,
+) -> Result<Received, Broken>
 where
     B: Body<Data = Bytes> + Send + Unpin + 'static,
 {
     if body.is_end_stream() {
-        return Ok((Content::Whole(Bytes::new()), None));
+        return Ok(Received { content: Content::Whole(Bytes::new()), room: None, failure: None });
     }
-    let room = length(&body)
-        .filter(|length| *length <= MAX_WHOLE_BYTES as u64)
-        .and_then(|length| BUFFERED_BYTES.try_acquire_many(length as u32).ok());
-    if room.is_none() {
-        return Ok((Content::Stream(stream_of(body, tokens.clone())), None));
+    let small = length(&body).filter(|length| *length <= MAX_WHOLE_BYTES as u64);
+    let room = small.and_then(|length| BUFFERED_BYTES.try_acquire_many(length as u32).ok());
+    let mut first = Vec::with_capacity(room.as_ref().map_or(0, SemaphorePermit::num_permits));
+    if room.is_some()
+        && let Ok(gathered) = timeout(within, gather_into(&mut first, &mut body)).await
+    {
+        gathered.map_err(|_| Broken)?;
+        return Ok(Received { content: Content::Whole(first.into()), room, failure: None });
     }
-    Ok((Content::Whole(gather(body).await.map_err(|_| Broken)?), room))
+    let first = (!first.is_empty()).then(|| Ok(Piece::Data(first.into())));
+    let max_pause = if has_token && small.is_none() { Duration::MAX } else { CLIENT_STALL_TIMEOUT };
+    let (failed, failure) = oneshot::channel();
+    let mut failed = Some(failed);
+    let rest = stream_of(body, tokens.clone(), max_pause).map_err(move |why| {
+        let _ = failed.take().map(|failed| failed.send(why));
+        Broken
+    });
+    let content = Content::Stream(stream::iter(first).chain(rest).boxed());
+    Ok(Received { content, room, failure: Some(failure) })
 }
 
-/// A body that has none of Roost's headers or tokens in its trailers, and that cannot stall for
-/// ever.
+/// A body that has none of Roost's headers or tokens in its trailers.
 fn stream_of(
     body: impl Body<Data = Bytes> + Send + Unpin + 'static,
     tokens: Arc<Tokens>,
-) -> ContentStream {
-    let next = |(mut body, tokens): (_, Arc<Tokens>)| async move {
-        let frame = tokio::time::timeout(CLIENT_STALL_TIMEOUT, BodyExt::frame(&mut body)).await;
-        let Some(frame) = frame.map_err(|_| Broken)? else { return Ok(None) };
-        let piece = match frame.map_err(|_| Broken)?.into_data() {
+    max_pause: Duration,
+) -> BoxStream<'static, Result<Piece, &'static str>> {
+    const BROKEN: &str = "the client broke off the request's body";
+    let next = move |(mut body, tokens): (_, Arc<Tokens>)| async move {
+        let frame = timeout(max_pause, BodyExt::frame(&mut body)).await;
+        let stalled = |_| "the client sent nothing of the request's body for too long";
+        let Some(frame) = frame.map_err(stalled)? else { return Ok(None) };
+        let piece = match frame.map_err(|_| BROKEN)?.into_data() {
             Ok(bytes) => Piece::Data(bytes),
             Err(other) => {
-                let mut trailers = other.into_trailers().map_err(|_| Broken)?;
+                let mut trailers = other.into_trailers().map_err(|_| BROKEN)?;
                 tokens.redact(&mut trailers);
                 Piece::Trailers(write_trailers(&trailers))
             }
@@ -112,10 +140,24 @@ mod tests {
             Ok::<_, Broken>(Frame::data(Bytes::from("more")))
         });
         let tokens = Arc::new(Tokens::new("op", "key", &[]));
-        let mut upload = stream_of(StreamBody::new(slow.chain(stream::pending()).boxed()), tokens);
+        let body = StreamBody::new(slow.chain(stream::pending()).boxed());
+        let received = receive(body, &tokens, Duration::ZERO, false).await.unwrap();
+        let mut upload = received.content.into_stream();
         for _ in 0..3 {
             upload.try_next().await.unwrap().unwrap();
         }
         upload.try_next().await.unwrap_err();
+        assert!(received.failure.unwrap().await.unwrap().starts_with("the client sent nothing"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_with_a_token_may_pause_for_as_long_as_it_likes() {
+        let slow = stream::iter(0..3).then(|_| async {
+            tokio::time::sleep(60 * CLIENT_STALL_TIMEOUT).await;
+            Ok::<_, Broken>(Frame::data(Bytes::from("more")))
+        });
+        let (body, tokens) = (StreamBody::new(slow.boxed()), Arc::new(Tokens::new("op", "k", &[])));
+        let received = receive(body, &tokens, Duration::ZERO, true).await.unwrap();
+        assert_eq!(received.content.collect(99).await.unwrap(), "moremoremore");
     }
 }

@@ -7,15 +7,17 @@ use futures::FutureExt;
 use http::header::{CONNECTION, COOKIE};
 use http::{HeaderValue, Request, Response, Version};
 use http_body::Body as _;
-use hyper::body::Incoming;
 use roost_node::REQUEST_DEADLINE;
+use roost_types::tuning::PROMISED_WAIT;
 use roost_types::{Code, Env, Instant, TraceId};
+use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
+use super::ClientBody;
 use super::request_log::{RequestLog, Subject};
 use crate::api::{ArrivedAt, CallRoom};
 use crate::auth::{Caller, is_public};
-use crate::body::{Body, boxed, whole};
+use crate::body::{Body, boxed, is_open_ended, keep_until_end, whole};
 use crate::connection::PollClock;
 use crate::error::{Reason, error_response, starting};
 use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
@@ -28,14 +30,20 @@ pub struct Dispatcher {
     pub poll_clock: Arc<PollClock>,
     pub request_log: RequestLog,
     pub api: Router,
+    /// Counts the requests in flight, except those whose responses may be endless.
+    pub finite_requests: TaskTracker,
     pub ingress: OnceLock<Arc<Ingress>>,
 }
 
 impl Dispatcher {
     /// Responds to any request.
-    pub async fn respond(&self, request: Request<Incoming>, arrived: Instant) -> Response<Body> {
+    pub async fn respond(&self, request: Request<ClientBody>, arrived: Instant) -> Response<Body> {
         let has_http1_body = request.version() < Version::HTTP_2 && !request.body().is_end_stream();
+        let counted = self.finite_requests.token();
         let mut response = self.dispatch(request, arrived).await;
+        if !is_open_ended(&response) {
+            response = keep_until_end(response, counted);
+        }
         if response.extensions().get::<Reason>().is_some() {
             // This header lets a client tell a slow refusal from a slow network.
             let total = format!("total;dur={}", (self.env.now() - arrived).as_millis());
@@ -52,7 +60,15 @@ impl Dispatcher {
         response
     }
 
-    async fn dispatch(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
+    /// Completes when a host that takes no more requests should cut off those that are left. Finite
+    /// ones may go on until `finish_by`, and all then get a little longer.
+    pub async fn time_to_exit(&self, finish_by: Instant) {
+        self.finite_requests.close();
+        let _ = self.env.timeout_at(finish_by, self.finite_requests.wait()).await;
+        self.env.sleep(PROMISED_WAIT).await;
+    }
+
+    async fn dispatch(&self, mut request: Request<ClientBody>, arrived: Instant) -> Response<Body> {
         let id = TraceId(self.env.random());
         let address = machine_addressed(&request, &self.domain);
         let is_at_apis_origin = address.is_none();
@@ -92,7 +108,7 @@ impl Dispatcher {
     async fn call_api(
         &self,
         id: TraceId,
-        mut request: Request<Incoming>,
+        mut request: Request<ClientBody>,
         arrived: Instant,
     ) -> Response<Body> {
         // HTTP/2 may split the one `Cookie` header into many.

@@ -3,6 +3,7 @@
 
 mod accept_queue;
 mod dispatch;
+mod half_close;
 mod header_table;
 mod meter;
 mod protocols;
@@ -19,7 +20,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use http::{Request, Version};
-use roost_types::tuning::PROMISED_WAIT;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -27,11 +27,14 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 pub use self::dispatch::Dispatcher;
+pub use self::half_close::ClientBody;
+use self::half_close::{Exchange, HalfClosable};
 use self::meter::Meter;
 use self::records::RecordByRecord;
 use self::repoll::repoll_on_self_wake;
 pub use self::request_log::RequestLog;
 use self::shutdown::ShutdownQueue;
+use crate::body::is_open_ended;
 use crate::connection::{
     BufferAccount, ClientStream, Connection, Connections, RECEIVE_BUFFERS, SEND_BUFFERS, SocketAge,
     request_bytes,
@@ -61,7 +64,7 @@ pub async fn serve(
         let socket = connections.admit(stream);
         let account = SEND_BUFFERS.open_account_of(Arc::downgrade(&socket));
         let received = RECEIVE_BUFFERS.open_account_of(Arc::downgrade(&socket));
-        let stream = ClientStream::new(socket.clone(), age.clone(), account.clone(), &received);
+        let stream = ClientStream::new(socket.clone(), age.clone(), &received);
         let shutdown = shutdown_queue.register(&socket, &stop, tasks.len());
         let dispatcher = dispatcher.clone();
         let accepted = Accepted { socket, account, received, age, shutdown, dispatcher };
@@ -72,9 +75,7 @@ pub async fn serve(
     }
     drop(listener);
     tasks.close();
-    if tokio::time::timeout(PROMISED_WAIT, tasks.wait()).await.is_err() {
-        tracing::warn!(connections = tasks.len(), "cutting off unfinished responses");
-    }
+    tasks.wait().await;
 }
 
 /// What the task that serves one connection needs, beside its byte stream.
@@ -108,6 +109,8 @@ async fn serve_http(
     let stop = shutdown.token();
     // A flag that is looked at now and then is cheaper than a timer for every request.
     let used = AtomicBool::new(false);
+    let exchange = Arc::new(Exchange::default());
+    let stream = HalfClosable::new(stream, socket.clone(), account.clone(), exchange.clone());
     let respond = |mut request: Request<_>| {
         socket.attach(request.extensions_mut());
         used.store(true, Relaxed);
@@ -116,15 +119,18 @@ async fn serve_http(
         let unframed = (request.version() < Version::HTTP_11).then(|| socket.clone());
         let is_http2 = request.version() == Version::HTTP_2;
         let charge = received.charge(request_bytes(&request));
+        let owed = (!is_http2).then(|| exchange.begin());
+        let request = ClientBody::wrap(request, owed.as_ref());
         // In a box, this is freed once the response begins, however long that then waits.
         Box::pin(async move {
             let mut response = dispatcher.respond(request, arrived).await;
             drop(charge);
-            if let Some(socket) = unframed {
-                response = response.map(|body| socket.reset_if_broken(body));
+            if let Some(socket) = unframed.filter(|_| is_open_ended(&response)) {
+                response = response.map(|body| socket.reset_unless_complete(body));
             }
-            if is_http2 {
-                account.track_headers(response.headers_mut());
+            match owed {
+                Some(owed) => response = owed.until_end_of(response),
+                None => account.track_headers(response.headers_mut()),
             }
             Ok::<_, Infallible>(account.track(response))
         })

@@ -33,7 +33,7 @@ pub fn acceptor(env: &Env, chain_file: PathBuf, key_file: PathBuf) -> anyhow::Re
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(certificate);
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
     Ok(Arc::new(config).into())
 }
 
@@ -44,9 +44,8 @@ fn provider() -> CryptoProvider {
 
 fn read(chain_file: &Path, key_file: &Path) -> anyhow::Result<Arc<CertifiedKey>> {
     let (chain_name, key_name) = (chain_file.display(), key_file.display());
-    let chain: Vec<_> = CertificateDer::pem_file_iter(chain_file)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read {chain_name} (--tls-cert)"))?;
+    let chain = std::fs::read(chain_file).map_err(Into::into).and_then(|pem| parse_chain(&pem));
+    let chain = chain.with_context(|| format!("cannot read {chain_name} (--tls-cert)"))?;
     ensure!(!chain.is_empty(), "{chain_name} (--tls-cert) holds no PEM certificate");
     let pem =
         std::fs::read(key_file).with_context(|| format!("cannot read {key_name} (--tls-key)"))?;
@@ -55,6 +54,13 @@ fn read(chain_file: &Path, key_file: &Path) -> anyhow::Result<Arc<CertifiedKey>>
     let key = key.with_context(|| format!("{key_name} (--tls-key) holds no PEM private key"))?;
     let certified = CertifiedKey::from_der(chain, key, &provider());
     Ok(certified.with_context(|| format!("{key_name} is not the key of {chain_name}"))?.into())
+}
+
+fn parse_chain(pem: &[u8]) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    // The parser takes the first few bytes of a `BEGIN` line for a comment.
+    let last = pem.trim_ascii_end().rsplit(|byte| *byte == b'\n').next().unwrap_or_default();
+    ensure!(last.is_empty() || !b"-----BEGIN ".starts_with(last), "it is cut short");
+    Ok(CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?)
 }
 
 /// Reloads the certificate. The two files cannot be replaced atomically, so a pair that does not
@@ -82,5 +88,20 @@ async fn keep_current(env: Env, certificate: Arc<Certificate>) {
 impl ResolvesServerCert for Certificate {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         Some(self.current.read().clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chain_that_is_cut_anywhere_in_its_second_certificate_is_refused() {
+        let one = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n";
+        let two = one.repeat(2);
+        for end in one.len() + 1..two.len() - 1 {
+            assert!(parse_chain(&two.as_bytes()[..end]).is_err(), "{}", &two[..end]);
+        }
+        assert_eq!(parse_chain((two + "a comment\n\n").as_bytes()).unwrap().len(), 2);
     }
 }

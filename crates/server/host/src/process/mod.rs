@@ -20,14 +20,16 @@ use bytes::Bytes;
 use metrics_exporter_prometheus::PrometheusHandle;
 use roost_chunks::{Cache, Chunks};
 use roost_driver::Driver;
-use roost_node::{Config, Node, Parts};
+use roost_node::{Config, FINISH_REQUESTS_FOR, Node, Parts};
 use roost_peer::{Handler, Message, PeerClient, PeerSockets, Receipt};
 use roost_qemu::Policy;
 use roost_store::Bucket;
 use roost_types::{Env, Instant, Service, SystemRuntime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use self::args::{Args, Secrets, check_advertised};
 use self::crash_monitor::CrashMonitor;
@@ -117,6 +119,7 @@ async fn serve(
         poll_clock,
         request_log: RequestLog::new(env.clone()),
         api: api::router(api.clone()),
+        finite_requests: TaskTracker::new(),
         ingress: OnceLock::new(),
     });
     let stop = CancellationToken::new();
@@ -157,10 +160,25 @@ async fn serve(
     }
     tracing::info!("handing over every machine");
     api.leave();
-    let outcome = shut_down(&node, &mut signals).await;
-    env.sleep(EXIT_GRACE).await;
+    leave(&node, &mut signals, &dispatcher, stop, serving).await
+}
+
+/// Leaves the fleet, and then stops `serving` clients once their requests have finished.
+async fn leave(
+    node: &Node,
+    signals: &mut Signals,
+    dispatcher: &Dispatcher,
+    stop: CancellationToken,
+    serving: JoinHandle<()>,
+) -> anyhow::Result<()> {
+    let finish_by = dispatcher.env.now() + FINISH_REQUESTS_FOR;
+    let outcome = shut_down(node, signals).await;
+    dispatcher.env.sleep(EXIT_GRACE).await;
     stop.cancel();
-    serving.await?;
+    tokio::select! {
+        served = serving => served?,
+        () = dispatcher.time_to_exit(finish_by) => tracing::warn!("cutting off unfinished responses"),
+    }
     tracing::info!("stopped");
     Ok(outcome?)
 }

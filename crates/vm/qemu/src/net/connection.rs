@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roost_driver::{GuestError, Io};
 use smoltcp::iface::SocketHandle;
-use smoltcp::socket::tcp::{RecvError, State};
+use smoltcp::socket::tcp::State;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::shared_stack::SharedStack;
@@ -65,6 +65,21 @@ impl Connection {
         self.shared.change(|stack| stack.socket(self.handle).abort());
     }
 
+    /// Completes when the guest has taken all that was written, or never will.
+    pub(super) async fn delivered(&self) {
+        std::future::poll_fn(|context| {
+            let mut stack = self.shared.stack.lock();
+            let socket = stack.socket(self.handle);
+            socket.register_send_waker(context.waker());
+            if socket.is_active() && socket.send_queue() > 0 {
+                Poll::Pending
+            } else {
+                Poll::Ready(())
+            }
+        })
+        .await;
+    }
+
     async fn established(&self) -> bool {
         std::future::poll_fn(|context| {
             let mut stack = self.shared.stack.lock();
@@ -92,29 +107,12 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.shared.contain(|stack| {
-            let is_closed = stack.is_closed;
-            let socket = stack.socket(self.handle);
-            let read = socket.recv(|bytes| {
-                let count = bytes.len().min(buffer.remaining());
-                buffer.put_slice(&bytes[..count]);
-                (count, count)
-            });
-            match read {
-                Ok(1..) => {
-                    // The guest may be waiting for the room.
-                    self.shared.changed.notify_one();
-                    Poll::Ready(Ok(()))
-                }
-                Ok(0) if !is_closed => {
-                    socket.register_recv_waker(context.waker());
-                    Poll::Pending
-                }
-                // After the host has hung up, an end may be an answer cut short.
-                Err(RecvError::Finished) if !is_closed => Poll::Ready(Ok(())),
-                _ => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
-            }
-        })?
+        let read = self.shared.contain(|stack| stack.read(self.handle, buffer, context.waker()))?;
+        if read.is_ready() {
+            // The guest may be waiting for the room.
+            self.shared.changed.notify_one();
+        }
+        read
     }
 }
 

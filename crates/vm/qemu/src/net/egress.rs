@@ -8,6 +8,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use roost_driver::Gate;
+use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
@@ -40,37 +41,45 @@ impl Egress {
                 far.set_nodelay(true)?;
                 guest.answer().await.then_some(far).ok_or(io::Error::other("the guest gave up"))
             };
-            let mut far = timeout(CONNECT_TIMEOUT, opened).await??;
-            let (mut from_far, mut to_far) = far.split();
-            let (mut from_guest, mut to_guest) = tokio::io::split(&mut guest);
-            let outward = async {
-                let mut bytes = vec![0; RELAY_BYTES];
-                loop {
-                    let count = from_guest.read(&mut bytes).await?;
-                    self.await_gate().await?;
-                    if count == 0 {
-                        return to_far.shutdown().await;
-                    }
-                    to_far.write_all(&bytes[..count]).await?;
-                }
-            };
-            let inward = async {
-                let mut bytes = vec![0; RELAY_BYTES];
-                loop {
-                    match from_far.read(&mut bytes).await? {
-                        _ if !self.gate.is_allowed() => {
-                            return Err(io::ErrorKind::PermissionDenied.into());
-                        }
-                        0 => return to_guest.shutdown().await,
-                        count => to_guest.write_all(&bytes[..count]).await?,
-                    }
-                }
-            };
-            tokio::try_join!(outward, inward)
+            let far = timeout(CONNECT_TIMEOUT, opened).await??;
+            self.carry(&mut guest, far).await
         };
-        if carried.await.is_err() {
-            guest.abort();
+        match carried.await {
+            Ok(()) => guest.delivered().await,
+            Err(_) => guest.abort(),
         }
+    }
+
+    async fn carry(&self, guest: &mut Connection, mut far: TcpStream) -> io::Result<()> {
+        // Until the guest has ended its data, any close is a reset, even one by this process's death.
+        far.set_zero_linger()?;
+        let (mut from_far, mut to_far) = far.split();
+        let (mut from_guest, mut to_guest) = tokio::io::split(guest);
+        let outward = async {
+            let mut bytes = vec![0; RELAY_BYTES];
+            loop {
+                let count = from_guest.read(&mut bytes).await?;
+                self.await_gate().await?;
+                if count == 0 {
+                    set_socket_linger(to_far.as_ref(), None)?;
+                    return to_far.shutdown().await;
+                }
+                to_far.write_all(&bytes[..count]).await?;
+            }
+        };
+        let inward = async {
+            let mut bytes = vec![0; RELAY_BYTES];
+            loop {
+                match from_far.read(&mut bytes).await? {
+                    _ if !self.gate.is_allowed() => {
+                        return Err(io::ErrorKind::PermissionDenied.into());
+                    }
+                    0 => return to_guest.shutdown().await,
+                    count => to_guest.write_all(&bytes[..count]).await?,
+                }
+            }
+        };
+        tokio::try_join!(outward, inward).map(drop)
     }
 
     /// Asks the host's name server. If that fails, the guest asks again.
@@ -108,4 +117,57 @@ pub fn refusal(query: &[u8]) -> Vec<u8> {
         (*kind, *code) = (*kind | IS_ANSWER, REFUSED);
     }
     answer
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::net::stack::tests::{answered, end_data};
+
+    struct Open;
+
+    #[async_trait::async_trait]
+    impl Gate for Open {
+        fn is_allowed(&self) -> bool {
+            true
+        }
+        async fn cleared(&self) -> bool {
+            true
+        }
+    }
+
+    #[tokio::test]
+    async fn a_server_sees_an_orderly_end_only_if_the_guest_ended_its_data() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for how in ["ended", "hung up", "dropped"] {
+            let (shared, (stack, handle)) = (Arc::new(SharedStack::default()), answered(5));
+            *shared.stack.lock() = stack;
+            let mut guest = Connection::accepted(shared.clone(), handle);
+            let far = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (mut server, _) = listener.accept().await.unwrap();
+            let egress = Egress { policy: Arc::default(), gate: Arc::new(Open) };
+            let carrying = tokio::spawn(async move { egress.carry(&mut guest, far).await });
+            server.read_exact(&mut [0; 5]).await.unwrap();
+            match how {
+                "ended" => shared.change(end_data),
+                "hung up" => shared.change(|stack| stack.hang_up()),
+                _ => carrying.abort(),
+            }
+            assert_eq!(server.read(&mut [0]).await.is_ok(), how == "ended", "{how}");
+        }
+    }
+
+    #[test]
+    fn a_download_is_not_let_go_while_the_guest_has_yet_to_take_its_end() {
+        let (shared, (stack, handle)) = (Arc::new(SharedStack::default()), answered(0));
+        *shared.stack.lock() = stack;
+        let mut guest = Connection::accepted(shared.clone(), handle);
+        guest.write_all(b"the end").now_or_never().unwrap().unwrap();
+        assert!(guest.delivered().now_or_never().is_none());
+        shared.change(end_data);
+        assert!(guest.delivered().now_or_never().is_some());
+    }
 }

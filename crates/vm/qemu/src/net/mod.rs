@@ -170,6 +170,10 @@ impl Network {
         Connection::open(&self.0.shared, port).await
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.0.shared.stack.lock().is_crowded()
+    }
+
     /// Closes every connection, so that the guest does not sleep with any that it thinks are open.
     pub fn hang_up(&self) {
         self.0.shared.change(Stack::hang_up);

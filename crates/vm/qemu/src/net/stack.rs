@@ -1,20 +1,23 @@
 //! The host's end of a guest's TCP connections. There is no I/O here.
 
+use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use bytes::{Buf, Bytes};
 use roost_init::protocol::HOST;
 use roost_types::Settings;
 use serde::{Deserialize, Serialize};
 use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
-use smoltcp::socket::tcp::{Socket, SocketBuffer, State};
+use smoltcp::socket::tcp::{RecvError, Socket, SocketBuffer, State};
 use smoltcp::time::Instant;
 use smoltcp::wire::{HardwareAddress, IpCidr, TcpSeqNumber};
+use tokio::io::ReadBuf;
 
 use super::delivery::{Delivery, Step};
 use super::ethernet::{self, Device, Flow, SendQueue};
-use crate::tuning::{AGENT_CONNECTIONS, LINGER, MAX_CONNECTIONS};
+use crate::tuning::{AGENT_CONNECTIONS, LINGER, MAX_CONNECTIONS, TOKEN_CONNECTIONS};
 
 /// The size of each connection's buffer in each direction. smoltcp takes a handshake's window of
 /// 65,535 bytes for a scaled one, and panics if more comes than there is room for. This is that
@@ -56,6 +59,24 @@ struct Entry {
     writer: Option<Waker>,
     /// The frame that opened it, if this side did.
     syn: Vec<u8>,
+    /// What is left to read, once the socket can no longer be trusted to tell.
+    tail: Option<Tail>,
+}
+
+/// The last of what a guest has sent on a connection.
+struct Tail {
+    bytes: Bytes,
+    /// Whether the guest ended its data there of its own accord.
+    is_whole: bool,
+}
+
+impl Tail {
+    fn take_from(socket: &mut Socket) -> Self {
+        let mut bytes = vec![0; socket.recv_queue()];
+        let _ = socket.recv_slice(&mut bytes);
+        let is_whole = socket.recv_slice(&mut []) == Err(RecvError::Finished);
+        Self { bytes: bytes.into(), is_whole }
+    }
 }
 
 impl Default for Stack {
@@ -129,8 +150,12 @@ impl Stack {
     pub fn poll(&mut self) -> Option<Duration> {
         let now = self.now();
         let next_step = self.advance_deliveries(now);
-        for Entry { handle, released, .. } in &self.entries {
+        for Entry { handle, released, tail, .. } in &mut self.entries {
             let socket = self.sockets.get_mut::<Socket>(*handle);
+            // smoltcp drops what is unread when TIME-WAIT ends.
+            if socket.state() == State::TimeWait && released.is_none() {
+                tail.get_or_insert_with(|| Tail::take_from(socket));
+            }
             // As in a kernel, what nobody will read is answered with a reset.
             if released.is_some_and(|at| socket.can_recv() || now - at > LINGER.into()) {
                 socket.abort();
@@ -182,6 +207,37 @@ impl Stack {
         }
     }
 
+    /// Takes bytes that the guest has sent. Taking none means that it has ended its data.
+    pub fn read(
+        &mut self,
+        handle: SocketHandle,
+        buffer: &mut ReadBuf,
+        waker: &Waker,
+    ) -> Poll<io::Result<()>> {
+        let mut take = |bytes: &[u8]| {
+            let count = bytes.len().min(buffer.remaining());
+            buffer.put_slice(&bytes[..count]);
+            count
+        };
+        let is_good = if let Some(Tail { bytes, is_whole }) = &mut self.entry(handle).tail {
+            let has_more = !bytes.is_empty();
+            bytes.advance(take(bytes));
+            has_more || *is_whole
+        } else {
+            let socket = self.socket(handle);
+            let read = socket.recv(|bytes| {
+                let count = take(bytes);
+                (count, count)
+            });
+            if read == Ok(0) {
+                socket.register_recv_waker(waker);
+                return Poll::Pending;
+            }
+            read != Err(RecvError::InvalidState)
+        };
+        Poll::Ready(is_good.then_some(()).ok_or(io::ErrorKind::ConnectionReset.into()))
+    }
+
     /// Queues bytes for the guest, and says how many. None if the connection is broken.
     pub fn write(
         &mut self,
@@ -211,6 +267,11 @@ impl Stack {
         entry.expect("an entry stays until its connection is released")
     }
 
+    /// Whether only the connections that are kept for clients with a token are left.
+    pub fn is_crowded(&self) -> bool {
+        self.entries.len() >= MAX_CONNECTIONS
+    }
+
     /// Begins to connect to the guest, unless there are too many connections.
     pub fn connect(&mut self, port: u16) -> Option<SocketHandle> {
         // This reaches servers that listen on every address, and those that listen only on this
@@ -224,7 +285,7 @@ impl Stack {
             }
         };
         let reserved = if port == Settings::AGENT_PORT { AGENT_CONNECTIONS } else { 0 };
-        let mut socket = self.new_socket(MAX_CONNECTIONS + reserved)?;
+        let mut socket = self.new_socket(MAX_CONNECTIONS + TOKEN_CONNECTIONS + reserved)?;
         socket.connect(self.interface.context(), flow.guest, flow.far).ok()?;
         Some(self.add(socket, flow))
     }
@@ -271,8 +332,9 @@ impl Stack {
 
     fn add(&mut self, socket: Socket<'static>, flow: Flow) -> SocketHandle {
         let handle = self.sockets.add(socket);
-        let (received_to, released, delivery, writer, syn) = Default::default();
-        self.entries.push(Entry { handle, flow, received_to, released, delivery, writer, syn });
+        let (received_to, released, delivery, writer, syn, tail) = Default::default();
+        let entry = Entry { handle, flow, received_to, released, delivery, writer, syn, tail };
+        self.entries.push(entry);
         handle
     }
 
@@ -289,8 +351,10 @@ impl Stack {
 
     pub fn hang_up(&mut self) {
         self.is_closed = true;
-        for Entry { handle, flow, .. } in &self.entries {
+        for Entry { handle, flow, tail, .. } in &mut self.entries {
             let socket = self.sockets.get_mut::<Socket>(*handle);
+            // Whatever the guest sends from now on, its end too, may be only its answer to this.
+            tail.get_or_insert_with(|| Tail::take_from(socket));
             // A download that is cut short must not look complete. To a server, a client has left.
             // The agent must know better, since it sends again the output that was on its way.
             let is_servers = *flow.far.ip() == HOST && flow.guest.port() != Settings::AGENT_PORT;

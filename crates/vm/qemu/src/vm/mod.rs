@@ -277,6 +277,10 @@ impl Guest for Vm {
         Ok(Box::new(self.qemu.network.connect(port.unwrap_or(self.default_port)).await?))
     }
 
+    fn is_crowded(&self) -> bool {
+        self.qemu.network.is_crowded()
+    }
+
     fn platform(&self) -> Option<Platform> {
         Some(self.saved.platform)
     }

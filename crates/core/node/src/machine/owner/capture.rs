@@ -92,9 +92,11 @@ impl Owner<'_> {
         gate: &Arc<RequestGate>,
         synced: &mut Synced,
     ) -> Result<(Box<Capture>, Pause), Uncaptured> {
+        let held = self.finish_requests(gate, synced).await?;
         // The guest is left at least as long to pause as its requests had to finish.
         let grace = IDLE_PAUSE_TIMEOUT.min(synced.by - self.context.machines.env.now()) / 2;
-        let closed = self.unless_preempted(Priority::Ordinary, gate.close(grace)).await;
+        let closing = gate.close(grace.saturating_sub(held));
+        let closed = self.unless_preempted(Priority::Ordinary, closing).await;
         closed.map_err(Uncaptured::Refused)?;
         // Only a resume undoes a hang-up, and only the holder of the pause makes one.
         let pause = self.begin_pause(gate, synced.by).await?;

@@ -2,6 +2,7 @@
 
 mod capture;
 mod execute;
+mod finish_requests;
 mod flush;
 mod flush_schedule;
 mod make_room;

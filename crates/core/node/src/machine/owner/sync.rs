@@ -48,6 +48,11 @@ pub(super) struct Synced {
 }
 
 impl Synced {
+    /// Gives the guest so much longer to pause, as after a long sync.
+    pub fn put_off(&mut self, delay: Duration, long_sync: Arc<()>) {
+        (self.by, self.long_sync) = (self.by + delay, Some(long_sync));
+    }
+
     /// Takes on a `later` sync for the same save.
     pub fn replace_with(&mut self, later: Self) {
         *self = Self { long_sync: later.long_sync.or(self.long_sync.take()), ..later };

@@ -120,10 +120,11 @@ async fn a_guest_reaches_only_the_internet_and_only_when_allowed_and_under_a_lea
 /// A server in another network namespace, with several addresses, which writes what it hears to a
 /// file.
 async fn start_internet(heard: &std::path::Path) -> tokio::process::Child {
-    let program = "import socket, sys
+    let program = "import contextlib, socket, sys
 server, heard = socket.create_server(('', 8000)), open(sys.argv[1], 'wb', 0)
 while client := server.accept()[0]:
-    while bytes := client.recv(99): heard.write(bytes)";
+    with contextlib.suppress(ConnectionResetError):
+        while bytes := client.recv(99): heard.write(bytes)";
     let mut server = Command::new("unshare");
     server.args(["--net", "python3", "-c", program]).arg(heard).kill_on_drop(true);
     let server = server.spawn().unwrap();

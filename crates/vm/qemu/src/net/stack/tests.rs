@@ -140,6 +140,15 @@ fn connections_to_other_ports_do_not_shut_out_the_agent() {
     assert!(stack.connect(Settings::AGENT_PORT).is_some());
 }
 
+#[test]
+fn strangers_connections_do_not_shut_out_those_who_have_a_token() {
+    let mut stack = Stack::default();
+    while !stack.is_crowded() {
+        stack.connect(80).unwrap();
+    }
+    assert!((0..2 * 128).all(|_| stack.connect(80).is_some()));
+}
+
 /// A connection that the guest has begun to open, and the number that it is to acknowledge.
 fn half_open() -> (Stack, SocketHandle, u32) {
     let (mut stack, mut expected) = (Stack::default(), (0, 0));
@@ -198,6 +207,74 @@ fn connected() -> (Stack, SocketHandle, impl Fn(&mut Stack)) {
     let handle = stack.connect(80).unwrap();
     answer(&mut stack, 0x12);
     (stack, handle, move |stack: &mut Stack| answer(stack, 0x10))
+}
+
+/// The guest acknowledges all that it has been sent, and sends `bytes` with these flags.
+fn reply(stack: &mut Stack, flags: u8, bytes: usize) {
+    let mut expected = (0, 0);
+    let Entry { handle, received_to, .. } = stack.entries[0];
+    // A segment from before the window draws an acknowledgement, which has the numbers.
+    hand_in(stack, [(received_to - 2).0 as u32, 0], ACK, 0);
+    stack.poll();
+    follow(stack, &mut expected);
+    hand_in(stack, [expected.0, expected.1], flags, bytes);
+    assert!(stack.socket(handle).recv_queue() >= bytes);
+}
+
+/// A connection on which the guest has sent so many bytes.
+pub fn answered(bytes: usize) -> (Stack, SocketHandle) {
+    let (mut stack, handle, _) = connected();
+    reply(&mut stack, ACK, bytes);
+    (stack, handle)
+}
+
+pub fn end_data(stack: &mut Stack) {
+    reply(stack, FIN | ACK, 0);
+}
+
+/// How much there is to read, and whether it ends in good order.
+fn read_to_end(stack: &mut Stack, handle: SocketHandle) -> (usize, bool) {
+    let mut total = 0;
+    loop {
+        let mut room = [0; 64];
+        let mut buffer = ReadBuf::new(&mut room);
+        let Poll::Ready(read) = stack.read(handle, &mut buffer, Waker::noop()) else {
+            panic!("it has not ended")
+        };
+        match buffer.filled().len() {
+            0 => return (total, read.is_ok()),
+            count => total += count,
+        }
+    }
+}
+
+#[test]
+fn what_a_guest_sent_before_it_closed_can_be_read_however_late() {
+    let (mut stack, handle) = answered(1000);
+    stack.socket(handle).close();
+    end_data(&mut stack);
+    assert_eq!(stack.socket(handle).state(), State::TimeWait);
+    for _ in 0..2 {
+        stack.poll();
+        stack.began -= Duration::from_secs(20);
+    }
+    assert_eq!(read_to_end(&mut stack, handle), (1000, true));
+}
+
+#[test]
+fn an_end_that_follows_a_hang_up_is_no_orderly_end_though_the_guest_runs_on() {
+    for has_ended_first in [false, true] {
+        let (mut stack, handle) = answered(1000);
+        if has_ended_first {
+            end_data(&mut stack);
+        }
+        stack.hang_up();
+        if !has_ended_first {
+            reply(&mut stack, FIN | ACK, 5);
+        }
+        stack.reopen();
+        assert_eq!(read_to_end(&mut stack, handle), (1000, has_ended_first));
+    }
 }
 
 /// Lets `seconds` pass, and says whether the request was sent to the guest in the end.

@@ -1,0 +1,244 @@
+//! Serves a client that has shut down its sending half, as `nc -N` does.
+//!
+//! To hyper such a client looks like one that has gone, and in TCP the two differ only once they are
+//! sent something: a client that has gone resets the connection. So the end of the input is kept
+//! from hyper until the client has had its response, or has been found to be gone.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, Wake, Waker, ready};
+
+use bytes::Bytes;
+use futures::task::AtomicWaker;
+use http::{Request, Response};
+use http_body::{Body as _, Frame, SizeHint};
+use hyper::body::Incoming;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep};
+
+use crate::body::{Body, is_open_ended, keep_until_end};
+use crate::connection::{BufferAccount, Connection};
+use crate::tuning::{HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT};
+
+/// How far a connection's current request in HTTP/1 has got.
+#[derive(Default)]
+pub struct Exchange {
+    stage: Mutex<Stage>,
+    /// Whether more of the request's body has been asked for, and none has come since.
+    awaits_body: AtomicBool,
+    body_reader: AtomicWaker,
+}
+
+/// More of the body has come. Its reader may be busy with something else for long.
+impl Wake for Exchange {
+    fn wake(self: Arc<Self>) {
+        self.awaits_body.store(false, Relaxed);
+        self.body_reader.wake();
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    #[default]
+    Idle,
+    Unanswered,
+    Answering,
+    /// The response has no stated length. Hanging up is how a client ends such a one, and its guest
+    /// must hear of that at once.
+    Streaming,
+}
+
+/// The response that a client is owed, until this is dropped.
+pub struct Owed(Arc<Exchange>);
+
+impl Exchange {
+    pub fn begin(self: &Arc<Self>) -> Owed {
+        *self.stage.lock() = Stage::Unanswered;
+        Owed(self.clone())
+    }
+}
+
+impl Owed {
+    /// Keeps this until all of `response` has been taken.
+    pub fn until_end_of(self, response: Response<Body>) -> Response<Body> {
+        let stage = if is_open_ended(&response) { Stage::Streaming } else { Stage::Answering };
+        *self.0.stage.lock() = stage;
+        keep_until_end(response, self)
+    }
+}
+
+impl Drop for Owed {
+    fn drop(&mut self) {
+        *self.0.stage.lock() = Stage::Idle;
+    }
+}
+
+/// A request's body. While its reader waits for more, the end of the input means that it is cut
+/// short.
+pub struct ClientBody {
+    incoming: Incoming,
+    exchange: Option<Arc<Exchange>>,
+}
+
+impl ClientBody {
+    pub fn wrap(request: Request<Incoming>, owed: Option<&Owed>) -> Request<Self> {
+        let exchange = owed.filter(|_| !request.body().is_end_stream()).map(|it| it.0.clone());
+        request.map(|incoming| Self { incoming, exchange })
+    }
+}
+
+impl http_body::Body for ClientBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let Self { incoming, exchange } = &mut *self;
+        let Some(exchange) = exchange else { return Pin::new(incoming).poll_frame(context) };
+        exchange.body_reader.register(context.waker());
+        exchange.awaits_body.store(true, Relaxed);
+        let waker = Waker::from(exchange.clone());
+        let frame = ready!(Pin::new(incoming).poll_frame(&mut Context::from_waker(&waker)));
+        exchange.awaits_body.store(false, Relaxed);
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.incoming.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.incoming.size_hint()
+    }
+}
+
+impl Drop for ClientBody {
+    fn drop(&mut self) {
+        self.exchange.iter().for_each(|it| it.awaits_body.store(false, Relaxed));
+    }
+}
+
+/// A client's stream, above TLS if it has that, whose end of input is reported late.
+pub struct HalfClosable<I> {
+    io: I,
+    connection: Arc<Connection>,
+    account: Arc<BufferAccount>,
+    exchange: Arc<Exchange>,
+    /// When the client last said something, unless this host has since.
+    spoke_at: Option<Instant>,
+    /// Whether the last write or flush found no room.
+    is_backed_up: bool,
+    ended: Option<Ended>,
+    /// Whether the first byte of the next response has been sent ahead of the rest.
+    is_a_byte_ahead: bool,
+}
+
+struct Ended {
+    /// When to look next whether the end should be reported.
+    timer: Pin<Box<Sleep>>,
+    /// When to find out whether a client that still has no response is there.
+    probe_at: Instant,
+}
+
+impl<I: AsyncWrite + Unpin> HalfClosable<I> {
+    pub fn new(
+        io: I,
+        connection: Arc<Connection>,
+        account: Arc<BufferAccount>,
+        exchange: Arc<Exchange>,
+    ) -> Self {
+        let (spoke_at, is_backed_up, ended, is_a_byte_ahead) = Default::default();
+        Self { io, connection, account, exchange, spoke_at, is_backed_up, ended, is_a_byte_ahead }
+    }
+
+    /// Completes when the end of the input is to be reported.
+    fn poll_end(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        let (stage, now) = (*self.exchange.stage.lock(), Instant::now());
+        let may_be_waiting = matches!(stage, Stage::Unanswered | Stage::Answering)
+            || self.spoke_at.is_some()
+            || self.account.is_responding();
+        if self.ended.is_none() && !may_be_waiting {
+            return Poll::Ready(Ok(()));
+        }
+        // An end that comes well after the request is most often that of a client that gives up.
+        let is_prompt = self.spoke_at.is_some_and(|at| now - at < HALF_CLOSE_FOLLOWS_WITHIN);
+        let ended = self.ended.get_or_insert_with(|| Ended {
+            timer: Box::pin(tokio::time::sleep(HALF_CLOSE_TIMEOUT)),
+            probe_at: if is_prompt { now + HALF_CLOSE_PROBE_AFTER } else { now },
+        });
+        while ended.timer.as_mut().poll(cx).is_ready() {
+            let is_owed = stage != Stage::Idle && !self.exchange.awaits_body.load(Relaxed);
+            if !(is_owed || self.is_backed_up) || self.connection.is_reset() {
+                return Poll::Ready(Ok(()));
+            }
+            let may_probe = stage == Stage::Unanswered && !self.is_backed_up;
+            if may_probe && now >= ended.probe_at && !self.is_a_byte_ahead {
+                // Every response in HTTP/1 begins with this.
+                self.is_a_byte_ahead = Pin::new(&mut self.io).poll_write(cx, b"H")?.is_ready();
+            }
+            ended.timer.as_mut().reset(now + HALF_CLOSE_TIMEOUT);
+        }
+        Poll::Pending
+    }
+}
+
+impl<I: AsyncRead + AsyncWrite + Unpin> AsyncRead for HalfClosable<I> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        let read = ready!(Pin::new(&mut self.io).poll_read(cx, buffer));
+        match &read {
+            Ok(()) if buffer.filled().len() > before => self.spoke_at = Some(Instant::now()),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {}
+            _ => ready!(self.poll_end(cx))?,
+        }
+        Poll::Ready(read)
+    }
+}
+
+impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    /// Each write postpones the end of input. The timer is reset and never dropped, because it alone
+    /// wakes a WebSocket's reader, which is another task than its writer.
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        if self.is_a_byte_ahead && slices.iter().any(|slice| !slice.is_empty()) {
+            self.is_a_byte_ahead = false;
+            return Poll::Ready(Ok(1));
+        }
+        let written = Pin::new(&mut self.io).poll_write_vectored(cx, slices);
+        (self.spoke_at, self.is_backed_up) = (None, written.is_pending());
+        if let Some(Ended { timer, .. }) = &mut self.ended {
+            timer.as_mut().reset(Instant::now() + HALF_CLOSE_TIMEOUT);
+        }
+        written
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.io.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let flushed = Pin::new(&mut self.io).poll_flush(cx);
+        self.is_backed_up = flushed.is_pending();
+        flushed
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(cx)
+    }
+}

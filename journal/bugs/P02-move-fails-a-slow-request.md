@@ -1,0 +1,39 @@
+# P2. A drain or a SIGTERM failed any request that needed 3 s more
+
+**State:** fixed
+
+## How it showed
+
+A POST of 6 s got 502 when its machine's host was drained or told to exit. So did a large `roost cp`. A host
+that was leaving also cut its own clients' requests for other hosts' machines after 10 s.
+
+## Cause
+
+A move was a suspend, which closes the gate and gives the requests inside 3 s. It cannot give them much more
+with the gate closed, because the requests that wait outside have deadlines.
+
+## Fix
+
+A planned move first waits with the gate open, until the requests that the guest had have finished
+(`crates/core/node/src/machine/owner/finish_requests.rs`). It then closes the gate. If a newer request is
+long too, it opens the gate again and tries later, holding new requests a little longer each time, from 3 s
+up to 7.5 s. A host that exits with nobody to take its machines does the same, and it waits for its own
+clients too.
+
+So that a drain ends, it waits for 45 s in all. An answer that has begun and has no stated length gets 15 s,
+and WebSockets and the agent's streams are not waited for. The balancer cuts off no request that a drain
+would wait for. A request that outlasts these limits still gets 502, and a machine that always has requests
+of over 7.5 s in flight has no moment to move without cutting one.
+
+## Tests
+
+In the simulator, `long_requests::a_move_or_an_exit_waits_for_a_long_request_and_serves_others_meanwhile`,
+`long_requests::a_move_finds_its_moment_among_long_requests_that_follow_and_overlap_each_other` and
+`long_requests::a_request_that_never_ends_holds_a_move_up_only_for_its_time`. On real processes,
+`odd_clients::an_upload_outlasts_a_sigterm_for_its_machines_host_or_for_its_own`.
+
+## Cost
+
+A drain or an exit may take 45 s longer. Meanwhile a call on such a machine may wait for an attempt, which
+usually takes 2 s, and a Linux guest syncs at each. Requests that were held for long may leave the move too
+little time, and get 503.

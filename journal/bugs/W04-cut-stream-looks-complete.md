@@ -1,0 +1,54 @@
+# W4. A stream that was cut looked complete
+
+**State:** fixed
+
+## How it showed
+
+- A guest's outbound upload lost its tail and ended cleanly, if the server had shut its sending half and
+  read late, or at a suspend or a move.
+- After a refused suspend, a download could end early and cleanly.
+- A client of HTTP/1.0 that had shut down its sending half got half an answer and an orderly close. Any
+  such client got no answer that took over 2 s, and over TLS none at all.
+
+## Cause
+
+An orderly close was what happened by default, and only some failures turned it into a reset. smoltcp
+drops unread bytes when TIME-WAIT ends. That the host had hung up on a guest was kept for the whole network,
+and forgotten at a resume. A client whose input had ended was taken for gone after 2 s.
+
+## Fix
+
+A connection ends cleanly only if its data ended.
+
+- The far end of an outbound connection, and a client of HTTP/1.0 whose answer has no length, are reset by
+  any close until the data has ended. That holds if the host is killed, too.
+- At a hang-up and in TIME-WAIT, what is left to read of each connection is set aside, with whether the
+  guest had ended it. Nothing that the guest sends after a hang-up counts.
+- A download into a guest is kept until the guest has taken its end, where it was reset after 10 s.
+- A client that has shut down its sending half is kept for as long as it is owed an answer in HTTP/1
+  (`crates/server/host/src/listener/half_close.rs`). In TCP it differs from one that has gone only when it
+  is sent something. So one that may have given up is sent the first byte of its answer early, which is
+  always `H`, and one that has gone resets the connection.
+
+A client that shuts down its sending half only after an answer of no stated length has begun is still taken
+to have hung up, since that is how streams are ended. Its answer is visibly broken off.
+
+## Tests
+
+In `crates/vm/qemu`: `what_a_guest_sent_before_it_closed_can_be_read_however_late`,
+`an_end_that_follows_a_hang_up_is_no_orderly_end_though_the_guest_runs_on`,
+`a_server_sees_an_orderly_end_only_if_the_guest_ended_its_data` and
+`a_download_is_not_let_go_while_the_guest_has_yet_to_take_its_end`.
+
+On real processes: `odd_clients::a_client_that_has_shut_down_its_sending_half_waits_for_a_slow_answer`,
+`odd_clients::an_answer_in_http_1_0_that_is_cut_short_ends_in_a_reset` and
+`https::a_client_of_http_1_0_is_answered_after_it_has_shut_down_its_sending_half`.
+`odd_clients::a_request_that_is_never_answered_ends_soon_after_its_client_gives_up` guards against the fix's
+own danger.
+
+## Cost
+
+A request whose client has closed its connection was dropped after 2 s. It now goes on for 4 s, or for 22 s
+if the close came within 250 ms of the request, unless it is answered first. If its answer has begun and is
+quiet, only TCP's keepalive finds the client gone, after a minute or so. A connection's unread end takes up
+to 128 KiB more.

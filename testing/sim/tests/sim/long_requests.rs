@@ -1,0 +1,103 @@
+//! Requests that are in a guest when its host is drained or told to exit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use roost_node::{Access, Credential, FINISH_REQUESTS_FOR, Permit, REQUEST_DEADLINE};
+use roost_sim::{Host, World};
+use roost_types::Name;
+
+use crate::script::*;
+
+/// Begins a request at the machine's owner, unless the machine has left it.
+async fn enter(owner: &Host, name: &Name) -> Option<Permit> {
+    let node = owner.node()?;
+    let deadline = owner.env.now() + REQUEST_DEADLINE;
+    let access = Access { deadline, port: None, credential: Credential::Operator, wakes: true };
+    node.admit(name, access).await.ok()
+}
+
+/// Keeps a request in its guest for `length`, and says whether it was left to finish.
+async fn finishes(world: &World, permit: Permit, length: Duration) -> bool {
+    tokio::select! {
+        biased;
+        () = permit.closed() => false,
+        () = world.executor.sleep(length) => true,
+    }
+}
+
+/// Returns how long it took to move the machine away from `owner`.
+async fn vacate(world: &World, owner: &Arc<Host>, name: &Name, exits: bool) -> Duration {
+    let began = world.now();
+    if exits {
+        assert!(world.terminate(owner).await);
+    } else {
+        world.drain(owner, true).await;
+        assert!(world.until(seconds(120), || !is_on(world, name, owner)).await);
+    }
+    world.now() - began
+}
+
+#[test]
+fn a_move_or_an_exit_waits_for_a_long_request_and_serves_others_meanwhile() {
+    for (count, exits) in [(2, false), (2, true), (1, true)] {
+        scenario(hosts(count), async |world| {
+            let names = populate(world, "m", 1, 0).await;
+            let (owner, others) = owner_and_others(world, &names[0]);
+            let permit = enter(&owner, &names[0]).await.expect("all is well");
+            let ((has_finished, outcomes), took) = join(
+                join(
+                    finishes(world, permit, seconds(35)),
+                    traffic(world, &others, &names, seconds(40)),
+                ),
+                vacate(world, &owner, &names[0], exits),
+            )
+            .await;
+            assert!(has_finished, "the request was cut off");
+            assert!(outcomes.iter().all(Result::is_ok) && took < seconds(40), "{took:?}");
+            assert!(others.iter().all(|other| is_on(world, &names[0], other)));
+        });
+    }
+}
+
+#[test]
+fn a_move_finds_its_moment_among_long_requests_that_follow_and_overlap_each_other() {
+    for (clients, length) in [(1, 11), (6, 2), (6, 6)] {
+        scenario(hosts(2), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, _) = owner_and_others(world, name);
+            let client = async |number: u64| {
+                world.pass_ms(number * length * 1000 / clients).await;
+                while let Some(mut permit) = enter(&owner, name).await {
+                    // Each might be endless, and gets this long however long the drain has waited.
+                    permit.hold_moves_up_for(seconds(15));
+                    assert!(finishes(world, permit, seconds(length)).await, "it was cut off");
+                    world.pass_ms(1).await;
+                }
+            };
+            let drain = async {
+                world.pass_ms(7000).await;
+                vacate(world, &owner, name, false).await
+            };
+            join(join_all((0..clients).map(client)), drain).await;
+        });
+    }
+}
+
+#[test]
+fn a_request_that_never_ends_holds_a_move_up_only_for_its_time() {
+    for (count, exits) in [(2, false), (2, true), (1, true)] {
+        for patience in [Duration::ZERO, seconds(15), FINISH_REQUESTS_FOR] {
+            scenario_times(2, hosts(count), async |world| {
+                let name = &populate(world, "m", 1, 0).await[0];
+                let (owner, _) = owner_and_others(world, name);
+                let mut permit = enter(&owner, name).await.expect("all is well");
+                permit.hold_moves_up_for(patience);
+                let endless = finishes(world, permit, seconds(1000));
+                let (_, took) = join(endless, vacate(world, &owner, name, exits)).await;
+                assert!(took > patience && took < patience + seconds(8), "{took:?}");
+            });
+        }
+    }
+}
