@@ -32,7 +32,7 @@ Such a machine's first request waits for a move.
 
 Made separately from the fix, by reading. An offer that had failed counted until the next wake, however much
 later that was, and that wake booted the machine. It now counts for 30 s, and
-`an_offer_that_failed_long_ago_does_not_cost_a_machine_its_memory` saw a boot without that.
+`an_offer_that_failed_long_ago_does_not_cost_a_machine_its_memory` found it woken on the unlike host without that.
 
 A taker that is listed as live but never answers can make each of the eight offers take 9 s, during which
 requests get 503. That is kept, since to give up sooner would lose the memory.

@@ -128,7 +128,7 @@ fn an_offer_that_failed_long_ago_does_not_cost_a_machine_its_memory() {
         let (old, names) = mid_upgrade(world).await;
         let (name, new) = (&names[0], world.hosts().split_off(3));
         world.hosts().iter().for_each(|host| assert!(world.kill(host)));
-        new.iter().for_each(|host| drop(world.restart(host)));
+        let new = Vec::from_iter(new.iter().map(|host| world.restart(host)));
         assert!(world.until(seconds(120), || owned_by_any(world, &names, &new) == names).await);
         let old = Vec::from_iter(old.iter().map(|host| world.restart(host)));
         world.gather().await;
@@ -145,6 +145,7 @@ fn an_offer_that_failed_long_ago_does_not_cost_a_machine_its_memory() {
         old.iter().for_each(|host| drop(world.restart(host)));
         world.gather().await;
         count(world, name).await.expect("all is well");
+        assert!(old.iter().any(|host| is_on(world, name, host)), "it stayed on an unlike host");
         assert_eq!(world.oracle().counted("boots"), 60);
     });
 }
