@@ -21,7 +21,7 @@ up to 7.5 s. A host that exits with nobody to take its machines does the same, a
 clients too.
 
 So that a drain ends, it waits for 45 s in all. An answer that has begun and has no stated length gets 15 s,
-and WebSockets and the agent's streams are not waited for. The balancer cuts off no request that a drain
+from its own start or the drain's, whichever is later, and WebSockets and the agent's streams are not waited for. The balancer cuts off no request that a drain
 would wait for. A request that outlasts these limits still gets 502, and a machine that always has requests
 of over 7.5 s in flight has no moment to move without cutting one.
 

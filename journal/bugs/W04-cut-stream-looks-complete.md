@@ -1,6 +1,6 @@
 # W4. A stream that was cut looked complete
 
-**State:** fixed
+**State:** partly fixed
 
 ## How it showed
 
@@ -31,7 +31,9 @@ A connection ends cleanly only if its data ended.
   always `H`, and one that has gone resets the connection.
 
 A client that shuts down its sending half only after an answer of no stated length has begun is still taken
-to have hung up, since that is how streams are ended. Its answer is visibly broken off.
+to have hung up, since that is how streams are ended. Its answer is visibly broken off
+(`testing/blackbox/known-bugs/W04-late-half-close-cuts-a-stream.py`). A quiet stream has no byte to send ahead, so
+the other choice would keep every abandoned stream, and its machine awake, for a minute.
 
 ## Tests
 
