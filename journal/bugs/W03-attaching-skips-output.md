@@ -24,7 +24,7 @@ is all of a stream beyond 32 KiB, which can wait in hosts for as long as the cli
 What is left: an SDK that disconnects, or loses its network, loses what of a stream's first 32 KiB was on its way. The agent
 sees the same in that case as when the output has arrived. The guest's TCP acknowledgements do not help, since they come
 from the host. To send everything again at each attachment would, but programs for E2B expect not to get again what they
-had read before they disconnected.
+had read before they disconnected. `testing/blackbox/known-bugs/W03-sdk-that-leaves-loses-output-on-its-way.py` shows it.
 
 ## Tests
 
