@@ -14,8 +14,8 @@ The call first reads its machines' lives, and its write then began a deadline of
 
 ## Fix
 
-Both steps count from the start of the call. The rest of H5 is open: a token's own lookup, and the steps
-of other calls, still start clocks of their own.
+Both steps count from the start of the call. [H5b](H05b-calls-outlast-their-deadline.md) has since done the
+same for every call.
 
 ## Tests
 

@@ -133,6 +133,7 @@ async fn serve(
     arrived: Instant,
 ) -> Result<Reply, Error> {
     let Call { name, ask, key, if_epoch } = call;
+    let node = &node.for_call(arrived + roost_node::REQUEST_DEADLINE);
     let (target, key) = (Target { name: &name, if_epoch, life: None }, key.as_deref());
     let (mut reply, extras) = (Reply::default(), with_a_secret(id, key));
     reply.epoch = match ask {

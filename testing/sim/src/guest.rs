@@ -86,6 +86,11 @@ impl Driver for SimDriver {
 
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
         let world = &self.world;
+        let fails_after = *world.starts_fail_after.lock();
+        if let Some(delay) = fails_after {
+            self.env.sleep(delay).await;
+            return Err(GuestError::Unavailable("it did not boot".into()));
+        }
         launch.memory.prefetch().await?;
         let io =
             GuestIo { world: world.clone(), env: self.env.clone(), address: self.address, launch };

@@ -163,6 +163,8 @@ pub struct Shared {
     pub(crate) next_writer: Mutex<Option<oneshot::Sender<ProcessId>>>,
     /// Has the next guest write to its root disk, and then fail to start.
     pub next_start_fails: Mutex<bool>,
+    /// While this is set, every start fails after so long.
+    pub starts_fail_after: Mutex<Option<Duration>>,
     /// Has the next guest write this many pages of zeros at the end of its root disk as it starts.
     pub next_start_zeroes: Mutex<u64>,
     /// Has the next guest do this work, and then take two seconds to finish starting.
@@ -227,6 +229,7 @@ impl World {
             network_faults: Mutex::default(),
             next_writer: Mutex::default(),
             next_start_fails: Mutex::default(),
+            starts_fail_after: Mutex::default(),
             next_start_zeroes: Mutex::default(),
             next_start_lingers: Mutex::default(),
             start_lingers_for: Mutex::new(Duration::from_secs(2)),

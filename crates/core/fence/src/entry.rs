@@ -33,25 +33,35 @@ enum Footer {
     /// Its hash also covers the log's name, which the record does not hold. So an entry that was
     /// copied or restored under another name is not taken for that name's state.
     Named = 2,
+    /// Like [`Footer::Named`], and says that [`Machine::keeps_running`] is set.
+    KeepsRunning = 3,
 }
 
 impl Footer {
-    fn of(format: FleetFormat) -> Self {
-        if format >= FleetFormat::NAMED_ENTRIES { Self::Named } else { Self::Plain }
+    fn of(format: FleetFormat, keeps_running: bool) -> Self {
+        match format {
+            _ if keeps_running && format >= FleetFormat::KEEPS_RUNNING => Self::KeepsRunning,
+            _ if format >= FleetFormat::NAMED_ENTRIES => Self::Named,
+            _ => Self::Plain,
+        }
     }
 
     /// The footer with this digit, if a format up to `max` has it.
     fn parse(digit: u8, max: FleetFormat) -> Result<Self, DecodeError> {
-        match (digit.wrapping_sub(b'0'), Self::of(max) as u8) {
+        match (digit.wrapping_sub(b'0'), Self::of(max, true) as u8) {
             (1, _) => Ok(Self::Plain),
             (2, 2..) => Ok(Self::Named),
+            (3, 3..) => Ok(Self::KeepsRunning),
             (found, known) => Err(DecodeError::Version { what: "an entry's footer", found, known }),
         }
     }
 
     fn hash(self, log: &LogName, record: &[u8]) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new();
-        if self == Self::Named {
+        if self == Self::KeepsRunning {
+            hasher.update(&[self as u8]);
+        }
+        if self != Self::Plain {
             hasher.update(log.prefix().as_bytes());
         }
         hasher.update(record).finalize()
@@ -90,7 +100,7 @@ pub fn base_after(
 
 /// The bytes that follow the pack.
 pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
-    let footer = Footer::of(format);
+    let footer = Footer::of(format, record.machine().is_some_and(|it| it.keeps_running));
     let (mut bytes, mark) = match record.base {
         None => (record.encode(), MARK),
         Some(Base { position, nonce, bytes }) => {
@@ -135,7 +145,10 @@ pub fn parse(log: &LogName, suffix: &[u8], max: FleetFormat) -> Result<Suffix, D
     if footer.hash(log, &rest[start..]) != *hash {
         return Err(malformed());
     }
-    let record = Record::decode(rest.get(start..end).ok_or_else(malformed)?)?;
+    let mut record = Record::decode(rest.get(start..end).ok_or_else(malformed)?)?;
+    if let State::Machine(machine) = &mut record.state {
+        machine.keeps_running = footer == Footer::KeepsRunning;
+    }
     if base.is_some() && (record.is_fence || record.machine().is_none()) {
         return Err(malformed());
     }
@@ -161,6 +174,13 @@ mod tests {
         };
         let write = |record: &Record, format| Some(trailer(&log, record, format).into());
         roost_fixtures::check("log-entry", roost_fixtures::Kept::Stored, write, read);
+
+        let write_running = |record: &Record, format| {
+            let machine = Machine { keeps_running: true, ..record.machine()?.clone() };
+            write(&Record { state: State::Machine(machine.into()), ..*record }, format)
+        };
+        let kept = roost_fixtures::Kept::Stored;
+        roost_fixtures::check("log-entry-that-keeps-running", kept, write_running, read);
 
         let write_with_base = |record: &Record, format| {
             record.machine()?;

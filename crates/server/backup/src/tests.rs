@@ -101,6 +101,7 @@ impl Store {
             checkpoints: Vec::new(),
             shares: Vec::new(),
             origin: None,
+            keeps_running: false,
         };
         let holder = Some(Holder { machine: vole().name, birth });
         let volume =

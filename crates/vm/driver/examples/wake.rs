@@ -108,6 +108,7 @@ impl Machine {
             console: Default::default(),
             name: self.name.clone(),
             settings: Settings::default(),
+            cpu: Default::default(),
             memory: self.memory.clone(),
             disk: Arc::new(NoDisk),
             volume: None,

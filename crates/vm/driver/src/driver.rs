@@ -71,6 +71,8 @@ pub struct Launch {
     /// Its memory. The driver reads it at any time, and writes it only as it boots, in a capture and in
     /// [`Guest::copy_ahead`].
     pub memory: Space,
+    /// Shows whether it is at work while it starts.
+    pub cpu: crate::CpuMeter,
     /// Its root disk.
     pub disk: Arc<dyn Disk>,
     /// Its volume.

@@ -4,6 +4,7 @@
 //! `probe` image, each guest a process.
 
 mod console;
+mod cpu_meter;
 mod driver;
 pub mod oom;
 pub mod panics;
@@ -11,6 +12,7 @@ mod probe;
 mod tuning;
 
 pub use console::Console;
+pub use cpu_meter::CpuMeter;
 pub use driver::{
     Clock, Disk, DiskError, Driver, Gate, Guest, GuestError, HostMemory, Io, Launch, Stream,
 };

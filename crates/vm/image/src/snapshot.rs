@@ -120,6 +120,7 @@ impl Builder {
             // Each wake has a new name, as a machine that starts from the image will.
             name: format!("warm-up-{wake}").parse()?,
             settings: self.settings.clone(),
+            cpu: Default::default(),
             memory: self.memory.clone(),
             disk: Arc::new(RootDisk(self.disk.clone(), self.reads.clone())),
             volume: None,

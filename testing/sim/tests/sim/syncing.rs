@@ -237,10 +237,8 @@ fn a_kill_at_a_timeout_lets_the_guest_sync_its_volume() {
     });
 }
 
-/// This is a known issue: the next owner is not told that the guest has yet to sync.
 #[test]
-#[should_panic(expected = "it is asleep with writes that are only in its memory")]
-fn known_bug_a_hung_guest_that_an_exiting_host_saved_is_asleep_without_a_sync() {
+fn a_hung_guest_that_an_exiting_host_saved_is_woken_by_the_next() {
     scenario_times(1, hosts(1), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let ((owner, _), _hung) = (owner_and_others(world, name), world.trouble(Trouble::Guest));

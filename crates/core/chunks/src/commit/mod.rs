@@ -65,6 +65,12 @@ impl Draft {
         self
     }
 
+    /// Tells `observer` of each attempt at a side pack, and whether it landed.
+    pub fn observed_by(mut self, observer: impl Fn(bool) + Send + Sync + 'static) -> Self {
+        self.writer.observer = Some(std::sync::Arc::new(observer));
+        self
+    }
+
     /// Adds a space, once. Add the one that changes most first: a space knows how much of a shared
     /// pack lies before its own part, and moves out when that is much.
     pub async fn add(&mut self, frozen: &Frozen) -> Result<Added, DraftError> {

@@ -27,6 +27,9 @@ pub(super) struct Batch {
     pub novel: Vec<Hash>,
 }
 
+/// Is told of each attempt at a side pack, and whether it landed.
+pub(super) type Observer = Arc<dyn Fn(bool) + Send + Sync>;
+
 /// The packs of one commit. Dropping it stops its uploads.
 pub(super) struct PackWriter {
     pub chunks: Chunks,
@@ -35,6 +38,7 @@ pub(super) struct PackWriter {
     pub class: Class,
     /// Whether a side pack that fails is sent again until it lands.
     pub keeps_trying: bool,
+    pub observer: Option<Observer>,
     body: Vec<Bytes>,
     body_end: Offset,
     /// Whether the next side pack tests the link, so that the others must wait for its outcome.
@@ -54,6 +58,7 @@ impl PackWriter {
             entry,
             class,
             keeps_trying: false,
+            observer: None,
             is_testing_link: false,
             body: Vec::new(),
             body_end: Offset::default(),
@@ -107,10 +112,13 @@ impl PackWriter {
         let (bucket, key, class) = (self.chunks.0.bucket.clone(), id.key(), self.class);
         let (sender, receiver) = oneshot::channel();
         let (env, keeps_trying) = (self.chunks.0.env.clone(), self.keeps_trying);
+        let observer = self.observer.clone();
         let task = self.chunks.0.env.spawn_owned(async move {
             // The key is this draft's alone and always gets these bytes, so trying again is safe.
             let outcome = loop {
-                match bucket.put(&key, vec![bytes.clone()], Condition::None, class).await {
+                let outcome = bucket.put(&key, vec![bytes.clone()], Condition::None, class).await;
+                observer.iter().for_each(|observer| observer(outcome.is_ok()));
+                match outcome {
                     Err(_) if keeps_trying => env.sleep(env.jitter(RETRY_INTERVAL)).await,
                     outcome => break outcome,
                 }

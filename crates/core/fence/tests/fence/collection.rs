@@ -33,6 +33,7 @@ pub fn machine(checkpoints: usize, padding: usize) -> State {
         checkpoints: (0..checkpoints).map(checkpoint).collect(),
         shares: Vec::new(),
         origin: None,
+        keeps_running: false,
     }))
 }
 

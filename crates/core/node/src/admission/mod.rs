@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | `request` | whether a request's token lets it reach a machine | |
 //! | `wake_queue` | when a guest may start, thaw or go to sleep, and which requests an overloaded host sheds | CPU |
+//! | `start_places` | how many Linux guests may be starting | CPU |
 //! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory |
 //! | `commit_queue` | when a machine may queue another save, and when a sleep is uploaded | memory |
 //!
@@ -12,11 +13,13 @@
 mod commit_queue;
 mod guest_memory;
 mod request;
+mod start_places;
 mod wake_history;
 mod wake_queue;
 
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPermit};
 pub(crate) use guest_memory::{GuestMemory, PausedGuest};
 pub use request::{Access, Credential};
+pub(crate) use start_places::{StartPlaces, until_start_is_idle};
 pub(crate) use wake_history::WakeHistory;
 pub(crate) use wake_queue::{ExpiringPermit, WakeQueue};

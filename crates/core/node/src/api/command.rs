@@ -1,6 +1,5 @@
 //! Sending a command to a machine's owner.
 
-use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, Instant, LogName, Result};
 
 use super::{Node, Target};
@@ -12,7 +11,7 @@ use crate::tuning::api::LONGEST_UPLOAD;
 impl Node {
     /// Has a machine's owner carry out `command`.
     pub(crate) async fn command(&self, target: Target<'_>, command: Command) -> Result<Report> {
-        self.command_by(target, command, self.env().now() + REQUEST_DEADLINE).await
+        self.command_by(target, command, self.deadline()).await
     }
 
     /// Like [`Node::command`], but by `deadline` unless data is moving.
@@ -30,10 +29,13 @@ impl Node {
             match self.dispatch(name, routed.deadline, &mut routed).await {
                 Ok(Answer::Report(report)) => {
                     self.host.gossip.learn(report.row.clone());
+                    if is_under_way {
+                        self.put_off_deadline();
+                    }
                     return Ok(*report);
                 }
                 Ok(Answer::Working) => {
-                    (is_under_way, routed.deadline) = (true, self.env().now() + REQUEST_DEADLINE)
+                    (is_under_way, routed.deadline) = (true, self.put_off_deadline())
                 }
                 Ok(_) => return Err(strange_answer()),
                 Err(error) if is_under_way => return Err(error.after_possible_effect()),

@@ -1,7 +1,6 @@
 //! Reading a machine's console. The read bypasses the machine's actor, because a guest that will
 //! not boot keeps the actor busy just when the console is wanted.
 
-use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, LogName, Result};
 
 use super::status::MachineInfo;
@@ -12,7 +11,7 @@ use crate::handler::call_on;
 impl Node {
     /// The end of what a machine has printed on its present owner. This is not activity.
     pub async fn console(&self, target: Target<'_>) -> Result<(Vec<u8>, Epoch)> {
-        let deadline = self.env().now() + REQUEST_DEADLINE;
+        let deadline = self.deadline();
         let MachineInfo { epoch, life, .. } = self.machine(target).await?;
         let (local, name) = (self.local(), target.name);
         let row = local.gossip().get(&LogName::machine(name));

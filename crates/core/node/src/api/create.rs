@@ -1,7 +1,6 @@
 //! Creating and forking: choosing a name, and answering a repeated request as before.
 
 use roost_fence::record::{Receipt, RequestId};
-use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{
     Code, Epoch, FleetFormat, Instant, Life, LogName, Name, Profile, Purpose, Result, Settings,
 };
@@ -19,7 +18,6 @@ type Made = (MachineInfo, Epoch);
 
 /// The name that a request for a new machine takes, and what tells a repeat of that request.
 pub struct Naming {
-    began: Instant,
     request: RequestId,
     call: u32,
     name: Name,
@@ -74,7 +72,7 @@ impl Node {
         settings.validate()?;
         let profile = extras.apply(&Profile::default(), &mut settings, self.unix_time_ms())?;
         let create = naming.create(settings, profile, None);
-        Ok(self.place_new(naming, create, naming.began + REQUEST_DEADLINE).await?.0)
+        Ok(self.place_new(naming, create, self.deadline()).await?.0)
     }
 
     /// Replaces a final refusal with the first answer, if the request is a repeat and what it made
@@ -84,10 +82,10 @@ impl Node {
         naming: &Naming,
         outcome: Result<MachineInfo>,
     ) -> Result<MachineInfo> {
-        let deadline = naming.began + REQUEST_DEADLINE;
+        let deadline = self.deadline();
         let machine = match outcome {
             Err(refusal) if !refusal.code.is_retryable() => {
-                self.already_made(naming, deadline).await?.ok_or(refusal)?.0
+                self.already_made(naming).await?.ok_or(refusal)?.0
             }
             outcome => outcome?,
         };
@@ -132,11 +130,31 @@ impl Node {
         checkpoint: Option<String>,
         extras: &Extras,
     ) -> Result<(MachineInfo, Epoch)> {
-        let began = naming.began;
-        if let Some(made) = self.already_made(naming, began + REQUEST_DEADLINE).await? {
+        // Most names are new, and must not use up the budget for lookups. If the replica lacks
+        // what a repeat made, the host that it is offered to gives the first answer.
+        let is_known = self.has_heard_of(&naming.name);
+        if is_known && let Some(made) = self.already_made(naming).await? {
             return Ok(made);
         }
-        let share_by = began + REQUEST_DEADLINE - PLACE_WITHIN;
+        match self.share_and_place(naming, parent, checkpoint, extras).await {
+            Err(refusal) if !is_known && refusal.code != Code::Interrupted => {
+                match self.already_made(naming).await {
+                    Err(_) if refusal.code.is_retryable() => Err(refusal),
+                    made => made?.ok_or(refusal),
+                }
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn share_and_place(
+        &self,
+        naming: &Naming,
+        parent: Target<'_>,
+        checkpoint: Option<String>,
+        extras: &Extras,
+    ) -> Result<Made> {
+        let share_by = self.deadline() - PLACE_WITHIN;
         loop {
             let share = Command::Share { checkpoint: checkpoint.clone() };
             let report = self.command_by(parent, share, share_by).await?;
@@ -154,9 +172,7 @@ impl Node {
                 profile.purpose = Purpose::SandboxFrom(parent.name.clone());
             }
             let create = naming.create(settings, profile, Some(*forked));
-            // A large parent may have used up the time in moving data, which is allowed for.
-            let deadline = (began + REQUEST_DEADLINE).max(self.env().now() + PLACE_WITHIN);
-            match self.place_under_a_name(naming, create, deadline).await {
+            match self.place_under_a_name(naming, create, self.deadline()).await {
                 // The share closed before it was pinned. The parent opens another, or is gone.
                 Err(error) if error.code == Code::Unavailable && self.env().now() < share_by => {}
                 placed => return placed,
@@ -207,19 +223,22 @@ impl Node {
         let name = name.unwrap_or_else(|| names::for_request(fleet_id, request));
         name.validate_for_machine()?;
         let call = self.env().random() as u32;
-        let began = self.env().now();
-        Ok(Naming { began, request, call, name, life: None, may_be_repeat: key.is_some() })
+        Ok(Naming { request, call, name, life: None, may_be_repeat: key.is_some() })
     }
 
-    async fn already_made(&self, naming: &Naming, deadline: Instant) -> Result<Option<Made>> {
+    async fn already_made(&self, naming: &Naming) -> Result<Option<Made>> {
         if !naming.may_be_repeat {
             return Ok(None);
         }
-        let record =
-            match self.local().replica.read(&LogName::machine(&naming.name), deadline).await {
-                Err(error) if error.code == Code::NotFound => return Ok(None),
-                record => record?,
-            };
+        let record = match self
+            .local()
+            .replica
+            .look_up(&LogName::machine(&naming.name), self.deadline())
+            .await
+        {
+            Err(error) if error.code == Code::NotFound => return Ok(None),
+            record => record?,
+        };
         let Some(made) = record.machine().filter(|it| it.receipt.request == naming.request) else {
             return Ok(None);
         };
@@ -245,6 +264,7 @@ fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
         state: MachineState::Asleep,
         was_suspended: Some(false),
         transition: None,
+        keeps_running: false,
         host: Some(receipt.host),
         epoch: receipt.epoch,
         life: Some(Life(receipt.epoch)),

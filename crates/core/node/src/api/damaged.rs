@@ -36,9 +36,7 @@ impl Node {
 
     /// Deletes what lives at a damaged `log`, and returns an epoch that it never passed.
     pub(super) async fn delete_damaged(&self, log: LogName, deadline: Instant) -> Result<Epoch> {
-        let deleted = self.see_through(write_tombstone(self.local(), log, deadline));
-        let late = |_| Code::Interrupted.because("the bucket did not answer in time");
-        self.env().timeout_at(deadline, deleted).await.map_err(late)?
+        self.see_through(write_tombstone(self.local(), log, deadline)).await
     }
 }
 

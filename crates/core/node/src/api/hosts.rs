@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use roost_gossip::{Member, Status};
-use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, HostName, Result};
 
 use super::Node;
@@ -51,7 +50,7 @@ impl Node {
         let local = &self.local();
         let no_such_host = || Code::NotFound.because(format!("there is no host {name}"));
         let hosts = self.hosts_by_name().remove(name).ok_or_else(no_such_host)?;
-        let deadline = local.env.now() + REQUEST_DEADLINE;
+        let deadline = self.deadline();
         let tell = |(member, _): (Member, HostInfo)| async move {
             call_on(local, &member.incarnation, Call::Drain(draining), deadline).await?;
             self.state.draining_hints.insert(member.incarnation.id, draining, local.env.now());

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_chunks::Manifest;
 use roost_fence::record::{Image, Record};
-use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings, Shape};
 
 use super::Node;
@@ -46,8 +45,7 @@ impl Node {
         if settings.needs() == Drivers::NONE {
             return Ok(settings);
         }
-        let Image { shape, .. } =
-            self.ready_image(image, self.env().now() + REQUEST_DEADLINE).await?;
+        let Image { shape, .. } = self.ready_image(image, self.deadline()).await?;
         Ok(Settings { pause: Settings::pauses_by_default(image), ..settings.with_shape(shape) })
     }
 
@@ -59,8 +57,7 @@ impl Node {
     /// An image, as the bucket has it.
     pub async fn image(&self, name: &Name) -> Result<ImageInfo> {
         let log = LogName::image(name);
-        let record =
-            self.local().replica.look_up(&log, self.env().now() + REQUEST_DEADLINE).await?;
+        let record = self.local().replica.look_up(&log, self.deadline()).await?;
         let image = record.image().ok_or_else(|| not_found(&log))?;
         let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
         Ok(ImageInfo {
@@ -85,13 +82,13 @@ impl Node {
             Ok(images)
         };
         let late = |_| Code::Unavailable.because("the bucket is not answering");
-        self.env().timeout(REQUEST_DEADLINE, listed).await.map_err(late)?
+        self.env().timeout_at(self.deadline(), listed).await.map_err(late)?
     }
 
     /// Deletes an image. Its machines are not affected.
     pub async fn delete_image(&self, name: &Name) -> Result<()> {
         let (local, log) = (self.local(), LogName::image(name));
-        let deadline = self.env().now() + REQUEST_DEADLINE;
+        let deadline = self.deadline();
         let deleted = async move {
             let tombstone = local
                 .fence

@@ -1,6 +1,5 @@
 //! The calls that change a machine. Each is a command that the machine's owner carries out.
 
-use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, LogName, Profile, Result, Update};
 
 use super::command::strange_answer;
@@ -52,7 +51,7 @@ impl Node {
 
     /// Deletes a machine. Its volume is detached and kept.
     pub async fn delete(&self, target: Target<'_>) -> Result<Epoch> {
-        let deadline = self.env().now() + REQUEST_DEADLINE;
+        let deadline = self.deadline();
         match self.command_by(target, Command::Delete, deadline).await {
             // The epoch and life of a damaged machine are unknown, so only the operator can delete
             // it, and only without a condition.

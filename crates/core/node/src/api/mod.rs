@@ -25,7 +25,7 @@ mod volumes;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 
@@ -42,13 +42,15 @@ use crate::host::Host;
 use crate::local::LocalIncarnation;
 use crate::recent::Recent;
 use crate::routing::{self, RoutedCall};
-use crate::tuning::api::HINTS_LAST;
+use crate::tuning::api::{HINTS_LAST, LAST_STEP_GRACE};
 
 /// One host of the fleet.
 #[derive(Clone)]
 pub struct Node {
     pub(crate) host: Arc<Host>,
     pub(crate) state: Arc<NodeState>,
+    /// The deadline of the client's call that this handle serves, if it serves one.
+    deadline: Option<Arc<Mutex<Instant>>>,
 }
 
 pub(crate) struct NodeState {
@@ -92,7 +94,40 @@ impl Node {
             token_lookups: TokenLookups::default(),
             images: KnownImages::default(),
         };
-        Self { host, state: Arc::new(state) }
+        Self { host, state: Arc::new(state), deadline: None }
+    }
+
+    /// A handle for one call of a client. Every step that is taken through it shares `deadline`,
+    /// which is put off only while the call's data is moving.
+    pub fn for_call(&self, deadline: Instant) -> Self {
+        Self { deadline: Some(Arc::new(deadline.into())), ..self.clone() }
+    }
+
+    /// By when a step that begins now must end. One that is part of no call has the usual time.
+    pub fn deadline(&self) -> Instant {
+        self.deadline.as_ref().map_or_else(|| self.env().now() + REQUEST_DEADLINE, |it| *it.lock())
+    }
+
+    /// Gives the call its full time again, because its data has just moved.
+    fn put_off_deadline(&self) -> Instant {
+        let later = self.env().now() + REQUEST_DEADLINE;
+        self.deadline.iter().for_each(|deadline| *deadline.lock() = later);
+        later
+    }
+
+    /// Takes a last step that is wanted however late the call is, such as undoing an earlier one.
+    /// The step has the usual time, but the call waits for it only while it can answer in time.
+    pub async fn finish<F>(&self, step: impl FnOnce(Self) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (step, (done, is_done)) =
+            (step(Self { deadline: None, ..self.clone() }), tokio::sync::oneshot::channel::<()>());
+        self.env().spawn(async move {
+            step.await;
+            drop(done);
+        });
+        let _ = self.env().timeout_at(self.deadline() + LAST_STEP_GRACE, is_done).await;
     }
 
     pub(crate) fn local(&self) -> Arc<LocalIncarnation> {
@@ -128,7 +163,7 @@ impl Node {
     ) -> Result<T> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.env().spawn(async move { drop(sender.send(work.await)) });
-        match self.env().timeout(REQUEST_DEADLINE, receiver).await {
+        match self.env().timeout_at(self.deadline(), receiver).await {
             Ok(Ok(outcome)) => outcome,
             _ => Err(Code::Interrupted.because("the bucket did not answer in time")),
         }

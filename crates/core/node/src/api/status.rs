@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use roost_fence::watch::Verdict;
 use roost_gossip::{Gossip, Status};
-use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{
     Code, Epoch, HostName, Instant, Kind, Life, LogName, Name, Profile, Result, Row, Settings,
     Sketch,
@@ -33,6 +32,9 @@ pub struct MachineInfo {
     pub was_suspended: Option<bool>,
     /// The transition that its owner says it is in.
     pub transition: Option<Transition>,
+    /// Whether it is known that a host saved it while it had to stay awake. If it is not running, it
+    /// soon will be.
+    pub keeps_running: bool,
     /// Its owner, or its last one, if that is known.
     pub host: Option<HostName>,
     /// Its epoch.
@@ -119,9 +121,9 @@ impl Node {
     /// A machine as its owner describes it, or else as the bucket does.
     async fn status(&self, log: &LogName) -> Result<Option<MachineInfo>> {
         let local = &self.local();
-        let deadline = local.env.now() + REQUEST_DEADLINE - STATUS_TIMEOUT;
+        let deadline = self.deadline();
         let known = local.gossip().get(log).filter(|row| row.machine().is_some());
-        let mut answer = ask_owner(local, known.as_ref()).await;
+        let mut answer = ask_owner(local, known.as_ref(), deadline).await;
         if let Some(Answer::Report(report)) = answer {
             return Ok(from_report(*report));
         }
@@ -130,7 +132,7 @@ impl Node {
         let (row, stored) =
             (record.row(log), record.machine().map(|it| (it.life(), it.profile.clone())));
         if known.is_none_or(|known| known.stamp != row.stamp) {
-            answer = ask_owner(local, Some(&row)).await;
+            answer = ask_owner(local, Some(&row), deadline).await;
         }
         let has_owner = row.machine().is_some_and(|machine| machine.owner.is_some());
         let has_answered = answer.is_some();
@@ -145,7 +147,8 @@ impl Node {
             let state = if is_orphaned { MachineState::Orphaned } else { MachineState::Unknown };
             let (life, profile) = stored.unzip();
             let was_suspended = info.was_suspended.filter(|_| is_orphaned || has_answered);
-            MachineInfo { life, profile, state, was_suspended, transition, ..info }
+            let keeps_running = record.machine().is_some_and(|it| it.keeps_running);
+            MachineInfo { life, profile, state, was_suspended, transition, keeps_running, ..info }
         }))
     }
 
@@ -184,6 +187,7 @@ impl Node {
             state,
             was_suspended: Some(false),
             transition: None,
+            keeps_running: false,
             host,
             epoch: machine.epoch,
             life: None,
@@ -192,10 +196,14 @@ impl Node {
     }
 }
 
-async fn ask_owner(local: &Arc<LocalIncarnation>, row: Option<&Row>) -> Option<Answer> {
+async fn ask_owner(
+    local: &Arc<LocalIncarnation>,
+    row: Option<&Row>,
+    deadline: Instant,
+) -> Option<Answer> {
     let (name, owner) = (row?.name().clone(), row?.machine()?.owner?);
     let owner = local.gossip().member(owner).filter(|member| member.status != Status::Dead)?;
-    let deadline = local.env.now() + STATUS_TIMEOUT;
+    let deadline = deadline.min(local.env.now() + STATUS_TIMEOUT);
     let answer = routing::ask(local, &owner.incarnation, Call::Status { name }, deadline).await;
     match &answer {
         Ok(Answer::Report(report)) => local.gossip().learn(report.row.clone()),
@@ -216,6 +224,7 @@ async fn has_lost_its_owner(local: &Arc<LocalIncarnation>, row: &Row, deadline: 
         match local.detector.verdict(owner) {
             Verdict::Renewing => return false,
             Verdict::Unknown if local.env.now() < give_up => local.detector.await_news(owner).await,
+            Verdict::Unknown if give_up == deadline => return false,
             // With the bucket away no lease is renewed, and none ends.
             _ => return local.lease.is_live(),
         }
@@ -234,8 +243,9 @@ pub(crate) fn machine_rows(gossip: &Gossip, mut after: Option<Name>) -> impl Ite
 }
 
 pub(super) fn from_report(report: Report) -> Option<MachineInfo> {
+    let keeps_running = matches!(report.detail, Detail::ProfileOfRunning(_));
     let (profile, transition) = match report.detail {
-        Detail::Profile(profile) => (Some(profile), None),
+        Detail::Profile(profile) | Detail::ProfileOfRunning(profile) => (Some(profile), None),
         Detail::Transition(profile, transition) => (Some(profile), Some(transition)),
         _ => (None, None),
     };
@@ -248,6 +258,7 @@ pub(super) fn from_report(report: Report) -> Option<MachineInfo> {
             (false, false) => MachineState::Asleep,
         },
         was_suspended: Some(report.was_suspended),
+        keeps_running,
         host: report.host,
         epoch: report.epoch,
         life: report.life,

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use roost_fence::record::{Machine, Record, State, Token};
 use roost_gossip::Status;
 use roost_store::Class;
-use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Instant, Kind, Life, LogName, Name, Result, Row, Value};
 
 use super::Node;
@@ -79,7 +79,7 @@ impl Node {
     /// Revokes a token, durably. Other hosts hear of it by gossip.
     pub async fn revoke_token(&self, id: &Name) -> Result<()> {
         let local = self.local();
-        let (log, deadline) = (LogName::token(id), local.env.now() + REQUEST_DEADLINE);
+        let (log, deadline) = (LogName::token(id), self.deadline());
         let revoked = self.see_through(revoke_token(local, log.clone(), Class::Waiting)).await;
         self.or_delete_damaged(revoked, log, deadline).await
     }
@@ -87,7 +87,7 @@ impl Node {
     /// A token and the machines that it is for, as the bucket has them.
     pub async fn token(&self, id: &Name) -> Result<(TokenInfo, Vec<Name>)> {
         let log = LogName::token(id);
-        match self.local().replica.look_up(&log, self.env().now() + REQUEST_DEADLINE).await?.state {
+        match self.local().replica.look_up(&log, self.deadline()).await?.state {
             State::Token(token) => {
                 let Token { expires_unix_ms, machines, .. } = *token;
                 Ok((TokenInfo { id: id.clone(), expires_unix_ms }, machines))

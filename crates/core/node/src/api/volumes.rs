@@ -9,7 +9,6 @@ use futures::future::{join_all, try_join_all};
 use roost_fence::log::Fenced;
 use roost_fence::record::{RequestId, State, Volume};
 use roost_store::Class;
-use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Result, Row, Settings, Value};
 
 use super::Node;
@@ -39,7 +38,7 @@ impl Node {
         Settings::validate_size("size_mib", size_mib, Settings::DISK_MIB)?;
         let request = self.request_id(idempotency_key, &("volume", &name, size_mib));
         let (local, log) = (self.local(), LogName::volume(&name));
-        let deadline = local.env.now() + REQUEST_DEADLINE;
+        let deadline = self.deadline();
         self.see_through(create_volume(local, log, size_mib, request, deadline)).await?;
         self.show_volume(&name, None, deadline).await;
         Ok(VolumeInfo { name, size_mib, machine: None })
@@ -48,7 +47,7 @@ impl Node {
     /// A volume, as the bucket has it.
     pub async fn volume(&self, name: &Name) -> Result<VolumeInfo> {
         let (local, log) = (self.local(), LogName::volume(name));
-        let deadline = local.env.now() + REQUEST_DEADLINE;
+        let deadline = self.deadline();
         let record = local.replica.look_up(&log, deadline).await?;
         let volume = record.volume().ok_or_else(|| not_found(&log))?;
         let mut machine = None;
@@ -105,7 +104,7 @@ impl Node {
     /// Deletes a volume that is not attached.
     pub async fn delete_volume(&self, name: &Name) -> Result<()> {
         let local = self.local();
-        let deadline = local.env.now() + REQUEST_DEADLINE;
+        let deadline = self.deadline();
         let log = LogName::volume(name);
         let deleted = self.see_through(delete_volume(local, log.clone(), deadline)).await;
         self.or_delete_damaged(deleted, log, deadline).await

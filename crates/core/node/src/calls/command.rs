@@ -106,6 +106,19 @@ impl Command {
         )
     }
 
+    /// Whether it has to move the machine's data, and so may take longer while that goes on.
+    pub fn moves_data(&self) -> bool {
+        matches!(
+            self,
+            Self::Suspend
+                | Self::Flush
+                | Self::Checkpoint { .. }
+                | Self::Share { .. }
+                | Self::Release { .. }
+                | Self::Reboot
+        )
+    }
+
     pub(crate) fn priority(&self) -> Priority {
         match self {
             Self::Delete => Priority::Delete,
@@ -149,10 +162,12 @@ pub(crate) enum Detail {
     Checkpoints(Vec<CheckpointInfo>),
     Shared(Box<Forked>, Arc<Profile>),
     Profile(Arc<Profile>),
-    /// The machine was running and has no idle timeout, so its new owner should wake it unasked.
+    /// The machine was running and has to stay awake, so its new owner should wake it unasked.
     WakeIt,
     /// A status with its profile, of a machine in a transition.
     Transition(Arc<Profile>, Transition),
+    /// In place of `Profile`, for a machine whose record says that it keeps running.
+    ProfileOfRunning(Arc<Profile>),
 }
 
 /// What a machine's state leaves unsaid, and a client whose call has just been cut off needs.

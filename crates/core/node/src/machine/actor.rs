@@ -8,7 +8,7 @@ use super::context::{Acquired, ActorContext};
 use super::message::Message;
 use super::owner::Owner;
 use super::takeover::Takeover;
-use crate::calls::{Command, RouteError};
+use crate::calls::{Command, Priority, RouteError};
 
 impl ActorContext {
     /// Handles `message` and all that follow it. Returns when the actor owns no machine and has no
@@ -41,7 +41,7 @@ impl ActorContext {
                 // The wake comes before any message, since one of those may be a command to
                 // suspend.
                 if wakes {
-                    let _ = Box::pin(owner.wake()).await;
+                    Box::pin(owner.wake_unasked()).await;
                     status.is_starting.store(false, SeqCst);
                 }
                 owner.serve(Box::new(message)).await;
@@ -94,7 +94,10 @@ impl ActorContext {
         let Takeover { machine, slot, prefetched, is_damaged } = takeover;
         (self.prefetched, self.is_damaged) = (prefetched, is_damaged);
         self.slot = self.slot.take().or(slot);
-        let wakes = wake_in == Some(machine.last().epoch);
+        // A delete, a reboot and a restore would only end the guest again.
+        let keeps_running = machine.last().machine().is_some_and(|it| it.keeps_running)
+            && message.priority() == Priority::Ordinary;
+        let wakes = keeps_running || wake_in == Some(machine.last().epoch);
         Ok(Acquired::Claimed { machine, volume: None, wakes })
     }
 }

@@ -127,6 +127,7 @@ impl ActorContext {
             checkpoints: Vec::new(),
             shares: Vec::new(),
             origin: create.forked.as_ref().map(|fork| fork.origin.clone()),
+            keeps_running: false,
         };
         let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
         Ok(claimed.map(|machine| Acquired::Claimed { machine, volume, wakes: false }))

@@ -1,14 +1,15 @@
 //! Delivers requests and commands to the machines' actors, and starts an actor for a new name.
 
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use roost_fence::lease::Lease;
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Instant, LogName, Name, Safeguard};
 use tokio::sync::oneshot;
 
 use super::context::ActorContext;
 use super::gate::Permit;
+use super::long_calls::{LongCall, Posted};
 use super::message::{Envelope, Message, Preconditions};
 use super::table::{Machines, NewActor};
 use crate::admission::Access;
@@ -65,17 +66,44 @@ impl Machines {
     ) -> Result<Answer, RouteError> {
         let lease = self.live_lease()?;
         let (may_repeat, is_reboot) = (command.may_repeat(), matches!(command, Command::Reboot));
-        let decided = Arc::new(OnceLock::new());
-        let (arrived, incarnation) = (self.env.now(), lease.incarnation().id);
-        let envelope =
-            Envelope { preconditions, incarnation, arrived, deadline, decided: decided.clone() };
-        let (reply, replied) = oneshot::channel();
-        self.post(name, Message::Command { command, envelope, reply })?;
+        let (moves_data, arrived) = (command.moves_data(), self.env.now());
+        let incarnation = lease.incarnation().id;
+        let earlier = preconditions.call.and_then(|id| self.status(name)?.long_calls.take(id));
+        let is_sent_again = earlier.is_some();
+        let mut posted = match earlier.and_then(|call| call.begun) {
+            Some(begun) if begun.incarnation == incarnation => begun,
+            _ => {
+                let (decided, (reply, replied)) = (Arc::new(OnceLock::new()), oneshot::channel());
+                let posted = Posted { incarnation, decided: decided.clone(), replied };
+                let envelope = Envelope { preconditions, incarnation, arrived, deadline, decided };
+                self.post(name, Message::Command { command, envelope, reply })?;
+                posted
+            }
+        };
 
-        let outcome = self.env.timeout_at(deadline, unless_over(&lease, replied)).await;
-        let has_begun = *decided.get_or_init(|| false);
-        let is_uploading = || self.status(name).is_some_and(|n| n.is_uploading.load(SeqCst));
         let is_syncing = || self.status(name).is_some_and(|status| status.is_syncing());
+        let moved_at = || match self.status(name) {
+            Some(status) if status.is_syncing() => self.env.now(),
+            status => status.map(|it| it.progress.moved_at()).unwrap_or_default(),
+        };
+        // A call that has had its time already goes on only as long again after its last progress.
+        let give_up_at = || match is_sent_again {
+            true => deadline.min(moved_at() + REQUEST_DEADLINE),
+            false => deadline,
+        };
+        let outcome = loop {
+            let replied = unless_over(&lease, &mut posted.replied);
+            let outcome = self.env.timeout_at(give_up_at(), replied).await;
+            if outcome.is_ok() || self.env.now() >= give_up_at() {
+                break outcome;
+            }
+        };
+        let has_begun = *posted.decided.get_or_init(|| false);
+        let is_moving = || match may_repeat || !has_begun {
+            true => moves_data && moved_at() > arrived,
+            // A reboot does nothing until the sync is done, and then only for a caller who waits.
+            false => is_reboot && is_syncing(),
+        };
         let late = || format!("machine {name} is waiting for the bucket or for its guest");
         let is_live = async || self.env.timeout_at(deadline, lease.until_live()).await == Ok(true);
         match outcome {
@@ -83,13 +111,11 @@ impl Machines {
             Ok(Some(Err(error))) => Err(error),
             Ok(None) if !has_begun => Err(RouteError::Moved(None)),
             Ok(_) => Err(RouteError::Unanswered),
-            Err(_) if (may_repeat || !has_begun) && lease.is_live() && is_uploading() => {
-                Ok(Answer::Working)
-            }
-            // A reboot does nothing until the sync is done, and then only for a caller who waits.
-            Err(_)
-                if (may_repeat || !has_begun || is_reboot) && lease.is_live() && is_syncing() =>
-            {
+            Err(_) if lease.is_live() && is_moving() => {
+                if let (Some(id), Some(status)) = (preconditions.call, self.status(name)) {
+                    let begun = (has_begun && may_repeat).then_some(posted);
+                    status.long_calls.keep(LongCall { id, told_at: self.env.now(), begun });
+                }
                 Ok(Answer::Working)
             }
             Err(_) if has_begun => Err(RouteError::Failed(Code::Interrupted.because(late()))),
@@ -135,7 +161,10 @@ impl Machines {
 
 /// Waits for an actor's reply. A message is given up when the `lease` under which it arrived is
 /// over, because its sender stops waiting then and may send it elsewhere.
-async fn unless_over<T>(lease: &Lease, replied: oneshot::Receiver<T>) -> Option<T> {
+async fn unless_over<T, E>(
+    lease: &Lease,
+    replied: impl Future<Output = Result<T, E>>,
+) -> Option<T> {
     tokio::select! {
         biased;
         () = lease.over() => None,

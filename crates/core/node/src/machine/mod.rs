@@ -17,6 +17,7 @@ mod dispatch;
 mod fetch_ahead;
 mod gate;
 mod log_writer;
+mod long_calls;
 mod mailbox;
 mod memory_age;
 mod message;

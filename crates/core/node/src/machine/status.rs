@@ -11,6 +11,7 @@ use roost_types::{Epoch, IncarnationId, Instant, LogName, Name};
 use tokio::sync::Notify;
 
 use super::gate::RequestGate;
+use super::long_calls::{LongCalls, SaveProgress};
 use crate::admission::CommitQueue;
 use crate::calls::{Detail, Report, Transition};
 
@@ -37,8 +38,8 @@ pub(super) struct MachineStatus {
     pub is_starting: AtomicBool,
     /// Whether a frozen guest is kept. The machine is paused once that guest's state is saved.
     pub is_frozen: AtomicBool,
-    /// Whether a large commit is being uploaded.
-    pub is_uploading: AtomicBool,
+    pub progress: SaveProgress,
+    pub long_calls: LongCalls,
     /// Each save or reboot holds a clone while its guest's sync takes it past its deadline.
     pub long_syncs: Arc<()>,
     /// Until when the last attempt to move the machine waited for its requests, or may.
@@ -55,7 +56,7 @@ pub(super) struct MachineStatus {
 }
 
 impl MachineStatus {
-    pub fn new(commits: CommitQueue) -> Self {
+    pub fn new(commits: CommitQueue, progress: SaveProgress) -> Self {
         Self {
             record: Arc::default(),
             updated: Notify::new(),
@@ -67,7 +68,8 @@ impl MachineStatus {
             has_fenced_sleep: AtomicBool::new(false),
             is_starting: AtomicBool::new(false),
             is_frozen: AtomicBool::new(false),
-            is_uploading: AtomicBool::new(false),
+            progress,
+            long_calls: LongCalls::default(),
             long_syncs: Arc::default(),
             put_off_until: Mutex::default(),
             suspended_in: Mutex::default(),

@@ -16,11 +16,12 @@ use roost_types::{
 };
 
 use super::gate::RequestGate;
+use super::long_calls::SaveProgress;
 use super::mailbox::{self, Mailbox};
 use super::message::Message;
 use super::status::MachineStatus;
-use crate::admission::{CommitQueue, GuestMemory, HostCommits, WakeQueue};
-use crate::calls::{Detail, Report, RouteError};
+use crate::admission::{CommitQueue, GuestMemory, HostCommits, StartPlaces, WakeQueue};
+use crate::calls::{Detail, Report, RouteError, Transition};
 use crate::host::Host;
 use crate::liveness::FailureDetector;
 use crate::replica::Replica;
@@ -47,11 +48,13 @@ pub(crate) struct Machines {
     pub(super) wake_queue: Arc<WakeQueue>,
     /// Bounds the Linux starts that are under way, which may outlast their permits from the queue
     /// of wakes.
-    pub(super) linux_starts: Arc<WakeQueue>,
+    pub(super) linux_starts: StartPlaces,
     pub(super) guest_memory: GuestMemory,
     commits: HostCommits,
     /// When this host's moves began to wait for their takers to fetch ahead.
     pub(super) fetching_ahead_since: Mutex<Option<Instant>>,
+    /// The progress of the volumes' commits, and through its siblings of every machine's.
+    pub(super) uploads: SaveProgress,
     /// Tells a host that is leaving to wait no longer for its busy guests.
     pub stop_waiting: tokio::sync::Notify,
     /// Notified by [`Machines::report_awake_soon`].
@@ -138,13 +141,14 @@ impl Machines {
             given_up: Mutex::default(),
             commits: HostCommits::default(),
             fetching_ahead_since: Mutex::default(),
+            uploads: SaveProgress::default(),
             stop_waiting: Default::default(),
             awake_changed: Default::default(),
             wake_queue: WakeQueue::new(
                 host.config.starts_at_once,
                 host.config.linux_starts_at_once,
             ),
-            linux_starts: WakeQueue::new(1, host.config.linux_starts_at_once),
+            linux_starts: StartPlaces::new(host.config.linux_starts_at_once),
             guest_memory: GuestMemory::new(host.parts.env.clone(), host.config.paused_bytes),
             host,
         }
@@ -392,6 +396,9 @@ impl Machines {
         let profile = record.machine()?.profile.clone();
         let may_say = self.env.formats().current() >= FleetFormat::TRANSITIONS;
         let detail = match status.transition(record.epoch, self.env.now()).filter(|_| may_say) {
+            None | Some(Transition::Interrupted) if record.machine()?.keeps_running => {
+                Detail::ProfileOfRunning(profile)
+            }
             Some(transition) => Detail::Transition(profile, transition),
             None => Detail::Profile(profile),
         };
@@ -495,7 +502,10 @@ impl Machines {
         if inner.actors.len() >= self.slots as usize + MAX_SPARE_ACTORS {
             return Err(Code::Overloaded.because("too many machines are arriving at this host"))?;
         }
-        let status = Arc::new(MachineStatus::new(CommitQueue::new(self.commits.clone())));
+        let status = Arc::new(MachineStatus::new(
+            CommitQueue::new(self.commits.clone()),
+            self.uploads.sibling(),
+        ));
         let mailbox = Mailbox::default();
         inner
             .actors

@@ -34,6 +34,9 @@ pub const START_PERMIT_TIME: Duration = Duration::from_millis(1500);
 pub const PERMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 pub const WORKING_CPU_TIME: Duration = Duration::from_millis(20);
 pub const MAX_PERMIT_TIME: Duration = Duration::from_secs(3);
+/// A Linux guest that is starting gives up its place if it uses less CPU than this in this long.
+pub const WORKING_START_CPU_TIME: Duration = Duration::from_millis(100);
+pub const IDLE_START_AFTER: Duration = Duration::from_secs(2);
 /// For how long an idle Linux guest waits for a permit to go to sleep, and then keeps it.
 pub const SLEEP_PERMIT_TIME: Duration = Duration::from_secs(1);
 /// An overloaded host sheds no request for a machine whose requests are this far apart.

@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
-use roost_types::tuning::{REQUEST_DEADLINE, is_shorter};
+use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, is_shorter};
 
 /// How long a call may go on past its deadline while its machine's data is being uploaded.
 pub const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
+/// While a save waits its turn for the link to the bucket, other machines' uploads count as its
+/// progress, for up to this long.
+pub const LONGEST_TURN_WAIT: Duration = Duration::from_secs(60);
+/// How long past its deadline a call waits for a last step that would go on without it.
+pub const LAST_STEP_GRACE: Duration = Duration::from_millis(400);
 /// How long an owner is given to say how a machine is, before the bucket is asked instead.
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long listings show the effect of a call that this host answered, in place of gossip's news.
@@ -42,3 +47,4 @@ pub const PLACE_WITHIN: Duration = Duration::from_millis(800);
 // Describing a machine may ask two owners, and must leave time to read the bucket between them.
 const _: () = assert!(is_shorter(STATUS_TIMEOUT.saturating_mul(2), REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(PLACE_WITHIN, REQUEST_DEADLINE));
+const _: () = assert!(is_shorter(REQUEST_DEADLINE.saturating_add(LAST_STEP_GRACE), PROMISED_WAIT));

@@ -22,6 +22,10 @@ pub const UNCLAIMED_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long a guest has to start, unless giving up on it would lose something.
 pub const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// How soon a machine that is to keep running is woken again, if its host could not start it just
+/// then, and if its guest failed to start.
+pub const UNASKED_WAKE_INTERVAL: Duration = Duration::from_secs(1);
+pub const FAILED_WAKE_RETRY_AFTER: Duration = Duration::from_secs(15);
 /// How long an idle guest has to pause. For any sleep, requests in flight have half as long to end.
 pub const IDLE_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 2, 3);
 /// How long a captured guest has to freeze. One that takes longer is killed, and loses nothing.

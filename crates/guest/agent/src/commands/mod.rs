@@ -258,6 +258,8 @@ impl Command {
 /// lock itself for a moment, and so may any process, so it may have to be waited for.
 fn stay_awake() -> Result<AbortOnDropHandle<()>, RpcError> {
     let file = File::open(AWAKE_LOCK).map_err(|error| RpcError::of(AWAKE_LOCK, error))?;
+    // The host may ask as soon as the command's start has been answered, before the task has run.
+    let _ = file.try_lock_shared();
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {
         while file.try_lock_shared().is_err() {
             tokio::time::sleep(SHORT_PAUSE).await;

@@ -238,3 +238,31 @@ async fn a_client_that_leaves_too_much_unread_is_cut_off_and_one_that_pauses_is_
     until("one is cut off", async || hoarders.iter().any(SendRequest::is_closed)).await;
     assert_eq!(paused.collect().await.unwrap().to_bytes().len(), 1000 * 4096);
 }
+
+#[tokio::test]
+async fn forks_with_a_key_keep_to_the_budget_for_lookups() {
+    use futures::StreamExt;
+
+    let lab = Lab::start(1).await;
+    let operator = lab.client(0);
+    operator.make("gone").await;
+    let tenant = operator.with_token(&operator.create_token(&["gone"], 3600).await.unwrap().token);
+    operator.delete("gone").await.unwrap();
+    let fork = post("/v1/machines/gone/fork").header("idempotency-key", "key");
+    let fork = fork.json(&json!({"name": "gone"}));
+    let listings = || {
+        let calls = lab.tap.take_calls("machines/gone/");
+        calls.iter().filter(|call| call.key.ends_with('/')).count() as f64
+    };
+    listings();
+    for _ in 0..100 {
+        assert_eq!(refusal(tenant.machine("gone").await), 404);
+    }
+    let per_lookup = listings() / 100.0;
+    let began = std::time::Instant::now();
+    let ask = async |_| assert!(matches!(refusal(tenant.call(&fork).await), 404 | 503));
+    futures::stream::iter(0..5000).for_each_concurrent(16, ask).await;
+    let lookups = listings() / per_lookup;
+    let allowed = 1.25 * (1000.0 + 100.0 * began.elapsed().as_secs_f64());
+    assert!((1.0..=allowed).contains(&lookups), "{lookups} lookups, where {allowed} are allowed");
+}

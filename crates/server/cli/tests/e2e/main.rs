@@ -19,6 +19,7 @@ mod command_line;
 mod crash_monitor;
 mod damage;
 mod dashboard;
+mod deadlines;
 mod dev;
 mod doctor;
 mod fleet;

@@ -108,7 +108,7 @@ async fn admit(
     if !parts.method.is_safe() {
         WithinDeadline::from_request_parts(parts, api).await?;
     }
-    Ok((node.ok_or_else(starting)?.clone(), caller))
+    Ok((node.ok_or_else(starting)?.for_call(deadline), caller))
 }
 
 pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use http::StatusCode;
-use roost_node::{REQUEST_DEADLINE, TokenInfo};
+use roost_node::TokenInfo;
 use roost_types::{Code, Name};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -88,13 +88,10 @@ pub async fn create(
     }
     let life_ms = u64::from(expires_in_s.unwrap_or(DEFAULT_LIFE_S)) * 1000;
     api.tokens.check_room(&machines)?;
-    let began = api.env.now();
-    let lives = call.node.lives(&machines, began + REQUEST_DEADLINE / 2).await?;
+    let lives = call.node.lives(&machines, call.node.deadline()).await?;
     let claimed = machines.iter().cloned().zip(lives).collect();
     let (info, secret) = api.tokens.mint(claimed, call.node.unix_time_ms() + life_ms)?;
-    let recorded = call.node.create_token(info.clone(), machines.clone());
-    let late = |_| Code::Interrupted.because("the bucket did not answer in time");
-    api.env.timeout_at(began + REQUEST_DEADLINE, recorded).await.map_err(late)??;
+    call.node.create_token(info.clone(), machines.clone()).await?;
     tracing::info!(id = %info.id, ?machines, "made a token");
     Ok((StatusCode::CREATED, Json(Token { token: Some(secret), machines, ..info.into() })))
 }

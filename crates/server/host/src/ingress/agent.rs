@@ -97,6 +97,7 @@ pub fn counts_as_running(machine: &MachineInfo, now_unix_ms: u64) -> bool {
     let timeout_unix_ms = machine.profile.as_ref().and_then(|profile| profile.timeout_unix_ms);
     let has_time_left = timeout_unix_ms.is_some_and(|at| at > now_unix_ms);
     machine.state == MachineState::Running
+        || machine.keeps_running
         || (has_time_left && machine.was_suspended == Some(false))
 }
 

@@ -136,6 +136,7 @@ impl Machine {
             console: Default::default(),
             name: self.name.clone(),
             settings: Settings::default(),
+            cpu: Default::default(),
             memory: self.memory.clone(),
             disk: self.disk.clone(),
             volume: Some(self.volume.clone()),

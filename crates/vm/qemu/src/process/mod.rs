@@ -196,6 +196,8 @@ impl Qemu {
     pub fn assign(&self, launch: &Launch) {
         self.lifecycle.machines_console.get_or_init(|| launch.console.clone());
         *self.files.source.lock() = Some(launch.memory.clone());
+        let pid = self.pid;
+        launch.cpu.connect(move || priority::time_used(pid));
         for (slot, disk) in self.disks.iter().zip([&launch.disk].into_iter().chain(&launch.volume))
         {
             let _ = slot.set(disk.clone());

@@ -7,6 +7,7 @@ use roost_fence::log::{Fenced, Writer};
 use roost_store::Class;
 use roost_types::tuning::RETRY_INTERVAL;
 
+use crate::machine::long_calls::SaveProgress;
 use crate::machine::table::Machines;
 
 /// Why a commit will never succeed.
@@ -28,10 +29,14 @@ pub async fn draft(
     writer: &Writer,
     spaces: &[&Frozen],
     class: Class,
+    progress: &SaveProgress,
 ) -> Result<(Vec<roost_chunks::Added>, Vec<Bytes>, roost_chunks::Staged), CommitError> {
     loop {
         let (chunks, log) = (&machines.host.parts.chunks, writer.log().name().clone());
-        let mut draft = Draft::new(chunks, log, writer.last().next(), class).keep_trying();
+        let (env, progress) = (machines.env.clone(), progress.clone());
+        let mut draft = Draft::new(chunks, log, writer.last().next(), class)
+            .keep_trying()
+            .observed_by(move |has_landed| progress.note_pack(has_landed, env.now()));
         let adding = async {
             let mut added = Vec::new();
             for frozen in spaces {

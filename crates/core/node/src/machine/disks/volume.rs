@@ -175,7 +175,8 @@ impl Volume {
         let mut record = writer.last().volume().expect("a volume's writer holds a volume").clone();
         let (mut pack, mut staged) = (Vec::new(), None);
         if let Some(frozen) = &frozen {
-            let (added, bytes, chunks) = draft(machines, writer, &[frozen], class).await?;
+            let (added, bytes, chunks) =
+                draft(machines, writer, &[frozen], class, &machines.uploads).await?;
             assert!(writes > record.writes, "a volume's count of writes must rise with its data");
             (record.data, record.writes) = (added[0].manifest.clone(), writes);
             (pack, staged) = (bytes, Some(chunks));

@@ -30,6 +30,8 @@ pub struct Capture {
     /// Whether the guest ends or is frozen with this capture. The machine is asleep or paused once
     /// that is committed.
     pub is_sleep: bool,
+    /// Whether it is a sleep that only the host wanted, of a guest that has to stay awake.
+    pub keeps_running: bool,
 }
 
 impl Capture {
@@ -52,6 +54,7 @@ impl Capture {
             runs,
             is_first,
             is_sleep: false,
+            keeps_running: false,
         })
     }
 }

@@ -15,13 +15,14 @@ use crate::tuning::machine::{MAX_CHECKPOINTS, MAX_SHARES};
 pub enum Edit {
     None,
     Checkpoint(String),
-    ListCheckpoints,
     DropCheckpoint(String),
     Share(Option<String>),
     ForkCleanup(ForkCleanup),
     Timeout(Option<u64>),
     Update(Box<Update>),
     Service(Option<String>),
+    /// Let the machine sleep until it is asked for.
+    StayAsleep,
     /// Keep a crash from resuming the saved memory, which is too old. The guest runs on.
     ExpireMemory,
     /// Begin a new epoch, from a checkpoint or else from the saved state.
@@ -45,6 +46,9 @@ impl Edit {
         writer: &Writer,
         now_unix_ms: u64,
     ) -> Result<Detail, Error> {
+        if matches!(self, Self::StayAsleep | Self::RollBack(_) | Self::ForgetMemory) {
+            machine.keeps_running = false;
+        }
         match self {
             Self::Checkpoint(id) => {
                 if checkpoint(machine, id).is_err() {
@@ -61,9 +65,6 @@ impl Edit {
                     });
                 }
                 return Ok(Detail::Checkpoints(vec![describe(checkpoint(machine, id)?)]));
-            }
-            Self::ListCheckpoints => {
-                return Ok(Detail::Checkpoints(machine.checkpoints.iter().map(describe).collect()));
             }
             Self::DropCheckpoint(id) => {
                 checkpoint(machine, id)?;
@@ -91,7 +92,7 @@ impl Edit {
             Self::RollBack(None) => machine.saved = machine.saved.usable(),
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
             Self::Reclaim(owner) => machine.owner = Some(owner.clone()),
-            Self::None | Self::Release | Self::Delete => {}
+            Self::None | Self::StayAsleep | Self::Release | Self::Delete => {}
         }
         Ok(Detail::None)
     }
@@ -130,6 +131,10 @@ impl Edit {
 pub fn checkpoint<'a>(machine: &'a Machine, id: &str) -> Result<&'a Checkpoint, Error> {
     let found = machine.checkpoints.iter().find(|kept| kept.id == id);
     found.ok_or_else(|| Code::NotFound.because(format!("there is no checkpoint {id:?}")))
+}
+
+pub fn list_checkpoints(machine: &Machine) -> Detail {
+    Detail::Checkpoints(machine.checkpoints.iter().map(describe).collect())
 }
 
 fn describe(checkpoint: &Checkpoint) -> CheckpointInfo {

@@ -16,12 +16,12 @@ use roost_fence::lease::Lease;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, State};
 use roost_store::Class;
-use roost_types::{Code, Error, Name, PAGE_BYTES, Task};
+use roost_types::{Code, Error, FleetFormat, Name, PAGE_BYTES, Task};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 pub use self::contents::{Capture, Contents};
-pub use self::edit::{Edit, checkpoint};
+pub use self::edit::{Edit, checkpoint, list_checkpoints};
 use self::jobs::Jobs;
 use super::disks::{self, CommitError};
 use super::message::Reply;
@@ -212,7 +212,7 @@ impl WriterTask {
                 self.status.has_fenced_sleep.store(self.status.commits.has_sleeps(), SeqCst);
             }
             drop((contents, queued));
-            self.status.is_uploading.store(false, SeqCst);
+            self.status.progress.end_commit(self.machines.env.now());
             match outcome {
                 Ok(detail) => answer(match detail {
                     Ok(detail) => Ok(self.status.report(&self.name, writer.last(), detail)),
@@ -245,7 +245,10 @@ impl WriterTask {
         edit: Edit,
         class: Class,
     ) -> Result<Result<Detail, Error>, CommitError> {
-        self.status.is_uploading.store(contents.unsaved_pages() >= LARGE_COMMIT_PAGES, SeqCst);
+        let progress = &self.status.progress;
+        if contents.unsaved_pages() >= LARGE_COMMIT_PAGES {
+            progress.begin_large_commit(self.machines.env.now());
+        }
         if let Contents::All(capture) = contents {
             // The memory is tied to the volume by its count of writes. If those writes were lost,
             // later ones could reach the same count with other contents.
@@ -259,7 +262,7 @@ impl WriterTask {
             true => (Vec::new(), Vec::new(), None),
             false => {
                 let (added, pack, staged) = self
-                    .unless_deleted(disks::draft(&self.machines, writer, &frozen, class))
+                    .unless_deleted(disks::draft(&self.machines, writer, &frozen, class, progress))
                     .await??;
                 (added, pack, Some(staged))
             }
@@ -267,6 +270,12 @@ impl WriterTask {
 
         let mut machine = before.clone();
         contents.apply(&mut machine.saved, added);
+        if let Contents::All(capture) = contents
+            && capture.is_sleep
+        {
+            let can_be_said = self.machines.env.formats().current() >= FleetFormat::KEEPS_RUNNING;
+            machine.keeps_running = capture.keeps_running && can_be_said;
+        }
         let detail =
             edit.apply(&mut machine, writer, self.machines.host.parts.bucket.unix_time_ms());
         let is_new_epoch = edit.begins_epoch() && detail.is_ok();
@@ -330,6 +339,6 @@ impl WriterTask {
 /// The answer to a call that a command of higher priority has preempted. The router tries the call
 /// again later.
 pub fn preempted(name: &Name) -> RouteError {
-    let why = format!("machine {name} is being deleted, rebooted or restored");
+    let why = format!("machine {name} is being deleted, rebooted, restored or repaired");
     RouteError::Later(Code::Unavailable.because(why))
 }

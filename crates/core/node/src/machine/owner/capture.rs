@@ -66,6 +66,8 @@ impl Owner<'_> {
     ) -> Result<(), Uncaptured> {
         let Guest::Running { gate, .. } = &self.guest else { return Ok(()) };
         let (gate, machines) = (gate.clone(), self.context.machines.clone());
+        let is_hosts_wish = matches!(synced.purpose, SyncFor::Move | SyncFor::Departure);
+        let must_run = is_hosts_wish && (synced.is_hung || self.must_stay_awake(&gate).await);
         let captured = self.close_and_capture(&gate, synced).await;
         let (mut capture, _pause) = captured.inspect_err(|_| gate.reopen())?;
         gate.close(NETWORK_DELAY).await;
@@ -74,6 +76,9 @@ impl Owner<'_> {
             capture.resume.devices = capture.resume.devices.unsynced();
             self.owed_sync = OwedSync::default();
         }
+        // A hung guest must not be left asleep, since its disks may lack some of its files.
+        capture.keeps_running = must_run || synced.is_hung;
+        self.wake_at = capture.keeps_running.then(|| machines.env.now());
         self.history.note_sleep(machines.env.now());
         if !(is_kept && self.freeze(&gate, &capture.resume).await) {
             self.guest = Guest::Gone(Some(capture.resume.clone()));

@@ -63,10 +63,11 @@ impl Owner<'_> {
             }
             Command::Suspend => match self.sleep(suspend_for(call), by).await {
                 // No client wanted that, and the host may yet keep the machine.
-                Ok(_) if self.context.machines.is_resigning() => Edit::None,
+                Ok(_) if call.is_none() => Edit::None,
                 Ok(_) => {
                     *self.context.status.suspended_in.lock() = Some(self.ownership.epoch());
-                    Edit::None
+                    self.wake_at = None;
+                    Edit::StayAsleep
                 }
                 Err(why) => return self.fail_to_save(why, reply).await,
             },
@@ -79,7 +80,11 @@ impl Owner<'_> {
             }
             Command::Checkpoint { id } => Edit::Checkpoint(id),
             Command::Share { checkpoint } => Edit::Share(checkpoint),
-            Command::ListCheckpoints => Edit::ListCheckpoints,
+            // Every change that has been acknowledged is in the record, so no commit is waited for.
+            Command::ListCheckpoints => {
+                let detail = log_writer::list_checkpoints(machine_of(&self.record()));
+                return answer(reply, Ok(Report { detail, ..self.report() }));
+            }
             Command::DropCheckpoint { id } => Edit::DropCheckpoint(id),
             Command::ForkCleanup(step) => Edit::ForkCleanup(step),
             Command::SetTimeout(timeout) => self.set_timeout(timeout),
@@ -213,6 +218,7 @@ impl Owner<'_> {
             Err(Uncaptured::Refused(refusal)) => return answer(reply, Err(refusal)),
             Err(Uncaptured::Crashed) => self.recover(Loss::Crashed).await?,
         }
+        stays_awake |= self.wake_at.is_some();
         let detail = if stays_awake { Detail::WakeIt } else { Detail::None };
         // Answers that the guest has already given get out while its state is uploaded.
         let _ = self.log_writer.commit(Edit::None).await;

@@ -64,11 +64,11 @@ impl Owner<'_> {
     }
 
     async fn await_upload(&self, room: &mut Room, purpose: SyncFor) -> Result<(), Uncaptured> {
-        let (env, chunks) = (&self.context.machines.env, &self.ownership.chunks);
+        let (env, progress) = (&self.context.machines.env, &self.context.status.progress);
         loop {
-            let packs = chunks.packs_uploaded();
+            let moved_at = progress.moved_at();
             env.sleep(SYNC_CHECK_INTERVAL).await;
-            if chunks.packs_uploaded() != packs {
+            if progress.moved_at() > moved_at {
                 room.by = room.by.max(env.now() + IDLE_PAUSE_TIMEOUT);
                 room._long_sync = Some(self.context.status.long_syncs.clone());
             }

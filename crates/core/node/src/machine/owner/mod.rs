@@ -5,6 +5,7 @@ mod execute;
 mod finish_requests;
 mod flush;
 mod flush_schedule;
+mod keep_running;
 mod make_room;
 mod offer;
 mod owed_sync;
@@ -60,6 +61,8 @@ pub(super) struct Owner<'a> {
     was_prefetched: bool,
     /// Whether a guest whose start was cut short has written to the disks in this epoch.
     has_unstarted_writes: bool,
+    /// Whether the last guest that was let start did not.
+    has_failed_start: bool,
     /// The latest calls that have had a long sync, and when each sync began.
     synced_calls: VecDeque<(u64, Instant)>,
     /// The offer of the machine to a host that can resume its memory, if one has been made.
@@ -67,6 +70,8 @@ pub(super) struct Owner<'a> {
     owed_sync: OwedSync,
     volume_task: Option<Task>,
     guest: Guest,
+    /// When to wake a machine that is to keep running, if it has no running guest.
+    wake_at: Option<Instant>,
     history: WakeHistory,
     /// When the guest was last saved because the lease was at risk.
     saved_ahead_at: Instant,
@@ -95,6 +100,8 @@ enum Event {
     Tick,
     LeaseAtRisk,
     TimedOut,
+    /// It is time to wake a machine that is to keep running.
+    WakeDue,
     /// The machine's lease has ended, and it is time to claim it under the next one.
     ReclaimDue,
     Message(Box<Message>),
@@ -112,6 +119,7 @@ impl<'a> Owner<'a> {
             }),
             timer: Timer::new(&context.machines, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
+            wake_at: machine.keeps_running.then(|| context.machines.env.now()),
             log_writer: LogWriter::start(
                 &context.machines,
                 context.status.clone(),
@@ -119,6 +127,7 @@ impl<'a> Owner<'a> {
                 context.lease.clone(),
             ),
             has_unstarted_writes: false,
+            has_failed_start: false,
             synced_calls: VecDeque::new(),
             offer: None,
             owed_sync: OwedSync::default(),
@@ -163,6 +172,7 @@ impl<'a> Owner<'a> {
     }
 
     async fn next_event(&mut self) -> Event {
+        let (has_failed_start, wake_at) = (self.has_failed_start, self.wake_at);
         let Self { context, guest, spaces, timer, log_writer, .. } = self;
         let env = &context.machines.env;
         let running = async {
@@ -172,7 +182,11 @@ impl<'a> Owner<'a> {
                     paused.guest.exited().await;
                     return Event::PausedGuestGone;
                 }
-                Guest::Gone(_) => return std::future::pending().await,
+                Guest::Gone(_) => {
+                    let Some(wake_at) = wake_at else { return std::future::pending().await };
+                    env.sleep_until(wake_at).await;
+                    return Event::WakeDue;
+                }
             };
             tokio::select! {
                 biased;
@@ -198,8 +212,11 @@ impl<'a> Owner<'a> {
                 },
                 _ => true,
             };
+            // Each request would begin another start, so commands that need no guest go first.
+            let goes_first = |message: &Message| matches!(message, Message::Command { command, .. } if !matches!(command, Command::Wake));
             let message = async {
-                let message = context.mailbox.take_if(is_ready);
+                let first = has_failed_start.then(|| context.mailbox.take_if(goes_first));
+                let message = first.flatten().or_else(|| context.mailbox.take_if(is_ready));
                 match &message {
                     Some(_) => {}
                     None if context.mailbox.is_empty() => context.mailbox.posted().await,
@@ -238,7 +255,7 @@ impl<'a> Owner<'a> {
             {
                 false
             }
-            _ => message.priority() > priority,
+            _ => message.priority() > priority || self.ends_futile_boot(message),
         };
         let preempted = async {
             loop {
@@ -284,6 +301,10 @@ impl<'a> Owner<'a> {
             Event::Tick => Box::pin(self.tick()).await,
             Event::LeaseAtRisk => Box::pin(self.save_ahead()).await,
             Event::TimedOut => Box::pin(self.time_out()).await,
+            Event::WakeDue => {
+                Box::pin(self.wake_unasked()).await;
+                Continue(())
+            }
             Event::ReclaimDue => Box::pin(self.reclaim()).await,
             Event::Message(message) if message.is_abandoned() => Continue(()),
             Event::Message(message) if !self.context.is_claimed() => {

@@ -75,7 +75,7 @@ impl Owner<'_> {
         let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
         let report = report?;
         self.log_writer.clear_failures();
-        self.has_unstarted_writes = false;
+        (self.has_unstarted_writes, self.wake_at) = (false, None);
         let record = self.record();
         let saved = &machine_of(&record).saved;
         let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());

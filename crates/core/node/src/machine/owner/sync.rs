@@ -134,6 +134,7 @@ impl Owner<'_> {
                 }
                 (Progress::Moving, _) if now + IDLE_PAUSE_TIMEOUT / 2 > by => {
                     synced.by = now + IDLE_PAUSE_TIMEOUT;
+                    self.context.status.progress.note_moved(now);
                     synced.long_sync = Some(self.context.status.long_syncs.clone());
                 }
                 _ if is_late => break,

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use roost_driver::{GuestError, Launch};
+use roost_driver::{CpuMeter, GuestError, Launch};
 use roost_fence::log::Writer;
 use roost_fence::record::Resume;
 use roost_store::Class;
@@ -13,11 +14,12 @@ use roost_types::{Code, Drivers, Error, Instant};
 use super::flush_schedule::FlushSchedule;
 use super::roll_back::Loss;
 use super::{Guest, Owner, machine_of};
-use crate::admission::{Access, ExpiringPermit, WakeQueue};
-use crate::calls::RouteError;
+use crate::admission::{Access, ExpiringPermit, WakeQueue, until_start_is_idle};
+use crate::calls::{Command, RouteError};
 use crate::machine::disks::{Loan, Volume};
 use crate::machine::gate::{Permit, RequestGate, Start};
 use crate::machine::log_writer::{Contents, Edit};
+use crate::machine::message::Message;
 use crate::machine::ownership::EgressGate;
 use crate::tuning::admission::START_PERMIT_TIME;
 use crate::tuning::machine::{MAX_TICK_INTERVAL, START_TIMEOUT};
@@ -80,6 +82,10 @@ impl Owner<'_> {
         let started = self.await_start(starting).await;
         let was_preempted = started.is_err();
         let started = started.flatten();
+        match &started {
+            Err(RouteError::Failed(error)) if error.code == Code::Overloaded => {}
+            started => self.has_failed_start = started.is_err(),
+        }
         if !matches!(started, Ok(Some(_))) {
             // A driver ends an abandoned guest in the background, and until then it can still
             // write.
@@ -106,6 +112,17 @@ impl Owner<'_> {
         Ok(gate)
     }
 
+    /// Whether `message` may cut short the boot that is under way. One that follows a failed start
+    /// will probably fail too, and must not keep the machine from being repaired or moved.
+    pub(super) fn ends_futile_boot(&self, message: &Message) -> bool {
+        let Message::Command { command, .. } = message else { return false };
+        self.has_failed_start
+            && matches!(self.guest, Guest::Gone(None))
+            && self.context.status.is_starting.load(SeqCst)
+            && !matches!(command, Command::Wake | Command::ListCheckpoints | Command::Take { .. })
+            && !matches!(command, Command::Create(_) | Command::Release { even_if_awake: false })
+    }
+
     pub(super) fn check_may_wake(&self) -> Result<(), RouteError> {
         let why = match &self.context.machines {
             machines if machines.is_closing() => "its host is shutting down",
@@ -129,6 +146,7 @@ impl Owner<'_> {
         self.context.machines.set_gate(&self.context.status, Some(gate.clone()));
         self.context.status.is_starting.store(false, SeqCst);
         self.history.note_wake(gate.opened);
+        self.wake_at = None;
         let first_tick =
             self.settings().idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
         let (tick_at, has_new_memory) =
@@ -152,17 +170,27 @@ impl Owner<'_> {
         let admit = async |queue: &Arc<WakeQueue>| {
             queue.admit(&machines.env, needs).await.map_err(RouteError::Failed)
         };
-        let (_under_way, mut probes_permit, linux_permit) = if needs == Drivers::NONE {
+        let (place, mut probes_permit, linux_permit) = if needs == Drivers::NONE {
             (None, Some(admit(&machines.wake_queue).await?), None)
         } else {
-            let under_way = admit(&machines.linux_starts).await?;
+            let places = machines.linux_starts.queue(resume.is_none(), self.has_failed_start);
+            let place = admit(places).await?;
             let permit = admit(&machines.wake_queue).await?.expiring_after(START_PERMIT_TIME);
-            (Some(under_way), None, Some(permit))
+            (Some(place), None, Some(permit))
         };
         machines.guest_memory.admit_start(&self.settings()).map_err(RouteError::Failed)?;
-        let fetches = self.spaces.fetches();
-        let mut starting = std::pin::pin!(self.start_guest(resume, loan));
+        let (fetches, cpu) = (self.spaces.fetches(), CpuMeter::default());
+        let sample =
+            || cpu.read().filter(|_| !self.spaces.is_being_read()).zip(Some(self.spaces.fetches()));
+        let keeping_place = async {
+            if let Some(_place) = place {
+                until_start_is_idle(&machines.env, sample).await;
+            }
+        };
+        let mut keeping_place = std::pin::pin!(keeping_place.fuse());
+        let mut starting = std::pin::pin!(self.start_guest(resume, loan, &cpu));
         let started = std::future::poll_fn(|context| {
+            let _ = keeping_place.as_mut().poll(context);
             let progress = starting.as_mut().poll(context);
             probes_permit.take_if(|_| self.spaces.fetches() != fetches);
             progress
@@ -175,6 +203,7 @@ impl Owner<'_> {
         &self,
         resume: Option<&Resume>,
         loan: &Loan,
+        cpu: &CpuMeter,
     ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
         let machines = &self.context.machines;
         let (env, deadline) = (&machines.env, machines.env.now() + START_TIMEOUT);
@@ -199,6 +228,7 @@ impl Owner<'_> {
             name: self.context.name.clone(),
             settings: self.settings().with_shape(self.spaces.shape),
             memory: self.spaces.memory.clone(),
+            cpu: cpu.clone(),
             disk: loan.lend(self.spaces.disk.clone()),
             volume: self.spaces.volume.clone().map(|volume| loan.lend(volume)),
             resume,

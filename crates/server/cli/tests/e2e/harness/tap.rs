@@ -29,6 +29,10 @@ pub enum Mode {
     Away,
     /// Every write takes this much longer.
     Slow(Duration),
+    /// Large writes pass one at a time, at so many MiB a second.
+    Narrow(u32),
+    /// A write of over 1 MiB fails if its key begins so, as at a gateway with a limit on bodies.
+    SmallWritesOnly(&'static str),
     /// Like a store that ignores conditions, it never says that one failed.
     Careless,
     /// Its answers are dated this far ahead, as if every host's clock were so far behind.
@@ -88,6 +92,7 @@ pub struct Tap {
     root: String,
     client: Client<HttpConnector, Full<Bytes>>,
     state: Arc<Mutex<State>>,
+    link: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Tap {
@@ -98,7 +103,8 @@ impl Tap {
         connector.set_nodelay(true);
         let client = Client::builder(TokioExecutor::new()).build(connector);
         let address = listener.local_addr().unwrap();
-        let tap = Self { address, store, root, client, state: Arc::default() };
+        let tap =
+            Self { address, store, root, client, state: Arc::default(), link: Arc::default() };
         tokio::spawn(tap.clone().serve(listener));
         tap
     }
@@ -170,6 +176,14 @@ impl Tap {
         anyhow::ensure!(mode != Mode::Away);
         if let (Mode::Slow(delay), &Method::PUT) = (mode, &call.method) {
             tokio::time::sleep(delay).await;
+        }
+        if let (Mode::Narrow(mib_per_s), true) = (mode, body.len() > 1 << 16) {
+            let _turn = self.link.lock().await;
+            tokio::time::sleep(Duration::from_secs(body.len() as u64) / (mib_per_s << 20)).await;
+        }
+        if matches!(mode, Mode::SmallWritesOnly(of) if call.key.starts_with(of) && body.len() > 1 << 20)
+        {
+            return Ok(Response::builder().status(500).body(Full::default())?);
         }
         if let (Mode::Refusing(status, code, why), &Method::PUT) = (mode, &call.method) {
             let error = format!("<Error><Code>{code}</Code><Message>{why}</Message></Error>");

@@ -221,3 +221,33 @@ async fn a_machine_that_ran_on_a_host_that_crashed_is_said_to_run_and_a_paused_o
         assert_eq!(health(&lab, &other, name).await, expected, "{name}");
     }
 }
+
+#[tokio::test]
+async fn the_steps_of_making_a_sandbox_share_one_deadline() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    let began = std::time::Instant::now();
+    // The sandbox is made after 5 s, and its guest cannot then be read.
+    let writes = lab.tap.hold_writes("machines/", Stage::Request);
+    tokio::join!(make(&client, json!({"templateID": "base"})), async {
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        lab.tap.hold_reads("images/");
+        writes.release().await;
+    });
+    assert!(began.elapsed().as_secs() < 11, "it took {:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn a_sandbox_with_time_left_or_a_job_that_keeps_it_awake_runs_on_after_its_host_has_left() {
+    let lab = Lab::with_linux(1).await;
+    let timed = make(&lab.client(0), json!({"templateID": "base", "timeout": 3600})).await;
+    lab.create_linux("busy", "--idle-timeout-ms 600000").await;
+    succeeds(&mut lab.cli("exec busy --detach --keep-awake -- sleep 1d")).await;
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
+    lab.restart(0).await.unwrap();
+    let client = lab.client(0);
+    for name in [&timed, "busy"] {
+        assert_eq!(retried(async || show(&client, name).await).await["state"], "running", "{name}");
+    }
+    until("both run", async || lab.total("roost_machines_running").await == 2.0).await;
+}

@@ -13,6 +13,7 @@ mod reboot;
 mod service;
 mod shortage;
 mod sizes;
+mod starting;
 mod state;
 mod thawing;
 mod trouble;

@@ -220,9 +220,13 @@ pub async fn find(node: &Node, target: Target<'_>) -> Result<MachineInfo> {
 
 /// A new sandbox is expected to run. It exists whether or not this works, and any request wakes it.
 pub async fn start(node: &Node, machine: &MachineInfo) {
-    if let Err(error) = node.wake((&machine.name).into()).await {
-        tracing::warn!(machine = %machine.name, %error, "cannot start a new sandbox yet");
-    }
+    let name = machine.name.clone();
+    let wake = |node: Node| async move {
+        if let Err(error) = node.wake((&name).into()).await {
+            tracing::warn!(machine = %name, %error, "cannot start a new sandbox yet");
+        }
+    };
+    node.finish(wake).await;
 }
 
 pub async fn create(
@@ -314,7 +318,10 @@ pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Respo
     let machine = find(node, target).await?;
     let timeout_unix_ms = profile_of(&machine)?.timeout_unix_ms;
     let is_saved = matches!(machine.state, MachineState::Asleep | MachineState::Paused);
-    if is_saved && timeout_unix_ms.is_none_or(|at| at <= node.unix_time_ms()) {
+    if is_saved
+        && !machine.keeps_running
+        && timeout_unix_ms.is_none_or(|at| at <= node.unix_time_ms())
+    {
         let why = "it is paused already";
         return Ok(error_response_as(StatusCode::CONFLICT, "paused", why, false).into_response());
     }
@@ -332,9 +339,14 @@ pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Respo
     if error.code != Code::Interrupted {
         let left_s = timeout_unix_ms.saturating_sub(node.unix_time_ms()).div_ceil(1000);
         let left = Timeout::InAtLeast(left_s.try_into().unwrap_or(u32::MAX));
-        if let Err(error) = node.set_timeout(target, left).await {
-            tracing::warn!(machine = %target.name, %error, "a failed pause has removed its timeout");
-        }
+        let (name, Target { if_epoch, life, .. }) = (machine.name, target);
+        let put_back = |node: Node| async move {
+            if let Err(error) = node.set_timeout(Target { name: &name, if_epoch, life }, left).await
+            {
+                tracing::warn!(machine = %name, %error, "a failed pause has removed its timeout");
+            }
+        };
+        node.finish(put_back).await;
     }
     Err(after_a_step(error).into())
 }
@@ -365,6 +377,7 @@ mod tests {
                 state: MachineState::Unknown,
                 was_suspended,
                 transition: None,
+                keeps_running: false,
                 host: None,
                 epoch: Epoch(1),
                 life: None,

@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use http::Uri;
-use roost_node::{MachineInfo, Node, REQUEST_DEADLINE};
+use roost_node::{MachineInfo, Node};
 use roost_types::{Code, Name, Pairs, Profile, Purpose, Result, Sketch};
 use serde::Deserialize;
 use serde_json::Value;
@@ -75,10 +75,12 @@ impl Search {
         let ask = |name: Name| async move { node.machine((&name).into()).await };
         let mut answers =
             stream::iter(names.clone()).map(ask).buffered(SEARCH_CONCURRENCY.min(limit));
-        let deadline = api.env.now() + REQUEST_DEADLINE;
+        let deadline = node.deadline();
         let (mut found, mut asked) = (Vec::new(), 0);
         while found.len() < limit && asked < MAX_SEARCH_CANDIDATES {
             match api.env.timeout_at(deadline, answers.next()).await {
+                // An owner that there was no time left to ask must not be shown as unknown.
+                Ok(Some(_)) if asked > 0 && api.env.now() >= deadline => break,
                 Ok(Some(Ok(machine))) => found.extend(show(&machine, profile_of(&machine)?)?),
                 Ok(Some(Err(error))) if error.code == Code::NotFound => {}
                 Ok(Some(Err(error))) => return Err(error),

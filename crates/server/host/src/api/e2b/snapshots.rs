@@ -58,9 +58,14 @@ pub async fn fork(
     let made: Vec<Result<_>> = join_all((0..count).map(one)).await;
     match moment {
         Ok(Some(id)) => {
-            if let Err(error) = node.delete_checkpoint(parent, id.clone()).await {
-                tracing::warn!(machine = %parent.name, id, %error, "a fork's checkpoint may be left");
-            }
+            let (name, Target { if_epoch, life, .. }) = (parent.name.clone(), parent);
+            let drop_it = |node: Node| async move {
+                let parent = Target { name: &name, if_epoch, life };
+                if let Err(error) = node.delete_checkpoint(parent, id.clone()).await {
+                    tracing::warn!(machine = %name, id, %error, "a fork's checkpoint may be left");
+                }
+            };
+            node.finish(drop_it).await;
         }
         Err(_) if made.iter().all(Result::is_err) => {
             let errors = made.into_iter().filter_map(Result::err);

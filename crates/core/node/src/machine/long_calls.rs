@@ -1,0 +1,98 @@
+//! Calls that outlast their deadline because their data is moving.
+//!
+//! The caller of such a call is told to send it again. What comes again joins the save that was
+//! begun for it, since a guest that keeps writing would make every new save just as long.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::{IncarnationId, Instant};
+use tokio::sync::oneshot;
+
+use crate::calls::{Report, RouteError};
+use crate::tuning::api::LONGEST_TURN_WAIT;
+
+/// The caller's end of a command that has been posted to an actor.
+pub(super) struct Posted {
+    pub incarnation: IncarnationId,
+    /// See [`Envelope::decided`](super::message::Envelope::decided).
+    pub decided: Arc<OnceLock<bool>>,
+    pub replied: oneshot::Receiver<Result<Report, RouteError>>,
+}
+
+/// A call whose caller has been told to send it again.
+pub(super) struct LongCall {
+    pub id: u64,
+    pub told_at: Instant,
+    /// Its command, if that has begun and is to be joined.
+    pub begun: Option<Posted>,
+}
+
+/// One machine's long calls, between two attempts.
+#[derive(Default)]
+pub(super) struct LongCalls(Mutex<Vec<LongCall>>);
+
+impl LongCalls {
+    pub fn keep(&self, call: LongCall) {
+        let mut calls = self.0.lock();
+        calls.retain(|other| call.told_at - other.told_at < REQUEST_DEADLINE);
+        calls.push(call);
+    }
+
+    pub fn take(&self, id: u64) -> Option<LongCall> {
+        self.0.lock().extract_if(.., |call| call.id == id).next()
+    }
+}
+
+/// When one machine's saves last got further. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct SaveProgress {
+    own: Arc<Mutex<Own>>,
+    /// When the bucket last took a pack from this host.
+    host_landed_at: Arc<Mutex<Instant>>,
+}
+
+#[derive(Default)]
+struct Own {
+    moved_at: Instant,
+    /// Since when a large commit has been under way with no pack of it failing or landing.
+    waiting_since: Option<Instant>,
+}
+
+impl SaveProgress {
+    /// The progress of another machine on the same host.
+    pub fn sibling(&self) -> Self {
+        Self { own: Arc::default(), host_landed_at: self.host_landed_at.clone() }
+    }
+
+    pub fn begin_large_commit(&self, now: Instant) {
+        self.own.lock().waiting_since = Some(now);
+    }
+
+    pub fn note_pack(&self, has_landed: bool, now: Instant) {
+        self.own.lock().waiting_since = has_landed.then_some(now);
+        if has_landed {
+            self.note_moved(now);
+            *self.host_landed_at.lock() = now;
+        }
+    }
+
+    /// The entry of a large commit is the last of its packs.
+    pub fn end_commit(&self, now: Instant) {
+        if self.own.lock().waiting_since.take().is_some() {
+            self.note_moved(now);
+        }
+    }
+
+    pub fn note_moved(&self, now: Instant) {
+        self.own.lock().moved_at = now;
+    }
+
+    /// A large commit that is only waiting its turn for the link counts as moving with the others.
+    pub fn moved_at(&self) -> Instant {
+        let (own, others) = (self.own.lock(), *self.host_landed_at.lock());
+        let in_turn = own.waiting_since.map(|since| others.min(since + LONGEST_TURN_WAIT));
+        own.moved_at.max(in_turn.unwrap_or_default())
+    }
+}

@@ -1,0 +1,44 @@
+# H5b. API calls took over 10 s without progress, or never returned
+
+**State:** fixed
+
+## How it showed
+
+A suspend whose packs the bucket refused was held for 15 minutes, with every call behind it. A flush or a
+fork of a machine that kept writing saved it again and again, and was never answered. Calls of several
+steps, or with a token to look up, took up to 17 s.
+
+## Cause
+
+Each step of a call began a deadline of its own. An owner told any caller to ask again while a large commit
+was queued, whether or not that was moving. And what was asked again made a new save.
+
+## Fix
+
+- A call gets one deadline as it arrives, and every step shares it (`Node::for_call`). A last step that
+  must not be dropped, such as putting a sandbox's timeout back after a refused pause, goes on by itself if
+  the call cannot wait for it.
+- Only a save or a reboot goes past the deadline, and only while its guest's sync moves or the bucket takes
+  its machine's packs. It ends 9 s after its last progress. A large commit that is waiting its turn for the
+  link counts other machines' packs as progress, for up to a minute, unless one of its own has failed.
+- A call that is sent again joins the save that was begun for it
+  (`crates/core/node/src/machine/long_calls.rs`).
+- A list of checkpoints waits for no commit.
+
+## Tests
+
+Each failed without the fix. In `deadlines`:
+`time_that_a_call_has_spent_before_its_last_step_counts_against_its_deadline` (13 s),
+`a_save_that_makes_no_progress_is_answered_in_time_and_holds_up_no_other_call` and
+`a_long_save_of_a_machine_that_keeps_writing_is_made_once_and_answered` (no answer). With a real guest,
+`e2b_control::the_steps_of_making_a_sandbox_share_one_deadline` (14 s). The four reproductions on real
+processes hold.
+
+## Cost
+
+Other calls on a machine, such as a wake, a PATCH or a new timeout, get 502 or 503 after 9 s behind a long
+save, where some used to wait. A save gets 502 if the link is so narrow that no pack of 1 MiB lands in 9 s,
+and goes on all the same. A call whose steps together need over 9 s is refused.
+
+By reading, a guest's sync whose writes its host is holding back still counts any machine's packs as progress.
+That has not been staged.
