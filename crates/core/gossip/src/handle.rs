@@ -190,6 +190,11 @@ impl Gossip {
         self.0.read().is_awake(owner, name)
     }
 
+    /// Whether `owner` has so many machines awake that it had no room to say so of this one.
+    pub fn is_unreported(&self, owner: IncarnationId, name: &Name) -> bool {
+        self.0.read().is_unreported(owner, name)
+    }
+
     /// Says which of this host's machines are paused. It spreads as [`Gossip::set_awake`] does.
     pub fn set_paused(&self, names: &[Name]) {
         let names = names.iter().cloned().collect();

@@ -126,6 +126,16 @@ impl Protocol {
         }
     }
 
+    /// Whether the load report of `owner` had no room left to say if its machine is awake.
+    pub fn is_unreported(&self, owner: IncarnationId, name: &Name) -> bool {
+        let report = self.replica.report(owner).filter(|_| owner != self.me.id);
+        report.zip(self.replica.seq_of(owner, name)).is_some_and(|(report, seq)| {
+            let last = report.awake.iter().copied().fold(0, Seq::saturating_add);
+            let bytes = || report.awake.iter().map(size_of).sum::<usize>();
+            seq > last && bytes() + size_of(&(seq - last)) > MAX_AWAKE_BYTES
+        })
+    }
+
     pub fn set_paused(&mut self, names: BTreeSet<Name>) {
         self.outbox.report_stale |= names != self.outbox.paused;
         self.outbox.paused = names;

@@ -432,3 +432,17 @@ async fn a_newcomer_sees_the_rows_that_reached_its_peer_after_a_gap() {
     assert!(newcomer.catch_up(&leases).await);
     assert_eq!(newcomer.digest(), peer.gossip.digest());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_a_full_report_has_no_room_for_is_known_to_be_left_out() {
+    let world = World::settled(19, 2).await;
+    let (owner, other) = (world.host(0), world.host(1).gossip);
+    let (id, names) = (owner.incarnation.id, Vec::from_iter((0..1500).map(|it| key(it).name)));
+    owner.take(0..1500, 1);
+    for awake in [1000, 1500] {
+        owner.gossip.set_awake(&names[..awake]);
+        world.env.sleep(secs(3)).await;
+        let seems_asleep = |it: &&_| !other.is_awake(id, it) && !other.is_unreported(id, it);
+        assert!(names.iter().filter(seems_asleep).eq(&names[awake..]), "with {awake} awake");
+    }
+}

@@ -174,6 +174,9 @@ impl Node {
                     None if local.gossip().is_paused(owner.incarnation.id, name) => {
                         MachineState::Paused
                     }
+                    None if local.gossip().is_unreported(owner.incarnation.id, name) => {
+                        MachineState::Unknown
+                    }
                     None => MachineState::Asleep,
                 }
             }
