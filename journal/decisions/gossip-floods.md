@@ -72,3 +72,8 @@ sent about twice the simulated bytes for each takeover, and we do not know in wh
 over some minutes, and for the reason above we still think that worse than the miss.
 
 In the run of `ab91bc7`, hosts on a computer whose network was failing resigned, and some then sent up to 18 MB/s for a few seconds. That has not been explained.
+
+One guess was that peers copied such a host's rows by calls, which have no rate limit. We tried to show it in the simulator, with 100 machines on each host. Twelve hosts in a hundred were cut off
+for 40 s, and resigned, while each host's gossip was counted by the second. The most that any host sent in a second came at the healing: 140 kB with 100 hosts, 125 kB with 10% loss besides,
+and 366 kB with 200 hosts and 5% loss. Copies were about a third of that, and it was a host that had not resigned. A run with 400 hosts was too slow to reach the healing.
+So the guess is not confirmed, and the figure is still unexplained. A network that fails and recovers again and again was not tried.
