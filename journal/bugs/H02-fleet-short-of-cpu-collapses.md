@@ -31,10 +31,41 @@ for each 50 ms of lag, up to 9. Leases and witnesses do not use it.
 - A request's deadline comes earlier by three times its host's lag, up to 2 s.
 - The router checks the deadline and the pace at every step.
 - Tasks from other threads get every second poll, and the kernel is asked how long the accept queue is.
-- While a host sheds requests for want of CPU, its kernel holds 16 connections for it and makes no more.
 
 Passing over takers that the router had missed was tried too. In the simulator it made a hand-over no faster at
 any lag from 60 to 300 ms, so it was left out.
+
+## What is left
+
+**A host that cannot even refuse in time.** A refusal costs CPU and waits its turn, while the kernel makes connections
+for nothing. So a host is late once a turn takes some seconds, or requests come faster than it can refuse
+them. No deadline can mend that. `known_bug_a_host_refuses_in_time_however_it_lags` shows it, and is expected to fail.
+
+Shortening the accept queue to 16 while the host sheds was tried, and undone. Of 6,000 requests to a host with 0.4% of
+a core, it left only 13 and 77 late in two runs, but some of those were *served*, after 13 or 27 s. Those are the
+times at which TCP sends again. So the kernel had probably answered a burst of SYNs and then had no room, and their requests
+arrived late and looked new. Keeping the queue short for longer made over 1,200 late. A late refusal is the lesser
+harm. A filter that drops only SYNs would avoid that, and has not been tried.
+
+**The stage still demands only `safety`,** because it did not meet `limits` every time. The hosts take most of their two
+cores before any fault, and the kernel shares those equally, so the hosts of popular machines fall behind.
+These are all its runs. The computer was busy with other work, and most had a compiler or the simulator on the
+cores of the load and the bucket. Every one met `safety`. One more was stopped in its first seconds, to change the build.
+
+| build | calm CPU | refusals held over 10 s | the longest | never served |
+| --- | ---: | ---: | ---: | ---: |
+| before the fix | 73% | 3,352 | 29.9 s | 24,003 |
+| without the earlier deadline and the pacing | 82% | 10 | 10.5 s | 11 |
+| the same | 92% | 7 | 10.5 s | 21 |
+| with those, the short queue, and passing over takers | 87% | 1 | 10.2 s | 4 |
+| with the short queue | 83% | 6 | 14.2 s | 49 |
+| the same | 88% | 0 | | 0 |
+| the same | 95% | 1 | 10.2 s | 10 |
+| the same | 85% | 0 | | 0 |
+| with the queue short for longer | 85% | 0 | | 0 |
+| the same | 93% | 0 | | 0 |
+
+The machines of cut-off hosts mostly answer from the other side in 5 to 6 s, but the slowest take over 30 s.
 
 ## Tests
 
@@ -48,7 +79,6 @@ Each of these was seen to fail with its part of the fix taken out.
 | `lookups_that_follow_each_other_end_at_the_deadline_or_when_the_host_is_short_of_cpu` | |
 | `one_serving_thread_gives_tasks_from_other_threads_an_equal_turn` | |
 | `nor_does_a_listener_that_is_never_empty` | |
-| `few_connections_are_made_for_a_host_while_it_is_short_of_cpu` | |
 | `a_host_that_lags_leaves_itself_more_time_to_refuse` | |
 | `a_host_that_lags_gives_a_handshake_longer` | |
 | `with_privilege_it_has_the_priority_and_the_usual_slice`, for L22's last change | |
@@ -63,4 +93,4 @@ These apply only to a host that lags.
 - When 12 of 16 hosts die at once, some with all their observers, their machines answer after 13.5 to 14.6 s
   at a lag of 100 ms. It was 11.5 to 12.5 s.
 - Gossip takes up to nine times as long to miss a dead host. Sixty orphans that nobody asked for were rescued in 18 s, and not 4 s.
-- A request is held for as little as 7 s. A client of a starved host may wait for its connection, on any path.
+- A request is held for as little as 7 s.

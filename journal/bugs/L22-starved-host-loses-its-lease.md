@@ -110,4 +110,4 @@ that did not recover.
 
 The last is what was kept. It has no test but that stage, and nobody has attacked it. It may delay a failover when a host
 dies with all its observers while every other host is short of CPU. The test of the slice now gives up the capability first,
-which nobody else has checked.
+which nobody else has checked. [H2](H02-fleet-short-of-cpu-collapses.md) has since given both changes tests.

@@ -163,11 +163,6 @@ impl Node {
         self.host.roll_caller.check_pace()
     }
 
-    /// Whether it refuses requests because its tasks wait too long to run. This takes no lock.
-    pub fn is_short_of_cpu(&self) -> bool {
-        self.host.roll_caller.is_short_of_cpu()
-    }
-
     /// Holds a request until its machine runs on this host, taking the machine over and waking it
     /// if need be.
     pub async fn admit(&self, name: &Name, access: Access) -> Result<Permit, RouteError> {

@@ -35,8 +35,6 @@ pub const CRASH_MONITOR_TIMEOUT: Duration = fraction(LEASE_TERM, 2, 5);
 
 // Stalls of this host.
 
-/// While a host is short of CPU, the kernel holds only so many connections for it.
-pub const SHORT_QUEUE: usize = 16;
 /// A refusal waits its turn to be sent, and the wait may grow while the request is held. So a
 /// request's deadline comes earlier by so many times its host's lag, up to the most.
 pub const LAGS_TO_REFUSE: u32 = 3;

@@ -33,11 +33,6 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Has the kernel hold at most `count` connections for `listener`, and leave further ones unmade.
-pub fn limit_unaccepted(listener: &TcpListener, count: usize) -> io::Result<()> {
-    Ok(rustix::net::listen(listener, count as i32 - 1)?)
-}
-
 /// The next connection, however many attempts that takes.
 pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     accept_with(|context| listener.poll_accept(context)).await

@@ -144,3 +144,20 @@ fn hosts_that_lag_rescue_unwanted_orphans_slowly_but_surely() {
         assert!(took > seconds(8), "{took:?}");
     });
 }
+
+/// A known issue, so this is expected to fail. Even a refusal has to wait for its turn.
+#[test]
+#[should_panic(expected = "the refusal was late")]
+fn known_bug_a_host_refuses_in_time_however_it_lags() {
+    scenario_times(1, fleet(), async |world| {
+        let (name, host) = (&populate(world, "m", 1, 0).await[0], &world.hosts()[0]);
+        let ask = async {
+            world.pass_ms(1000).await;
+            let began = world.now();
+            let _ = count_at(world, host, name).await;
+            world.now() - began
+        };
+        let ((), took) = futures::join!(world.swamp(host, seconds(12), seconds(30)), ask);
+        assert!(took <= seconds(10), "the refusal was late");
+    });
+}

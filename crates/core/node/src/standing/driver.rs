@@ -101,12 +101,7 @@ impl RollCaller {
 
     /// Whether this host is so slow that it should refuse requests.
     pub fn must_shed(&self) -> bool {
-        self.is_short_of_cpu() || self.is_resigning_as_slow()
-    }
-
-    /// Whether its tasks have waited so long, round after round, that a request would be late.
-    pub fn is_short_of_cpu(&self) -> bool {
-        self.must_shed.load(Relaxed)
+        self.must_shed.load(Relaxed) || self.is_resigning_as_slow()
     }
 
     /// Whether some peer may be able to take this host's machines. In an outage of the bucket for

@@ -1,7 +1,6 @@
 //! Accepts clients' connections and serves HTTP/1.1 and HTTP/2 on them, until they are slow or
 //! idle.
 
-mod accept_queue;
 mod dispatch;
 mod half_close;
 mod header_table;
@@ -51,10 +50,6 @@ pub async fn serve(
 ) {
     let (tasks, mut shutdown_queue) = (TaskTracker::new(), ShutdownQueue::default());
     let mut connections = Connections::new(max_connections);
-    let listener = Arc::new(listener);
-    let host = dispatcher.clone();
-    let is_short_of_cpu = move || host.ingress.get().is_some_and(|it| it.node().is_short_of_cpu());
-    accept_queue::shorten_while(&dispatcher.env, &listener, is_short_of_cpu);
     let unaccepted = SocketAge::of_listener(&dispatcher.poll_clock);
     while let Some((stream, age)) = stop.run_until_cancelled(unaccepted.accept(&listener)).await {
         // A connection that finishes when it is asked to loses no response, so that is tried first.
