@@ -22,13 +22,18 @@ struct Failures {
 
 impl Blocked {
     pub fn on_dial(&self, peer: SocketAddr, has_connected: bool) {
-        let mut peers = self.0.lock();
         if has_connected {
-            peers.remove(&peer);
+            self.clear(peer);
         } else {
+            let mut peers = self.0.lock();
             let failures = peers.entry(peer).or_default();
             failures.count += u32::from(std::mem::take(&mut failures.was_heard));
         }
+    }
+
+    /// Notes that a connection to `peer` works.
+    pub fn clear(&self, peer: SocketAddr) {
+        self.0.lock().remove(&peer);
     }
 
     /// Notes a datagram from `peer`, and returns whether connections to it are blocked.

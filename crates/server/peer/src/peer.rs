@@ -226,6 +226,7 @@ impl Peer {
     async fn dial(&self) -> io::Result<Arc<Connection>> {
         let connecting = OutboundSocket::connect(self.address);
         let connected = timeout(stretched(&self.env, CONNECT_TIMEOUT), connecting).await;
+        self.unblock_if_heard();
         self.blocked.on_dial(self.address, matches!(connected, Ok(Ok(_))));
         let (stream, socket) = connected??;
         let (began, limit) = (self.env.now(), stretched(&self.env, HANDSHAKE_TIMEOUT));
@@ -253,8 +254,18 @@ impl Peer {
         Ok(connection)
     }
 
+    /// Forgets the failed dials if the old connection has come back since the last. There may then
+    /// never be another dial to show that the peer can be reached.
+    fn unblock_if_heard(&self) {
+        let Some(failed) = self.state.lock().failed_dial else { return };
+        if self.current().is_some_and(|old| old.state.lock().last_heard > failed) {
+            self.blocked.clear(self.address);
+        }
+    }
+
     /// Refreshes the reading of the peer's clock. Returns whether there is a connection.
     pub fn maintain(&self) -> bool {
+        self.unblock_if_heard();
         let Some(connection) = self.current() else { return false };
         let mut state = connection.state.lock();
         if state.clock.is_some_and(|clock| clock.drift_margin(self.env.now()) > MAX_IDLE_DRIFT) {

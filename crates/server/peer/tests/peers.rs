@@ -418,6 +418,36 @@ async fn a_peer_that_is_slow_to_read_is_not_burdened_with_a_new_connection() {
 }
 
 #[tokio::test]
+async fn a_peer_is_not_blocked_once_its_old_connection_is_heard_again() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, to) = (listener.local_addr().unwrap(), b.address);
+    // The listener is dropped, so every later dial fails.
+    let accept = async move {
+        let mut near = listener.accept().await.unwrap().0;
+        let mut far = TcpStream::connect(to).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+    };
+    tokio::join!(a.call(address, "in time"), accept).0.unwrap();
+    let (release, held) = std::sync::mpsc::channel::<()>();
+    let (has_begun, begun) = tokio::sync::oneshot::channel();
+    b.runtime.as_ref().unwrap().spawn(async move { (has_begun.send(()), held.recv()) });
+    begun.await.unwrap();
+    while !a.peer_client.is_heard_but_blocked(address) {
+        // Dials begin once a ping is so old that its acknowledgement counts for nothing.
+        *a.uptime.lock() += AMPLE;
+        assert!(a.forward(address, "unread", Duration::from_millis(200)).await.is_err());
+        a.peer_client.maintain(&[address]);
+    }
+    drop(release);
+    let is_cleared = until(|| {
+        a.peer_client.maintain(&[address]);
+        !a.peer_client.is_heard_but_blocked(address)
+    });
+    tokio::time::timeout(AMPLE / 3, is_cleared).await.expect("no dial will ever clear it");
+}
+
+#[tokio::test]
 async fn a_host_that_lags_gives_a_handshake_longer() {
     let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
     a.env.set_lag(Duration::from_secs(1));

@@ -24,6 +24,10 @@ exec cat /archive"#;
 const BLOCK_BYTES: u64 = 512;
 /// The names that ext4 can hold begin with one of these.
 const NAMESPACES: [&str; 4] = ["user.", "trusted.", "security.", "system.posix_acl_"];
+/// `debugfs` would store a part of a longer name.
+const MAX_NAME_BYTES: usize = 255;
+/// It reads 8 KiB of a line, and takes the rest for another command. Quotes may double a length.
+const MAX_PATH_BYTES: usize = 3072;
 
 /// The keys and values of a pax header.
 type Records = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -46,7 +50,8 @@ pub fn copy(workspace: &Path) -> anyhow::Result<Option<String>> {
     {
         let name = key.strip_prefix(b"SCHILY.xattr.").unwrap_or_default();
         let is_kept = NAMESPACES.iter().any(|it| name.starts_with(it.as_bytes()));
-        if let (true, Some(path), Some(name)) = (is_kept, quoted(path), quoted(name)) {
+        let quoted = (quoted(path, MAX_PATH_BYTES), quoted(name, MAX_NAME_BYTES));
+        if let (true, (Some(path), Some(name))) = (is_kept, quoted) {
             let next = values.len();
             let number = *values.entry(value).or_insert(next);
             if number == next {
@@ -81,9 +86,9 @@ fn run_script(workspace: &Path) -> anyhow::Result<()> {
 }
 
 /// One argument in a script of `debugfs`, unless it cannot be one.
-fn quoted(text: &[u8]) -> Option<Vec<u8>> {
+fn quoted(text: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
     let parts = Vec::from_iter(text.split(|&byte| byte == b'"'));
-    let is_one_line = !text.iter().any(|byte| b"\0\r\n".contains(byte));
+    let is_one_line = text.len() <= max_bytes && !text.iter().any(|byte| b"\0\r\n".contains(byte));
     is_one_line.then(|| [&b"\""[..], &parts.join(&b"\"\""[..]), b"\""].concat())
 }
 

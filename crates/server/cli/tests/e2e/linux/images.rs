@@ -187,6 +187,8 @@ with tarfile.open("root.tar", "a", format=tarfile.PAX_FORMAT) as tar:
         ('a "' + 100 * "c", 0o755, cat, {"SCHILY.xattr.security.capability": capable}),
         ("replaced", 0o755, cat, {"SCHILY.xattr.security.capability": capable}),
         ("./replaced", 0o755, cat, {}),
+        # `debugfs` would run the end of a long line as a command, and shorten a long name.
+        ("sly", 0o644, b"", {"SCHILY.xattr.user." + 9000 * "!": "", "SCHILY.xattr.user." + 300 * "n": ""}),
     ]:
         member = tarfile.TarInfo(name)
         member.mode, member.size, member.pax_headers = mode, len(data), headers
@@ -209,4 +211,5 @@ async fn an_import_keeps_capabilities_and_other_attributes_or_says_which_it_cann
     let read = "/a\\ * /secret; /bin/cat /shared; /replaced /secret 2>/dev/null || echo refused";
     assert_eq!(lab.sh("vole", read).await, "secretsharedrefused");
     assert!(said.contains("left out, such as SCHILY.acl.access of /secret"), "{said}");
+    assert!(said.contains(" 3 attribute(s)"), "{said}");
 }
