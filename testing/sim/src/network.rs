@@ -234,6 +234,12 @@ impl Network for Port {
         self.send_datagram(to, datagram, true);
     }
 
+    async fn is_listening(&self, address: SocketAddr) -> bool {
+        self.world.carry(self.address, address).await
+            && self.world.listener(address).is_some()
+            && self.world.carry(address, self.address).await
+    }
+
     async fn call(
         &self,
         to: SocketAddr,

@@ -343,7 +343,9 @@ impl World {
         let threads = |count, max_wait| self.on_threads(&process, address, count, max_wait);
         let process = threads(SERVING_THREADS, BOOSTED_AFTER)
             .with_others(threads(COMMIT_THREADS, BOOSTED_AFTER), threads(1, Duration::ZERO));
-        let (world, env, id) = (self.clone(), Env::new(process.clone()), process.id());
+        let may_starve = self.setup.hardware.is_some() && !self.setup.has_priority;
+        let env = Env::new(process.clone()).with_may_starve(may_starve);
+        let (world, id) = (self.clone(), process.id());
         tracing::info!(%name, %address, process = id.0, rate_ppm, "starting a host");
 
         let port = Port::new(world.clone(), process.clone(), address);

@@ -33,7 +33,10 @@ pub const MAX_LAPSED_RENEWALS: u32 = 3;
 const RECOVERY_TIME: Duration = fraction(LEASE_TERM, 12, 25);
 /// A lease is kept no longer once the threads that serve requests have been stuck for this long.
 pub const MAX_STALL: Duration = Duration::from_secs(6);
-/// Nor once the threads that commit have been stuck through so many checks in a row. Their steps
+/// Once they have been stuck for this long, the lease no longer says that its holder may be starved.
+/// A deadlocked host is then replaced as soon as any other.
+pub const NEAR_STALL: Duration = MAX_STALL.saturating_sub(GRANT_OVERDUE);
+/// Nor is it kept once the threads that commit have been stuck through so many checks in a row. Their steps
 /// are long, and machines answer meanwhile, so they are given far more time.
 pub const MAX_COMMIT_STALL_CHECKS: u32 = 10;
 /// How far apart those checks are.
@@ -107,6 +110,15 @@ pub const MAX_PROBE_TIME: Duration = fraction(LEASE_TERM, 2, 5);
 pub const SLOW_BUCKET_WAIT: Duration = fraction(LEASE_TERM, 8, 1);
 /// A probe that takes longer than this does not count even towards that.
 pub const MAX_SLOW_PROBE_TIME: Duration = fraction(SLOW_BUCKET_WAIT, 1, 4);
+/// How much longer than a term a witness waits for a holder that may be starved, and is still there.
+pub const STARVED_WAIT: Duration = fraction(LEASE_TERM, 9, 5);
+/// A holder is not there if its kernel takes longer than this to accept a connection.
+pub const KNOCK_TIMEOUT: Duration = HEARTBEAT_INTERVAL;
+// Such a holder may be frozen instead. It must then be replaced as soon as one without witnesses.
+const _: () = assert!(is_shorter(
+    HEARTBEAT_INTERVAL.saturating_add(LEASE_TERM).saturating_add(STARVED_WAIT),
+    MAX_UNWITNESSED_RIDE_OUT
+));
 /// To how many holders a host grants at most. Hashing gives it about [`WITNESSES`].
 pub const MAX_WATCHES: usize = 4096;
 

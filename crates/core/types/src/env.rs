@@ -110,6 +110,7 @@ pub struct Env {
     formats: Arc<Formats>,
     /// Whether [`Env::spawn`] starts its tasks on the liveness thread.
     is_liveness: bool,
+    may_starve: bool,
     polls: Arc<Polls>,
 }
 
@@ -132,7 +133,18 @@ impl Env {
         let first_tick = runtime.now();
         let formats = Arc::new(Formats::up_to(FleetFormat::NEWEST));
         let (runtime, scope) = (Arc::new(runtime), CancellationToken::new());
-        Self { runtime, scope, first_tick, formats, is_liveness: false, polls: Arc::default() }
+        let (is_liveness, may_starve, polls) = Default::default();
+        Self { runtime, scope, first_tick, formats, is_liveness, may_starve, polls }
+    }
+
+    /// The same, for a process that says whether it [may starve](Env::may_starve).
+    pub fn with_may_starve(self, may_starve: bool) -> Self {
+        Self { may_starve, ..self }
+    }
+
+    /// Whether the liveness thread lacks priority, so that other threads can keep it from a core.
+    pub fn may_starve(&self) -> bool {
+        self.may_starve
     }
 
     /// The same, for a process that neither reads nor writes any format above `max`.

@@ -47,6 +47,12 @@ pub trait Network: Send + Sync + 'static {
         false
     }
 
+    /// Whether the kernel at `address` accepts a connection, which it does however little CPU the
+    /// host gets. This may never complete. The liveness thread may ask.
+    async fn is_listening(&self, _address: SocketAddr) -> bool {
+        false
+    }
+
     /// Makes a call, which is delivered at most once, and returns by `deadline`.
     ///
     /// The receiver is handed a deadline on its own clock that is no later than this one, however

@@ -150,6 +150,10 @@ impl Network for PeerClient {
         self.blocked.on_heard(from)
     }
 
+    async fn is_listening(&self, address: SocketAddr) -> bool {
+        tokio::net::TcpStream::connect(address).await.is_ok()
+    }
+
     async fn call(
         &self,
         to: SocketAddr,

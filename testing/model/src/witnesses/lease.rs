@@ -287,7 +287,9 @@ impl Lease {
             {
                 // Without the rule it waits only until the holder's grant has run out.
                 let waits = world.upholds(Rule::WatchForATerm);
-                Witness::Watching(if waits { world.term } else { self.holder.grants[witness] })
+                let term = if waits { world.term } else { self.holder.grants[witness] };
+                let waits_longer = world.upholds(Rule::WaitForTheStarved);
+                Witness::Watching(term + if waits_longer { world.starved_wait } else { 0 })
             }
             (Event::SendEnding(_), Witness::Watching(0)) => {
                 self.is_ending_sent = true;

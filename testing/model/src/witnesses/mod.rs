@@ -31,6 +31,9 @@ pub struct World {
     pub ride_out: u8,
     /// What it records otherwise, if that is more than a term. A holder that has peers does so.
     pub unwitnessed_ride_out: Option<u8>,
+    /// How much longer than a term a witness watches. It does so for a holder that may be starved
+    /// of CPU, and whose kernel answers.
+    pub starved_wait: u8,
     /// The sets that the holder may name, in any order and any number of times. It begins with the
     /// first.
     pub choices: &'static [Witnesses],
@@ -104,6 +107,8 @@ pub enum Rule {
     OnlyNamedWitnessesEnd,
     /// It ends only a version that it has watched for a term, however long ago it last granted.
     WatchForATerm,
+    /// It watches for longer if the holder may be starved.
+    WaitForTheStarved,
     /// An ending is written with `If-Match`.
     ConditionalEnding,
     /// A witness grants no more from when it sends an ending, and not only once that has landed.

@@ -47,7 +47,8 @@ every_promise_holds!(
     outages,
     living_holder,
     living_holder_out_of_touch,
-    living_holder_with_slow_messages
+    living_holder_with_slow_messages,
+    starved_holder
 );
 
 /// Each of these worlds is searched whole above, so the missing rule is what breaks it.
@@ -90,6 +91,7 @@ without! {
     writing_early: WriteBeforeGrantExpires in living_holder breaks LivingHolderKeepsItsLease;
     writing_for_witnesses_in_doubt: WitnessesInDoubt in outages breaks LivingHolderKeepsItsLease;
     writing_for_the_shortest_ride_out: ShortestRideOut in living_holder breaks LivingHolderKeepsItsLease;
+    waiting_for_the_starved: WaitForTheStarved in starved_holder breaks LivingHolderKeepsItsLease;
     the_witness_probing: WitnessNeedsTheBucket in outages breaks LivingHolderKeepsItsLease;
     the_observer_probing: ObserverNeedsTheBucket in outages breaks LivingHolderKeepsItsLease;
     probing_with_writes: ProbeWithWrites in outages breaks LivingHolderKeepsItsLease;

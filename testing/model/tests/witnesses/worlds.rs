@@ -12,6 +12,7 @@ const PLAIN: World = World {
     term: 2,
     ride_out: 5,
     unwitnessed_ride_out: None,
+    starved_wait: 0,
     choices: &[A | B],
     has_slow_messages: false,
     has_late_answers: false,
@@ -103,6 +104,12 @@ pub fn living_holder_with_slow_messages() -> World {
 /// The same holder records a longer ride-out while it has no witness.
 pub fn living_holder_out_of_touch() -> World {
     World { choices: &[A, 0], unwitnessed_ride_out: Some(6), ..living_holder() }
+}
+
+/// The same holder takes twice as long over everything, and its witness waits for that.
+pub fn starved_holder() -> World {
+    let timing = Some(Timing { interval: 3, delay: 2, ..TIMING });
+    World { choices: &[A], starved_wait: 2, timing, ..living_holder() }
 }
 
 /// The bucket fails everyone, again and again, for any time. Messages may be lost as well.

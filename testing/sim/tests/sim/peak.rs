@@ -125,6 +125,54 @@ fn a_host_whose_threads_wait_seconds_for_a_core_loses_no_memory() {
     }
 }
 
+/// Hosts that each have a computer, and may not raise their priority.
+fn unprivileged() -> Setup {
+    Setup { hardware: Some(Hardware { computers: 3, cores: 1, bucket_servers: 1 }), ..hosts(3) }
+}
+
+#[test]
+fn a_host_without_priority_keeps_its_lease_through_waits_of_more_than_a_term() {
+    scenario_times(3, unprivileged(), async |world| {
+        let names = populate(world, "m", 3, 0).await;
+        world.pass_ms(3000).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        // To its peers, a host that waits for a core is one that is stopped.
+        let waits = async {
+            for _ in 0..4 {
+                let waiting = world.pause(&owner);
+                world.pass_ms(5000).await;
+                drop(waiting);
+                world.pass_ms(1000).await;
+            }
+        };
+        futures::join!(waits, traffic(world, &others[..1], &names, seconds(25)));
+        assert_eq!(world.oracle().counted("leases ended"), 0);
+        assert_eq!(world.oracle().counted("memories lost on living hosts"), 0);
+    });
+}
+
+#[test]
+fn a_host_without_priority_is_still_replaced_in_time() {
+    for (fault, limit_ms) in [("killed", 3500), ("restarted", 3500), ("frozen", 8000)] {
+        scenario_times(3, unprivileged(), async |world| {
+            let names = populate(world, "m", 3, 0).await;
+            world.pass_ms(3000).await;
+            let ((owner, others), began) = (owner_and_others(world, &names[0]), world.now());
+            let _frozen = (fault == "frozen").then(|| world.pause(&owner));
+            if fault != "frozen" {
+                world.kill(&owner);
+            }
+            if fault == "restarted" {
+                world.restart(&owner);
+            }
+            world.pass_ms(2000).await;
+            while count_at(world, &others[0], &names[0]).await.is_err() {}
+            let took = world.now() - began;
+            assert!(took.as_millis() < limit_ms, "{fault}: {took:?}");
+        });
+    }
+}
+
 /// A known issue, so this is expected to fail. Each thread waits 9 s for a core.
 #[test]
 #[should_panic(expected = "a starved host lost memory")]

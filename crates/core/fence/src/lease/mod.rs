@@ -54,6 +54,10 @@ pub struct LeaseRecord {
     /// The hosts that its holder reaches, if it calls the roll and some do not answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<Group>,
+    /// Whether its holder can be kept from a core. Its witnesses then wait longer for it, so long as
+    /// its kernel answers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_starve: bool,
 }
 
 /// The hosts that answered one roll call. A host that they cannot reach reads this, to learn
@@ -71,7 +75,17 @@ impl LeaseRecord {
     pub(crate) fn first(incarnation: Incarnation, max_format: FleetFormat) -> Self {
         let (state, witnesses, group) = (LeaseState::Held, Vec::new(), None);
         let (version, ride_out_ms) = (VERSION, TERM.as_millis() as u32);
-        Self { version, incarnation, number: 0, state, max_format, witnesses, ride_out_ms, group }
+        Self {
+            version,
+            incarnation,
+            number: 0,
+            state,
+            max_format,
+            witnesses,
+            ride_out_ms,
+            group,
+            may_starve: false,
+        }
     }
 
     pub(crate) fn with_witnesses(self, witnesses: Vec<IncarnationId>, ride_out: Duration) -> Self {

@@ -18,7 +18,8 @@ use super::{Group, LeaseVersion};
 use crate::Fence;
 use crate::tuning::{
     COMMIT_STALL_CHECK_INTERVAL, GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_COMMIT_STALL_CHECKS,
-    MAX_LAPSED_RENEWALS, MAX_RECORDED_RIDE_OUT, MAX_STALL, PROBE_INTERVAL, recorded_ride_out,
+    MAX_LAPSED_RENEWALS, MAX_RECORDED_RIDE_OUT, MAX_STALL, NEAR_STALL, PROBE_INTERVAL,
+    recorded_ride_out,
 };
 
 /// How well the bucket takes a holder's renewals.
@@ -72,8 +73,9 @@ struct State {
     /// Until when some watch needs probes.
     probe_until: Instant,
     group: Option<Group>,
-    /// Whether `group` has yet to be written.
-    has_new_group: bool,
+    may_starve: bool,
+    /// Whether a change to those two has yet to be written.
+    has_news: bool,
     /// How many renewals in a row were late, and landed only once the lease had lapsed.
     lapsed_renewals: u32,
 }
@@ -97,7 +99,8 @@ impl Lease {
             probes,
             probe_until: now,
             group: None,
-            has_new_group: false,
+            may_starve: env.may_starve(),
+            has_news: false,
             lapsed_renewals: 0,
         };
         let lease = Self(Arc::new(Shared {
@@ -243,14 +246,19 @@ impl Lease {
     /// or those that commit poll no task at all. How long a task waits for its turn does not count,
     /// since a slow host still has guests to save.
     fn is_stalled(&self) -> bool {
+        self.stuck_for() > MAX_STALL
+            || self.0.idle_commit_checks.load(SeqCst) >= MAX_COMMIT_STALL_CHECKS
+    }
+
+    /// For how long the threads that serve requests have got nothing done.
+    fn stuck_for(&self) -> Duration {
         let (now, polls) = (self.0.env.now(), self.0.env.polls());
         let mut seen = self.0.polls_seen.lock();
         if seen.0 != polls {
             *seen = (polls, now);
         }
         let checking_since = Instant::from_nanos(self.0.checking_since_nanos.load(SeqCst));
-        now - checking_since.min(seen.1) > MAX_STALL
-            || self.0.idle_commit_checks.load(SeqCst) >= MAX_COMMIT_STALL_CHECKS
+        now - checking_since.min(seen.1)
     }
 }
 
@@ -261,7 +269,13 @@ impl Lease {
         if self.is_stalled() {
             return Vec::new();
         }
-        self.0.state.lock().holder.heartbeats(self.0.env.now())
+        let may_starve = self.0.env.may_starve() && self.stuck_for() < NEAR_STALL;
+        let mut state = self.0.state.lock();
+        if std::mem::replace(&mut state.may_starve, may_starve) != may_starve {
+            state.has_news = true;
+            self.0.write_is_wanted.notify_one();
+        }
+        state.holder.heartbeats(self.0.env.now())
     }
 
     /// Waits for one interval, or until the lease has been written. A witness can count a version's
@@ -289,8 +303,8 @@ impl Lease {
     /// renewal.
     pub fn publish(&self, group: Option<Group>) {
         let mut state = self.0.state.lock();
-        (state.group, state.has_new_group) = (group, group.is_some());
-        if state.has_new_group {
+        (state.group, state.has_news) = (group, state.has_news || group.is_some());
+        if state.has_news {
             self.0.write_is_wanted.notify_one();
         }
     }

@@ -11,16 +11,17 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use roost_store::{Class, StoreError};
-use roost_types::{Env, IncarnationId};
+use roost_types::{Env, Incarnation, IncarnationId};
 use tokio::sync::Notify;
 
 pub use self::state::Verdict;
 use self::state::{Step, Watch};
 use crate::Fence;
 use crate::lease::{Grant, Heartbeat, Lease, LeaseState, LeaseVersion, ListedVersion, TERM};
-use crate::tuning::{MAX_WATCHES, SLOW_BUCKET_WAIT, WRITE_RETRY_DELAY};
+use crate::tuning::{KNOCK_TIMEOUT, MAX_WATCHES, SLOW_BUCKET_WAIT, WRITE_RETRY_DELAY};
 
 /// One incarnation's watches on the leases of others. Use it only from the liveness thread.
 #[derive(Clone)]
@@ -31,20 +32,23 @@ struct Shared {
     liveness: Env,
     own: Lease,
     watches: Mutex<BTreeMap<IncarnationId, (Watch, Arc<Notify>)>>,
+    knock: Box<dyn Fn(Incarnation) -> BoxFuture<'static, bool> + Send + Sync>,
     on_end: Box<dyn Fn(IncarnationId) + Send + Sync>,
 }
 
 impl Watches {
     /// The watches of the holder of `own`, which last until `env` is cancelled. `on_end` is told of
-    /// each lease that they end or find ended, and is not called on the liveness thread.
+    /// each lease that they end or find ended, and is not called on the liveness thread. `knock` finds
+    /// out whether an incarnation's process is still there, though it may get no CPU.
     pub fn new(
         env: &Env,
         fence: Fence,
         own: Lease,
+        knock: impl Fn(Incarnation) -> BoxFuture<'static, bool> + Send + Sync + 'static,
         on_end: impl Fn(IncarnationId) + Send + Sync + 'static,
     ) -> Self {
-        let (liveness, on_end) = (env.liveness(), Box::new(on_end));
-        Self(Arc::new(Shared { fence, liveness, own, watches: Mutex::default(), on_end }))
+        let (liveness, knock, on_end) = (env.liveness(), Box::new(knock), Box::new(on_end));
+        Self(Arc::new(Shared { fence, liveness, own, watches: Mutex::default(), knock, on_end }))
     }
 
     /// Answers a heartbeat, whatever the state of this host's own lease. Otherwise one lapse during
@@ -110,6 +114,10 @@ impl Watches {
                         Ok(found) => watch.on_read(found, env.now()),
                         Err(error) => watch.on_read_failed(error.is_damage(), env.now()),
                     });
+                }
+                Step::Knock(holder) => {
+                    let is_there = env.timeout(KNOCK_TIMEOUT, (self.0.knock)(holder)).await;
+                    self.record(peer, |watch| watch.on_knocked(is_there == Ok(true), env.now()));
                 }
                 Step::End(version) => self.end(version).await,
                 Step::Wait(until) => drop(env.timeout_at(until, changed.notified()).await),

@@ -4,13 +4,13 @@
 
 use std::time::Duration;
 
-use roost_types::{IncarnationId, Instant};
+use roost_types::{Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{Grant, Heartbeat, LeaseState, LeaseVersion, ListedVersion, TERM};
 use crate::tuning::{
-    GRANT_OVERDUE, HEARTBEAT_INTERVAL, HEARTBEAT_MISSED, MAX_RECORDED_RIDE_OUT, OBSERVE_FOR,
-    WATCH_INTERVAL, renewal_interval,
+    GRANT_OVERDUE, HEARTBEAT_INTERVAL, HEARTBEAT_MISSED, KNOCK_TIMEOUT, MAX_RECORDED_RIDE_OUT,
+    OBSERVE_FOR, STARVED_WAIT, WATCH_INTERVAL, renewal_interval,
 };
 
 /// What a watcher makes of a holder that some host has missed.
@@ -31,6 +31,8 @@ pub enum Verdict {
 pub(super) enum Step {
     /// Read it, and tell [`Watch::on_read`] or [`Watch::on_read_failed`].
     Read,
+    /// Find out whether its holder's process is still there, and tell [`Watch::on_knocked`].
+    Knock(Incarnation),
     /// End this version, if it is still the latest (`ConditionalEnding`).
     End(LeaseVersion),
     /// Ask again at this time, or when something has happened.
@@ -80,6 +82,9 @@ pub(super) struct Watch {
     next_read: Instant,
     /// When a heartbeat or a new version last showed that the holder lives.
     alive_at: Instant,
+    /// When a knock last found its process gone.
+    gone_at: Instant,
+    next_knock: Instant,
 }
 
 impl Watch {
@@ -95,6 +100,8 @@ impl Watch {
             read_at,
             next_read,
             alive_at,
+            gone_at: Instant::default(),
+            next_knock: Instant::default(),
         }
     }
 
@@ -169,6 +176,13 @@ impl Watch {
         }
     }
 
+    pub fn on_knocked(&mut self, is_there: bool, now: Instant) {
+        self.next_knock = now + WATCH_INTERVAL;
+        if !is_there {
+            self.gone_at = now;
+        }
+    }
+
     /// An ending was refused or got no answer. It is sent again only if a read shows no change.
     pub fn on_ending_failed(&mut self, read_again_at: Instant) {
         (self.read_at, self.next_read) = (Instant::default(), read_again_at);
@@ -206,15 +220,21 @@ impl Watch {
         let may_end =
             self.runs_out_at().zip(well_for).filter(|_| self.read_at > Instant::default());
         let end_at = may_end.map(|(at, well_for)| at.max(now + TERM.saturating_sub(well_for)));
+        // The first knock is over by the end of the term, so it delays no dead host's failover.
+        let knock_at = self.starved_from().map(|at| (at - KNOCK_TIMEOUT).max(self.next_knock));
+        let wait_until = |at: Instant| Step::Wait(knock_at.map_or(at, |knock_at| knock_at.min(at)));
         match (end_at, &self.seen) {
             (Some(at), Some((seen, _))) if at <= now => {
                 self.phase = Phase::Ending(seen.record.number);
                 Step::End(seen.clone())
             }
+            (_, Some((seen, _))) if knock_at.is_some_and(|at| at <= now) => {
+                Step::Knock(seen.record.incarnation.clone())
+            }
             // No read is begun so late that it could hold up the ending.
-            (Some(at), _) if at < self.next_read + WATCH_INTERVAL / 4 => Step::Wait(at),
+            (Some(at), _) if at < self.next_read + WATCH_INTERVAL / 4 => wait_until(at),
             _ if self.next_read <= now => Step::Read,
-            _ => Step::Wait(self.next_read),
+            _ => wait_until(self.next_read),
         }
     }
 
@@ -242,7 +262,16 @@ impl Watch {
         let (seen, since) = self.seen.as_ref()?;
         // That is for anyone (`ObserverAwaitsRideOut`). A witness need not wait so long.
         let ride_out_ends = *since + seen.record.ride_out();
-        Some(self.silent_for_a_term_at().map_or(ride_out_ends, |at| at.min(ride_out_ends)))
+        let term_ends = self.starved_from().map(|at| at + STARVED_WAIT);
+        let term_ends = term_ends.or(self.silent_for_a_term_at());
+        Some(term_ends.map_or(ride_out_ends, |at| at.min(ride_out_ends)))
+    }
+
+    /// When a witness's term ends, if it then waits on because the holder may be only starved of CPU
+    /// (`WaitForTheStarved`). To end a lease later is always safe, so nothing rests on the knocks.
+    fn starved_from(&self) -> Option<Instant> {
+        let may_starve = self.seen.as_ref()?.0.record.may_starve;
+        self.silent_for_a_term_at().filter(|_| may_starve && self.gone_at <= self.alive_at)
     }
 
     /// For a witness of the version in hand (`OnlyNamedWitnessesEnd`), when a term will have passed
@@ -261,7 +290,8 @@ impl Watch {
 
     /// Whether the lease might be ended so soon that the term of probes has to begin.
     pub fn needs_probes(&self, now: Instant) -> bool {
-        let is_near = self.runs_out_at().is_some_and(|at| at <= now + TERM);
+        let ends = [self.runs_out_at(), self.starved_from()];
+        let is_near = ends.into_iter().flatten().any(|at| at <= now + TERM);
         is_near && !self.has_ended() && self.is_in_question(now)
     }
 

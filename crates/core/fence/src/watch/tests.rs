@@ -7,6 +7,7 @@ use roost_types::{FleetFormat, Incarnation, IncarnationId, Instant};
 
 use super::state::{Step, Verdict, Watch};
 use crate::lease::{Heartbeat, LeaseRecord, LeaseState, LeaseVersion};
+use crate::tuning::KNOCK_TIMEOUT;
 
 const ME: IncarnationId = IncarnationId(1);
 const HOLDER: IncarnationId = IncarnationId(2);
@@ -31,11 +32,19 @@ struct Rig {
     stored: LeaseVersion,
     now_ms: u64,
     reads: u32,
+    /// Until when the holder's kernel answers a knock.
+    there_until_ms: u64,
 }
 
 impl Rig {
     fn new(witnesses: &[IncarnationId]) -> Self {
-        Self { watch: Watch::new(ME), stored: version(1, witnesses), now_ms: 0, reads: 0 }
+        Self {
+            watch: Watch::new(ME),
+            stored: version(1, witnesses),
+            now_ms: 0,
+            reads: 0,
+            there_until_ms: u64::MAX,
+        }
     }
 
     fn is_granted(&mut self, number: u64) -> bool {
@@ -51,6 +60,11 @@ impl Rig {
                 Step::Read => {
                     self.reads += 1;
                     self.watch.on_read(Some(self.stored.clone()), at(self.now_ms));
+                }
+                Step::Knock(_) => {
+                    let is_there = self.now_ms < self.there_until_ms;
+                    self.now_ms += if is_there { 1 } else { KNOCK_TIMEOUT.as_millis() as u64 };
+                    self.watch.on_knocked(is_there, at(self.now_ms));
                 }
                 Step::End(_) => return Some(self.now_ms),
                 Step::Wait(until) => self.now_ms = ms.min(until.as_nanos().div_ceil(1_000_000)),
@@ -89,6 +103,16 @@ fn a_witness_reads_nothing_while_heartbeats_come_and_ends_a_lease_a_term_after_t
     let mut rig = Rig::new(&[ME]);
     assert_eq!((rig.hear_until(10_000), rig.reads), (None, 0));
     assert_eq!(rig.ends_at(60_000), Some(12_750));
+}
+
+#[test]
+fn a_witness_waits_longer_for_a_holder_that_may_starve_but_only_while_its_kernel_answers() {
+    for (there_until_ms, ends_at_ms) in [(u64::MAX, 8250), (5000, 5253), (1000, 3750)] {
+        let mut rig = Rig { there_until_ms, ..Rig::new(&[ME]) };
+        rig.stored.record.may_starve = true;
+        rig.hear_until(1000);
+        assert_eq!(rig.ends_at(60_000), Some(ends_at_ms));
+    }
 }
 
 #[test]

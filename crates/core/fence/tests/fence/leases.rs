@@ -185,6 +185,22 @@ impl Runtime for Starved {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_host_that_is_about_to_count_as_deadlocked_asks_for_no_longer_wait() {
+    let env = Env::new(Starved(TokioTimeRuntime::seeded(0))).with_may_starve(true);
+    let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())));
+    let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
+    let held = fence.acquire_lease(host, address, DEFAULT_RIDE_OUT, || {}).await;
+    let mut may_starve = Vec::new();
+    for _ in 0..40 {
+        sleep(TERM / 10).await;
+        held.heartbeats();
+        let lease = fence.read_lease(held.incarnation().id, Class::Lease).await.unwrap();
+        may_starve.push(lease.unwrap().record.may_starve);
+    }
+    assert!(may_starve[15] && !may_starve[39], "{may_starve:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_time_that_a_host_waits_for_a_core_does_not_count_towards_a_deadlock() {
     let env = Env::new(Starved(TokioTimeRuntime::seeded(0)));
     let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())));

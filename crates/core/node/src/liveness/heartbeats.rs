@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use roost_fence::Fence;
 use roost_fence::lease::Lease;
+use roost_fence::tuning::KNOCK_TIMEOUT;
 use roost_fence::watch::{Verdict, Watches};
 use roost_gossip::Gossip;
 use roost_types::codec::Format;
@@ -56,7 +57,12 @@ impl Heartbeats {
                 gossip.announce_ended(peer);
                 this.upgrade().inspect(|this| this.liveness.spawn(this.clone().report_end(peer)));
             };
-            let watches = Watches::new(env, fence, lease.clone(), on_end);
+            let reach = (env.clone(), network.clone(), membership.clone());
+            let knock = move |holder| {
+                let (env, network, membership) = reach.clone();
+                Box::pin(is_there(env, network, membership, holder)) as _
+            };
+            let watches = Watches::new(env, fence, lease.clone(), knock, on_end);
             let (liveness, questions) = (env.liveness(), Mutex::default());
             Self { liveness, network, lease, watches, membership, questions }
         });
@@ -144,4 +150,19 @@ impl Heartbeats {
         let limit = if duty == Duty::Backup { share / 2 } else { share };
         self.watches.observe(peer, listing.get(&peer).cloned(), limit)
     }
+}
+
+/// Whether the process of `holder` still listens. One that was started again in its place does not
+/// count. Only the threads that serve requests may ask gossip about that, and they may be late.
+async fn is_there(
+    env: Env,
+    network: Arc<dyn Network>,
+    membership: Arc<Membership>,
+    holder: Incarnation,
+) -> bool {
+    let is_listening = network.is_listening(holder.address);
+    let has_successor = env.run(async move { membership.has_successor(&holder) });
+    let (is_listening, has_successor) =
+        futures::join!(is_listening, env.timeout(KNOCK_TIMEOUT / 2, has_successor));
+    is_listening && has_successor != Ok(true)
 }

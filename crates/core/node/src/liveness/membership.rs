@@ -63,6 +63,16 @@ impl Membership {
         self.gossip.missing().iter().chain(self.listing().keys()).any(may_live)
     }
 
+    /// Whether gossip finds another incarnation alive at the address of `peer`.
+    pub(super) fn has_successor(&self, peer: &Incarnation) -> bool {
+        self.gossip.members().iter().any(|Member { incarnation, status, .. }| {
+            incarnation.address == peer.address
+                && incarnation.id != peer.id
+                && *status == Status::Alive
+                && !self.gossip.has_ended(incarnation.id)
+        })
+    }
+
     /// The peers that should witness this host's lease, best first.
     pub(super) fn candidates_to_witness(&self) -> Vec<(IncarnationId, SocketAddr)> {
         let ranking = self.ranking_of(self.me).into_iter().take(CANDIDATES);

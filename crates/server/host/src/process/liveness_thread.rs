@@ -29,6 +29,11 @@ pub fn start() -> io::Result<Handle> {
     Ok(handle)
 }
 
+/// Whether the thread has to do without its priority.
+pub fn may_starve() -> bool {
+    std::thread::spawn(hasten_this_thread).join().is_ok_and(|outcome| outcome.is_err())
+}
+
 /// Has the calling thread wait as little for a core as the kernel allows. If this fails for
 /// lack of privilege, the thread has a short time slice instead.
 pub fn hasten_this_thread() -> io::Result<()> {
@@ -48,6 +53,7 @@ mod tests {
         let mut capabilities = rustix::thread::capabilities(None).unwrap();
         capabilities.effective.remove(rustix::thread::CapabilitySet::SYS_NICE);
         rustix::thread::set_capabilities(None, capabilities).unwrap();
+        assert!(may_starve());
         let (sender, priority) = std::sync::mpsc::channel();
         start().unwrap().spawn(async move { sender.send(Priority::of(gettid()).unwrap()) });
         let slice = priority.recv().unwrap().slice();

@@ -59,7 +59,7 @@ impl Lease {
             let (now, probe) = (env.now(), last_sent + PROBE_INTERVAL);
             let due = match &*self.0.state.lock() {
                 _ if self.is_stalled() => now + WRITE_RETRY_DELAY,
-                state if has_failed || state.has_new_group => now,
+                state if has_failed || state.has_news => now,
                 state if now < state.probe_until => state.holder.write_due().min(probe),
                 state => state.holder.write_due(),
             };
@@ -164,17 +164,18 @@ impl<'a> Renewal<'a> {
 
     fn write(&mut self, now: Instant) {
         let is_resigning = self.lease.0.resigning.is_cancelled();
-        let (write, group) = self.lease.update(|state| {
+        let (write, group, may_starve) = self.lease.update(|state| {
             if is_resigning {
                 state.holder.stop();
             }
-            state.has_new_group = false;
-            (state.holder.begin_write(now), state.group)
+            state.has_news = false;
+            (state.holder.begin_write(now), state.group, state.may_starve)
         });
         let record = LeaseRecord {
             number: write.number,
             state: if is_resigning { LeaseState::Ended } else { LeaseState::Held },
             group,
+            may_starve,
             ..self.current.record.clone().with_witnesses(write.witnesses, write.ride_out)
         };
         let condition = Condition::Matches(self.current.etag.clone());
