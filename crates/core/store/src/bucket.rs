@@ -13,6 +13,7 @@ use crate::call::Call;
 use crate::clock::Clock;
 use crate::health::{Health, Outage};
 use crate::meters::{Meters, Operation};
+use crate::queue_ahead::QueueAhead;
 use crate::timeouts::Allowances;
 use crate::tuning::{
     LEASE_CALL_TIMEOUT, MAX_FAILURES, MAX_HEDGED_WRITE_BYTES, MIN_PROGRESS_BYTES, READ_TIMEOUT,
@@ -42,6 +43,7 @@ pub struct Bucket {
     lease_latency_nanos: Arc<AtomicU64>,
     /// Of reads, and of writes.
     allowances: Arc<[Allowances; 2]>,
+    queue_ahead: Arc<QueueAhead>,
 }
 
 type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;
@@ -62,6 +64,7 @@ impl Bucket {
             health,
             lease_latency_nanos,
             allowances,
+            queue_ahead: Arc::default(),
         }
     }
 
@@ -117,6 +120,12 @@ impl Bucket {
     /// The limiter that every call passes. Work of several calls takes a permit from it first.
     pub fn limiter(&self) -> &Limiter {
         &self.limiter
+    }
+
+    /// Whether a call that was `sent` then seems to wait behind this host's own uploads, because
+    /// those that went before it are still landing. The liveness thread may ask.
+    pub fn is_behind_uploads(&self, sent: Instant) -> bool {
+        self.queue_ahead.moved_at(sent).is_some_and(|at| self.env.now() < at + LEASE_CALL_TIMEOUT)
     }
 
     /// Reads part of an object.
@@ -404,6 +413,9 @@ impl Bucket {
         if (call.operation, call.class) == (Operation::Put, Class::Lease) {
             self.limiter.record_renewal(sent, now, !is_silence);
         }
+        if call.is_upload() && matches!(error, None | Some(StoreError::Refused)) {
+            self.queue_ahead.record(sent, now);
+        }
         self.limiter.record_answer(!is_silence);
         match (call.operation, error) {
             (Operation::Put, None) if call.class == Class::Lease => {
@@ -445,13 +457,13 @@ impl Bucket {
                 if call.size_bytes > SMALL_CALL_BYTES {
                     let usual_end = sent + call.timeout(0, 0);
                     let until = usual_end.max(self.env.now() + READ_TIMEOUT);
-                    self.stall(call, call.progress_bytes(), until, call.timeout(0, 0)).await;
+                    self.stall(call, sent, call.progress_bytes(), until, call.timeout(0, 0)).await;
                 }
             };
             outcome = tokio::select! {
                 biased;
                 outcome = &mut attempt => Ok(outcome),
-                () = self.stall(call, progress_bytes, sent + timeout, timeout) => outcome,
+                () = self.stall(call, sent, progress_bytes, sent + timeout, timeout) => outcome,
                 () = is_lost => {
                     return Err(StoreError::Unknown("it was sent while the bucket was away".into()));
                 }
@@ -469,9 +481,11 @@ impl Bucket {
     }
 
     /// Completes at `until`, which is put off for as long as the call gets past `seen_bytes`.
+    /// An upload is also given time while those ahead of it land, since a repeat would only queue too.
     async fn stall(
         &self,
         call: Call<'_>,
+        sent: Instant,
         mut seen_bytes: u64,
         mut until: Instant,
         timeout: Duration,
@@ -482,6 +496,9 @@ impl Bucket {
             let now = self.env.now();
             if call.progress_bytes() >= seen_bytes + MIN_PROGRESS_BYTES {
                 (seen_bytes, until) = (call.progress_bytes(), until.max(now + grace));
+            }
+            if let Some(moved_at) = self.queue_ahead.moved_at(sent).filter(|_| call.is_upload()) {
+                until = until.max(moved_at + grace);
             }
             if now >= until {
                 return;

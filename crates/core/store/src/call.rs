@@ -42,6 +42,10 @@ impl<'a> Call<'a> {
         self.size_bytes > TINY_CALL_BYTES && self.received.is_none() && self.class != Class::Lease
     }
 
+    pub fn is_upload(self) -> bool {
+        self.is_transfer() && self.operation == Operation::Put
+    }
+
     /// The concurrency limit that it waits for, if any.
     pub fn work(self) -> Option<Work> {
         match (self.operation, self.size_bytes > SMALL_CALL_BYTES) {

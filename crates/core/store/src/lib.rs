@@ -13,6 +13,7 @@ mod health;
 mod limiter;
 mod memory;
 mod meters;
+mod queue_ahead;
 mod s3;
 mod timeouts;
 mod tuning;

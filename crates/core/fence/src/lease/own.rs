@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_store::Bucket;
 use roost_types::{Env, Incarnation, IncarnationId, Instant, Safeguard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -41,6 +42,7 @@ pub struct Lease(Arc<Shared>);
 struct Shared {
     /// Its tasks run among the requests.
     env: Env,
+    bucket: Bucket,
     incarnation: Incarnation,
     /// Only the liveness thread takes this lock. The others read `live_until_nanos`.
     state: Mutex<State>,
@@ -78,6 +80,8 @@ struct State {
     has_news: bool,
     /// How many renewals in a row were late, and landed only once the lease had lapsed.
     lapsed_renewals: u32,
+    /// When the renewal that is under way began.
+    renewing_since: Option<Instant>,
 }
 
 /// What any thread may ask of a lease.
@@ -102,9 +106,11 @@ impl Lease {
             may_starve: env.may_starve(),
             has_news: false,
             lapsed_renewals: 0,
+            renewing_since: None,
         };
         let lease = Self(Arc::new(Shared {
             env: env.clone(),
+            bucket: fence.bucket.clone(),
             incarnation,
             live_until_nanos: live_until.as_nanos().into(),
             renewed_at_nanos: now.as_nanos().into(),
@@ -275,6 +281,8 @@ impl Lease {
             state.has_news = true;
             self.0.write_is_wanted.notify_one();
         }
+        let is_held_up = state.renewing_since.is_some_and(|at| self.0.bucket.is_behind_uploads(at));
+        state.holder.set_held_up(is_held_up);
         state.holder.heartbeats(self.0.env.now())
     }
 

@@ -85,6 +85,8 @@ pub(super) struct Watch {
     /// When a knock last found its process gone.
     gone_at: Instant,
     next_knock: Instant,
+    /// When a heartbeat last said that the next write waits behind the holder's uploads.
+    held_up_at: Option<Instant>,
 }
 
 impl Watch {
@@ -102,6 +104,7 @@ impl Watch {
             alive_at,
             gone_at: Instant::default(),
             next_knock: Instant::default(),
+            held_up_at: None,
         }
     }
 
@@ -118,6 +121,9 @@ impl Watch {
         self.heard = Some(Heard { newest, since, at: now, silent_since: now + HEARTBEAT_INTERVAL });
         self.seen.take_if(|(seen, _)| seen.record.number < number);
         self.alive_at = now;
+        if heartbeat.is_held_up {
+            self.held_up_at = Some(now);
+        }
         Some(Grant { holder, witness, sent })
     }
 
@@ -261,7 +267,11 @@ impl Watch {
     fn runs_out_at(&self) -> Option<Instant> {
         let (seen, since) = self.seen.as_ref()?;
         // That is for anyone (`ObserverAwaitsRideOut`). A witness need not wait so long.
-        let ride_out_ends = *since + seen.record.ride_out();
+        let mut ride_out_ends = *since + seen.record.ride_out();
+        // A holder that has not lost the bucket will write in the end. It answers nothing meanwhile.
+        if let Some(at) = self.held_up_at {
+            ride_out_ends = ride_out_ends.max((at + TERM).min(*since + MAX_RECORDED_RIDE_OUT));
+        }
         let term_ends = self.starved_from().map(|at| at + STARVED_WAIT);
         let term_ends = term_ends.or(self.silent_for_a_term_at());
         Some(term_ends.map_or(ride_out_ends, |at| at.min(ride_out_ends)))

@@ -34,6 +34,8 @@ struct Rig {
     reads: u32,
     /// Until when the holder's kernel answers a knock.
     there_until_ms: u64,
+    /// Until when its heartbeats say that its uploads hold up its write.
+    held_up_until_ms: u64,
 }
 
 impl Rig {
@@ -44,12 +46,14 @@ impl Rig {
             now_ms: 0,
             reads: 0,
             there_until_ms: u64::MAX,
+            held_up_until_ms: 0,
         }
     }
 
     fn is_granted(&mut self, number: u64) -> bool {
-        let (sent, ride_out) = (at(0), RIDE_OUT);
-        let heartbeat = Heartbeat { holder: HOLDER, witness: ME, number, ride_out, sent };
+        let (sent, ride_out, is_held_up) = (at(0), RIDE_OUT, self.now_ms < self.held_up_until_ms);
+        let heartbeat =
+            Heartbeat { holder: HOLDER, witness: ME, number, ride_out, sent, is_held_up };
         self.watch.on_heartbeat(heartbeat, at(self.now_ms)).is_some()
     }
 
@@ -165,6 +169,15 @@ fn an_observer_waits_for_the_recorded_ride_out_and_so_does_a_witness_of_a_revoke
 #[test]
 fn heartbeats_do_not_save_a_version_that_has_outlasted_its_ride_out() {
     assert_eq!(Rig::new(&[ME]).hear_until(60_000), Some(20_000));
+}
+
+#[test]
+fn a_holder_that_its_uploads_hold_up_is_given_up_to_a_minute_unless_it_falls_silent() {
+    let held_up = |held_up_until_ms| Rig { held_up_until_ms, ..Rig::new(&[ME]) };
+    assert_eq!(held_up(30_001).hear_until(90_000), Some(32_500));
+    assert_eq!(held_up(u64::MAX).hear_until(90_000), Some(58_541));
+    let mut rig = held_up(u64::MAX);
+    assert_eq!((rig.hear_until(10_000), rig.ends_at(90_000)), (None, Some(12_750)));
 }
 
 #[test]

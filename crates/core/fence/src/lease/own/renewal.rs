@@ -114,6 +114,7 @@ impl<'a> Renewal<'a> {
             failures: 0,
         };
         renewal.write(now);
+        lease.0.state.lock().renewing_since = Some(now);
         let at_risk = now + lease.0.state.lock().holder.ride_out() / 2;
         lease.0.at_risk_nanos.store(at_risk.as_nanos(), SeqCst);
         renewal
@@ -214,6 +215,7 @@ impl<'a> Renewal<'a> {
             if sent == Some(self.began) {
                 state.probes.on_first_try(self.began, now);
             }
+            state.renewing_since = None;
             state.lapsed_renewals = if has_lapsed { state.lapsed_renewals + 1 } else { 0 };
         });
         lease.0.was_written.notify_one();
