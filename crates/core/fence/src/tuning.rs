@@ -108,6 +108,9 @@ pub const MAX_PROBE_TIME: Duration = fraction(LEASE_TERM, 2, 5);
 /// While every probe is acknowledged late, a watcher may still end a version that has stood for this
 /// long. No holder that is as slow as the watcher needs so long for a write.
 pub const SLOW_BUCKET_WAIT: Duration = fraction(LEASE_TERM, 8, 1);
+/// A witness that hears no heartbeat either waits only for so many of its own writes, but no less
+/// than anyone waits for a holder without witnesses.
+pub const SLOW_BUCKET_WRITES: u32 = 6;
 /// A probe that takes longer than this does not count even towards that.
 pub const MAX_SLOW_PROBE_TIME: Duration = fraction(SLOW_BUCKET_WAIT, 1, 4);
 /// How much longer than a term a witness waits for a holder that may be starved, and is still there.

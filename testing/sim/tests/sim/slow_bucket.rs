@@ -1,6 +1,7 @@
 //! A bucket that is slow, for one host or for all, costs no living host its guests' memory.
 
 use std::slice::from_ref;
+use std::time::Duration;
 
 use futures::future::join_all;
 use roost_sim::{Ask, BucketFault, Symptom, World, name};
@@ -123,6 +124,46 @@ fn a_dead_hosts_lease_is_ended_even_if_the_bucket_stays_slow_for_all() {
     });
 }
 
+/// Kills a host while every call takes 1.2 s, and times the end of its lease and the first answer.
+async fn fail_over_on_a_slow_bucket(world: &World) -> [Duration; 2] {
+    let names = populate(world, "m", 3, 0).await;
+    world.pass_ms(3000).await;
+    let (owner, others) = owner_and_others(world, &names[0]);
+    let _slow = world.break_bucket(bucket(None, Symptom::Delayed(600, 600)));
+    world.pass_ms(5000).await;
+    let began = world.now();
+    world.kill(&owner);
+    let ended = async {
+        assert!(world.until(seconds(40), || world.oracle().counted("leases ended") == 1).await);
+        world.now() - began
+    };
+    let answered = async {
+        while count_at(world, &others[0], &names[0]).await.is_err() {
+            world.pass_ms(100).await;
+        }
+        world.now() - began
+    };
+    futures::join!(ended, answered).into()
+}
+
+#[test]
+fn witnesses_end_a_dead_hosts_lease_sooner_than_others_would_on_a_slow_bucket() {
+    scenario_times(3, hosts(3), async |world| {
+        let [ended, _] = fail_over_on_a_slow_bucket(world).await;
+        assert!(ended < seconds(12), "{ended:?}");
+    });
+}
+
+/// This is a known issue: the calls that a failover makes in a row take too long by themselves.
+#[test]
+#[should_panic(expected = "the failover was late")]
+fn known_bug_a_failover_is_late_while_every_call_takes_over_a_second() {
+    scenario(hosts(3), async |world| {
+        let [ended, answered] = fail_over_on_a_slow_bucket(world).await;
+        assert!(answered < seconds(10), "the failover was late: {ended:?}, {answered:?}");
+    });
+}
+
 #[test]
 fn a_host_can_join_while_its_bucket_is_slow() {
     scenario_times(3, hosts(2), async |world| {
@@ -165,10 +206,8 @@ fn a_leaving_host_waits_for_the_commits_of_a_machine_that_it_comes_to_own_late()
     });
 }
 
-/// This is a known issue: a host whose lease is never live resigns only if a third are prompt.
 #[test]
-#[should_panic(expected = "machines are stranded")]
-fn known_bug_machines_are_stranded_while_only_one_host_in_five_is_prompt() {
+fn machines_are_handed_over_while_only_one_host_in_five_is_prompt() {
     scenario(hosts(5), async |world| {
         let names = populate(world, "m", 6, 0).await;
         world.pass_ms(3000).await;
@@ -179,5 +218,7 @@ fn known_bug_machines_are_stranded_while_only_one_host_in_five_is_prompt() {
         let _slow: Vec<_> = slow.iter().map(|host| delay(host)).collect();
         traffic(world, &others[..1], &names, seconds(90)).await;
         assert!(count_at(world, &others[0], &names[0]).await.is_ok(), "machines are stranded");
+        assert!(names.iter().all(|name| is_on(world, name, &others[0])));
+        assert_eq!(memories_lost(world), 0);
     });
 }

@@ -337,6 +337,11 @@ impl Lease {
         self.0.state.lock().probes.steady_for(self.0.env.now())
     }
 
+    /// How long the last of them took.
+    pub(crate) fn bucket_latency(&self) -> Duration {
+        self.0.state.lock().probes.latency()
+    }
+
     /// After how long a call on another's lease is taken to be lost.
     pub(crate) fn call_timeout(&self) -> Duration {
         self.0.state.lock().probes.timeout()

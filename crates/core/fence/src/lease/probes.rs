@@ -59,6 +59,10 @@ impl Probes {
         if now - last <= MAX_PROBE_GAP + self.timeout() { last - since } else { Duration::ZERO }
     }
 
+    pub fn latency(&self) -> Duration {
+        self.latency
+    }
+
     /// After how long a call on another's lease is taken to be lost, going by this host's writes.
     pub fn timeout(&self) -> Duration {
         MAX_PROBE_TIME.max(2 * self.latency)

@@ -21,7 +21,7 @@ pub use self::state::Verdict;
 use self::state::{Step, Watch};
 use crate::Fence;
 use crate::lease::{Grant, Heartbeat, Lease, LeaseState, LeaseVersion, ListedVersion, TERM};
-use crate::tuning::{KNOCK_TIMEOUT, MAX_WATCHES, SLOW_BUCKET_WAIT, WRITE_RETRY_DELAY};
+use crate::tuning::{KNOCK_TIMEOUT, MAX_WATCHES, WRITE_RETRY_DELAY};
 
 /// One incarnation's watches on the leases of others. Use it only from the liveness thread.
 #[derive(Clone)]
@@ -132,7 +132,7 @@ impl Watches {
         let (watch, _) = watches.get_mut(&peer).expect("a watch lasts as long as its task");
         // Late probes vouch for no term. Yet a bucket that stays slow must not keep a dead host's
         // lease for ever.
-        let has_waited = own.bucket_steady_for().min(watch.stood_for(now)) >= SLOW_BUCKET_WAIT;
+        let has_waited = watch.has_outwaited(own.bucket_steady_for(), own.bucket_latency(), now);
         let step = watch.step(if has_waited { Some(TERM) } else { own.bucket_well_for() }, now);
         if watch.needs_probes(now) {
             own.probe_bucket();

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::lease::{Grant, Heartbeat, LeaseState, LeaseVersion, ListedVersion, TERM};
 use crate::tuning::{
     GRANT_OVERDUE, HEARTBEAT_INTERVAL, HEARTBEAT_MISSED, KNOCK_TIMEOUT, MAX_RECORDED_RIDE_OUT,
-    OBSERVE_FOR, STARVED_WAIT, WATCH_INTERVAL, renewal_interval,
+    MAX_UNWITNESSED_RIDE_OUT, OBSERVE_FOR, SLOW_BUCKET_WAIT, SLOW_BUCKET_WRITES, STARVED_WAIT,
+    WATCH_INTERVAL, renewal_interval,
 };
 
 /// What a watcher makes of a holder that some host has missed.
@@ -293,9 +294,15 @@ impl Watch {
         is_witness.then(|| (*since + TERM).max(after_grants.unwrap_or_default()))
     }
 
-    /// For how long the version in hand is known to have stood.
-    pub fn stood_for(&self, now: Instant) -> Duration {
-        self.seen.as_ref().map_or(Duration::ZERO, |(_, since)| self.read_at.min(now) - *since)
+    /// Whether the holder has had ample time for a write, on a bucket that has lost none of this
+    /// host's for so long, and takes `latency` over each.
+    pub fn has_outwaited(&self, steady_for: Duration, latency: Duration, now: Instant) -> bool {
+        let Some((_, since)) = &self.seen else { return false };
+        let stood_for = steady_for.min(self.read_at.min(now) - *since);
+        let silent_for = self.silent_for_a_term_at().map_or(Duration::ZERO, |at| now - (at - TERM));
+        stood_for >= SLOW_BUCKET_WAIT
+            || stood_for.min(silent_for)
+                >= MAX_UNWITNESSED_RIDE_OUT.max(latency * SLOW_BUCKET_WRITES)
     }
 
     /// Whether the lease might be ended so soon that the term of probes has to begin.

@@ -156,10 +156,10 @@ impl Slowness {
     ///
     /// A majority must be prompt. A host that stands aside is not, so fewer than half ever do, and
     /// a fleet that is overloaded as a whole cannot push its load onto ever fewer hosts. A host
-    /// whose lease keeps lapsing may answer nothing at all, so for that a third is enough.
+    /// whose lease keeps lapsing may answer nothing at all, so for that one prompt host is enough.
     pub fn on_round(&mut self, now: Instant, load: Load, room: Room, fleet: u32) {
         let are_enough_prompt = match self.renewals {
-            Renewals::TooSlow => room.prompt_hosts * 3 >= fleet,
+            Renewals::TooSlow => room.has_prompt_host(),
             Renewals::Timely | Renewals::Late => room.prompt_hosts * 2 > fleet,
         };
         let can_be_spared =
