@@ -28,6 +28,10 @@ its whole commit away. A burst of uploads began with 16 MiB, whatever that did t
   a commit of over 4 MiB first sends 1 MiB alone. If that is slow, the link counts as narrow.
 - A bucket that has only become slow also makes renewals late, and would be sent 1 MiB at a time for
   ever. So after 4 s of late renewals, uploads pause until one has been timed alone.
+- If a link turns narrow in the middle of a burst, what was sent cannot be called back. So the host says in its heartbeats
+  that its renewal waits behind its uploads, and its witnesses wait for it, until the version has stood for 58.5 s. It says so
+  for 8 s after each upload lands that was sent before the renewal, and for the first 8 s if 8 MiB were in flight.
+  An upload's timeout also begins again whenever one ahead of it lands (`crates/core/store/src/queue_ahead.rs`).
 
 ## Tests
 
@@ -46,6 +50,10 @@ The commit's part has `packs_are_small_once_an_upload_has_held_up_the_lease`,
 `one_small_pack_goes_ahead_to_find_out_whether_the_link_is_narrow` and
 `a_draft_that_keeps_trying_stores_each_pack_once`.
 
+A link that narrows in a burst has `a_link_that_turns_narrow_in_a_burst_of_uploads_costs_no_guest_its_memory` on real processes,
+`uploads_wait_their_turn_on_a_link_that_has_turned_narrow_and_show_that_it_moves` and
+`a_holder_that_its_uploads_hold_up_is_given_up_to_a_minute_unless_it_falls_silent`.
+
 All five reproductions on real processes hold. 16 MiB at 1 MiB/s took 16.2 s, 120 machines at 5 MiB/s
 took 11 s, and four hosts at 3 MiB/s sent no byte twice. Beside a suspend of 200 MiB at 4, 2 or 1 MiB/s, no
 request for the neighbour was refused.
@@ -58,6 +66,10 @@ link take more reads at a cold wake. A transfer that is lost without a word is n
 others of its size have just timed out. After a second without uploads, a commit of over 4 MiB
 takes one write more, and a burst begins again at 4 MiB.
 
+While witnesses wait for a host that its uploads hold up, its lease lapses as before, so its machines answer nothing for up to a
+minute, where they used to boot elsewhere after 8 s. A host that really loses the bucket in a burst is replaced after about 11 s,
+and not 7.5 s. Format 3 has one more kind of datagram.
+
 ## Attempts to break it
 
 These were made separately from the fix, on real processes.
@@ -67,10 +79,12 @@ These were made separately from the fix, on real processes.
   minutes if it had ended by holding up a renewal. Both now last 1 s, and both runs hold with no request
   refused. `a_link_that_was_quick_a_moment_ago_is_not_trusted_with_a_burst` had a gap of 20 s between
   renewals without that.
-- **Still open: a link that turns narrow in the middle of a burst,** if it keeps calls in order in a
-  queue with no bound. What was sent at the old rate holds up the lease, and running neighbours lose their
-  memory. `testing/blackbox/known-bugs/H01-link-narrows-in-a-burst.py` shows it. Bytes that are in such a
-  queue cannot be called back, so any bound on what is in flight loses the lease at some rate. A fixed,
-  lower bound would lower that rate and cap every save's speed. It was not tried.
+- **A link that turned narrow in the middle of a burst cost the neighbour its memory,** if it kept calls in order in a
+  queue with no bound. In one run 40 MiB were in that queue, in packs of 8 MiB. Resetting the connections would not take
+  them out of it, and a fixed bound on what is in flight would have to be one pack to hold at 2 MiB/s, which would cap every
+  save's speed. So neither was built, and witnesses wait instead. H1RESULTS
+- **Still open: a link that all but stops in a burst.** If one pack takes over 10 s, the host cannot be told from one that has lost the
+  bucket. It is not waited for either if the queue takes over a minute, or if its heartbeats wait in the same queue.
+  `testing/blackbox/known-bugs/H01-link-all-but-stops-in-a-burst.py` shows it at 0.25 MiB/s.
 - The export at 12 MiB/s still holds, now that its writes are conditional. At 2 MiB/s, 64 MiB were
   imported in 76 s, and exported to a bucket in 99 s.

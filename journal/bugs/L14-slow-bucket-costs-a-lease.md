@@ -99,8 +99,19 @@ survivors took 0.8 s it took 6.7 s. At 1.2 s it took 29 s, because of the wait o
   began a commit. A leaving host now saves again until nothing is left. Without that,
   `a_leaving_host_waits_for_the_commits_of_a_machine_that_it_comes_to_own_late` broke `back-only-on-crash`.
 
-**What is left.** With answers 5 to 8 s late, machines went unserved for 14 to 37 s before they had moved. If
-fewer than a third of the hosts are prompt, a host whose every answer is 7 to 8 s late still serves nothing.
+**Two waits were shortened later.**
+
+- Even a third was too many: with one prompt host in five, machines were stranded. One prompt host is now enough, if it has room for
+  the machines of all the slow ones. The test that showed it is now `machines_are_handed_over_while_only_one_host_in_five_is_prompt`.
+  The cost is that more load can land on few hosts, up to their slots.
+- A witness that hears no heartbeat no longer waits 20 s on a slow bucket, but for six of its own writes, and at least 7.5 s.
+  `witnesses_end_a_dead_hosts_lease_sooner_than_others_would_on_a_slow_bucket` tests that. The cost is that a living host whose
+  heartbeats stop while the bucket is slow for all has that long to land a write, and not 20 s.
+
+**What is left.** With answers 5 to 8 s late, machines went unserved for 14 to 37 s before they had moved, and they stay where they are if the
+prompt hosts lack room. When every call takes 1.2 s, the simulator has the lease end after 10.8 s and the first answer come after 16.4 s. The calls that follow the
+ending take 5.6 s, and reading and ending the lease 2.4 s, so even a wait of one term would miss the 10 s.
+`known_bug_a_failover_is_late_while_every_call_takes_over_a_second` shows it.
 
 **Changed tests.** `holder/tests.rs` only follows a renamed method, and `tests/fence/main.rs` only gains a fault.
 The excuse in `oracle/leases.rs` is narrower than before: it still needs a hindered call, and now enough of them.

@@ -26,20 +26,17 @@ and took its running machines, in every run.
 - Datagrams are handled for 2 ms at a turn, and the liveness thread's own lateness is not counted
   towards a deadlock.
 
-Two more things were tried. Having a starved holder name no witness failed, since the first long wait
-comes before it can write that. Having witnesses wait 4.5 s longer while the holder's kernel still
-accepts a connection helped, as the table's last two columns show, and is not in yet. It went like this.
+Having a starved holder name no witness failed, since the first long wait comes before it can write that.
+Having witnesses wait longer helped, and is in. The model has it as `WaitForTheStarved`, in the world `starved_holder`.
 
-- A host whose liveness thread did not get its priority sets `may_starve` in its lease. That field
-  needs a new format. Without it, every frozen host's failover would take 7.3 s and not 2.8 s.
-- A witness that is about to end such a version before its ride-out first checks the holder, once for
-  each version (a new `Step` in `fence/src/watch/state.rs`).
-- The holder is there if its peer port accepts a TCP connection within 250 ms, and gossip has no other
-  living incarnation at that address, which would be its successor.
-- If so, the witness adds 4.5 s to its term in `runs_out_at`, but never waits beyond the ride-out. It only
-  ever ends a lease later than now, so safety does not rest on the check.
-- Only hosts without the priority pay: 4.5 s more if the process is frozen, and 0.25 s if its computer
-  dies. A unit test of the watch had the lease end at 8.25 s with the holder there, and at 3.75 s without.
+- A host whose liveness thread did not get its priority sets `may_starve` in its lease.
+- In the last 250 ms of its term, and every 0.5 s from then on, a witness of such a version checks the holder. That is
+  there if its peer port accepts a TCP connection within 250 ms, and gossip has no other living incarnation at that
+  address, which would be its successor.
+- While it is there, the witness waits up to 4.5 s more, but never beyond the ride-out. It only ever ends a lease
+  later than before, so safety does not rest on the check.
+- A host takes `may_starve` out of its lease just before it would count as deadlocked. Otherwise replacing it would
+  take 13 s.
 
 **What remains.** A host that gets no CPU cannot renew its lease or save its guests, and is to its peers
 exactly like one that is stopped. A stopped host must be replaced within 10 s. So some starvation
@@ -54,6 +51,8 @@ capability, from builds on the way to this one. The table gives the runs that lo
 | 48 | 0.03% | | 0 of 1 | 1 of 1 | 1 of 1 |
 | 64 | 0.02% | | 0 of 1 | 0 of 1 | 0 of 1 |
 
+With the longer wait as it now is, RESULTS.
+
 An idle liveness thread uses 0.4% of a core when it can, so all these rows are far below its need, and
 the bound is not sharp. The reproduction holds on a quiet computer, and may not on a crowded one.
 
@@ -63,6 +62,10 @@ the bound is not sharp. The reproduction holds on a quiet computer, and may not 
 - `the_time_that_a_host_waits_for_a_core_does_not_count_towards_a_deadlock`
 - `a_backlog_of_datagrams_does_not_hold_up_the_other_tasks_of_a_starved_thread`
 - `a_host_whose_threads_wait_seconds_for_a_core_loses_no_memory`, in the simulator
+- `a_witness_waits_longer_for_a_holder_that_may_starve_but_only_while_its_kernel_answers`
+- `a_host_that_is_about_to_count_as_deadlocked_asks_for_no_longer_wait`
+- `a_host_without_priority_keeps_its_lease_through_waits_of_more_than_a_term`, in the simulator
+- `a_host_without_priority_is_still_replaced_in_time` guards the fix itself: the host is killed, restarted or frozen.
 - `a_host_without_priority_loses_no_memory_however_starved` is expected to fail, and shows what remains.
 
 The simulator used to excuse a lost lease once a thread waited 625 ms for a core. Now nearly half its
@@ -71,7 +74,10 @@ a quarter of the ride-out, which is 1.9 s by default.
 
 ## Cost
 
-None.
+If the process of a host without `CAP_SYS_NICE` is frozen, its lease is ended after about 7.3 s and not 2.8 s. That is within
+`failover`, with under 3 s to spare. A host that is killed or loses its computer is replaced as soon as before, so
+`quick-failover` is not touched. Behind a proxy that accepts connections for a dead host, it would take the 7.3 s too.
+A lease has one more optional field.
 
 ## Attempts to break it
 

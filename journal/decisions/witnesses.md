@@ -177,7 +177,10 @@ more host whose death during an outage pauses the holder. These odds are calcula
 
 **Changed since,** and checked in the worlds `late_answers`, `out_of_touch` and `living_holder_out_of_touch`:
 a late write is not given up, and a holder that has peers but no witness records up to 7.5 s.
-[The bug](../bugs/L14-slow-bucket-costs-a-lease.md) says why.
+[The bug](../bugs/L14-slow-bucket-costs-a-lease.md) says why. Watchers also wait longer for a holder that
+[may be starved](../bugs/L22-starved-host-loses-its-lease.md), as in the world `starved_holder`, and for one that
+[its uploads hold up](../bugs/H01-narrow-bucket-never-saves.md). No watcher in the model has to take a step, so every
+search covers a longer wait.
 
 **Where the code differs from the model**
 

@@ -17,7 +17,7 @@ use crate::queue_ahead::QueueAhead;
 use crate::timeouts::Allowances;
 use crate::tuning::{
     LEASE_CALL_TIMEOUT, MAX_FAILURES, MAX_HEDGED_WRITE_BYTES, MIN_PROGRESS_BYTES, READ_TIMEOUT,
-    RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES,
+    RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES, WIDE_LINK_BYTES,
 };
 use crate::{
     Backend, Class, Condition, ETag, Limiter, Listed, MAX_PAGE_OBJECTS, Object, Page, Part,
@@ -122,10 +122,18 @@ impl Bucket {
         &self.limiter
     }
 
-    /// Whether a call that was `sent` then seems to wait behind this host's own uploads, because
-    /// those that went before it are still landing. The liveness thread may ask.
-    pub fn is_behind_uploads(&self, sent: Instant) -> bool {
-        self.queue_ahead.moved_at(sent).is_some_and(|at| self.env.now() < at + LEASE_CALL_TIMEOUT)
+    /// How many bytes of large uploads are in flight. The liveness thread may ask.
+    pub fn upload_bytes(&self) -> u64 {
+        self.queue_ahead.bytes()
+    }
+
+    /// Whether a call that was `sent` then, after so many [bytes](Bucket::upload_bytes), seems to
+    /// wait behind this host's own uploads. They must still be landing, unless they are so large
+    /// that the first may have yet to. The liveness thread may ask.
+    pub fn is_behind_uploads(&self, sent: Instant, bytes_ahead: u64) -> bool {
+        let began = (bytes_ahead >= WIDE_LINK_BYTES).then_some(sent);
+        let (moved_at, now) = (self.queue_ahead.moved_at(sent).or(began), self.env.now());
+        moved_at.is_some_and(|at| (sent + SLOW_CALL..at + LEASE_CALL_TIMEOUT).contains(&now))
     }
 
     /// Reads part of an object.
@@ -446,6 +454,8 @@ impl Bucket {
         let doublings = if call.is_transfer() { allowances.doublings(call.size_bytes) } else { 0 };
         let (sent, timeout) = (self.env.now(), call.timeout(failures, doublings).max(least));
         let outage_ended = self.outage.ended();
+        let is_large_upload = call.work() == Some(Work::Upload);
+        let _in_flight = is_large_upload.then(|| self.queue_ahead.enter(call.size_bytes));
         let (mut permit, progress_bytes) = (Some(permit), call.progress_bytes());
         let mut outcome = self.env.timeout_at(sent + SLOW_CALL.min(timeout), &mut attempt).await;
         if outcome.is_err() {

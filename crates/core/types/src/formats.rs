@@ -36,6 +36,8 @@ impl FleetFormat {
     pub const TRANSITIONS: Self = Self(3);
     /// From here on a life has a mark of its birth, in machine tokens and in hosts' answers.
     pub const MARKED_LIVES: Self = Self(3);
+    /// From here on a heartbeat can say that its sender's renewal waits behind its uploads.
+    pub const HELD_UP: Self = Self(3);
 
     /// The format after this one.
     pub const fn next(self) -> Self {

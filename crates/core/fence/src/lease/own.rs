@@ -80,8 +80,8 @@ struct State {
     has_news: bool,
     /// How many renewals in a row were late, and landed only once the lease had lapsed.
     lapsed_renewals: u32,
-    /// When the renewal that is under way began.
-    renewing_since: Option<Instant>,
+    /// When the renewal that is under way began, and behind how many bytes of uploads.
+    renewing_since: Option<(Instant, u64)>,
 }
 
 /// What any thread may ask of a lease.
@@ -281,7 +281,9 @@ impl Lease {
             state.has_news = true;
             self.0.write_is_wanted.notify_one();
         }
-        let is_held_up = state.renewing_since.is_some_and(|at| self.0.bucket.is_behind_uploads(at));
+        let is_held_up = state
+            .renewing_since
+            .is_some_and(|(at, bytes)| self.0.bucket.is_behind_uploads(at, bytes));
         state.holder.set_held_up(is_held_up);
         state.holder.heartbeats(self.0.env.now())
     }

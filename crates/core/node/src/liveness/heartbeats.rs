@@ -9,12 +9,12 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use roost_fence::Fence;
-use roost_fence::lease::Lease;
+use roost_fence::lease::{Heartbeat, Lease};
 use roost_fence::tuning::KNOCK_TIMEOUT;
 use roost_fence::watch::{Verdict, Watches};
 use roost_gossip::Gossip;
 use roost_types::codec::Format;
-use roost_types::{Env, Incarnation, IncarnationId, Network};
+use roost_types::{Env, FleetFormat, Incarnation, IncarnationId, Network};
 
 use super::membership::Membership;
 use super::message::Message;
@@ -89,7 +89,12 @@ impl Heartbeats {
         let from = self.me().address;
         loop {
             for (to, heartbeat) in self.lease.heartbeats() {
-                self.send(to, Message::Heartbeat { from, heartbeat });
+                if heartbeat.is_held_up && self.liveness.formats().current() >= FleetFormat::HELD_UP
+                {
+                    self.send(to, Message::HeldUp { from, heartbeat });
+                } else {
+                    self.send(to, Message::Heartbeat { from, heartbeat });
+                }
             }
             self.lease.heartbeats_are_due().await;
         }
@@ -124,6 +129,10 @@ impl Heartbeats {
     pub(super) fn on_datagram(&self, datagram: &[u8]) -> Option<(IncarnationId, Verdict)> {
         match Message::decode(datagram).ok()? {
             Message::Heartbeat { from, heartbeat } => {
+                self.send(from, Message::Grant(self.watches.on_heartbeat(heartbeat)?));
+            }
+            Message::HeldUp { from, heartbeat } => {
+                let heartbeat = Heartbeat { is_held_up: true, ..heartbeat };
                 self.send(from, Message::Grant(self.watches.on_heartbeat(heartbeat)?));
             }
             Message::Grant(grant) => self.lease.on_grant(grant),

@@ -19,6 +19,8 @@ pub(super) enum Message {
     Missed { from: SocketAddr, peer: IncarnationId },
     /// What an observer knows so far. Like gossip, this is only a hint.
     Report { peer: IncarnationId, verdict: Verdict },
+    /// A heartbeat with [`Heartbeat::is_held_up`].
+    HeldUp { from: SocketAddr, heartbeat: Heartbeat },
 }
 
 impl Format for Message {

@@ -47,3 +47,38 @@ async fn a_witness_that_has_died_is_replaced_before_the_next_outage() {
     until_each_has_witnesses(&lab, 1).await;
     ride_out_an_outage(&lab).await;
 }
+
+#[tokio::test]
+async fn a_link_that_turns_narrow_in_a_burst_of_uploads_costs_no_guest_its_memory() {
+    let lab = Lab::start(0).await;
+    lab.tap.set(Mode::Slow(Duration::from_millis(50)));
+    let link = lab.tap.branch().await;
+    let bucket_endpoint = Some(link.endpoint());
+    lab.add_host(HostSpec { bucket_endpoint, ..HostSpec::default() }).await.unwrap();
+    let owner = lab.client(0);
+    owner.create(&NewMachine { memory_mib: Some(1024), ..sleepless("big") }).await.unwrap();
+    owner.make("vole").await;
+    for run in 1..=50 {
+        owner.fill("big", Memory, 1024 * run..1024 * (run + 1), 1).await;
+    }
+    let before = owner.status("vole").await.unwrap().0;
+    for _ in 0..2 {
+        lab.add_host(HostSpec::default()).await.unwrap();
+    }
+    lab.converged(2).await;
+    until_each_has_witnesses(&lab, 2).await;
+
+    link.set(Mode::NarrowAfter(40 << 20));
+    let keep_asking = async {
+        loop {
+            drop(lab.client(1).status("vole").await);
+            sleep(Duration::from_millis(300)).await;
+        }
+    };
+    let burst = async { tokio::join!(owner.suspend("big"), keep_asking) };
+    drop(tokio::time::timeout(Duration::from_secs(45), burst).await);
+    link.set(Mode::Normal);
+    let after = retried(async || lab.client(1).status("vole").await).await.0;
+    assert_eq!(after.boot_id, before.boot_id);
+    assert_eq!(lab.total("roost_leases_ended_total").await, 0.0);
+}

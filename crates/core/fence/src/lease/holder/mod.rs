@@ -28,7 +28,9 @@ pub struct Heartbeat {
     pub ride_out: Duration,
     /// The holder's clock just before it sent this.
     pub sent: Instant,
-    /// Whether its next write waits behind its own uploads, which are still landing.
+    /// Whether its next write waits behind its own uploads, which are still landing. The kind of
+    /// datagram says this.
+    #[serde(skip)]
     pub is_held_up: bool,
 }
 

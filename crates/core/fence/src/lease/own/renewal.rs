@@ -114,7 +114,7 @@ impl<'a> Renewal<'a> {
             failures: 0,
         };
         renewal.write(now);
-        lease.0.state.lock().renewing_since = Some(now);
+        lease.0.state.lock().renewing_since = Some((now, lease.0.bucket.upload_bytes()));
         let at_risk = now + lease.0.state.lock().holder.ride_out() / 2;
         lease.0.at_risk_nanos.store(at_risk.as_nanos(), SeqCst);
         renewal

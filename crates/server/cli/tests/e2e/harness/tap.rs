@@ -16,6 +16,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::until;
@@ -33,6 +34,8 @@ pub enum Mode {
     Narrow(u32),
     /// A write of over 1 MiB fails if its key begins so, as at a gateway with a limit on bodies.
     SmallWritesOnly(&'static str),
+    /// After so many bytes, it carries 2 MiB a second. Calls wait in order, in a queue with no bound.
+    NarrowAfter(usize),
     /// Like a store that ignores conditions, it never says that one failed.
     Careless,
     /// Its answers are dated this far ahead, as if every host's clock were so far behind.
@@ -83,6 +86,21 @@ struct State {
     mode: Mode,
     calls: Vec<Call>,
     hold: Option<Arc<Hold>>,
+    /// When a narrow link will have carried all that it has been sent.
+    free_at: Option<Instant>,
+}
+
+impl State {
+    /// When a call of this size will have got through, if the link is narrow.
+    fn queue(&mut self, bytes: usize) -> Option<Instant> {
+        let Mode::NarrowAfter(quick_bytes) = &mut self.mode else { return None };
+        *quick_bytes = quick_bytes.saturating_sub(bytes);
+        if *quick_bytes == 0 {
+            let time = Duration::from_secs_f64(bytes as f64 / f64::from(2 << 20));
+            self.free_at = self.free_at.max(Some(Instant::now())).map(|at| at + time);
+        }
+        self.free_at
+    }
 }
 
 #[derive(Clone)]
@@ -107,6 +125,11 @@ impl Tap {
             Self { address, store, root, client, state: Arc::default(), link: Arc::default() };
         tokio::spawn(tap.clone().serve(listener));
         tap
+    }
+
+    /// Another tap in front of this one, for a host that has a link of its own.
+    pub async fn branch(&self) -> Self {
+        Self::start(self.address, self.root.clone()).await
     }
 
     pub fn endpoint(&self) -> String {
@@ -174,6 +197,10 @@ impl Tap {
             (state.mode, state.hold.clone().filter(|hold| hold.catches(&call, &body)))
         };
         anyhow::ensure!(mode != Mode::Away);
+        let through_at = self.state.lock().queue(body.len());
+        if let Some(at) = through_at {
+            tokio::time::sleep_until(at).await;
+        }
         if let (Mode::Slow(delay), &Method::PUT) = (mode, &call.method) {
             tokio::time::sleep(delay).await;
         }

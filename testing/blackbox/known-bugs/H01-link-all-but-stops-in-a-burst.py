@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """`back-only-on-crash`: state never goes back because a host is busy.
 
-In the middle of a large suspend, one host's link to the bucket drops from full speed to 2 MiB a second. It carries
+In the middle of a large suspend, one host's link to the bucket drops from full speed to a quarter of a MiB a second. It carries
 calls in order of arrival, from a queue that has no bound. The packs that the host has already sent hold up the writes
-of its lease for longer than the lease lasts, and another machine there loses its memory.
+of its lease for longer than the lease lasts, and not one of them lands in that time to show that the link still moves.
+Another machine there loses its memory.
 """
 from rig import *
 
@@ -14,7 +15,7 @@ with Fleet(bucket_flags=("--get-ms", "25", "--put-ms", "50")) as fleet:
         global free_at, quick_bytes
         with link:
             quick_bytes -= len(body)
-            free_at = through_at = max(free_at, now()) + (len(body) / (2 << 20) if quick_bytes < 0 else 0)
+            free_at = through_at = max(free_at, now()) + (len(body) / (256 << 10) if quick_bytes < 0 else 0)
         time.sleep(max(0, through_at - now()))
         return send()
 
