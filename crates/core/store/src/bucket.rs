@@ -380,7 +380,7 @@ impl Bucket {
         let is_late = outcome.is_err();
         let outcome = outcome.unwrap_or_else(|_| late(SLOW_CALL));
         let (bucket, error, now) = (self.clone(), outcome.as_ref().err().cloned(), self.env.now());
-        self.learn_from_lease(operation, outcome.is_ok(), sent);
+        self.learn_from_lease(operation, outcome.is_ok(), sent, SLOW_CALL);
         if error == Some(StoreError::Busy) {
             self.limiter.record_throttling(sent);
         }
@@ -396,17 +396,22 @@ impl Bucket {
             let (limiter, now) = (self.limiter.clone(), self.env.now());
             self.env.spawn(async move { limiter.record_renewal(sent, now, true) });
         }
-        self.learn_from_lease(operation, outcome.is_ok(), sent);
+        self.learn_from_lease(operation, outcome.is_ok(), sent, LEASE_CALL_TIMEOUT);
         outcome
     }
 
-    /// Learns the bucket's date and its latency from a write of a lease, which has just ended.
-    fn learn_from_lease(&self, operation: Operation, has_succeeded: bool, sent: Instant) {
-        if operation != Operation::Put || !has_succeeded {
+    /// Learns the bucket's date and its latency from a write of a lease, which has just ended, and
+    /// which was awaited for `limit` at the most.
+    fn learn_from_lease(&self, operation: Operation, is_ok: bool, sent: Instant, limit: Duration) {
+        if operation != Operation::Put || !is_ok {
             return;
         }
         let now = self.env.now();
-        self.lease_latency_nanos.store((now - sent).as_nanos() as u64, Relaxed);
+        // An answer that is seen after the limit has waited for this host, which was not running.
+        // That says nothing of the bucket.
+        if now - sent <= limit {
+            self.lease_latency_nanos.store((now - sent).as_nanos() as u64, Relaxed);
+        }
         if let Some(unix_ms) = self.for_leases.last_date_unix_ms() {
             self.clock.record(unix_ms, sent, now);
         }

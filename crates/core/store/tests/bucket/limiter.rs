@@ -199,3 +199,20 @@ async fn a_frozen_store_is_sent_little_that_nobody_waits_for_and_gets_the_rest_w
     store.env.sleep(ms(1200)).await;
     assert!(arrivals(&store, "Suspend") > sent + 30);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_was_stopped_during_a_renewal_does_not_take_the_bucket_for_slow() {
+    let store = Distant::new(1);
+    let bucket = store.bucket();
+    let mut renewal = Box::pin(bucket.put("lease", vec![], Condition::None, Class::Lease));
+    // The write gets as far as the store, and its answer waits for the host.
+    assert!(store.env.timeout(ms(10), &mut renewal).await.is_err());
+    store.env.sleep(ms(85_000)).await;
+    renewal.await.unwrap();
+
+    store.behaviour().fault = Fault::Hangs;
+    let mut read = Box::pin(bucket.get("lease", Part::Whole, Class::Waiting));
+    assert!(store.env.timeout(ms(10), &mut read).await.is_err());
+    store.behaviour().fault = Fault::None;
+    assert!(store.env.timeout(ms(5000), read).await.unwrap().is_ok());
+}
