@@ -22,16 +22,29 @@ pub struct Settings {
     /// How long it stays awake with nothing to do; 0 for ever.
     pub idle_timeout_ms: u64,
     /// Whether its process is kept, frozen, once it is idle, if its host has room.
+    // Off by default for a probe, and on for Linux. In one run each, emulated Linux guests woke in
+    // a median of 69 ms with it and 581 ms without. A probe resumes about as fast as it would thaw,
+    // so it would keep a process for little; its gain was not measured. Turn it on for a probe to
+    // test pausing without QEMU. See "Measured" in journal/decisions/paused.md.
     pub pause: bool,
     /// The volume attached to it.
     pub volume: Option<Name>,
     /// Whether its default port, and its `public_ports`, answer without a token.
+    // Off by default. It lets browsers and webhooks, which have no token, reach the machine; there
+    // is no gain in speed to measure. It is off because anyone could then use the machine and keep
+    // it awake. Turn it on for a service that is meant for strangers, or that checks its callers
+    // itself. The journal has no entry on this default; journal/decisions/strangers.md has what a
+    // host does about callers with no token.
     pub public: bool,
     /// The ports that `public` opens besides the default one.
     pub public_ports: Ports,
     /// The port that its plain address reaches. A `probe` has only one, whatever this says.
     pub port: u16,
     /// Whether its guest may open connections to the internet.
+    // Off by default, except through E2B's API. It lets a guest fetch packages and call other
+    // services; there is no gain in speed to measure. It is off because a guest's code is not
+    // trusted, and without it no packet of the guest's reaches the host's kernel. Turn it on for a
+    // machine whose work needs the internet. See "Network" in journal/decisions/linux-guests.md.
     pub outbound: bool,
     /// A summary of its [`crate::Profile`], filled in when it is created.
     pub sketch: Sketch,

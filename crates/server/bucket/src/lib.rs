@@ -39,6 +39,10 @@ pub struct Args {
     /// Where the objects are kept
     #[arg(long, env = "ROOST_DIR")]
     pub dir: PathBuf,
+    // The two delays and the two limits below are off by default. They make this server behave like
+    // a distant store, so that a test or a benchmark meets late writes and throttling. They gain no
+    // speed, and are off because they only slow it. Turn them on to measure or to test hosts. See
+    // journal/decisions/bucket-server.md.
     /// Add this median delay to reads and lists; the 99th percentile is 4 times as long
     #[arg(long, env = "ROOST_GET_MS", value_name = "N", default_value_t = 0)]
     pub get_ms: u32,

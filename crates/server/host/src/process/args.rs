@@ -32,6 +32,11 @@ pub struct Args {
     #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR", value_parser = resolve)]
     pub(crate) listen: SocketAddr,
     /// Serve HTTPS, and only that, with this PEM chain for *.<domain>; it is read again every 2 s
+    // Off by default. It keeps tokens and data from travelling in the clear; what it costs was not
+    // measured. It is off because it needs a wildcard certificate, which only the operator can get.
+    // Turn it on unless a load balancer ends TLS and the network behind that is trusted. The
+    // journal has no entry on this default; journal/bugs/P08-tls-cut-chain-and-http-1-0.md has how
+    // the files are read, and SECURITY.md how to set it up.
     #[arg(long, env = "ROOST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     pub(crate) tls_cert: Option<PathBuf>,
     /// The PEM private key of --tls-cert
@@ -71,12 +76,20 @@ pub struct Args {
     pub(crate) ride_out_s: u64,
     /// The newest format to read or write. While one host has this, the fleet's format stays at or
     /// below it, so that an upgrade can still be rolled back
+    // By default it holds nothing back. Setting it gains the choice to roll an upgrade back, which
+    // is not a thing to measure. It is off because a fleet that is left at an old format is refused
+    // two releases later. Set it to the fleet's format before an upgrade that you may want to undo,
+    // and remove it afterwards. See "The format" in journal/decisions/fleet-record.md.
     #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
     pub(crate) max_format: FleetFormat,
     /// How Linux guests are run
     #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
     pub(crate) accel: roost_qemu::Accel,
     /// Private ranges that machines with outbound network may reach, besides the internet
+    // Empty by default. It lets guests reach a private service, such as a package mirror; no gain
+    // was measured. It is off because private ranges hold the hosts, the bucket and the cloud's own
+    // services, and it opens a range to every machine that has `outbound`. Name the narrowest range
+    // that guests need. See journal/bugs/S11a-cloud-addresses.md.
     #[arg(long, env = "ROOST_OUTBOUND_ALLOW", value_name = "CIDR", value_delimiter = ',')]
     pub(crate) outbound_allow: Vec<ipnet::Ipv4Net>,
     /// How many threads serve requests [default: 2, or 1 on a single core]

@@ -36,6 +36,10 @@ pub struct Exec {
     #[arg(long, short, env = "ROOST_DETACH", value_parser = yes_or_no())]
     detach: bool,
     /// Keep the machine awake until the command exits, even with no client attached
+    // Off by default. It lets a job go on while nobody calls its machine; no gain was measured. It
+    // is off because a machine that is awake holds its memory and uses CPU, for ever if the command
+    // never exits. Turn it on for a build or a batch job that is left with --detach. See
+    // journal/bugs/P01-left-asleep.md.
     #[arg(long, env = "ROOST_KEEP_AWAKE", value_parser = yes_or_no())]
     keep_awake: bool,
     /// Attach to a command that was started earlier, and get the output that was missed

@@ -33,6 +33,10 @@ pub struct NewSandbox {
     timeout: Option<u32>,
     #[serde(rename = "memoryMB")]
     memory_mib: Option<u32>,
+    // Killing at the timeout, which `false` asks for, is off by default. It frees the sandbox's
+    // slot and its bytes in the bucket; that was not measured. It is off because it destroys work,
+    // where a sleep keeps it. Ask for it for a sandbox whose state nobody will want. See
+    // journal/decisions/e2b.md.
     auto_pause: Option<bool>,
     #[serde(rename = "allow_internet_access")]
     outbound: Option<bool>,
