@@ -252,3 +252,14 @@ Of the reproductions of open bugs that became `testing/blackbox/known-bugs`, two
 - A starved host's late answers (H2) and a download that a refused suspend ends (W4) did not show in three tries each, though
   neither cause has been removed. A clock that a stalled wake sets back (W12b) showed in one try of two.
 - Slow hosts that hunt each other (H2) showed in one run and not in the next, so H2 keeps only its other test.
+
+## Three errors of the simulator's oracle
+
+Of 8,000 fresh seeds on `6a99c521`, 17 failed. Seven were [H13](bugs/H13-move-keeps-a-stuck-save-waiting.md), and one was a boot that
+[H7a](bugs/H07a-failing-boots-starve-patch-and-drain.md) cut short. In the other nine the oracle demanded what is not promised.
+
+| Seeds | What it demanded | What it demands now |
+| --- | --- | --- |
+| 157955150518490 and five more | One instant with no garbage in the bucket. Guests that keep running keep committing, and since P1 enough of them do for there to be none. | That, or that all garbage of 90 s ago is gone, and that what is newer belongs to living machines. |
+| 157955150521993, 157955150523965 | That a save is answered within 10 s of its guest's last write, though its packs were landing. I9 allows a call that is moving data and making progress. | The same, within 10 s of that write or of the last pack of a commit that has several. Only the machine's own packs count. |
+| 157955150518203 | That machines have live owners 72 s after the faults, with a ride-out of 55 s. It waited longer if a host had been killed with all its witnesses, but not if they had exited during an outage. | It waits as long for a lease that was left behind in either way. |

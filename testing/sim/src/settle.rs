@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_types::{Kind, Name};
+use roost_chunks::PackId;
+use roost_types::{Kind, LogName, Name};
 
 use crate::client::Ask;
 use crate::guest::Work;
@@ -16,6 +17,9 @@ const AFTERMATH: Duration = Duration::from_secs(12);
 /// most.
 const AGREE_WITHIN: Duration = Duration::from_secs(60);
 const COLLECT_WITHIN: Duration = Duration::from_secs(300);
+/// A guest that runs on goes on committing, so its log may never be free of garbage. What it drops
+/// must be gone after this long.
+const COLLECT_NEW_WITHIN: Duration = Duration::from_secs(90);
 
 impl World {
     /// The machines or volumes that exist, going by the bucket.
@@ -106,10 +110,11 @@ impl World {
         join_all(self.living(Kind::Machine).into_iter().map(ask)).await;
     }
 
-    /// What is in the bucket that should have gone by now.
-    fn leftovers(&self) -> Vec<String> {
+    /// What is in the bucket that should have gone by now, if only the garbage that `is_due` counts.
+    fn leftovers(&self, is_due: impl Fn(&PackId) -> bool) -> Vec<String> {
         let oracle = self.oracle();
-        let mut left: Vec<_> = oracle.garbage().iter().map(ToString::to_string).collect();
+        let garbage = oracle.garbage().into_iter().filter(is_due);
+        let mut left: Vec<_> = garbage.map(|pack| pack.to_string()).collect();
         if left.is_empty() {
             left = oracle.secrets_kept(&self.store.contents());
         }
@@ -153,9 +158,23 @@ impl World {
                 );
             }
         }
-        self.until(COLLECT_WITHIN, || self.leftovers().is_empty()).await;
-        let left = self.leftovers();
-        demand!(self.oracle(), left.is_empty(), "collected", "still in the bucket: {left:?}");
+        self.demand_collection().await;
         self.demand_agreement(AGREE_WITHIN).await;
+    }
+
+    /// Demands that there is soon no garbage, but for what living machines have only just dropped.
+    async fn demand_collection(&self) {
+        let (last_stretch, mut old) = (self.now() + COLLECT_WITHIN - COLLECT_NEW_WITHIN, None);
+        let is_clean = || {
+            if self.now() >= last_stretch {
+                old.get_or_insert_with(|| self.oracle().garbage());
+            }
+            self.leftovers(|_| true).is_empty()
+        };
+        self.until(COLLECT_WITHIN, is_clean).await;
+        let living = Vec::from_iter(self.living(Kind::Machine).iter().map(LogName::machine));
+        let is_old = |pack: &PackId| old.as_ref().is_none_or(|old| old.contains(pack));
+        let left = self.leftovers(|pack| is_old(pack) || !living.contains(&pack.log));
+        demand!(self.oracle(), left.is_empty(), "collected", "still in the bucket: {left:?}");
     }
 }

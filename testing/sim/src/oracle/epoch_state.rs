@@ -369,7 +369,7 @@ impl Oracle {
     }
 
     pub(crate) fn guest_synced_some(&mut self, guest: GuestId) {
-        self.ledger.synced_at.insert(self.guests[guest.0].name.clone(), self.now());
+        self.ledger.moved_at.insert(self.guests[guest.0].name.clone(), self.now());
     }
 
     pub(crate) fn guest_failed(&mut self, guest: GuestId) {

@@ -170,7 +170,12 @@ impl Oracle {
     /// How much longer than by default the machines of a killed host may have to wait. That is
     /// nothing unless some such host has lost all its witnesses too.
     pub(crate) fn extra_wait_for_the_dead(&self) -> Duration {
-        let is_killed = |seen: &Seen| self.troubles.was_killed(seen.holder);
+        // A host that exits while the bucket is away leaves its lease behind as a killed one does.
+        let is_killed = |seen: &Seen| {
+            let is_left_behind = seen.state == LeaseState::Held || seen.was_outlasted;
+            self.troubles.was_killed(seen.holder)
+                || is_left_behind && self.ended_hosts.contains(&seen.holder)
+        };
         let is_gone = |seen: &Seen| is_killed(seen) || seen.state != LeaseState::Held;
         let had_no_witness_left = |seen: &Seen| {
             (seen.state == LeaseState::Held || seen.was_outlasted)

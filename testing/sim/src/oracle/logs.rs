@@ -63,6 +63,11 @@ impl Oracle {
     pub(super) fn object_was_put(&mut self, pack: PackId, writer: ProcessId) {
         let existed = self.objects.contains_key(&pack);
         self.objects.entry(pack.clone()).or_insert(false);
+        let side = |side| PackId { side: Some(side), ..pack.clone() };
+        let has_side_packs = self.objects.range(side(0)..=side(u64::MAX)).next().is_some();
+        if has_side_packs && !existed && pack.log.kind == Kind::Machine {
+            self.ledger.moved_at.insert(pack.log.name.clone(), self.now());
+        }
         if pack.side.is_some() {
             return self.count("side packs");
         }

@@ -27,13 +27,13 @@ impl Oracle {
         });
         // A call's time counts from when its data last moved, and a guest may think for as long as
         // it likes.
-        let synced_at = self.ledger.synced_at.get(&attempt.call.name);
-        let waits_for_sync = matches!(
+        let moved_at = self.ledger.moved_at.get(&attempt.call.name);
+        let moves_data = matches!(
             attempt.call.ask,
             Ask::Suspend | Ask::Flush | Ask::Checkpoint | Ask::Fork { .. } | Ask::Reboot
         );
-        let synced_at = synced_at.filter(|_| waits_for_sync);
-        let idle = synced_at.map_or(waited, |at| waited.min(self.now() - *at));
+        let moved_at = moved_at.filter(|_| moves_data);
+        let idle = moved_at.map_or(waited, |at| waited.min(self.now() - *at));
         let is_in_time = idle <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
         demand!(
             self,

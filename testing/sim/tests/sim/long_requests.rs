@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use roost_node::{Access, Credential, FINISH_REQUESTS_FOR, Permit, REQUEST_DEADLINE};
-use roost_sim::{Host, World};
+use roost_sim::{Ask, Host, Symptom, World};
 use roost_types::Name;
 
 use crate::script::*;
@@ -100,4 +100,25 @@ fn a_request_that_never_ends_holds_a_move_up_only_for_its_time() {
             });
         }
     }
+}
+
+#[test]
+fn a_move_that_waits_for_a_request_is_no_progress_of_a_save_that_is_stuck() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        let _request = enter(&owner, name).await.expect("all is well");
+        let _stuck = world.break_bucket(bucket(Some(&owner), Symptom::NoLogWrites));
+        let began = world.now();
+        let flush = async {
+            world.call_at(&owner, Ask::Flush.of(name)).await.expect_err("it cannot be saved");
+            world.now() - began
+        };
+        let drain = async {
+            world.pass_ms(500).await;
+            world.drain(&owner, true).await;
+        };
+        let (took, ()) = join(flush, drain).await;
+        assert!(took < seconds(10), "{took:?}");
+    });
 }

@@ -67,6 +67,8 @@ impl Machines {
         let lease = self.live_lease()?;
         let (may_repeat, is_reboot) = (command.may_repeat(), matches!(command, Command::Reboot));
         let (moves_data, arrived) = (command.moves_data(), self.env.now());
+        // Only a move or the host's exit waits for requests. To a client's save that is no progress.
+        let vacates = matches!(command, Command::Release { .. }) || preconditions.call.is_none();
         let incarnation = lease.incarnation().id;
         let earlier = preconditions.call.and_then(|id| self.status(name)?.long_calls.take(id));
         let is_sent_again = earlier.is_some();
@@ -83,7 +85,7 @@ impl Machines {
 
         let is_syncing = || self.status(name).is_some_and(|status| status.is_syncing());
         let moved_at = || match self.status(name) {
-            Some(status) if status.is_syncing() => self.env.now(),
+            Some(it) if it.is_syncing() || vacates && it.is_finishing_requests() => self.env.now(),
             status => status.map(|it| it.progress.moved_at()).unwrap_or_default(),
         };
         // A call that has had its time already goes on only as long again after its last progress.

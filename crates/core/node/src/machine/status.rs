@@ -42,6 +42,8 @@ pub(super) struct MachineStatus {
     pub long_calls: LongCalls,
     /// Each save or reboot holds a clone while its guest's sync takes it past its deadline.
     pub long_syncs: Arc<()>,
+    /// A move or an exit holds a clone while it waits for the guest's requests.
+    pub request_waits: Arc<()>,
     /// Until when the last attempt to move the machine waited for its requests, or may.
     pub put_off_until: Mutex<Option<Instant>>,
     /// The last epoch in which a client asked for a suspend.
@@ -71,6 +73,7 @@ impl MachineStatus {
             progress,
             long_calls: LongCalls::default(),
             long_syncs: Arc::default(),
+            request_waits: Arc::default(),
             put_off_until: Mutex::default(),
             suspended_in: Mutex::default(),
             is_stopping: AtomicBool::new(false),
@@ -91,6 +94,11 @@ impl MachineStatus {
     /// Whether a call is taking longer because the guest has much to write to its disks.
     pub fn is_syncing(&self) -> bool {
         Arc::strong_count(&self.long_syncs) > 1
+    }
+
+    /// Whether a move or an exit is taking longer because the guest has requests to finish.
+    pub fn is_finishing_requests(&self) -> bool {
+        Arc::strong_count(&self.request_waits) > 1
     }
 
     /// Whether the machine is asleep or paused.

@@ -33,7 +33,7 @@ impl Owner<'_> {
         let share = waited.div_duration_f64(FINISH_REQUESTS_FOR).min(1.0);
         let hold = HOLD_FOR_MOVE.start + (HOLD_FOR_MOVE.end - HOLD_FOR_MOVE.start).mul_f64(share);
         *status.put_off_until.lock() = Some(began + FINISH_ATTEMPT_FOR + hold);
-        let long_sync = status.long_syncs.clone();
+        let request_wait = status.request_waits.clone();
         let finished = async {
             env.timeout(FINISH_ATTEMPT_FOR, gate.await_earlier_requests(waited)).await.ok()?;
             let closed = env.now();
@@ -48,7 +48,7 @@ impl Owner<'_> {
             return Err(Uncaptured::Refused(self.not_saved("it has requests to finish")));
         };
         if env.now() - began > FINISH_ATTEMPT_FOR {
-            synced.put_off(env.now() - began, long_sync);
+            synced.put_off(env.now() - began, request_wait);
         }
         Ok(held)
     }

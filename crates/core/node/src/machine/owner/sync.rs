@@ -45,17 +45,24 @@ pub(super) struct Synced {
     pub by: Instant,
     /// See [`MachineStatus::long_syncs`](crate::machine::status::MachineStatus::long_syncs).
     long_sync: Option<Arc<()>>,
+    /// See [`MachineStatus::request_waits`](crate::machine::status::MachineStatus::request_waits).
+    request_wait: Option<Arc<()>>,
 }
 
 impl Synced {
-    /// Gives the guest so much longer to pause, as after a long sync.
-    pub fn put_off(&mut self, delay: Duration, long_sync: Arc<()>) {
-        (self.by, self.long_sync) = (self.by + delay, Some(long_sync));
+    fn new(purpose: SyncFor, began: Instant, by: Instant) -> Self {
+        Self { purpose, began, is_hung: false, by, long_sync: None, request_wait: None }
+    }
+
+    /// Gives the guest so much longer to pause, after a wait for its requests.
+    pub fn put_off(&mut self, delay: Duration, request_wait: Arc<()>) {
+        (self.by, self.request_wait) = (self.by + delay, Some(request_wait));
     }
 
     /// Takes on a `later` sync for the same save.
     pub fn replace_with(&mut self, later: Self) {
-        *self = Self { long_sync: later.long_sync.or(self.long_sync.take()), ..later };
+        let long_sync = later.long_sync.or(self.long_sync.take());
+        *self = Self { long_sync, request_wait: self.request_wait.take(), ..later };
     }
 }
 
@@ -68,7 +75,7 @@ impl Owner<'_> {
         by: Instant,
     ) -> Result<Synced, Uncaptured> {
         let began = self.context.machines.env.now();
-        let mut synced = Synced { purpose, began, is_hung: false, by, long_sync: None };
+        let mut synced = Synced::new(purpose, began, by);
         let syncing = async {
             tokio::select! {
                 biased;
@@ -92,7 +99,7 @@ impl Owner<'_> {
     ) -> Result<Synced, Uncaptured> {
         let purpose = SyncFor::Save;
         if let Some(&(_, began)) = self.synced_calls.iter().find(|(it, _)| Some(*it) == call) {
-            return Ok(Synced { purpose, began, is_hung: false, by, long_sync: None });
+            return Ok(Synced::new(purpose, began, by));
         }
         let synced = self.sync(gate, purpose, by).await?;
         if let Some(call) = call.filter(|_| synced.long_sync.is_some()) {
