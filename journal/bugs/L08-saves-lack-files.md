@@ -36,8 +36,8 @@ the memory both lost. The record then says that the guest has yet to sync (`Devi
 goes on as for any that runs. If the host cannot resume it just now, the call is refused. A reboot goes ahead only if
 that memory can never be resumed, or the guest has been free to come back for 5 s and has not.
 
-A restore and a delete drop the memory too, and keep the volume. They give a running guest that has one up to 5 s to sync,
-and let no request in meanwhile.
+A restore and a delete drop the memory too, and keep the volume. They give a guest that has one up to 5 s to sync,
+and let no request in meanwhile. One that was saved unsynced is resumed within those 5 s, if its host can do so.
 They do not wait longer, even for progress, since they are the way out of any trouble. What is not written by then
 is lost, unless it had been fsynced.
 
@@ -103,3 +103,17 @@ A third reading, of those repairs, found three more things.
   `a_guest_that_was_saved_without_a_sync_is_resumed_before_any_save_or_reboot` failed without the mark in the record.
 - A restore and a delete synced while requests were still let in, so a write that was answered meanwhile could be lost:
   `no_request_is_answered_during_the_last_sync_before_a_restore_or_a_delete`.
+
+## A restore or a delete of a guest that was saved unsynced
+
+**Found by:** a tester of the fix
+
+A real guest wrote a file to `/volume` and was then kept from syncing for 7 s, while its lone host exited. At the next host a
+restore or a delete succeeded in a quarter of a second, and the volume lacked the file. After a reboot or a suspend it had it.
+
+Both synced only a guest that was running, and a delete also cut short a resume that was under way. They now resume such a
+guest, or let its resume finish, within the 5 s that they give to a sync. So does a kill at a timeout. They still go ahead if
+the host has no memory for the guest, if the machine is damaged, or if the time runs out.
+
+`a_restore_or_a_delete_resumes_a_guest_that_owes_its_volume_a_sync_but_does_not_wait_for_long` failed without that, and the
+real guest now keeps its file. The cost is up to 5 s, and a wake, for a restore or a delete of such a machine.

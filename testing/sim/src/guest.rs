@@ -501,6 +501,7 @@ impl Guest for SimGuest {
     }
 
     async fn flush_caches(&self) -> Result<(), GuestError> {
+        self.io.world.oracle().count("syncs");
         let before = self.syncs_done();
         if !self.cache.lock().writes.is_empty() {
             self.begin_sync();

@@ -316,3 +316,39 @@ fn no_request_is_answered_during_the_last_sync_before_a_restore_or_a_delete() {
         });
     }
 }
+
+/// The call comes to a machine that is asleep, or to one whose guest is already being resumed.
+#[test]
+fn a_restore_or_a_delete_resumes_a_guest_that_owes_its_volume_a_sync_but_does_not_wait_for_long() {
+    let cases = [(false, 1), (false, 100), (true, 2), (true, 100)];
+    for (is_delete, (is_waking, start_s)) in
+        [true, false].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        scenario_times(2, hosts(1), async |world| {
+            let (name, _hung) = (&create_with_volume(world).await, world.trouble(Trouble::Guest));
+            count(world, name).await.expect("all is well");
+            let checkpoint = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+            let id = checkpoint.checkpoint.expect("it has made one");
+            world.guests()[0].cache(Work::Volume, 1, FOR_EVER);
+            assert!(world.terminate(&owner_and_others(world, name).0).await);
+            *world.next_start_lingers.lock() = Some(Work::Read);
+            *world.start_lingers_for.lock() = seconds(start_s);
+            let syncs = world.oracle().counted("syncs");
+            let taker = world.add_host();
+            let is_ready = || match is_waking {
+                true => world.next_start_lingers.lock().is_none(),
+                false => taker.node().is_some(),
+            };
+            assert!(world.until(seconds(60), is_ready).await);
+
+            let (ask, asked) =
+                (if is_delete { Ask::Delete } else { Ask::Restore(id) }, world.now());
+            world.call(ask.clone().of(name)).await.expect("no guest can refuse that");
+            let (waited, case) = (world.now() - asked, (ask, is_waking, start_s));
+            assert!(waited < seconds(7), "{case:?} took {waited:?}");
+            assert_eq!(world.oracle().counted("resumes"), 1, "{case:?}");
+            let syncs = world.oracle().counted("syncs") - syncs;
+            assert_eq!(syncs, u64::from(start_s < 100), "{case:?}");
+        });
+    }
+}

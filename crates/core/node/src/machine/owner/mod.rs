@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Instant, Settings, Task};
+use roost_types::{Epoch, Instant, Settings, Task};
 
 use self::flush_schedule::FlushSchedule;
 use self::offer::Offer;
@@ -61,6 +61,8 @@ pub(super) struct Owner<'a> {
     was_prefetched: bool,
     /// Whether a guest whose start was cut short has written to the disks in this epoch.
     has_unstarted_writes: bool,
+    /// The epoch in which a damaged machine was taken, only to be restored or deleted.
+    damaged_in: Option<Epoch>,
     /// Whether the last guest that was let start did not.
     has_failed_start: bool,
     /// The latest calls that have had a long sync, and when each sync began.
@@ -120,6 +122,7 @@ impl<'a> Owner<'a> {
             timer: Timer::new(&context.machines, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
             wake_at: machine.keeps_running.then(|| context.machines.env.now()),
+            damaged_in: std::mem::take(&mut context.is_damaged).then_some(writer.last().epoch),
             log_writer: LogWriter::start(
                 &context.machines,
                 context.status.clone(),
@@ -143,13 +146,11 @@ impl<'a> Owner<'a> {
     /// Serves, beginning with `first`, until the machine is no longer this host's.
     pub async fn serve(mut self, first: Box<Message>) {
         let mut event = Event::Message(first);
-        let damaged_in =
-            std::mem::take(&mut self.context.is_damaged).then_some(self.ownership.epoch());
         while self.handle(event).await.is_continue() {
             // The restore or delete was refused. Whoever takes the machine next will find the
             // damage, and will have a slot for it.
             let is_extra = self.context.slot.as_ref().is_some_and(|slot| slot.is_extra);
-            if is_extra || damaged_in == Some(self.ownership.epoch()) {
+            if is_extra || self.damaged_in == Some(self.ownership.epoch()) {
                 let _ = self.log_writer.commit(Edit::Release).await;
                 break;
             }

@@ -2,16 +2,21 @@
 //!
 //! Its memory may hold the only copy of some files. So it is resumed before any command for which a
 //! running guest would sync, and a reboot gives it as long to come back as it would give it to sync.
+//! A restore and a delete wait no longer for both than they would for a running guest's sync.
 
-use roost_types::Code;
+use roost_types::{Code, Instant};
 use tokio_util::sync::CancellationToken;
 
 use super::sync_progress::{Progress, SyncProgress};
 use super::{Guest, Owner};
 use crate::calls::{Command, Priority, RouteError};
 use crate::machine::log_writer;
-use crate::machine::message::Envelope;
-use crate::tuning::machine::{REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL};
+use crate::machine::message::{Envelope, Message};
+use crate::tuning::machine::{REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL, TIME_AFTER_LAST_SYNC};
+use crate::tuning::routing::NETWORK_DELAY;
+
+/// What a start comes to. There is no guest if the saved memory cannot be resumed on this host.
+type Started<T> = Result<Option<T>, RouteError>;
 
 #[derive(Default)]
 pub(super) struct OwedSync {
@@ -19,11 +24,30 @@ pub(super) struct OwedSync {
     hung: CancellationToken,
     /// Whether the wake that is under way is for a reboot.
     is_for_reboot: bool,
+    /// When that wake is given up, if it is for a restore or a delete.
+    give_up_at: Option<Instant>,
 }
 
 impl Owner<'_> {
     fn owes_a_sync(&self) -> bool {
         matches!(&self.guest, Guest::Gone(Some(resume)) if resume.devices.is_unsynced())
+    }
+
+    fn owes_its_volume_a_sync(&self) -> bool {
+        self.owes_a_sync() && self.settings().volume.is_some()
+    }
+
+    /// Resumes a guest that is about to be ended and owes its volume a sync, if that can be done
+    /// `until` then. The command has been accepted in this epoch, so this begins no other.
+    pub(super) async fn wake_for_last_sync(&mut self, until: Instant) {
+        let may_run = self.context.lease.is_live()
+            && self.damaged_in != Some(self.ownership.epoch())
+            && !self.must_go_back();
+        if may_run && self.owes_its_volume_a_sync() && self.context.machines.env.now() < until {
+            self.owed_sync.give_up_at = Some(until);
+            let _ = Box::pin(self.wake()).await;
+            self.owed_sync.give_up_at = None;
+        }
     }
 
     /// Resumes a guest that owes a sync, if `command` would have a running one make it.
@@ -56,20 +80,50 @@ impl Owner<'_> {
     /// Waits for a guest to start, unless a command preempts that.
     pub(super) async fn await_start<T>(
         &self,
-        starting: impl Future<Output = T>,
-    ) -> Result<T, RouteError> {
+        starting: impl Future<Output = Started<T>>,
+    ) -> Result<Started<T>, RouteError> {
         let mut starting = std::pin::pin!(starting);
+        if let Some(until) = self.owed_sync.give_up_at {
+            return self.await_start_for_last_sync(starting, until).await;
+        }
         if self.owes_a_sync() {
             let unless_hung = self.owed_sync.hung.run_until_cancelled(&mut starting);
-            match self.unless_preempted(Priority::Reboot, unless_hung).await? {
-                Some(started) => return Ok(started),
-                None if self.owed_sync.is_for_reboot => {
+            match self.unless_preempted(Priority::Reboot, unless_hung).await {
+                Ok(Some(started)) => return Ok(started),
+                Ok(None) if self.owed_sync.is_for_reboot => {
                     return Err(log_writer::preempted(&self.context.name));
                 }
-                None => {}
+                Ok(None) => {}
+                Err(preempted) => {
+                    let until = self.waiting_deletes_last_sync_ends().ok_or(preempted)?;
+                    return self.await_start_for_last_sync(starting, until).await;
+                }
             }
         }
         self.unless_preempted(Priority::Ordinary, starting).await
+    }
+
+    /// Any failure counts as a preemption, since a restore or a delete is next.
+    async fn await_start_for_last_sync<T>(
+        &self,
+        starting: impl Future<Output = Started<T>>,
+        until: Instant,
+    ) -> Result<Started<T>, RouteError> {
+        if self.owes_its_volume_a_sync()
+            && let Ok(Ok(Some(guest))) = self.context.machines.env.timeout_at(until, starting).await
+        {
+            return Ok(Ok(Some(guest)));
+        }
+        Err(log_writer::preempted(&self.context.name))
+    }
+
+    /// Until when the delete that is in the mailbox would let a guest sync.
+    fn waiting_deletes_last_sync_ends(&self) -> Option<Instant> {
+        let delete = self.context.mailbox.take_if(|it| it.priority() == Priority::Delete)?;
+        let Message::Command { envelope, .. } = &*delete else { unreachable!("it is a command") };
+        let until = envelope.deadline - NETWORK_DELAY - TIME_AFTER_LAST_SYNC;
+        self.context.mailbox.put_back(delete);
+        Some(until)
     }
 
     /// Waits for the driver to start a guest, and notes if one that owes a sync is hung.

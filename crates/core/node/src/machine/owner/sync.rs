@@ -111,12 +111,14 @@ impl Owner<'_> {
 
     /// Lets a guest that is about to be ended write out its cache of its volume, which outlives it.
     /// A restore and a delete are the ways out of any trouble, so no guest can put them off for long.
-    pub(super) async fn sync_volume_briefly(&self, by: Instant) {
+    pub(super) async fn sync_volume_briefly(&mut self, by: Instant) {
+        let until = by - TIME_AFTER_LAST_SYNC;
+        self.wake_for_last_sync(until).await;
         if let (Guest::Running { gate, .. }, Some(_)) = (&self.guest, &self.spaces.volume) {
             // The sync could miss what a later request wrote.
             gate.close(Duration::ZERO).await;
             let synced = self.while_flushing(gate.guest.flush_caches());
-            let _ = self.context.machines.env.timeout_at(by - TIME_AFTER_LAST_SYNC, synced).await;
+            let _ = self.context.machines.env.timeout_at(until, synced).await;
         }
     }
 

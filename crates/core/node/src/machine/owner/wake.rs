@@ -40,11 +40,13 @@ impl Owner<'_> {
         gate.enter(access, waited).unwrap_or(Err(RouteError::Moved(None)))
     }
 
+    /// Whether the last guest's writes may be lost. Nothing may be lost within an epoch.
+    pub(super) fn must_go_back(&self) -> bool {
+        self.has_unstarted_writes || self.spaces.volume.as_ref().is_some_and(|it| it.has_failed())
+    }
+
     pub async fn wake(&mut self) -> Result<Arc<RequestGate>, RouteError> {
-        // The last guest's writes may be lost in these cases, and nothing may be lost within an
-        // epoch.
-        let has_lost_volume = self.spaces.volume.as_ref().is_some_and(|volume| volume.has_failed());
-        if has_lost_volume || self.has_unstarted_writes {
+        if self.must_go_back() {
             Box::pin(self.roll_back(Contents::None, Edit::RollBack(None)))
                 .await
                 .map_err(|_| RouteError::Moved(None))?;
