@@ -117,3 +117,11 @@ the host has no memory for the guest, if the machine is damaged, or if the time 
 
 `a_restore_or_a_delete_resumes_a_guest_that_owes_its_volume_a_sync_but_does_not_wait_for_long` failed without that, and the
 real guest now keeps its file. The cost is up to 5 s, and a wake, for a restore or a delete of such a machine.
+
+## An import of such a guest into a fleet of an older format
+
+**Found by:** a tester of the fix, by reading
+
+An import copied the mark into a fleet of any format, though only format 3 has it. A host of an older release could not have read that
+machine's record. The import now leaves the mark out there, as that fleet's own hosts do. The memory is kept, and with it the files.
+`an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_read_that` failed without that. It was not run with an older release.

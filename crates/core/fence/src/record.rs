@@ -188,6 +188,15 @@ impl DeviceState {
         }
     }
 
+    /// The same state, without saying whether its guest has synced.
+    pub fn unmarked(&self) -> Self {
+        match self.clone() {
+            Self::UnsyncedInline(state) => Self::Inline(state),
+            Self::UnsyncedPaged { bytes } => Self::Paged { bytes },
+            unmarked => unmarked,
+        }
+    }
+
     /// Whether its guest has yet to sync.
     pub fn is_unsynced(&self) -> bool {
         matches!(self, Self::UnsyncedInline(_) | Self::UnsyncedPaged { .. })

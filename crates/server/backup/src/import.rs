@@ -18,7 +18,7 @@ use roost_fence::log::{Fenced, Log, Tail};
 use roost_fence::record::{Birth, Holder, Image, Machine, Record, RequestId, State, Volume};
 use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::{Bucket, Condition, Part};
-use roost_types::{Env, Epoch, Kind, Life, LogName, Position};
+use roost_types::{Env, Epoch, FleetFormat, Kind, Life, LogName, Position};
 
 use crate::backup::{Backup, Catalog};
 use crate::check::Checker;
@@ -52,7 +52,7 @@ pub async fn run(
     let fleet = fence.check_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
     let is_same_fleet = fleet.is_some_and(|fleet| fleet.id == backup.fleet_id);
     let progress = Progress::new();
-    let importer = Importer { fence, bucket, backup, catalog, is_same_fleet, progress };
+    let importer = Importer { env, fence, bucket, backup, catalog, is_same_fleet, progress };
     let due = importer.not_yet_imported(items).await?;
     check_backup(backup, &due).await?;
 
@@ -104,6 +104,7 @@ enum Stage {
 }
 
 struct Importer<'a> {
+    env: &'a Env,
     fence: Fence,
     bucket: Bucket,
     backup: &'a Backup,
@@ -272,6 +273,12 @@ impl Importer<'_> {
         let receipt = &mut machine.receipt;
         (receipt.request, receipt.epoch, receipt.parent_epoch) = (request, epoch, None);
         machine.checkpoints.iter_mut().for_each(|checkpoint| checkpoint.epoch = epoch);
+        // A host of an older release could not read the machine's record at all.
+        if let Some(resume) = &mut machine.saved.resume
+            && self.env.formats().current() < FleetFormat::UNSYNCED_MEMORY
+        {
+            resume.devices = resume.devices.unmarked();
+        }
         // Its timeout stands still in the backup, or a sandbox would be deleted as it arrived.
         if let Some(timeout) = &mut Arc::make_mut(&mut machine.profile).timeout_unix_ms {
             let now_unix_ms = self.bucket.unix_time_ms();

@@ -8,11 +8,16 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use roost_fence::Fence;
 use roost_fence::index::Intent;
-use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, RequestId, State, Volume};
+use roost_fence::record::{
+    Birth, DeviceState, Holder, Machine, Receipt, Record, RequestId, Resume, Snapshot, State,
+    Volume,
+};
 use roost_store::{
     Backend, Bucket, Condition, ETag, MemoryBackend, Object, Page, Part, StoreError,
 };
-use roost_types::{Env, Epoch, LogName, Position, Profile, Settings, TokioTimeRuntime};
+use roost_types::{
+    Env, Epoch, FleetFormat, LogName, Position, Profile, Settings, TokioTimeRuntime,
+};
 
 use crate::backup::{Backup, Place};
 use crate::tuning::CLASS;
@@ -87,6 +92,10 @@ impl Store {
 
     /// Founds a fleet that has the machine `vole` with the volume `data`.
     async fn found(&self, settings: Settings, profile: Profile) {
+        self.found_with_saved(settings, profile, Snapshot::default()).await;
+    }
+
+    async fn found_with_saved(&self, settings: Settings, profile: Profile, saved: Snapshot) {
         let fence = self.fence();
         fence.join_fleet(|_| Vec::new()).await.unwrap();
         let (position, request, epoch) = (Position::default(), RequestId([0; 16]), Epoch(1));
@@ -97,7 +106,7 @@ impl Store {
             owner: None,
             settings: Settings { volume: Some(data().name), ..settings },
             profile: profile.into(),
-            saved: Default::default(),
+            saved,
             checkpoints: Vec::new(),
             shares: Vec::new(),
             origin: None,
@@ -197,5 +206,24 @@ async fn an_export_whose_catalog_is_slow_to_be_written_succeeds_once() {
         assert_eq!(backup.list("exports/", None).await.unwrap().objects.len(), 1);
         // What a file shows may not be on its disk yet, so only the write's own answer will do.
         assert!(!is_file || fleet.env.now() - began >= Duration::from_secs(600));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_read_that() {
+    for format in [FleetFormat::OLDEST, FleetFormat::UNSYNCED_MEMORY] {
+        let [fleet, backup, mut empty] = stores();
+        let (settings, state) = (Settings::default(), DeviceState::Inline("devices".into()));
+        let resume =
+            Resume { devices: state.unsynced(), volume_writes: 0, shape: settings.shape() };
+        let saved = Snapshot { resume: Some(resume), ..Snapshot::default() };
+        fleet.found_with_saved(settings, Profile::default(), saved).await;
+        fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
+
+        empty.env = empty.env.with_max_format(format);
+        empty.import(&backup).await.unwrap();
+        let resume = empty.last(vole()).await.machine().unwrap().saved.resume.clone().unwrap();
+        let expected = if format == FleetFormat::OLDEST { state } else { state.unsynced() };
+        assert_eq!(resume.devices, expected);
     }
 }
