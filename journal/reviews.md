@@ -253,6 +253,52 @@ Of the reproductions of open bugs that became `testing/blackbox/known-bugs`, two
   neither cause has been removed. A clock that a stalled wake sets back (W12b) showed in one try of two.
 - Slow hosts that hunt each other (H2) showed in one run and not in the next, so H2 keeps only its other test.
 
+## The fixes to guests, and to hosts that cannot serve
+
+A tester who had not written them attacked the fixes for L8, H10, P8r and W14 on real hosts, and read those for S8e, W12b, H3, H7b, P8i
+and P3. Two faults were found. Both are fixed, and [L8's file](bugs/L08-saves-lack-files.md) has them.
+
+| Attack | Verdict |
+| --- | --- |
+| A guest was kept from syncing while its lone host exited. It was then restored, or deleted. | **Its volume lacked a file.** |
+| Such a machine is imported into a fleet of an older format (by reading). | **Its record has a mark that older hosts cannot read.** |
+| It was instead woken, suspended, forked, rebooted, or exported, imported and rebooted. | It kept the file. |
+| It had 2,000 files and 8 MiB in its cache, and was rebooted with reads of the bucket at 80, 200 and 400 ms. | It kept all, six times. The slowest reboot took 8.7 s. |
+| A guest wrote 3,000 files and was rebooted, beside 40 busy loops, or beside three loops of `fsync` with writes at 420 ms. | It kept all. |
+| TCP to one host's peer port was dropped for 1 or 3 s, on one link for 20 s, or 40% of it everywhere for 25 s. Each host was restarted. | Nobody resigned. |
+| It was dropped for 15 s, or one host's own connections were reset for as long. | That host resigned, and came back. No memory was lost. |
+| It was dropped between all three hosts for 20 s. | One host resigned to no purpose. No memory was lost. |
+| All hosts, the bucket or a cache disk stood still for 55 s, or a commit thread for 33 s. | No lease and no memory was lost. |
+
+These tests had not been seen to fail. Each now has been, with the change that is named.
+
+| Test | Change |
+| --- | --- |
+| `no_request_is_answered_during_the_last_sync_before_a_restore_or_a_delete` | The gate stays open. |
+| `a_reboot_waits_only_briefly_for_an_unsynced_guest_that_does_not_come_back` | The guest never counts as hung. |
+| `requests_are_refused_in_time_while_a_failover_waits_for_a_slow_boot` | A boot is given up after 9 s. It was the oracle that objected. |
+| `the_time_is_sent_again_after_each_stall_but_not_for_ever_to_a_slow_guest` | The time is sent again only once. |
+| `a_capture_leaves_out_what_was_copied_ahead_and_not_written_since` | Pages that were copied are not protected. |
+| `a_thread_that_is_apart_holds_no_other_descriptor_open` | The lower descriptors stay open. |
+| `a_host_that_peers_hear_but_cannot_connect_to_hands_its_machines_over` | The roll call hears a blocked peer. |
+| `a_peer_is_not_blocked_once_its_old_connection_is_heard_again` | The old connection clears nothing. |
+| `a_host_whose_commit_threads_hang_stops_keeping_its_lease_and_an_idle_one_does_not` | The limit is 1,000 times as high. |
+| `a_host_that_is_cut_off_keeps_its_machines_until_the_other_side_has_a_free_slot` | A full group is shown. |
+| `repeats_count_towards_the_limit_on_ports`, `no_port_may_be_the_agents` | The fix is taken out. |
+
+`a_request_for_an_orphan_in_a_minority_is_told_the_cause` is as strict as before. It still asks a host that has resigned for an orphan in a
+full fleet, and demands the same word. It now also checks that the host has resigned, and that the other side has not taken the machine.
+It failed when the host gave another cause.
+
+The fuzzer's excuse for 422 is stricter than before. The seed of W14 passes with it, and it failed in all three phases once it was
+made to expect another message, so the check does run.
+
+These were seen by reading, and left:
+
+- A guest's time in a read of the bucket counts towards its being hung if the reads are short, and so does its wait for a volume's commit
+  of under 500 ms. The attacks above lost nothing by that.
+- A free slot on the other side makes a host resign, even if that slot is on a host that cannot run its machines.
+
 ## Three errors of the simulator's oracle
 
 Of 8,000 fresh seeds on `6a99c521`, 17 failed. Seven were [H13](bugs/H13-move-keeps-a-stuck-save-waiting.md), and one was a boot that
