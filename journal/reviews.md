@@ -309,3 +309,30 @@ Of 8,000 fresh seeds on `6a99c521`, 17 failed. Seven were [H13](bugs/H13-move-ke
 | 157955150518490 and five more | One instant with no garbage in the bucket. Guests that keep running keep committing, and since P1 enough of them do for there to be none. | That, or that all garbage of 90 s ago is gone, and that what is newer belongs to living machines. |
 | 157955150521993, 157955150523965 | That a save is answered within 10 s of its guest's last write, though its packs were landing. I9 allows a call that is moving data and making progress. | The same, within 10 s of that write or of the last pack of a commit that has several. Only the machine's own packs count. |
 | 157955150518203 | That machines have live owners 72 s after the faults, with a ride-out of 55 s. It waited longer if a host had been killed with all its witnesses, but not if they had exited during an outage. | It waits as long for a lease that was left behind in either way. |
+
+## Claims without a clock, the scavenger, and longer waits for a lease
+
+A tester who had not written them read `e4e07f05` and the five commits that end with `6a99c521`, and tried to break them on real processes.
+
+| Attack | Outcome |
+| --- | --- |
+| Two writers, or a living thing deleted. Four hosts made, wrote, forked and deleted machines and volumes under reused names for 275 s. 3% of listings were slow and of no one instant, 1% of writes lost their answer and were sent again up to 100 s later, and a host was frozen for 4 s every 24 s. In a second run the index listed as empty, so that the scavenger took every living log for untended. | Both held, with 3,187 checks of data, 503 more checks of forks whose parent was deleted, and 90 second claims. No epoch had two hosts, and `fsck` found nothing missing. Each run had one pass of the scavenger. |
+| The same by reading: a second claim as a base, a closing mark that is swept or lands late, a volume's deletes after a release, and a sweep of a log that is born during a pass. | No way was found. |
+| A failover of a host without `CAP_SYS_NICE`, one run each. | It took 0.1 s after `kill -9`, 2.7 to 2.9 s after a power cut, and 2.6 s with a restart in its place. It took 6.8 s if that restart could not reach the bucket, and 7.3 to 7.6 s if the host was frozen. All are within `failover`. |
+| A host loses only the bucket in a burst of uploads. | **Its machines were taken after 11 s and not 7.5 s.** That is fixed for a bucket that refuses calls, and [open](bugs/H01-narrow-bucket-never-saves.md) for one that falls silent. |
+| A link turns narrow in a burst, in larger fleets, with joiners and with lost datagrams. | It held down to 1 MiB/s. The script of what is left fails for its stated reason: the lease is ended some 11 s in, before a pack has landed. |
+| The reproductions of L1, of L14 with and without a partition, and of L22. | They hold. [L22's file](bugs/L22-starved-host-loses-its-lease.md) has the limit. |
+
+The tests of the last five commits pass. With all the fixes taken out at once, the eight that are meant to fail did so, each at its own demand.
+Two bugs' files had placeholders where their results belonged, and now have these runs.
+
+| Changed test | Verdict |
+| --- | --- |
+| L1's known bug became three tests of a wrong clock. | They are stricter in demanding that the claim itself loses. The old test's writer went on collecting under no lease at all, and the first of the three has that case. A writer whose lease stands is no longer staged with a wrong clock, since nobody may claim its log. |
+| The known bugs of S6, S9 and L14 became ordinary tests. | Each keeps its faults and its demand, and adds to them. S9's now calls the scavenger itself, and a scenario in the simulator shows that a host does. |
+| L21's test demanded a boot, and now demands a resume of memory that is under 59 s old. | It is as strict about the promise, which allows either. It takes the memory's age from when the record changed, less a second or two, and not from the guest that is resumed. |
+| S4's script makes its token before the machine. | It shows less, because less is left. The old script now holds, and an end-to-end test has its case. |
+| H1's script narrows the link to 0.25 MiB/s and not 2. | The same. At 2 MiB/s it breaks on the build before and holds now, and an end-to-end test has that case. |
+| The model's `KeptGuest` looks at the entry before, since a second claim is now a fence entry. | It is something that a search must reach, and no promise. It still needs an entry by which the owner itself names a new owner. |
+| The oracle's `is_second_claim`. | It is stricter in that every change of owner needs a fence entry. It is milder in one corner: a second claim after a lease that its holder ended, of a machine whose guest has failed, is judged as a takeover, which excuses unsaved state. The old oracle gave that excuse to a takeover by the same host in the same state, and the log no longer tells the two apart. |
+| The oracle's `collected` and `erased` no longer excuse what an ended host wrote. | They are stricter. |

@@ -30,7 +30,8 @@ its whole commit away. A burst of uploads began with 16 MiB, whatever that did t
   ever. So after 4 s of late renewals, uploads pause until one has been timed alone.
 - If a link turns narrow in the middle of a burst, what was sent cannot be called back. So the host says in its heartbeats
   that its renewal waits behind its uploads, and its witnesses wait for it, until the version has stood for 58.5 s. It says so
-  for 8 s after each upload lands that was sent before the renewal, and for the first 8 s if 8 MiB were in flight.
+  for 8 s after each upload lands that was sent before the renewal, and for the first 8 s if 8 MiB were in flight, unless a write of
+  the lease has failed at once.
   An upload's timeout also begins again whenever one ahead of it lands (`crates/core/store/src/queue_ahead.rs`).
 
 ## Tests
@@ -67,8 +68,8 @@ others of its size have just timed out. After a second without uploads, a commit
 takes one write more, and a burst begins again at 4 MiB.
 
 While witnesses wait for a host that its uploads hold up, its lease lapses as before, so its machines answer nothing for up to a
-minute, where they used to boot elsewhere after 8 s. A host that really loses the bucket in a burst is replaced after about 11 s,
-and not 7.5 s. Format 3 has one more kind of datagram.
+minute, where they used to boot elsewhere after 8 s. A host whose bucket falls silent in a burst is replaced after about 11 s,
+and not the 7.5 s that the guide gives. Format 3 has one more kind of datagram.
 
 ## Attempts to break it
 
@@ -82,9 +83,18 @@ These were made separately from the fix, on real processes.
 - **A link that turned narrow in the middle of a burst cost the neighbour its memory,** if it kept calls in order in a
   queue with no bound. In one run 40 MiB were in that queue, in packs of 8 MiB. Resetting the connections would not take
   them out of it, and a fixed bound on what is in flight would have to be one pack to hold at 2 MiB/s, which would cap every
-  save's speed. So neither was built, and witnesses wait instead. H1RESULTS
+  save's speed. So neither was built, and witnesses wait instead. The neighbour now keeps its memory at 2, 1.5, 1.3 and 1 MiB/s,
+  in fleets of 3 to 9 hosts, also while 8 more join or 5% of datagrams are lost. At 0.7 MiB/s it does not.
 - **Still open: a link that all but stops in a burst.** If one pack takes over 10 s, the host cannot be told from one that has lost the
   bucket. It is not waited for either if the queue takes over a minute, or if its heartbeats wait in the same queue.
+  By reading, neither does a host wait that is no witness, and watches the lease because no witness answered its question.
   `testing/blackbox/known-bugs/H01-link-all-but-stops-in-a-burst.py` shows it at 0.25 MiB/s.
+- **The wait delayed the failover of a host whose bucket refused every call,** if that began in a burst. A tester of this fix found it.
+  Its machines were taken after 10.6 to 11.6 s in 9 runs of 12. A write that fails at once was in no queue, so the bytes in flight
+  no longer count after one. All 12 runs then took 7.0 to 7.8 s. Without that,
+  `a_host_whose_renewal_fails_at_once_does_not_blame_its_uploads` had the witness wait for 10.75 s.
+- **Still open: the same delay if the bucket answers nothing at all.** It took 11.3 s, and 7.7 s before witnesses waited. Until a pack
+  lands, such a bucket cannot be told from a narrow link. To wait only 7.5 s would lose the guests' memory wherever a pack takes
+  7.5 to 10.5 s, as at 1 MiB/s, which is worse. `known_bug_a_host_whose_bucket_falls_silent_in_a_burst_is_replaced_late` shows it.
 - The export at 12 MiB/s still holds, now that its writes are conditional. At 2 MiB/s, 64 MiB were
   imported in 76 s, and exported to a bucket in 99 s.

@@ -51,7 +51,8 @@ capability, from builds on the way to this one. The table gives the runs that lo
 | 48 | 0.03% | | 0 of 1 | 1 of 1 | 1 of 1 |
 | 64 | 0.02% | | 0 of 1 | 0 of 1 | 0 of 1 |
 
-With the longer wait as it now is, RESULTS.
+With the longer wait as it now is, both of two runs lost nothing beside 16, 32 and 48 loops, and both lost every machine's
+memory beside 64. The build before it lost them all in one run each beside 32 and 48.
 
 An idle liveness thread uses 0.4% of a core when it can, so all these rows are far below its need, and
 the bound is not sharp. The reproduction holds on a quiet computer, and may not on a crowded one.
@@ -77,6 +78,7 @@ a quarter of the ride-out, which is 1.9 s by default.
 If the process of a host without `CAP_SYS_NICE` is frozen, its lease is ended after about 7.3 s and not 2.8 s. That is within
 `failover`, with under 3 s to spare. A host that is killed or loses its computer is replaced as soon as before, so
 `quick-failover` is not touched. Behind a proxy that accepts connections for a dead host, it would take the 7.3 s too.
+It took 6.8 s when the crash monitor died with the host, and a new process listened in its place but could not reach the bucket.
 A lease has one more optional field.
 
 ## Attempts to break it

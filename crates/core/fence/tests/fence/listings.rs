@@ -8,7 +8,7 @@ use roost_types::Runtime;
 use super::collection::machine;
 use super::*;
 
-/// Longer than a dropped entry stays, however the delete collector batches it.
+/// Longer than a dropped entry stays, however the delete queue batches it.
 const SLOW: Duration = Duration::from_secs(5);
 
 /// Commits twice a second, from `writes` on.

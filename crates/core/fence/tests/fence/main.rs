@@ -44,6 +44,8 @@ enum Fault {
     /// Reads take a second, and happen at its end.
     SlowReads,
     NoWrites,
+    /// Writes get no answer, and do not land.
+    WritesHang,
     /// Listings take this long, and after their first key show only what is there throughout.
     SlowListings(Duration),
 }
@@ -76,6 +78,9 @@ impl Backend for Link {
         self.reach()?;
         if *self.fault.lock() == Fault::NoWrites {
             return Err(StoreError::Unreachable("cut".into()));
+        }
+        if *self.fault.lock() == Fault::WritesHang {
+            return std::future::pending().await;
         }
         let outcome = self.store.put(key, body, only).await;
         let mut fault = self.fault.lock();

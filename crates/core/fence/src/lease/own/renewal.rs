@@ -151,7 +151,13 @@ impl<'a> Renewal<'a> {
                     // Another write is of use only if that read is lost.
                     self.retry_at = self.retry_at.max(self.sent + PROBE_INTERVAL);
                 }
-                Some(Outcome::Written(sent, Err(_))) => self.on_failed(sent, true),
+                Some(Outcome::Written(sent, Err(_))) => {
+                    // A write that fails at once was in no queue, whatever else is in flight.
+                    if env.now() < sent + SLOW_CALL {
+                        lease.0.state.lock().renewing_since = Some((self.began, 0));
+                    }
+                    self.on_failed(sent, true);
+                }
                 Some(Outcome::Read(found)) => {
                     let found = found?;
                     if found != *self.current {
