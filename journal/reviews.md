@@ -336,3 +336,18 @@ Two bugs' files had placeholders where their results belonged, and now have thes
 | The model's `KeptGuest` looks at the entry before, since a second claim is now a fence entry. | It is something that a search must reach, and no promise. It still needs an entry by which the owner itself names a new owner. |
 | The oracle's `is_second_claim`. | It is stricter in that every change of owner needs a fence entry. It is milder in one corner: a second claim after a lease that its holder ended, of a machine whose guest has failed, is judged as a takeover, which excuses unsaved state. The old oracle gave that excuse to a takeover by the same host in the same state, and the log no longer tells the two apart. |
 | The oracle's `collected` and `erased` no longer excuse what an ended host wrote. | They are stricter. |
+
+## The time limit of the `awake` mix
+
+After its first run, the `awake` mix of the check from outside allowed a machine 35 s to run again, and not 15 s, after any fault but
+a drain or a SIGTERM. Someone who had not made that change judged it from [the frozen promises](promises.md) alone. It was partly justified.
+
+| Fault | Verdict | Limit now |
+| --- | --- | --- |
+| `kill -9` | 15 s was wrong. F6 gives a second to end the lease and 20 s as an orphan, and B10 gives 10 s for a wake. But the 35 s began only once the host had been started again, up to 5 s later. | 31 s from the kill |
+| A restart of the fleet | 15 s was wrong. No host is left to take the machines, and `back-only-on-crash` lets one that nobody asks for go unclaimed for 20 s. | 30 s from when the hosts are healthy |
+| A partition | 35 s was not justified. F8 says that a host which is cut off hands its machines over, and F6's 20 s are for a host that dies. The description of the protocol does let every orphan wait, but that is not among the promises. | 19 s from its start: 4 s to notice it, and 15 s as after a drain |
+
+The higher limit hid a bug: on `6a99c521`, a host that resigned left such a machine stopped for 21 s. Even 15 s from the partition's end
+hid that when the partition was long. The verdict also looked only at the last status, which could come after the limit.
+It now judges the time that was taken as well.

@@ -196,3 +196,63 @@ five of them can fail. `imports` has not been seen to fail: its 12 reruns found 
 
 `interruptions` held with seed 348805803 on a build of no commit, which had unfinished work on W2 and W3. `streams`, `streams-moves`,
 `awake` and `deadlines` have not yet run on a build with their bugs' fixes, so a first failure there may be the checker's.
+
+## `6a99c52`
+
+All 34 mixes ran, three at a time on six cores, which a few short scripts shared. No run lost data or gave a wrong answer.
+`selftest.py` caught 29 of 29 on the history of `slow-link`. `awake` had [tighter limits](../reviews.md#the-time-limit-of-the-awake-mix)
+than before, with 15 s from the end of a partition.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `short-of-cpu` | 476656107 | broken | `answer-in-time` (53). A starved host answered late, after up to 17 s (bug H2). |
+| `all-short-of-cpu` | 571916150 | held |  |
+| `streams` | 428732067 | held |  |
+| `awake` | 539774023 | broken | `keep-awake` (3). After a crash, a machine with no idle timeout was left asleep for good. After a resignation, a job stood still for 21 s. Both were new. |
+| `crashes` | 423857935 | held |  |
+| `deadlines` | 80866887 | held |  |
+| `interruptions` | 142181832 | held |  |
+| `streams-moves` | 617586221 | held |  |
+| `sandboxes` | 686144116 | held |  |
+| `linux-gentle` | 448673204 | held |  |
+| `floods` | 710352622 | broken | `S16` (1). This was the checker's error, as told below. |
+| `commands` | 143698743 | held |  |
+| `moves` | 756641581 | held |  |
+| `storm` | 176735378 | held |  |
+| `saves` | 145395409 | held |  |
+| `disks` | 285317276 | held |  |
+| `linux` | 646056445 | held |  |
+| `linux-cache` | 854181700 | held |  |
+| `commands-moves` | 146291618 | held |  |
+| `linux-with-backup` | 412544807 | held |  |
+| `bucket` | 654781439 | held |  |
+| `zombies` | 722996352 | held |  |
+| `minute` | 579953925 | held |  |
+| `gentle` | 750329979 | held |  |
+| `single` | 721597109 | held |  |
+| `starve` | 595798669 | held |  |
+| `slow-link` | 585087573 | held |  |
+| `cache` | 22562001 | broken | `idle-sleep` (1). An upload that its client had broken off kept a machine awake for 2 s more. This was new, and needs no fault. |
+| `narrow-link` | 94021642 | held |  |
+| `sick-cache` | 559805147 | held |  |
+| `clocks` | 646857336 | held |  |
+| `listings` | 284688145 | held |  |
+| `backups` | 790496601 | held |  |
+| `imports` | 414440203 | held |  |
+
+`floods` allowed two reads of the bucket for each lookup, which nothing promises. S16 bounds the lookups. In 25 s of forks with a key,
+a proxy saw 3,502 reads of the log's entry and twice as many listings, and the host counted 3,502 lookups, which is its budget. So that
+flood may now read three times for each lookup. In return, the hosts' own count must be within the budget, and must account for the reads
+in every flood, so a path that escapes the budget shows even when it is slow. The new verdict has not run on a build with bug S8b.
+
+These runs followed, on the same build.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `floods` | 710352622 | showed nothing | The new check failed on a counter that appears only after its first event. |
+| `floods` | 93563624 | showed nothing | The same. |
+| `floods` | 710352622 | held | Forks with a key made 1,340 lookups and 4,030 reads. |
+| `floods` | 249755343 | held |  |
+| `awake` | 997988494 | held | A long partition hid the wait after a resignation, so that limit now counts from the partition's start. |
+| `awake` | 997988494 | broken | `keep-awake` (2). Machines ran again 25 s after a partition began. |
+| `awake` | 783799409 | broken | `keep-awake` (2). The same. |

@@ -7,7 +7,10 @@ import time
 from rig import given, in_parallel, now, until
 from trial import Trial, Verdict, main
 
-MOVE_S, RESCUE_S = 15, 35  # Unless they are handed over, machines that nobody asks for may be orphaned for some 25 s.
+# A host that is drained, signalled or cut off hands its machines over (`drain`, F8), though it takes 4 s to find itself cut off.
+# After a crash or a restart of the fleet they may be orphaned for 20 s (F6), and then have 10 s to wake (B10). A crashed
+# process's lease ends within a second (F6).
+LIMITS_S = {"term": 15, "drain": 15, "isolate": 4 + 15, "restart": 20 + 10, "kill": 1 + 20 + 10}
 
 
 class Awake(Trial):
@@ -28,18 +31,22 @@ class Awake(Trial):
 
     def inflict(self, kind, host):
         in_parallel(lambda name: self.insist(lambda: self.call("wake", name, "POST", f"/v1/machines/{name}/wake")), self.reasons)
+        struck = now()
         if kind == "restart":
             with self.faults.fault("restart", self.faults.hosts):
                 in_parallel(self.fleet.terminate, self.faults.hosts), in_parallel(self.faults.start, self.faults.hosts)
         else:
             super().inflict(kind, host)
-        in_parallel(lambda name: self.watch(name, kind), self.reasons)
+        began = struck if kind in ("kill", "isolate") else now()
+        in_parallel(lambda name: self.watch(name, kind, began), self.reasons)
 
-    def watch(self, name, kind):
+    def watch(self, name, kind, began):
         """It must run, and must still do so once its idle timeout has passed."""
-        began, state = now(), lambda: self.insist(lambda: self.call("status", name, "GET", f"/v1/machines/{name}")).json.get("state")
-        until(lambda: state() == "running", MOVE_S if kind in ("term", "drain") else RESCUE_S, 1) and time.sleep(5)
-        self.write_down(note="watched", name=name, reason=self.reasons[name], after=kind, state=state(), began=began, at=now())
+        state = lambda: self.insist(lambda: self.call("status", name, "GET", f"/v1/machines/{name}")).json.get("state")
+        until(lambda: state() == "running", 45, 0.25)
+        took = now() - began
+        time.sleep(5)
+        self.write_down(note="watched", name=name, reason=self.reasons[name], after=kind, state=state(), began=began, took=took)
 
 
 class AwakeVerdict(Verdict):
@@ -48,6 +55,7 @@ class AwakeVerdict(Verdict):
     def judge(self):
         for note in self.notes["watched"]:
             self.expect("keep-awake", note.state == "running", "a machine that must stay awake was left asleep", note)
+            self.expect("keep-awake", note.took <= LIMITS_S[note.after], "a machine that must stay awake ran again too late", note)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 
 Every flood is bounded: it ends after a few seconds, or once any host has grown by 1.25 GiB.
 """
-import contextlib, itertools, resource, socket, time
+import contextlib, itertools, re, resource, socket, time
 from pathlib import Path
 from rig import PORT, given, in_parallel, now
 from trial import Trial, Verdict, main
@@ -57,6 +57,10 @@ class Floods(Trial):
         stats = self.fleet.stats()
         return stats["gets"] + stats["lists"]
 
+    def lookups(self):
+        pages = (self.fleet.insist("GET", "/metrics", via=host).body for host in range(self.HOSTS))
+        return sum(int(count) for page in pages for count in re.findall(rb"^roost_lookups_total (\d+)", page, re.M))
+
     def flooder(self):
         before = self.reads()
         time.sleep(5)
@@ -65,7 +69,7 @@ class Floods(Trial):
             if self.stop.wait(3):
                 return
             self.sockets, self.grown, self.deadline, before = [], 0, now() + FLOOD_S, self.reads()
-            self.usual_mib = self.resident_mib()
+            self.usual_mib, lookups_before = self.resident_mib(), self.lookups()
             with self.faults.fault("flood", [0], how=kind) as facts:
                 getattr(self, kind)()
                 while self.may_go_on():
@@ -73,6 +77,7 @@ class Floods(Trial):
                 facts.update(grown_mib=self.grown, reads=self.reads() - before, usual_reads=usual_reads)
                 for wire in self.sockets:
                     wire.close()
+                facts["lookups"] = self.lookups() - lookups_before
 
     def may_go_on(self):
         self.grown = max(self.grown, *(mib - usual for mib, usual in zip(self.resident_mib(), self.usual_mib)))
@@ -135,9 +140,11 @@ class FloodsVerdict(Verdict):
             self.expect("back-only-on-crash", a.json["boot_id"] == b.json["boot_id"] and a.json["counter"] < b.json["counter"], a, b)
         for flood in self.during(0, float("inf"), {"flood"}):
             seconds = flood.end - flood.start
-            lookups = 0 if flood.how == "strangers" else 1000 + 100 * seconds
+            budget = 0 if flood.how == "strangers" else 1000 + 100 * seconds
+            reads_each = 3 if flood.how == "keyed_forks" else 2  # A name that has a log takes two listings and the log's last entry.
             self.expect("floods", flood.grown_mib <= ALLOWED_MIB, "a host's memory is not bounded", flood)
-            self.expect("S16", flood.reads <= 2 * lookups + 2 * flood.usual_reads * seconds + 300, "too many reads of the bucket, at two for each lookup", flood)
+            self.expect("S16", flood.lookups <= budget, "too many lookups", flood)
+            self.expect("S16", flood.reads <= reads_each * flood.lookups + 2 * flood.usual_reads * seconds + 300, "reads that no lookup accounts for", flood)
 
 
 if __name__ == "__main__":
