@@ -57,3 +57,12 @@ being built, names that live again, damaged logs and slow listings. Two faults w
   `a_writer_whose_tombstone_lost_sweeps_the_upload_that_it_had_abandoned` said "the abandoned pack stays".
 
 The simulator's `collected` and `erased` count all that they did before, and more.
+
+## A life that the scavenger passed over
+
+**Found by:** seed 116563524157371 of the simulator, on `77513f7f`.
+
+The scavenger left a log alone from its first intent record on. But a deleted life keeps that record while a fork reads it, and so hid
+every later life of its name. Now it leaves alone only the lives that have an intent record. To spare reads, the replica says which logs are alive.
+`so_is_one_in_a_life_that_follows_another_which_still_has_its_intent_record` failed without that. A pass now reads an entry or a few of
+each deleted machine that forks still read.

@@ -41,7 +41,8 @@ pub async fn enter(
         return Err(Code::Unavailable.because("the request waited too long for this host"));
     }
     node.check_pace()?;
-    node.dispatch(&name, deadline, &mut RoutedRequest { host, node, request, deadline }).await
+    let mut routed = RoutedRequest { host, node, request, deadline };
+    node.dispatch(&name, deadline, &mut routed).await.inspect(|_| node.note_answer(&name, arrived))
 }
 
 struct RoutedRequest<'a> {

@@ -23,7 +23,9 @@ use crate::index::Intent;
 use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG};
 use crate::log::{Fenced, Log, Tail};
 use crate::record::{Birth, Record, Share, State, Tombstone};
-use crate::tuning::{CLAIM_ATTEMPTS, CONTROL_READS, MAX_WARNINGS, OBJECT_FAILURES, WARN_INTERVAL};
+use crate::tuning::{
+    CLAIM_ATTEMPTS, CONTROL_READS, FIRST_READ_BYTES, MAX_WARNINGS, OBJECT_FAILURES, WARN_INTERVAL,
+};
 use crate::{Fence, FenceError};
 
 /// A progress mark follows the entry with this index, and then each one with twice the index.
@@ -216,7 +218,13 @@ impl Log {
         let objects = self.objects(Position::default(), class).await?;
         let mut remains = Remains { readable: None, unreadable: Vec::new(), objects };
         for entry in remains.objects.iter().rev().filter(|object| object.side.is_none()) {
-            match self.read(entry.position, class).await {
+            // An entry that is kept only for its pages may have outlived its base. Its checkpoints
+            // are of no use now, and the pins say which shares are.
+            let read = match self.read(entry.position, class).await {
+                Ok(None) => self.read_stored(entry.position, FIRST_READ_BYTES, class).await,
+                read => read,
+            };
+            match read {
                 Ok(None) => return Err(StoreError::Busy.into()),
                 Ok(record) => {
                     remains.readable = record;

@@ -192,7 +192,10 @@ impl Fence {
 
     /// Makes sure that a birth at `intent` is no longer pending, by putting a tombstone in its
     /// place unless it has landed meanwhile. A creator that was only slow tries the next position.
+    ///
+    /// It fails for a birth that landed in a log since lost, as the tombstone would hide that loss.
     pub async fn abort_birth(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
+        self.check_birth(intent, class).await?;
         let log = self.log(intent.log.clone());
         let last = log.tail(class).await?.map(|tail| tail.record);
         let vacant = last.as_ref().is_none_or(|record| record.birth().is_none());

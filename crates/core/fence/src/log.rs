@@ -170,7 +170,7 @@ impl Log {
     }
 
     /// The record at `position` without what its base holds. It is probably in the last `bytes`.
-    async fn read_stored(
+    pub(crate) async fn read_stored(
         &self,
         position: Position,
         mut bytes: u64,

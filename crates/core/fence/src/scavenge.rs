@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use roost_chunks::PackId;
 use roost_store::Class;
-use roost_types::{Kind, Position};
+use roost_types::{Kind, LogName, Position};
 
 use crate::index::{Intent, Shard};
 use crate::listing::{MAY_FENCE_TAG, fence_entries};
@@ -16,7 +16,9 @@ use crate::{Fence, FenceError};
 
 impl Fence {
     /// Sweeps each deleted life that has more than its fence entries, and no intent record.
-    pub async fn scavenge(&self) -> Result<(), FenceError> {
+    ///
+    /// `seems_alive` is only a hint, which spares reading the logs of what lives.
+    pub async fn scavenge(&self, seems_alive: impl Fn(&LogName) -> bool) -> Result<(), FenceError> {
         let class = Class::Background;
         let intents = self.intents(&Shard::all().collect(), class).await?;
         // A token's log has only fence entries.
@@ -31,7 +33,9 @@ impl Fence {
                 let whole = objects.iter().take_while(|it| Some(&it.log) != open.as_ref()).count();
                 for of_one_log in objects[..whole].chunk_by(|a, b| a.log == b.log) {
                     // One log that cannot be read must not keep the pass from the others.
-                    if let Err(error) = Box::pin(self.scavenge_log(of_one_log, &intents)).await {
+                    let is_alive = seems_alive(&of_one_log[0].log);
+                    let scavenging = self.scavenge_log(of_one_log, is_alive, &intents);
+                    if let Err(error) = Box::pin(scavenging).await {
                         tracing::debug!(log = %of_one_log[0].log, %error, "cannot scavenge");
                     }
                 }
@@ -46,11 +50,17 @@ impl Fence {
         Ok(())
     }
 
-    async fn scavenge_log(&self, objects: &[PackId], intents: &[Intent]) -> Result<(), FenceError> {
+    async fn scavenge_log(
+        &self,
+        objects: &[PackId],
+        is_alive: bool,
+        intents: &[Intent],
+    ) -> Result<(), FenceError> {
         let (log, fences) = (self.log(objects[0].log.clone()), fence_entries(objects));
-        // From the first intent record on, the log has an owner or a collector.
-        let first = intents.get(intents.partition_point(|it| it.log < *log.name()));
-        let tended = first.filter(|it| it.log == *log.name()).map(|it| it.position);
+        // A life with an intent record has an owner or a collector. One that forks still read keeps
+        // that record, while later lives of its name come and go.
+        let last = intents[..intents.partition_point(|it| it.log <= *log.name())].last();
+        let tended = last.filter(|it| is_alive && it.log == *log.name()).map(|it| it.position);
         let is_stray = |it: &&PackId| match it.side {
             _ if tended.is_some_and(|from| it.position >= from) => false,
             None => !fences.contains(&it.position),
@@ -64,8 +74,8 @@ impl Fence {
             let record = log.read_if_sound(end, Class::Background).await?;
             lives.extend(record.and_then(|record| log.life_of(&record)));
         }
-        for life in lives {
-            self.sweep(&life).await?;
+        for life in lives.iter().filter(|life| intents.binary_search(life).is_err()) {
+            self.sweep(life).await?;
         }
         Ok(())
     }

@@ -27,6 +27,14 @@ impl<K: Ord, V: Copy> Recent<K, V> {
         }
     }
 
+    /// Forgets the value, unless it was inserted after `then`.
+    pub fn remove_if_before(&self, key: &K, then: Instant) {
+        let mut entries = self.entries.lock();
+        if entries.get(key).is_some_and(|(_, expiry)| *expiry <= then + self.lifetime) {
+            entries.remove(key);
+        }
+    }
+
     pub fn get(&self, key: &K, now: Instant) -> Option<V> {
         self.entries.lock().get(key).filter(|(_, expiry)| now < *expiry).map(|(value, _)| *value)
     }

@@ -72,16 +72,21 @@ impl S3Backend {
         Self::build(builder, servers, url, endpoint)
     }
 
-    /// Like [`S3Backend::connect`], but with these keys and nothing from the environment.
+    /// Like [`S3Backend::connect`], but with these keys, and only the region from the environment.
     pub fn connect_with_keys(
         url: &str,
         endpoint: Option<&str>,
         access_key_id: &str,
         secret_access_key: &str,
     ) -> Result<Self, ConnectError> {
-        let builder = AmazonS3Builder::new()
+        let mut builder = AmazonS3Builder::new()
             .with_access_key_id(access_key_id)
             .with_secret_access_key(secret_access_key);
+        if let Some(region) =
+            AmazonS3Builder::from_env().get_config_value(&AmazonS3ConfigKey::Region)
+        {
+            builder = builder.with_region(region);
+        }
         Self::build(builder, 1, url, endpoint)
     }
 

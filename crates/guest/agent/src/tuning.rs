@@ -19,6 +19,10 @@ pub const PIPE_READ_BYTES: usize = 32 << 10;
 /// How much of a command's output is kept, and how much more is read from each of its pipes after
 /// it has exited.
 pub const MAX_OUTPUT_BYTES: usize = 1 << 20;
+/// In how many pieces it is kept. Only output that changes its channel every few bytes has so many.
+pub const MAX_OUTPUT_PIECES: usize = MAX_OUTPUT_BYTES / 16;
+/// Writes to one channel are joined into pieces of up to this size.
+pub const SHARED_PIECE_BYTES: usize = 4 << 10;
 /// How long a command waits for a client that acknowledges output, once its stream has broken.
 pub const RETURN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long output may take to reach a client's computer, if there is room for it there.

@@ -203,3 +203,19 @@ fn a_host_that_cannot_reach_an_owner_asks_for_a_status_through_another() {
         }
     });
 }
+
+#[test]
+fn what_a_host_knew_of_a_machine_is_not_listed_for_the_next_of_its_name_or_after_a_request() {
+    scenario(hosts(3), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        let (_, others) = owner_and_others(world, machine);
+        let call = async |ask: Ask| world.call_at(&others[0], ask.of(machine)).await.is_ok();
+        let state = || node(&others[0]).machines(None, 1).pop().map(|it| it.state);
+
+        assert!(call(Ask::Suspend).await && count_at(world, &others[0], machine).await.is_ok());
+        assert!(world.until(seconds(5), || state() == Some(MachineState::Running)).await);
+
+        assert!(call(Ask::Wake).await && call(Ask::Delete).await && call(create(0)).await);
+        assert!(world.until(seconds(5), || state() == Some(MachineState::Asleep)).await);
+    });
+}

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Work, World, name};
-use roost_types::{Epoch, LogName, Name, Update};
+use roost_sim::{Ask, BucketFault, Call, Host, Setup, Symptom, Work, World, name};
+use roost_types::{Code, Epoch, LogName, Name, Update};
 
 use crate::script::*;
 
@@ -340,4 +340,37 @@ fn a_host_that_never_heard_from_the_owner_leaves_it_the_same_time_to_return() {
         await_epoch(world, name, 2).await;
         assert_eq!(world.oracle().counted("guests kept"), 1);
     });
+}
+
+/// Whether a stopped host keeps its machine through the call that `refused` makes, which is given
+/// that machine's epoch.
+fn keeps_its_machine_through(refused: impl Fn(&Name, Epoch) -> Call) {
+    scenario_times(2, hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (host, others) = owner_and_others(world, name);
+        let stopped = world.pause(&host);
+        await_lease_end(world, &host).await;
+        let outcome = world.call_at(&others[0], refused(name, epoch(world, name))).await;
+        assert!(matches!(code(&outcome), Some(Code::EpochMismatch | Code::NotFound)));
+        drop(stopped);
+        world.pass_ms(3000).await;
+        assert_eq!(world.oracle().counted("guests kept"), 1, "a refused call took the machine");
+    });
+}
+
+#[test]
+fn a_call_that_is_refused_does_not_take_a_stopped_hosts_machine() {
+    keeps_its_machine_through(|it, _| Call { if_epoch: Some(Epoch(999)), ..Ask::Delete.of(it) });
+    let unknown = || "unknown".to_owned();
+    keeps_its_machine_through(|it, _| Ask::Restore(unknown()).of(it));
+    keeps_its_machine_through(|it, _| Ask::DropCheckpoint(unknown()).of(it));
+    let checkpoint = Some(unknown());
+    let fork = Ask::Fork { child: "child".parse().expect("it is a name"), checkpoint };
+    keeps_its_machine_through(|it, _| fork.clone().of(it));
+}
+
+#[test]
+#[should_panic(expected = "a refused call took the machine")]
+fn known_bug_nor_does_one_that_names_the_orphans_last_epoch() {
+    keeps_its_machine_through(|it, epoch| Call { if_epoch: Some(epoch), ..Ask::Flush.of(it) });
 }

@@ -261,9 +261,45 @@ async fn a_copy_that_lands_after_the_last_sweep_is_scavenged() {
         sleep(Duration::from_secs(200)).await;
         let before = host.log.objects(Position::default(), CLASS).await.unwrap();
         host.link.put(&key, vec![copy], Condition::Absent).await.unwrap();
-        other.fence.scavenge().await.unwrap();
+        other.fence.scavenge(|_| lives_again).await.unwrap();
         assert!(host.link.get(&key, Part::Whole).await.is_err(), "the late copy stays");
         assert_eq!(host.log.objects(Position::default(), CLASS).await.unwrap(), before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_in_a_life_that_follows_another_which_still_has_its_intent_record() {
+    for lives_again in [false, true] {
+        let [host] = hosts();
+        let begin_life = async |last: Option<&Record>| {
+            let born = |birth| {
+                let State::Volume(volume) = state(0) else { unreachable!() };
+                State::Volume(Volume { birth, ..*volume }.into())
+            };
+            let mut owner = host.log.claim_for_birth(last, born, CLASS).await.unwrap().unwrap();
+            commit_as_it_is(&mut owner).await;
+            owner
+        };
+        let end_life = async |owner: Writer| {
+            let tombstone = Tombstone { birth: owner.last().birth(), ..Tombstone::default() };
+            owner.resign(State::Tombstone(tombstone), CLASS).await.unwrap();
+            host.log.tail(CLASS).await.unwrap().unwrap()
+        };
+        // The first life is not collected, as if a fork were reading it.
+        let first = end_life(begin_life(None).await).await.record;
+        let owner = begin_life(Some(&first)).await;
+        let key = host.log.entry(owner.last().position).key();
+        let copy = host.link.get(&key, Part::Whole).await.unwrap().bytes;
+        let tail = end_life(owner).await;
+        let intent = Intent { log: host.log.name().clone(), position: first.next() };
+        assert!(host.fence.collect_life(&intent, &tail).await.unwrap().done);
+        if lives_again {
+            begin_life(Some(&tail.record)).await;
+        }
+        sleep(Duration::from_secs(200)).await;
+        host.link.put(&key, vec![copy], Condition::Absent).await.unwrap();
+        host.fence.scavenge(|_| lives_again).await.unwrap();
+        assert!(host.link.get(&key, Part::Whole).await.is_err(), "the late copy stays");
     }
 }
 
@@ -272,4 +308,20 @@ async fn commit_as_it_is(writer: &mut Writer) {
         .append(Vec::new(), Epoch(1), writer.last().state.clone(), CLASS)
         .await
         .expect("no rival");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_log_can_be_deleted_though_the_base_of_its_last_sound_entry_has_gone() {
+    let [host] = hosts();
+    let mut owner = host.log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();
+    for _ in 0..3 {
+        owner.append(Vec::new(), Epoch(1), machine(256, 0), CLASS).await.unwrap();
+    }
+    let base = host.log.entry(owner.last().base.unwrap().position).key();
+    host.link.delete(&[base]).await.unwrap();
+
+    let remains = host.log.remains(CLASS).await.unwrap().unwrap();
+    assert_eq!(remains.birth(), BIRTH);
+    let tombstone = host.log.delete_damaged(&remains, CLASS).await.unwrap().unwrap();
+    assert_eq!(host.tail().await, tombstone);
 }

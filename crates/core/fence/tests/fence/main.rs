@@ -515,6 +515,18 @@ async fn nothing_is_born_in_the_place_of_a_log_that_was_lost() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_birth_whose_log_was_lost_is_not_aborted() {
+    let [host] = hosts();
+    let born = host.log.claim_for_birth(None, |_| state(0), CLASS).await.unwrap().unwrap();
+    let intent = Intent { log: host.log.name().clone(), position: born.last().position };
+    sleep(Duration::from_secs(1)).await;
+    host.link.delete(&[host.log.entry(intent.position).key()]).await.unwrap();
+    let aborted = host.fence.abort_birth(&intent, CLASS).await;
+    assert!(matches!(aborted, Err(FenceError::Incomplete { .. })));
+    assert!(host.fence.check_birth(&intent, CLASS).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pin_that_came_too_late_is_removed_once_its_fork_cannot_be_born() {
     let [host] = hosts();
     let (parent, position) = (LogName::machine(&"gone".parse().unwrap()), Position::default());

@@ -106,7 +106,8 @@ impl Node {
     ) -> Result<MachineInfo> {
         let report = self.command(target, command).await?;
         let machine = from_report(report).ok_or_else(strange_answer)?;
-        self.state.state_hints.insert(target.name.clone(), machine.state, self.env().now());
+        let hint = (machine.epoch, machine.state);
+        self.state.state_hints.insert(target.name.clone(), hint, self.env().now());
         Ok(machine)
     }
 

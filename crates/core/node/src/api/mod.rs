@@ -60,7 +60,7 @@ pub(crate) struct NodeState {
     pub has_left: AtomicBool,
     /// What the calls that this host answered did to machines and to hosts. Listings show these
     /// until gossip has had time to bring the news.
-    state_hints: Recent<Name, MachineState>,
+    state_hints: Recent<Name, (Epoch, MachineState)>,
     draining_hints: Recent<IncarnationId, bool>,
     token_lookups: TokenLookups,
     images: KnownImages,

@@ -73,6 +73,12 @@ impl Node {
         Ok(info)
     }
 
+    /// Notes that a guest has answered a request that `arrived` then. What earlier calls said of its
+    /// machine's state no longer holds.
+    pub fn note_answer(&self, name: &Name, arrived: Instant) {
+        self.state.state_hints.remove_if_before(name, arrived);
+    }
+
     /// Up to `limit` machines by name, from this host's replica.
     pub fn machines(&self, after: Option<&Name>, limit: usize) -> Vec<MachineInfo> {
         let local = self.local();
@@ -166,8 +172,9 @@ impl Node {
         let state = match &owner {
             _ if machine.owner.is_none_or(is_lost) => MachineState::Orphaned,
             Some(owner) if owner.status == Status::Alive => {
-                match self.state.state_hints.get(name, local.env.now()) {
-                    Some(state) => state,
+                let hint = self.state.state_hints.get(name, local.env.now());
+                match hint.filter(|(epoch, _)| *epoch >= machine.epoch) {
+                    Some((_, state)) => state,
                     None if local.gossip().is_awake(owner.incarnation.id, name) => {
                         MachineState::Running
                     }

@@ -3,10 +3,11 @@
 use std::sync::{Arc, OnceLock};
 
 use roost_fence::record::Machine;
-use roost_types::{Epoch, IncarnationId, Instant, Life};
+use roost_types::{Code, Epoch, IncarnationId, Instant, Life, Name};
 use tokio::sync::oneshot;
 
 use super::gate::Permit;
+use super::log_writer::checkpoint;
 use crate::admission::Access;
 use crate::calls::{Command, Priority, Report, RouteError};
 
@@ -71,14 +72,27 @@ impl Message {
         }
     }
 
-    /// Refuses a caller whose token is not good for `machine`.
-    pub fn check_token(&self, machine: &Machine) -> Result<(), RouteError> {
-        match self {
-            Self::Request { access, .. } => access.check(&machine.settings, machine.life()),
-            Self::Command { envelope, .. } => {
-                Ok(machine.life().check(envelope.preconditions.life)?)
-            }
+    /// Refuses what the owner of `machine`, whose record is in `epoch`, would be sure to refuse.
+    pub fn check(&self, name: &Name, machine: &Machine, epoch: Epoch) -> Result<(), RouteError> {
+        let (command, preconditions) = match self {
+            Self::Request { access, .. } => return access.check(&machine.settings, machine.life()),
+            Self::Command { command, envelope, .. } => (command, envelope.preconditions),
+        };
+        machine.life().check(preconditions.life)?;
+        let is_repeat =
+            matches!(command, Command::Checkpoint { id } if checkpoint(machine, id).is_ok());
+        if !is_repeat && preconditions.only.is_some_and(|expected| expected != epoch) {
+            let why = format!("machine {name} is in epoch {epoch}");
+            return Err(RouteError::Failed(Code::EpochMismatch.because(why)));
         }
+        let checked = match command {
+            Command::Restore { id }
+            | Command::DropCheckpoint { id }
+            | Command::Share { checkpoint: Some(id) } => checkpoint(machine, id).map(drop),
+            Command::Update(update) => update.apply(&machine.settings).map(drop),
+            _ => Ok(()),
+        };
+        checked.map_err(RouteError::Failed)
     }
 
     pub fn refuse(self, error: RouteError) {

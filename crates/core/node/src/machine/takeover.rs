@@ -101,8 +101,9 @@ impl ActorContext {
         {
             machines.gossip().announce_ended(owner.id);
         }
-        // The owner checks the token too, but a refused caller should not make the machine move.
-        message.check_token(machine).inspect_err(|_| drop(moved()))?;
+        // The owner checks too, but a refused caller must not make the machine move. Its last host
+        // may only have been stopped, and would lose the guest.
+        message.check(&self.name, machine, last.epoch).inspect_err(|_| drop(moved()))?;
         // A restore and a delete have no use for the saved state, and are the ways out if it is
         // damaged.
         let replaces_state = matches!(

@@ -13,7 +13,7 @@ use roost_fence::log::Tail;
 use roost_fence::record::{State, Tombstone};
 use roost_fence::{Fence, FenceError};
 use roost_store::Class;
-use roost_types::{Instant, Kind, Row};
+use roost_types::{Instant, Kind, Row, Value};
 
 use crate::api::tokens;
 use crate::gc::collect_with_ancestors;
@@ -63,7 +63,6 @@ impl Collector {
         let since =
             self.deferred.lock().entry(intent.clone()).or_insert((Obstacle::Pending, now)).1;
         if now - since > BIRTH_TIMEOUT {
-            fence.check_birth(intent, class).await?;
             fence.abort_birth(intent, class).await?;
         }
         Ok(())
@@ -104,9 +103,10 @@ impl Scavenger {
         {
             return;
         }
-        let (env, fence) = (local.env.clone(), local.fence.clone());
+        let (env, fence, gossip) = (local.env.clone(), local.fence.clone(), local.gossip().clone());
         local.env.spawn(async move {
-            if let Err(error) = fence.scavenge().await {
+            let seems_alive = |log: &_| gossip.get(log).is_some_and(|row| row.value != Value::Gone);
+            if let Err(error) = fence.scavenge(seems_alive).await {
                 tracing::debug!(%error, "cannot list the logs");
             }
             let now = env.now();

@@ -7,6 +7,7 @@
 //! other the log has to judge, and where it is in doubt it sends output again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::watch;
@@ -16,10 +17,14 @@ use crate::protocol::process::{
     ACKNOWLEDGE_BYTES, End, Event, Output, PIECE_OVERHEAD_BYTES, Reading, extend_checksum,
 };
 use crate::protocol::{Blob, Code, RpcError};
-use crate::tuning::{CLIENT_BUFFER_BYTES, DELIVERY_TIME, MAX_OUTPUT_BYTES, RETURN_TIMEOUT};
+use crate::tuning::{
+    CLIENT_BUFFER_BYTES, DELIVERY_TIME, MAX_OUTPUT_BYTES, MAX_OUTPUT_PIECES, RETURN_TIMEOUT,
+    SHARED_PIECE_BYTES,
+};
 
 // Otherwise a command and its client would each wait for the other.
 const _: () = assert!(2 * ACKNOWLEDGE_BYTES <= MAX_OUTPUT_BYTES);
+const _: () = assert!(2 * ACKNOWLEDGE_BYTES <= MAX_OUTPUT_PIECES * PIECE_OVERHEAD_BYTES);
 
 /// Where a command wrote.
 pub type Channel = fn(Blob) -> Output;
@@ -92,6 +97,25 @@ impl State {
         })
     }
 
+    fn is_overfull(&self) -> bool {
+        self.kept_bytes > MAX_OUTPUT_BYTES || self.pieces.len() > MAX_OUTPUT_PIECES
+    }
+
+    /// Short writes to one channel share a piece, so that their number does not limit what is kept.
+    fn append(&mut self, channel: Channel, bytes: &[u8]) {
+        let kind = |channel: Channel| discriminant(&channel(Blob(Vec::new())));
+        let (offset, checksum) = (self.written, self.checksum);
+        match self.pieces.back_mut().filter(|last| kind(last.channel) == kind(channel)) {
+            Some(last) if last.bytes.len() + bytes.len() <= SHARED_PIECE_BYTES => {
+                last.bytes.extend(bytes);
+            }
+            _ => self.pieces.push_back(Piece { offset, checksum, channel, bytes: bytes.into() }),
+        }
+        self.written += bytes.len() as u64;
+        self.checksum = extend_checksum(checksum, bytes);
+        self.kept_bytes += bytes.len();
+    }
+
     fn trim(&mut self) {
         self.expected_until.take_if(|until| *until <= Instant::now());
         let needed = self.readers.values().map(|&(offset, reading)| match reading {
@@ -99,11 +123,11 @@ impl State {
             _ => offset,
         });
         let needed = needed.chain(self.expected_until.map(|_| self.received)).min();
-        while self.kept_bytes > MAX_OUTPUT_BYTES
+        while self.is_overfull()
             && let Some(piece) =
                 self.pieces.pop_front_if(|piece| needed.is_none_or(|it| piece.end() <= it))
         {
-            self.kept_bytes -= piece.bytes.len() + PIECE_OVERHEAD_BYTES;
+            self.kept_bytes -= piece.bytes.len();
         }
     }
 
@@ -155,15 +179,11 @@ impl OutputLog {
     /// Returns once there is room for more.
     pub async fn write(&self, channel: Channel, bytes: &[u8]) {
         self.0.send_modify(|state| {
-            let (offset, checksum) = (state.written, state.checksum);
-            state.pieces.push_back(Piece { offset, checksum, channel, bytes: bytes.into() });
-            state.written += bytes.len() as u64;
-            state.checksum = extend_checksum(checksum, bytes);
-            state.kept_bytes += bytes.len() + PIECE_OVERHEAD_BYTES;
+            state.append(channel, bytes);
             state.trim();
         });
         let mut changes = self.0.subscribe();
-        while changes.borrow_and_update().kept_bytes > MAX_OUTPUT_BYTES {
+        while changes.borrow_and_update().is_overfull() {
             let until = changes.borrow().expected_until;
             match until {
                 None => drop(changes.changed().await),
@@ -302,6 +322,20 @@ mod tests {
         assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"missed");
         assert_eq!(drain(&mut read(&output_log, Some(2)).unwrap()), b"en missed");
         assert!(read(&output_log, Some(12)).is_err());
+    }
+
+    #[test]
+    fn a_whole_mib_is_kept_however_short_its_writes() {
+        let dots = OutputLog::new();
+        assert!((0..MAX_OUTPUT_BYTES).all(|_| write(&dots, b".")));
+        assert_eq!(drain(&mut read(&dots, Some(0)).unwrap()).len(), MAX_OUTPUT_BYTES);
+
+        let lines = OutputLog::new();
+        let channels: [Channel; 2] = [Output::Stdout, Output::Stderr];
+        for channel in channels.into_iter().cycle().take(MAX_OUTPUT_BYTES / 16) {
+            lines.write(channel, &[b'.'; 16]).now_or_never().unwrap();
+        }
+        assert_eq!(read(&lines, None).unwrap().dropped, 0);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use super::{Blob, Empty};
 /// A command with this variable set to `1` keeps its machine awake until it exits.
 pub const KEEP_AWAKE: &str = "ROOST_KEEP_AWAKE";
 
-/// What a piece of output takes of the agent's room for output, besides its bytes.
+/// What a piece of output counts for besides its bytes, so that tiny pieces are acknowledged too.
 pub const PIECE_OVERHEAD_BYTES: usize = 64;
 /// A client that acknowledges output must do so once the pieces that it has dealt with since the
 /// last time take this much of that room.

@@ -267,3 +267,22 @@ async fn bad_input_gets_an_error_that_says_what_to_do_and_changes_nothing() {
     succeeds(&mut fsck(&empty)).await;
     refused(with_backup(&empty, &keeper, "export", ""), "another fleet's backup").await;
 }
+
+#[tokio::test]
+async fn calls_on_a_backup_with_keys_of_its_own_are_signed_for_the_region() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let store = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let mut import = roost(dir.path(), "import s3://roost/backup --list");
+    import.env("ROOST_BACKUP_ENDPOINT", format!("http://{}", store.local_addr().unwrap()));
+    import.env("ROOST_BACKUP_ACCESS_KEY_ID", "id").env("ROOST_BACKUP_SECRET_ACCESS_KEY", "secret");
+    let _import = import.env("AWS_REGION", "eu-west-1").kill_on_drop(true).spawn().unwrap();
+
+    let mut head = BufReader::new(store.accept().await.unwrap().0).lines();
+    let mut line = String::new();
+    while !line.starts_with("authorization:") {
+        line = head.next_line().await.unwrap().unwrap();
+    }
+    assert!(line.contains("/eu-west-1/s3/"), "{line}");
+}

@@ -156,6 +156,7 @@ impl Ingress {
             outcome = self.interruptions.watch(&self.env, machine, outcome);
         }
         let mut response = outcome?;
+        self.node.note_answer(machine, arrived);
         response.content = limit(response.content);
         let waited = self.env.now() - arrived;
         self.waits.record(response.head.wake, waited);

@@ -66,7 +66,11 @@ pub async fn copy(api: &Api, Copy { source, destination, user }: Copy) -> anyhow
 /// Where a copy of `source` goes.
 fn destination(source: &Path, given: &Path, is_directory: bool) -> PathBuf {
     let is_inside = is_directory || given.as_os_str().as_encoded_bytes().ends_with(b"/");
-    source.file_name().filter(|_| is_inside).map_or_else(|| given.into(), |name| given.join(name))
+    // As for `cp`, `project/.` means what is in the directory. `file_name` overlooks the dot.
+    let mut parts = source.as_os_str().as_encoded_bytes().rsplit(|&byte| byte == b'/');
+    let has_name = parts.find(|part| !part.is_empty()) != Some(b".");
+    let name = source.file_name().filter(|_| is_inside && has_name);
+    name.map_or_else(|| given.into(), |name| given.join(name))
 }
 
 /// A name that the agent gave, if it cannot lead out of its directory.
@@ -259,5 +263,20 @@ impl Agent<'_> {
         // What has arrived stays here, so it need only be from one history of the machine.
         let has_one_epoch = self.epochs.borrow().len() == 1;
         if has_one_epoch { Ok(()) } else { self.confirm().await }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_source_that_ends_in_a_dot_is_copied_into_its_destination_without_its_name() {
+        let to = |source: &str| destination(source.as_ref(), "app".as_ref(), true);
+        for source in [".", "project/.", "project/./", "/home/project/."] {
+            assert_eq!(to(source), Path::new("app"), "{source}");
+        }
+        assert_eq!(to("./project/"), Path::new("app/project"));
+        assert_eq!(to("project."), Path::new("app/project."));
     }
 }
