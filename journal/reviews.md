@@ -351,3 +351,33 @@ a drain or a SIGTERM. Someone who had not made that change judged it from [the f
 The higher limit hid a bug: on `6a99c521`, a host that resigned left such a machine stopped for 21 s. Even 15 s from the partition's end
 hid that when the partition was long. The verdict also looked only at the last status, which could come after the limit.
 It now judges the time that was taken as well.
+
+## The fixes to streams, planned moves, `exec` and `cp`
+
+A tester who had not written them read `03cd1f7`, `5c93642`, `5264ff3`, `3205d4b` and `bedec99`, and attacked the release
+build of `6a99c52` as separate processes.
+
+| Attack | Verdict |
+| --- | --- |
+| A command closes its input, and its machine is restored to before that. | **Broken:** `exec` exited with 0, and the command had part of its input. [Fixed](bugs/W01-exec-loses-input.md). |
+| The answer to a call of `cp` is lost, and the machine later goes back to just after that call. | **Broken:** `cp` exited with 0 with a file missing. [Fixed](bugs/W02-cp-succeeds-with-files-missing.md). |
+| `--attach` to a command that has written over 1 MiB. | **Broken:** it hid the exit code, against A12. [Fixed](bugs/W03-attaching-skips-output.md). |
+| A host joins, and every machine always has long requests. | **Broken:** none moves, against `fair-share`. Such machines also kept others from moving, and that is fixed. [The rest is open](bugs/P02-move-fails-a-slow-request.md#what-is-left), as is the 502 for a request that outlasts a drain's 45 s. |
+| A SIGTERM under overlapping uploads of 5, 7 and 9 s. | Held. The host left after 16, 31 and 51 s. All 73 uploads and 3,421 short requests were served, the short ones exactly once, after up to 7.1 s. |
+| `exec` with 3 MB each way, and `cp` of a tree, through a proxy that cuts connections at random, with a drain every 12 s or so. | Held. Every success was exact: 30 of `exec` and 57 of `cp`. The other 28 said that they had failed. Of those, 26 were downloads, which are not repeated once they have begun. |
+| Pipelined reads and uploads, some with `Expect`, then a half-close, with slow readers and a guest that is frozen for up to 4.5 s. | Held on 435 connections. One ended in a proper 503, for a request that had waited behind others for too long. |
+| The owner freezes, or a token is revoked, while a host that is leaving relays a quiet answer. | Held. The answer was broken off after 5 s and 1 s. |
+| 130 `exec`s whose commands do not read their input. | The agent's 128 places fill, and other calls on it get 503. That is the documented limit, but acknowledgements of output now need a place too. Left as it is. |
+
+These were only read, and nothing was found: the connections that are kept for tokens, the
+check of a chain of certificates, and `/etc/hosts`. No call that starts a command or sends a signal is ever repeated. An upload
+whose answer was lost is, so a program in the guest that takes files away may see one twice.
+
+| Changed test | Verdict |
+| --- | --- |
+| The server in `linux::isolation` ignores a reset. | As strict. It records the same bytes, and a cut connection now rightly ends so. |
+| `testing/blackbox/promises/streams.py` drops three excuses. | Stricter. |
+| The unit tests of an upload that stalls and of the output log follow new signatures. | As strict. The first also checks the reason. |
+| The scripts of the fixed bugs left `testing/blackbox/known-bugs`. | Each has an ordinary test in its place. |
+| `front_door::slow_and_oversized_requests_are_cut_off_and_do_nothing` is unchanged, but takes 62 s of its 90. | It demands what it did. Those 62 s are two timers and no work, so only a stall of 28 s would fail it. |
+| `linux::interruptions::input_that_is_pending_follows_a_move` waits out a drain's 45 s, of its 90. | That is a timer too. The whole test took 53 s on a busy computer. |

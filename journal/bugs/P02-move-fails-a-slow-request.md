@@ -1,6 +1,6 @@
 # P2. A drain or a SIGTERM failed any request that needed 3 s more
 
-**State:** fixed
+**State:** partly fixed
 
 ## How it showed
 
@@ -37,3 +37,26 @@ In the simulator, `long_requests::a_move_or_an_exit_waits_for_a_long_request_and
 A drain or an exit may take 45 s longer. Meanwhile a call on such a machine may wait for an attempt, which
 usually takes 2 s, and a Linux guest syncs at each. Requests that were held for long may leave the move too
 little time, and get 503.
+
+## Machines with long requests kept the balancer from the others
+
+**Found by:** a tester of the fix for P2
+
+A round of the balancer tries only the first few machines of its list, and one that was kept for its requests
+stayed at the front. So a few such machines could keep all the running ones behind them from a host that had
+joined. They now take turns at the end of the list. This was found by reading, and shown in the simulator by
+`long_requests::machines_that_are_kept_for_their_requests_do_not_keep_the_balancer_from_others`. It costs
+nothing.
+
+## What is left
+
+A connection cannot move with its machine, so a machine that always has a request in flight either stays or
+fails one. Each choice breaks a promise, and a longer wait only moves the limit, since a request may be endless.
+
+- A drain and an exit must end, so they cut off what is left after 45 s. That is against `upgrade` and
+  `key-rotation`, which promise no failed request. A download of `roost cp` that is cut off so fails, and is not
+  repeated. The test is `long_requests::known_bug_a_request_outlasts_a_rolling_restart_however_long_it_takes`.
+- Nobody waits for the balancer, so it cuts off nothing, against `fair-share`. On real processes, with three
+  overlapping uploads of 9 s in each of 20 machines, a new host had none of them after 170 s. No request
+  failed, but the attempts held 70 of 6,413 short ones for over 1 s, and for up to 3 s. The test is
+  `long_requests::known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request`.

@@ -32,3 +32,15 @@ attachment that would have ended that input early. Input that another client had
 
 The agent's messages have new fields, and both ends compute a CRC of the output. A machine keeps the agent of its
 image. With an older one, `exec` and `shell` fail at a broken stream once they have sent input, even in a move.
+
+## Input that was turned down was missing after the machine went back
+
+**Found by:** a tester of the fix for W1
+
+A command read 100,000 bytes, closed its input and ran on. Its machine then went back to before it had read
+them. This time it got 65,535 bytes and a clean end, and `exec` exited with 0.
+
+Once the agent had turned a piece down, `exec` threw away that piece and the rest of its input. At its next
+attachment it had nothing left to send, and so ended the input. It now keeps both, and offers them again at each
+attachment. That costs one call. The test is
+`linux::interruptions::input_that_a_command_turned_down_is_sent_again_if_the_machine_goes_back`.

@@ -30,3 +30,15 @@ over 8 MiB that does not know its length was cut short. Both now fail.
 
 An upload takes one more call. It fails after a boot even if its files were on a volume and are all there. With the agent of an
 older image, a copy fails at any change of epoch. `cp` does not flush, so a later crash can undo it like any write to the root disk.
+
+## A lost answer hid that the machine had gone back
+
+**Found by:** a tester of the fix for W2
+
+The answer to the call that made a directory was lost. The machine was saved, took the directory's one file, and
+went back. `cp` exited with 0, and the directory was empty.
+
+The agent had counted the first try. The repeat was refused, since the directory was there, so `cp` counted
+neither. The file's upload then left the agent's count as it was. After a repeat that is refused, `cp` now makes
+a call that changes nothing, which brings the two counts level. That costs one call, and only then. The test is
+`linux::interruptions::a_lost_answer_does_not_hide_from_cp_that_the_machine_has_gone_back`.

@@ -14,8 +14,7 @@ The agent took output for delivered once it was in a socket.
 ## Fix
 
 `exec` acknowledges what it has written, and its advice names its exact offset. `--detach` asks for no output. An
-attachment that begins after output which nobody is known to have says so: `exec` fails at the end, and an SDK gets
-a line on standard error.
+attachment that begins after output which nobody is known to have says so, in a line on standard error.
 
 E2B's SDKs acknowledge nothing, so the agent judges (`crates/guest/agent/src/commands/output_log.rs`). The host now resets the
 agent's connections when it cuts them. Output and an exit code that were sent in the 2 s before a reset are sent again. So
@@ -36,4 +35,14 @@ had read before they disconnected. `testing/blackbox/known-bugs/W03-sdk-that-lea
 ## Cost
 
 An SDK that attaches again may get up to 1 MiB twice, and `--attach` after an `exec` that was killed 256 KiB or so.
-`--attach` exits with 1 if output was dropped. Images must be made again.
+Images must be made again.
+
+## `--attach` hid the command's exit code
+
+**Found by:** a tester of the fix for W3
+
+The first fix made `--attach` exit with 1 if output had been dropped. So a detached command that wrote over 1 MiB
+seemed to have failed, whatever it had done. That broke the promise that `roost exec` exits as its command does,
+and the limit of 1 MiB is no fault. `--attach` now says at its start how much is missing, and passes the exit code
+on. The cost is that a script which needs all of the output must give `--offset 0`, which fails if any is gone.
+`linux::interruptions::a_detached_command_keeps_its_output_and_a_gap_in_that_is_told` checks both.

@@ -122,3 +122,50 @@ fn a_move_that_waits_for_a_request_is_no_progress_of_a_save_that_is_stuck() {
         assert!(took < seconds(10), "{took:?}");
     });
 }
+
+/// Puts a request that never ends into each of these machines.
+async fn occupy(owner: &Host, names: &[Name]) -> Vec<Permit> {
+    let permits = join_all(names.iter().map(|name| enter(owner, name))).await;
+    permits.into_iter().map(|permit| permit.expect("all is well")).collect()
+}
+
+#[test]
+fn machines_that_are_kept_for_their_requests_do_not_keep_the_balancer_from_others() {
+    scenario_times(2, hosts(1), async |world| {
+        let busy = populate(world, "busy", 170, 0).await;
+        let free = populate(world, "free", 30, 0).await;
+        let _permits = occupy(&world.hosts()[0], &busy).await;
+        let joiner = world.add_host();
+        world.executor.sleep(seconds(120)).await;
+        assert!(!busy.iter().any(|name| is_on(world, name, &joiner)), "a request was cut off");
+        let moved = free.iter().filter(|name| is_on(world, name, &joiner)).count();
+        assert!(moved >= 5, "only {moved} machines moved");
+    });
+}
+
+/// This is a known issue: a drain must end, and a connection cannot move with its machine.
+#[test]
+#[should_panic(expected = "the request was cut off")]
+fn known_bug_a_request_outlasts_a_rolling_restart_however_long_it_takes() {
+    scenario_times(1, hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        let permit = enter(&owner, name).await.expect("all is well");
+        let request = finishes(world, permit, seconds(70));
+        let (has_finished, _) = join(request, vacate(world, &owner, name, true)).await;
+        assert!(has_finished, "the request was cut off");
+    });
+}
+
+/// This is the other side of that issue: the balancer cuts off no request.
+#[test]
+#[should_panic(expected = "the joiner has no share")]
+fn known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request() {
+    scenario_times(1, hosts(1), async |world| {
+        let names = populate(world, "m", 20, 0).await;
+        let _permits = occupy(&world.hosts()[0], &names).await;
+        let joiner = world.add_host();
+        world.executor.sleep(seconds(300)).await;
+        assert!(names.iter().any(|name| is_on(world, name, &joiner)), "the joiner has no share");
+    });
+}

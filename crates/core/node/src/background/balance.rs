@@ -98,9 +98,12 @@ impl Balancer {
             return Vec::new();
         }
 
-        // A machine that has made no commit since it came has nothing in the cache to lose.
+        // A machine that has made no commit since it came has nothing in the cache to lose. Those
+        // that were kept for their requests take turns at the end, or they might fill every round.
         let (mut owned, own) = (local.machines.owned(), local.machines.summary());
-        owned.sort_by_key(|(_, record, is_awake)| (*is_awake, record.position.index));
+        owned.sort_by_cached_key(|(name, record, is_awake)| {
+            (*is_awake, local.machines.put_off_until(name), record.position.index)
+        });
         let (mut moves, mut is_fruitless) = (Vec::new(), true);
         for (name, _, is_awake) in owned {
             let Some(first) = local.ranking().eligible(&name).next() else { continue };

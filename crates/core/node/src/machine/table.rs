@@ -341,9 +341,14 @@ impl Machines {
         self.inner.lock().waiting_since.map_or(Duration::ZERO, |since| self.env.now() - since)
     }
 
+    /// Until when the last attempt to move the machine waited for its requests, if it did.
+    pub fn put_off_until(&self, name: &Name) -> Option<Instant> {
+        *self.status(name)?.put_off_until.lock()
+    }
+
     /// Whether the machine's move has waited for its requests after `then`.
     pub fn was_put_off(&self, name: &Name, then: Instant) -> bool {
-        self.status(name).is_some_and(|status| *status.put_off_until.lock() > Some(then))
+        self.put_off_until(name) > Some(then)
     }
 
     pub fn is_leaving(&self) -> bool {

@@ -1,5 +1,6 @@
 //! `roost cp`.
 
+use std::cell::Cell;
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{ErrorKind, Write};
 use std::os::fd::AsRawFd;
@@ -140,8 +141,31 @@ impl Agent<'_> {
         path: &Path,
     ) -> anyhow::Result<T> {
         let (path, raw) = spell(path);
-        let at = At { path, raw, depth: 1, mode: None };
-        self.repeat(async || self.call(&format!("/filesystem.Filesystem/{call}"), &at).await).await
+        self.in_turn(call, &At { path, raw, depth: 1, mode: None }).await
+    }
+
+    /// Makes a call on files, and leaves the agent's count of calls no higher than the one here.
+    async fn in_turn<T: serde::de::DeserializeOwned>(
+        &self,
+        call: &str,
+        at: &At,
+    ) -> anyhow::Result<T> {
+        let (path, tries) = (format!("/filesystem.Filesystem/{call}"), Cell::new(0));
+        let attempt = async || {
+            tries.update(|it| it + 1);
+            self.call(&path, at).await
+        };
+        let outcome = self.repeat(attempt).await;
+        let is_harmless =
+            |error| is_fault(error, Code::AlreadyExists) || is_fault(error, Code::NotFound);
+        // The agent may have counted a try whose answer was lost. The copy goes on, and its next call
+        // would look as if it had been made already. So one that changes nothing takes that place.
+        if tries.get() > 1 && outcome.as_ref().is_err_and(is_harmless) {
+            let root = At { path: "/".into(), ..At::default() };
+            self.repeat(async || self.call::<Found>("/filesystem.Filesystem/Stat", &root).await)
+                .await?;
+        }
+        outcome
     }
 
     /// Fails if the machine has gone back since the copy began.
@@ -161,10 +185,7 @@ impl Agent<'_> {
     async fn make_directory(&self, path: &Path, mode: u32) -> anyhow::Result<()> {
         let (path, raw) = spell(path);
         let at = At { path, raw, depth: 1, mode: Some(mode) };
-        match self
-            .repeat(async || self.call::<Found>("/filesystem.Filesystem/MakeDir", &at).await)
-            .await
-        {
+        match self.in_turn::<Found>("MakeDir", &at).await {
             Err(error) if is_fault(&error, Code::AlreadyExists) => Ok(()),
             made => made.map(drop),
         }

@@ -47,7 +47,6 @@ struct Heard {
     pid: Option<u32>,
     offset: Option<u64>,
     checksum: Option<u32>,
-    dropped: u64,
 }
 
 /// Standard input, on its way to the command.
@@ -57,6 +56,8 @@ struct Feed {
     pending: Vec<u8>,
     /// Where that belongs.
     place: Place,
+    /// Whether the command has turned that down. It may want it after all if its machine goes back.
+    is_refused: bool,
 }
 
 impl<'a> Session<'a> {
@@ -109,7 +110,8 @@ impl<'a> Session<'a> {
         mut heard: Heard,
     ) -> anyhow::Result<End> {
         let place = Place { client: rand::random(), offset: 0 };
-        let mut feed = Feed { pieces: terminal::input(), pending: Vec::new(), place };
+        let mut feed =
+            Feed { pieces: terminal::input(), pending: Vec::new(), place, is_refused: false };
         loop {
             let is_resumed = heard.offset.is_some();
             // The other calls are given up with the stream, since they would undo a suspend.
@@ -120,16 +122,12 @@ impl<'a> Session<'a> {
                 Err(error) = self.keep_acknowledging(is_resumed) => return Err(error),
             };
             if let Some(end) = end {
-                let dropped = heard.dropped;
-                let why =
-                    format!("{dropped} bytes of the command's earlier output were no longer kept");
-                ensure!(dropped == 0, "{why}; it ended with {}", super::printable(&end.status));
                 return Ok(end);
             }
             let name = &self.agent.machine;
             if self.was_suspended(epoch).await? {
                 ensure!(
-                    feed.pending.is_empty() && feed.pieces.is_empty(),
+                    feed.is_refused || (feed.pending.is_empty() && feed.pieces.is_empty()),
                     "{name} was suspended, and the command has not had all its input"
                 );
                 let (Some(pid), Some(offset)) = (heard.pid, heard.offset) else {
@@ -139,7 +137,7 @@ impl<'a> Session<'a> {
                     "{name} was suspended; `roost exec {name} --attach {pid} --offset {offset}` carries on"
                 );
             }
-            let has_fed = feed.place.offset > 0 || !feed.pending.is_empty();
+            let has_fed = feed.place.offset > 0 || !(feed.is_refused || feed.pending.is_empty());
             ensure!(
                 self.is_input_counted.get() || !has_fed,
                 "the connection broke, and the agent of {name} cannot say which input it has"
@@ -167,7 +165,10 @@ impl<'a> Session<'a> {
                 Event::Data(Output::Stderr(bytes)) => (stderr(), bytes),
                 Event::End(end) => return Ok(Some(end)),
                 Event::Start { pid, offset, checksum, dropped } if heard.pid.is_none() => {
-                    *heard = Heard { pid: Some(pid), offset: Some(offset), checksum, dropped };
+                    *heard = Heard { pid: Some(pid), offset: Some(offset), checksum };
+                    if dropped > 0 {
+                        eprintln!("roost: {dropped} bytes of earlier output are no longer kept");
+                    }
                     self.is_input_counted.set(checksum.is_some());
                     self.writer.progress.send_modify(|it| it.offset = offset);
                     continue;
@@ -219,6 +220,7 @@ impl<'a> Session<'a> {
     async fn feed(&self, feed: &mut Feed) -> anyhow::Result<()> {
         const UNREADABLE: &str =
             "cannot read standard input; the command was left without the rest";
+        feed.is_refused = false;
         loop {
             if feed.pending.is_empty() {
                 let Some(piece) = feed.pieces.recv().await else { break };
@@ -242,14 +244,11 @@ impl<'a> Session<'a> {
                 }
                 sent => sent,
             };
-            let is_taken = sent.context("cannot send input")?;
-            let sent = std::mem::take(&mut feed.pending);
-            if !is_taken {
-                // It wants no more.
-                feed.pieces = mpsc::channel(1).1;
+            feed.is_refused = !sent.context("cannot send input")?;
+            if feed.is_refused {
                 return Ok(());
             }
-            feed.place.offset += sent.len() as u64;
+            feed.place.offset += std::mem::take(&mut feed.pending).len() as u64;
         }
         let end = Select { process: self.which.clone(), place: Some(feed.place) };
         let closed = self.agent.repeat(async || self.tell("CloseStdin", &end).await).await;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::{Output, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use roost_agent::protocol::process::{Event, EventMessage, Output as Channel};
@@ -60,7 +61,8 @@ async fn until_there(lab: &Lab, test: &str) {
 }
 
 /// Stands in front of a host, and never tells it that a client has left. It holds back what a client
-/// sends if that has `marker` in it, until the sender that it hands out is dropped.
+/// sends if that has `marker` in it, until the sender that it hands out is dropped. If that sender is
+/// used instead, the call is passed on and its answer is lost.
 async fn front(client: &Client, marker: &str) -> (String, mpsc::Receiver<oneshot::Sender<()>>) {
     let (listener, host) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), client.addr());
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -72,21 +74,25 @@ async fn front(client: &Client, marker: &str) -> (String, mpsc::Receiver<oneshot
             tokio::spawn(async move {
                 let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
                     (near.split(), far.split());
+                let loses_answer = AtomicBool::new(false);
                 let there = async {
                     let mut buffer = vec![0; 1 << 16];
                     while let Ok(length @ 1..) = from_near.read(&mut buffer).await {
                         if String::from_utf8_lossy(&buffer[..length]).contains(&*marker) {
                             let (hold, released) = oneshot::channel();
                             drop(held.send(hold).await);
-                            let _ = released.await;
+                            loses_answer.store(released.await.is_ok(), SeqCst);
                         }
                         drop(to_far.write_all(&buffer[..length]).await);
                     }
                     std::future::pending().await
                 };
                 let back = async {
-                    if tokio::io::copy(&mut from_far, &mut to_near).await.is_err() {
-                        drop(tokio::io::copy(&mut from_far, &mut tokio::io::sink()).await);
+                    let mut buffer = vec![0; 1 << 16];
+                    while let Ok(length @ 1..) = from_far.read(&mut buffer).await
+                        && !loses_answer.load(SeqCst)
+                    {
+                        drop(to_near.write_all(&buffer[..length]).await);
                     }
                 };
                 tokio::select! { () = there => {}, () = back => {} }
@@ -135,6 +141,49 @@ async fn exec_fails_if_the_machine_forgets_input_or_writes_other_output() {
         let (code, complaint) = talk.end().await;
         assert!(code == 1 && complaint.contains("gone back"), "{code}: {complaint}");
     }
+}
+
+#[tokio::test]
+async fn input_that_a_command_turned_down_is_sent_again_if_the_machine_goes_back() {
+    let lab = lab(1).await;
+    fs::write(lab.dir().join("input"), numbers(60_000)).unwrap();
+    let words = "head -c 1 >began; until [ -e go ]; do sleep 0.1; done; head -c 100000 >got; exec <&-; \
+                 touch closed; until [ -e stop ]; do sleep 0.1; done; wc -c <got";
+    let mut command = script(&lab, "", words);
+    command.stdin(fs::File::open(lab.dir().join("input")).unwrap());
+    let exec = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    until_there(&lab, "test -s began").await;
+    let checkpoint = lab.client(0).checkpoint("vole").await.unwrap();
+    until_there(&lab, "touch go; test -e closed").await;
+    succeeds(&mut lab.cli(&format!("restore vole {checkpoint}"))).await;
+    // The command reads on only once `exec` has had time to attach again.
+    lab.sh("vole", "sleep 3; touch go stop").await;
+    let (output, complaint) = ended(exec).await;
+    assert!(output.status.success(), "{complaint}");
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "100000\n");
+}
+
+#[tokio::test]
+async fn a_lost_answer_does_not_hide_from_cp_that_the_machine_has_gone_back() {
+    let lab = lab(1).await;
+    fs::create_dir(lab.dir().join("tree")).unwrap();
+    fs::write(lab.dir().join("tree/a"), "a").unwrap();
+    let (url, mut holds) = front(&lab.client(0), "/filesystem.Filesystem/").await;
+    let copy = spawn(lab.cli("cp tree vole:").env("ROOST_URL", url));
+    let mut next_call = async || timeout(TEST_TIMEOUT, holds.recv()).await.unwrap().unwrap();
+    // The first call looks at the destination, and the second makes the directory.
+    drop(next_call().await);
+    next_call().await.send(()).unwrap();
+    let mut hold = next_call().await;
+    let checkpoint = lab.client(0).checkpoint("vole").await.unwrap();
+    while lab.sh("vole", "ls tree").await != "a" {
+        drop(hold);
+        hold = next_call().await;
+    }
+    succeeds(&mut lab.cli(&format!("restore vole {checkpoint}"))).await;
+    drop((hold, holds));
+    let (output, complaint) = ended(copy).await;
+    assert!(!output.status.success() && complaint.contains("gone back"), "{complaint}");
 }
 
 #[tokio::test]
@@ -197,17 +246,21 @@ async fn cp_sends_again_a_file_that_was_cut_off() {
 async fn a_detached_command_keeps_its_output_and_a_gap_in_that_is_told() {
     let lab = lab(1).await;
     let (url, _) = front(&lab.client(0), "never sent").await;
-    let attach = async |words: &str| {
+    let attach = async |words: &str, flags: &str| {
         let mut detach = script(&lab, "--detach", words);
         let pid = succeeds(detach.env("ROOST_URL", &url)).await.trim().to_owned();
         until_there(&lab, &format!("! test -e /proc/{pid}")).await;
-        ended(spawn(&mut lab.cli(&format!("exec vole --attach {pid}")))).await
+        ended(spawn(&mut lab.cli(&format!("exec vole --attach {pid} {flags}")))).await
     };
-    let (output, complaint) = attach("echo it went wrong >&2; exit 3").await;
+    let (output, complaint) = attach("echo it went wrong >&2; exit 3", "").await;
     assert_eq!((output.status.code(), &*complaint), (Some(3), "it went wrong\n"));
-    let (output, complaint) = attach("seq 300000").await;
+    let (output, complaint) = attach("seq 300000; exit 4", "").await;
     assert!(output.stdout.len() > 900_000 && numbers(300_000).ends_with(&output.stdout));
-    assert!(!output.status.success() && complaint.contains("no longer kept"), "{complaint}");
+    let told = format!("{} bytes", numbers(300_000).len() - output.stdout.len());
+    assert!(complaint.contains(&told) && complaint.contains("no longer kept"), "{complaint}");
+    assert_eq!(output.status.code(), Some(4));
+    let (output, complaint) = attach("seq 300000", "--offset 0").await;
+    assert!(output.status.code() == Some(1) && complaint.contains("not kept"), "{complaint}");
 }
 
 #[tokio::test]
