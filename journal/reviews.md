@@ -367,6 +367,7 @@ build of `6a99c52` as separate processes.
 | `exec` with 3 MB each way, and `cp` of a tree, through a proxy that cuts connections at random, with a drain every 12 s or so. | Held. Every success was exact: 30 of `exec` and 57 of `cp`. The other 28 said that they had failed. Of those, 26 were downloads, which are not repeated once they have begun. |
 | Pipelined reads and uploads, some with `Expect`, then a half-close, with slow readers and a guest that is frozen for up to 4.5 s. | Held on 435 connections. One ended in a proper 503, for a request that had waited behind others for too long. |
 | The owner freezes, or a token is revoked, while a host that is leaving relays a quiet answer. | Held. The answer was broken off after 5 s and 1 s. |
+| Outbound uploads of 0.1 to 3 MB to a server that has shut down its sending half and reads 14 s late. Others are cut by a suspend, a reboot, a drain, a kill of the host, and turning `outbound` off. | The first arrived whole, and the others ended in a reset. **Broken** only in that a quiet one outlived `outbound`. [Fixed](bugs/W04-cut-stream-looks-complete.md). |
 | 130 `exec`s whose commands do not read their input. | The agent's 128 places fill, and other calls on it get 503. That is the documented limit, but acknowledgements of output now need a place too. Left as it is. |
 
 These were only read, and nothing was found: the connections that are kept for tokens, the

@@ -54,3 +54,12 @@ A request whose client has closed its connection was dropped after 2 s. It now g
 if the close came within 250 ms of the request, unless it is answered first. If its answer has begun and is
 quiet, only TCP's keepalive finds the client gone, after a minute or so. A connection's unread end takes up
 to 128 KiB more.
+
+## A quiet outbound connection outlived `outbound`
+
+**Found by:** a tester of the fix for W4
+
+Turning `outbound` off is promised to end a machine's connections. One on which neither side spoke was still open
+over two minutes later, though no byte could have passed. The setting was looked at only when there were bytes to
+carry. It is now also looked at every second, which costs a timer for each connection.
+`a_server_sees_an_orderly_end_only_if_the_guest_ended_its_data` has the case.

@@ -8,10 +8,11 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use roost_driver::Gate;
+use roost_types::tuning::ACCESS_RECHECK_INTERVAL;
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::connection::Connection;
 use super::ethernet::NAME_SERVER;
@@ -79,7 +80,16 @@ impl Egress {
                 }
             }
         };
-        tokio::try_join!(outward, inward).map(drop)
+        // A quiet connection has no bytes at which the gate would be asked.
+        let turned_off = async {
+            while self.gate.is_allowed() {
+                sleep(ACCESS_RECHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            carried = async { tokio::try_join!(outward, inward) } => carried.map(drop),
+            () = turned_off => Err(io::ErrorKind::PermissionDenied.into()),
+        }
     }
 
     /// Asks the host's name server. If that fails, the guest asks again.
@@ -121,42 +131,48 @@ pub fn refusal(query: &[u8]) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    use std::time::Duration;
+
     use futures::FutureExt;
     use tokio::net::TcpListener;
 
     use super::*;
     use crate::net::stack::tests::{answered, end_data};
 
-    struct Open;
+    struct Switch(AtomicBool);
 
     #[async_trait::async_trait]
-    impl Gate for Open {
+    impl Gate for Switch {
         fn is_allowed(&self) -> bool {
-            true
+            self.0.load(SeqCst)
         }
         async fn cleared(&self) -> bool {
-            true
+            self.is_allowed()
         }
     }
 
     #[tokio::test]
     async fn a_server_sees_an_orderly_end_only_if_the_guest_ended_its_data() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        for how in ["ended", "hung up", "dropped"] {
+        for how in ["ended", "hung up", "dropped", "turned off"] {
             let (shared, (stack, handle)) = (Arc::new(SharedStack::default()), answered(5));
             *shared.stack.lock() = stack;
             let mut guest = Connection::accepted(shared.clone(), handle);
             let far = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
             let (mut server, _) = listener.accept().await.unwrap();
-            let egress = Egress { policy: Arc::default(), gate: Arc::new(Open) };
+            let gate = Arc::new(Switch(true.into()));
+            let egress = Egress { policy: Arc::default(), gate: gate.clone() };
             let carrying = tokio::spawn(async move { egress.carry(&mut guest, far).await });
             server.read_exact(&mut [0; 5]).await.unwrap();
             match how {
                 "ended" => shared.change(end_data),
                 "hung up" => shared.change(|stack| stack.hang_up()),
+                "turned off" => gate.0.store(false, SeqCst),
                 _ => carrying.abort(),
             }
-            assert_eq!(server.read(&mut [0]).await.is_ok(), how == "ended", "{how}");
+            let end = timeout(Duration::from_secs(30), server.read(&mut [0])).await.expect(how);
+            assert_eq!(end.is_ok(), how == "ended", "{how}");
         }
     }
 
