@@ -16,7 +16,7 @@ was queued, whether or not that was moving. And what was asked again made a new 
 ## Fix
 
 - A call gets one deadline as it arrives, and every step shares it (`Node::for_call`). A last step that
-  must not be dropped, such as putting a sandbox's timeout back after a refused pause, goes on by itself if
+  must not be dropped, such as dropping the checkpoint of several forks, goes on by itself if
   the call cannot wait for it.
 - Only a save or a reboot goes past the deadline, and only while its guest's sync moves or the bucket takes
   its machine's packs. It ends 9 s after its last progress. A large commit that is waiting its turn for the
@@ -42,3 +42,16 @@ and goes on all the same. A call whose steps together need over 9 s is refused.
 
 By reading, a guest's sync whose writes its host is holding back still counts any machine's packs as progress.
 That has not been staged.
+
+## A last step undid the client's next call
+
+**Found by:** a tester of this fix
+
+At first two more steps went on after their call had been answered. One put a timeout back, and is
+[W6b](W06b-paused-sandbox-killed-at-its-old-timeout.md). The other woke a sandbox that had just been made or forked.
+With a slow create and a link that failed for 2 s, the create got 201, a pause got 204, and the wake then arrived
+and started the paused sandbox.
+
+That wake now keeps to the call's deadline, after which no owner begins it. So a sandbox whose making has used up all
+9 s starts only at its first request.
+`e2b_control::the_wake_of_a_new_sandbox_does_not_come_after_the_pause_that_follows_its_making` failed without that.

@@ -26,3 +26,17 @@ guest held in 3 runs of 3.
 
 A command can make a boot begin again, if the start before it had failed. During a first boot, commands
 still wait, and get 503 if it takes over 9 s.
+
+## Commands kept a sound machine from booting
+
+**Found by:** a tester of this fix
+
+A boot that had been cut short counted as failed too. So after one reboot during a boot, a client that set its timeout
+twice a second cut 123 boots short in a minute, and the machine never ran. One real failure would have done the same.
+
+Only a start that ran to its end now counts, and at most eight boots in a row are cut short. The ninth command waits
+as it does during a first boot. In the simulator, `starting::a_boot_that_a_reboot_cut_short_does_not_count_as_failed`
+and `starting::commands_that_keep_coming_leave_a_boot_its_chance_after_one_has_failed` failed without that.
+
+The first fix had left no test with a real guest. `linux::starting::a_machine_whose_boots_fail_is_drained_and_updated_under_traffic`
+has the reproduction's load and limits, and fails if commands do not go first.

@@ -40,3 +40,11 @@ Both reproductions on real processes hold.
 The mark is a third version of an entry's footer, and needs format 3. A fleet that is held below that has
 the fix only for moves. An export does not keep it. After a resignation or a restart of the fleet, a machine
 that nobody calls still waits 20 s for a new owner. Hosts then start guests that nobody has called.
+
+## A job that the last request started
+
+**Found by:** a tester of this fix
+
+A leaving host asked whether the guest was busy, and then let its requests finish. A job that one of those started was
+left asleep, in 2 runs of 2. The host now asks once the gate is closed, which holds new requests for that one question
+longer. In the simulator, `long_requests::a_job_that_the_last_request_starts_runs_on_after_a_move` failed without that.

@@ -23,6 +23,8 @@ Each call is two commands, and answered with the error of whichever failed.
 The other calls of several steps were read. Create and fork go on to wake what they made, and succeed
 either way. Kill, `set_timeout` and the delete of a snapshot only read before their one command.
 
+A pause has since become one command: see [W6b](W06b-paused-sandbox-killed-at-its-old-timeout.md).
+
 ## Tests
 
 `linux::e2b_control::a_pause_that_fails_keeps_the_timeout_and_one_that_is_refused_changes_nothing`

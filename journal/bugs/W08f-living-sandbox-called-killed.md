@@ -27,6 +27,12 @@ before the crash is said to run for that minute.
 To close the gap a wake would have to wait for the bucket, which `warm-wake` forbids, or to be gossiped by
 itself, which is the flood that `quiet-gossip` forbids.
 
+No answer can be right in every case. Take a sleeping machine whose owner is cut off from its peers and then crashes. In one
+run a client wakes it just before the crash, and in another none does. A warm wake writes nothing, so the other hosts and the
+bucket see the same in both. To say "running" is wrong in the second, and to say "killed" is wrong in the first. What remains is
+to give no answer: 503 from `is_running` for a minute after every crash, for each of that host's paused sandboxes. That was
+judged worse than the gap, and was not built.
+
 ## Tests
 
 `linux::e2b_control::a_machine_that_ran_on_a_host_that_crashed_is_said_to_run_and_a_paused_one_is_not` got 502

@@ -91,6 +91,10 @@ impl Driver for SimDriver {
             self.env.sleep(delay).await;
             return Err(GuestError::Unavailable("it did not boot".into()));
         }
+        let takes = *world.starts_take.lock();
+        if let Some(delay) = takes {
+            self.env.sleep(delay).await;
+        }
         launch.memory.prefetch().await?;
         let io =
             GuestIo { world: world.clone(), env: self.env.clone(), address: self.address, launch };
@@ -120,6 +124,7 @@ impl Driver for SimDriver {
             churn_pages: Mutex::default(),
             cache: Arc::default(),
             is_hung_up: Mutex::default(),
+            has_job: Mutex::default(),
             resume_delay: Mutex::default(),
         });
         if std::mem::take(&mut *world.next_start_fails.lock()) {
@@ -171,6 +176,7 @@ pub struct SimGuest {
     churn_pages: Mutex<usize>,
     cache: Arc<Mutex<Cache>>,
     is_hung_up: Mutex<bool>,
+    has_job: Mutex<bool>,
     resume_delay: Mutex<Duration>,
 }
 
@@ -444,6 +450,11 @@ impl SimGuest {
         *self.resume_delay.lock() = delay;
     }
 
+    /// Has it say from now on that something keeps it awake.
+    pub fn start_job(&self) {
+        *self.has_job.lock() = true;
+    }
+
     /// Whether its host has hung up on it, and so would open no connection to it.
     pub fn is_hung_up(&self) -> bool {
         *self.is_hung_up.lock()
@@ -516,6 +527,10 @@ impl Guest for SimGuest {
     }
 
     /// Its requests need no connection, so none is cut off.
+    async fn is_busy(&self) -> bool {
+        *self.has_job.lock()
+    }
+
     fn hang_up(&self) -> bool {
         *self.is_hung_up.lock() = true;
         false

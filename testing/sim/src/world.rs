@@ -165,6 +165,8 @@ pub struct Shared {
     pub next_start_fails: Mutex<bool>,
     /// While this is set, every start fails after so long.
     pub starts_fail_after: Mutex<Option<Duration>>,
+    /// While this is set, every other start takes so much longer.
+    pub starts_take: Mutex<Option<Duration>>,
     /// Has the next guest write this many pages of zeros at the end of its root disk as it starts.
     pub next_start_zeroes: Mutex<u64>,
     /// Has the next guest do this work, and then take two seconds to finish starting.
@@ -230,6 +232,7 @@ impl World {
             next_writer: Mutex::default(),
             next_start_fails: Mutex::default(),
             starts_fail_after: Mutex::default(),
+            starts_take: Mutex::default(),
             next_start_zeroes: Mutex::default(),
             next_start_lingers: Mutex::default(),
             start_lingers_for: Mutex::new(Duration::from_secs(2)),

@@ -96,7 +96,7 @@ pub(crate) async fn execute(
         Call::Command { name, command, if_epoch, life, attempt } => {
             let last = attempt.and_then(|attempt| attempt.last_epoch);
             let call = attempt.map(|attempt| attempt.call);
-            let is_suspend = matches!(command, Command::Suspend);
+            let is_suspend = matches!(command, Command::Suspend | Command::Pause);
             let preconditions = Preconditions { only: if_epoch, last, life, call };
             let answer = local.machines.send_command(&name, command, preconditions, deadline).await;
             if is_suspend {

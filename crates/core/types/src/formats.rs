@@ -34,6 +34,8 @@ impl FleetFormat {
     pub const SANDBOX_ORIGINS: Self = Self(3);
     /// From here on a machine's status can say that its guest is being stopped, or was cut off.
     pub const TRANSITIONS: Self = Self(3);
+    /// From here on one command can suspend a machine and remove its timeout.
+    pub const PAUSES: Self = Self(3);
     /// From here on a life has a mark of its birth, in machine tokens and in hosts' answers.
     pub const MARKED_LIVES: Self = Self(3);
     /// From here on a heartbeat can say that its sender's renewal waits behind its uploads.

@@ -62,6 +62,25 @@ fn a_move_or_an_exit_waits_for_a_long_request_and_serves_others_meanwhile() {
 }
 
 #[test]
+fn a_job_that_the_last_request_starts_runs_on_after_a_move() {
+    for exits in [false, true] {
+        scenario_times(2, hosts(2), async |world| {
+            let name = &populate(world, "m", 1, 600_000).await[0];
+            let (owner, _) = owner_and_others(world, name);
+            let permit = enter(&owner, name).await.expect("all is well");
+            let request = async {
+                world.pass_ms(7000).await;
+                world.guests()[0].start_job();
+                drop(permit);
+            };
+            join(request, vacate(world, &owner, name, exits)).await;
+            world.pass_ms(3000).await;
+            assert_eq!(world.guests().len(), 1, "it was left asleep");
+        });
+    }
+}
+
+#[test]
 fn a_move_finds_its_moment_among_long_requests_that_follow_and_overlap_each_other() {
     for (clients, length) in [(1, 11), (6, 2), (6, 6)] {
         scenario(hosts(2), async |world| {

@@ -1,8 +1,9 @@
 //! Machines that cannot start, while their clients keep asking for them.
 
 use futures::future::join_all;
-use roost_sim::{Ask, Trouble, name};
-use roost_types::Update;
+use roost_node::Timeout;
+use roost_sim::{Ask, Trouble, World, name};
+use roost_types::{Name, Update};
 
 use crate::script::*;
 
@@ -34,4 +35,47 @@ fn a_machine_that_cannot_boot_is_updated_and_drained_under_traffic() {
             world.call(Ask::Wake.of(name)).await.expect("it has been repaired");
         });
     }
+}
+
+/// Whether the machine is woken in time, while a client extends its timeout twice a second.
+async fn wakes_between_commands(world: &World, name: &Name, within_s: u64) -> bool {
+    let (node, began) = (world.hosts()[0].node().expect("it has started"), world.now());
+    let extend = async {
+        while world.now() - began < seconds(within_s) {
+            drop(node.set_timeout(name.into(), Timeout::In(600)).await);
+            world.pass_ms(500).await;
+        }
+    };
+    let wake = async {
+        while world.call(Ask::Wake.of(name)).await.is_err() {}
+        world.now() - began < seconds(within_s)
+    };
+    futures::join!(wake, extend).0
+}
+
+#[test]
+fn commands_that_keep_coming_leave_a_boot_its_chance_after_one_has_failed() {
+    scenario_times(2, hosts(1), async |world| {
+        let (name, _slow) = (&name("m"), world.trouble(Trouble::Guest));
+        world.call(create(1000).of(name)).await.expect("it is free");
+        *world.starts_fail_after.lock() = Some(seconds(1));
+        world.call(Ask::Wake.of(name)).await.expect_err("it does not boot");
+        (*world.starts_fail_after.lock(), *world.starts_take.lock()) = (None, Some(seconds(3)));
+        assert!(wakes_between_commands(world, name, 15).await, "every boot was cut short");
+    });
+}
+
+#[test]
+fn a_boot_that_a_reboot_cut_short_does_not_count_as_failed() {
+    scenario_times(2, hosts(1), async |world| {
+        let (name, _slow) = (&name("m"), world.trouble(Trouble::Guest));
+        world.call(create(1000).of(name)).await.expect("it is free");
+        *world.starts_take.lock() = Some(seconds(3));
+        let reboot = async {
+            world.pass_ms(1000).await;
+            world.call(Ask::Reboot.of(name)).await.expect("it needs no guest");
+            assert!(wakes_between_commands(world, name, 5).await, "the next boot was cut short");
+        };
+        drop(futures::join!(world.call(Ask::Wake.of(name)), reboot));
+    });
 }

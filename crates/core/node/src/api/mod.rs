@@ -115,8 +115,8 @@ impl Node {
         later
     }
 
-    /// Takes a last step that is wanted however late the call is, such as undoing an earlier one.
-    /// The step has the usual time, but the call waits for it only while it can answer in time.
+    /// Cleans up after a call, however late that is. The step has the usual time, but the call waits
+    /// for it only while it can answer in time. So it must not matter to the client's next call.
     pub async fn finish<F>(&self, step: impl FnOnce(Self) -> F)
     where
         F: Future<Output = ()> + Send + 'static,

@@ -45,6 +45,8 @@ pub(crate) enum Command {
     Kill,
     Update(Box<Update>),
     SetService(Option<String>),
+    /// Suspend the machine and, only if that works, remove its timeout.
+    Pause,
 }
 
 /// A command goes ahead of every message of lower priority, and preempts the actor if that is
@@ -111,6 +113,7 @@ impl Command {
         matches!(
             self,
             Self::Suspend
+                | Self::Pause
                 | Self::Flush
                 | Self::Checkpoint { .. }
                 | Self::Share { .. }

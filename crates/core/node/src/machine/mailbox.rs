@@ -61,6 +61,10 @@ impl Mailbox {
         self.0.state.lock().queue.is_empty()
     }
 
+    pub fn has(&self, wanted: impl Fn(&Message) -> bool) -> bool {
+        self.0.state.lock().queue.iter().any(|message| wanted(message))
+    }
+
     /// Takes the first message.
     pub fn take(&self) -> Option<Box<Message>> {
         self.take_if(|_| true)

@@ -26,6 +26,8 @@ pub const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// then, and if its guest failed to start.
 pub const UNASKED_WAKE_INTERVAL: Duration = Duration::from_secs(1);
 pub const FAILED_WAKE_RETRY_AFTER: Duration = Duration::from_secs(15);
+/// How many boots in a row may be cut short by commands, only because the start before them failed.
+pub const MAX_BOOTS_CUT_SHORT: u32 = 8;
 /// How long an idle guest has to pause. For any sleep, requests in flight have half as long to end.
 pub const IDLE_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 2, 3);
 /// How long a captured guest has to freeze. One that takes longer is killed, and loses nothing.

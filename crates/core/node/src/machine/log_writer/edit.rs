@@ -22,7 +22,9 @@ pub enum Edit {
     Update(Box<Update>),
     Service(Option<String>),
     /// Let the machine sleep until it is asked for.
-    StayAsleep,
+    StayAsleep {
+        drops_timeout: bool,
+    },
     /// Keep a crash from resuming the saved memory, which is too old. The guest runs on.
     ExpireMemory,
     /// Begin a new epoch, from a checkpoint or else from the saved state.
@@ -46,7 +48,7 @@ impl Edit {
         writer: &Writer,
         now_unix_ms: u64,
     ) -> Result<Detail, Error> {
-        if matches!(self, Self::StayAsleep | Self::RollBack(_) | Self::ForgetMemory) {
+        if matches!(self, Self::StayAsleep { .. } | Self::RollBack(_) | Self::ForgetMemory) {
             machine.keeps_running = false;
         }
         match self {
@@ -79,6 +81,9 @@ impl Edit {
                 machine.origin.take_if(|_| machine.birth.position == *birth);
             }
             Self::Timeout(at) => Arc::make_mut(&mut machine.profile).timeout_unix_ms = *at,
+            Self::StayAsleep { drops_timeout: true } => {
+                Arc::make_mut(&mut machine.profile).timeout_unix_ms = None;
+            }
             Self::Service(command) => Arc::make_mut(&mut machine.profile).service = command.clone(),
             Self::Update(update) => {
                 let new = update.apply(&machine.settings)?;
@@ -92,7 +97,7 @@ impl Edit {
             Self::RollBack(None) => machine.saved = machine.saved.usable(),
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
             Self::Reclaim(owner) => machine.owner = Some(owner.clone()),
-            Self::None | Self::StayAsleep | Self::Release | Self::Delete => {}
+            Self::None | Self::StayAsleep { .. } | Self::Release | Self::Delete => {}
         }
         Ok(Detail::None)
     }

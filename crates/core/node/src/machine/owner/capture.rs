@@ -66,8 +66,6 @@ impl Owner<'_> {
     ) -> Result<(), Uncaptured> {
         let Guest::Running { gate, .. } = &self.guest else { return Ok(()) };
         let (gate, machines) = (gate.clone(), self.context.machines.clone());
-        let is_hosts_wish = matches!(synced.purpose, SyncFor::Move | SyncFor::Departure);
-        let must_run = is_hosts_wish && (synced.is_hung || self.must_stay_awake(&gate).await);
         let captured = self.close_and_capture(&gate, synced).await;
         let (mut capture, _pause) = captured.inspect_err(|_| gate.reopen())?;
         gate.close(NETWORK_DELAY).await;
@@ -77,7 +75,7 @@ impl Owner<'_> {
             self.owed_sync = OwedSync::default();
         }
         // A hung guest must not be left asleep, since its disks may lack some of its files.
-        capture.keeps_running = must_run || synced.is_hung;
+        capture.keeps_running |= synced.is_hung;
         self.wake_at = capture.keeps_running.then(|| machines.env.now());
         self.history.note_sleep(machines.env.now());
         if !(is_kept && self.freeze(&gate, &capture.resume).await) {
@@ -103,6 +101,9 @@ impl Owner<'_> {
         let closing = gate.close(grace.saturating_sub(held));
         let closed = self.unless_preempted(Priority::Ordinary, closing).await;
         closed.map_err(Uncaptured::Refused)?;
+        // This is asked only now, since the last request may have started a job.
+        let is_hosts_wish = matches!(synced.purpose, SyncFor::Move | SyncFor::Departure);
+        let must_run = is_hosts_wish && !synced.is_hung && self.must_stay_awake(gate).await;
         // Only a resume undoes a hang-up, and only the holder of the pause makes one.
         let pause = self.begin_pause(gate, synced.by).await?;
         let has_cut_clients_off = gate.is_in_use() & gate.guest.hang_up();
@@ -122,7 +123,10 @@ impl Owner<'_> {
                 }
             }
         }
-        self.capture(gate, pause, synced.by, Purpose::Save).await.map_err(after_hang_up)
+        let captured = self.capture(gate, pause, synced.by, Purpose::Save).await;
+        let (mut capture, pause) = captured.map_err(after_hang_up)?;
+        capture.keeps_running = must_run;
+        Ok((capture, pause))
     }
 
     /// Commits the present state together with `edit`. A guest pauses only while it is captured.

@@ -33,7 +33,8 @@ impl Owner<'_> {
         }
         let (by, call) = (envelope.deadline - NETWORK_DELAY, envelope.preconditions.call);
         let status = self.context.status.clone();
-        let is_clients_suspend = matches!(command, Command::Suspend) && call.is_some();
+        let is_clients_suspend =
+            matches!(command, Command::Suspend | Command::Pause) && call.is_some();
         let _stopping = is_clients_suspend.then(|| status.begin_stopping());
         let edit = match command {
             Command::Create(offer) => {
@@ -61,14 +62,10 @@ impl Owner<'_> {
                 }
                 Edit::None
             }
-            Command::Suspend => match self.sleep(suspend_for(call), by).await {
+            Command::Suspend | Command::Pause => match self.sleep(suspend_for(call), by).await {
                 // No client wanted that, and the host may yet keep the machine.
                 Ok(_) if call.is_none() => Edit::None,
-                Ok(_) => {
-                    *self.context.status.suspended_in.lock() = Some(self.ownership.epoch());
-                    self.wake_at = None;
-                    Edit::StayAsleep
-                }
+                Ok(_) => self.stay_asleep(matches!(command, Command::Pause)),
                 Err(why) => return self.fail_to_save(why, reply).await,
             },
             Command::Flush => return self.flush(call, by, reply).await,
@@ -152,6 +149,16 @@ impl Owner<'_> {
         }
         let why = format!("machine {} was busy for too long", self.context.name);
         Err(RouteError::Failed(Code::Unavailable.because(why)))
+    }
+
+    /// Notes that a client wants the machine asleep, and perhaps with no timeout.
+    fn stay_asleep(&mut self, drops_timeout: bool) -> Edit {
+        *self.context.status.suspended_in.lock() = Some(self.ownership.epoch());
+        self.wake_at = None;
+        if drops_timeout {
+            self.timer.change(&self.context.machines, Timeout::Never);
+        }
+        Edit::StayAsleep { drops_timeout }
     }
 
     /// Applies a new timeout at once, so that the old one cannot fire while the new one is

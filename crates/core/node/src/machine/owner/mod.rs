@@ -65,6 +65,8 @@ pub(super) struct Owner<'a> {
     damaged_in: Option<Epoch>,
     /// Whether the last guest that was let start did not.
     has_failed_start: bool,
+    /// How many starts have been cut short since one last ran to its end.
+    starts_cut_short: u32,
     /// The latest calls that have had a long sync, and when each sync began.
     synced_calls: VecDeque<(u64, Instant)>,
     /// The offer of the machine to a host that can resume its memory, if one has been made.
@@ -131,6 +133,7 @@ impl<'a> Owner<'a> {
             ),
             has_unstarted_writes: false,
             has_failed_start: false,
+            starts_cut_short: 0,
             synced_calls: VecDeque::new(),
             offer: None,
             owed_sync: OwedSync::default(),
@@ -207,7 +210,8 @@ impl<'a> Owner<'a> {
                 [true, false].map(|it| !is_running || context.status.commits.has_room(it));
             let is_ready = |message: &Message| match message {
                 Message::Command { command, .. } if !message.is_abandoned() => match command {
-                    Command::Suspend | Command::Release { .. } | Command::Flush => may_move,
+                    Command::Suspend | Command::Pause => may_move,
+                    Command::Release { .. } | Command::Flush => may_move,
                     Command::Checkpoint { .. } | Command::Share { checkpoint: None } => may_copy,
                     _ => true,
                 },
@@ -229,7 +233,7 @@ impl<'a> Owner<'a> {
                 biased;
                 failure = log_writer.failure() => Event::WriterFailure(failure),
                 () = &mut reclaim_due => Event::ReclaimDue,
-                () = timer.deletion_due(env) => Event::TimedOut,
+                () = deletion_due(context, timer) => Event::TimedOut,
                 () = context.status.updated.notified() => Event::Updated,
                 event = &mut running => event,
                 message = message => match message {
@@ -340,6 +344,14 @@ impl<'a> Owner<'a> {
 
     fn report(&self) -> Report {
         self.context.status.report(&self.context.name, &self.record(), Detail::None)
+    }
+}
+
+/// Completes when the machine is to be deleted, unless a pause is waiting to remove its timeout.
+async fn deletion_due(context: &ActorContext, timer: &Timer) {
+    timer.deletion_due(&context.machines.env).await;
+    if context.mailbox.has(|it| matches!(it, Message::Command { command: Command::Pause, .. })) {
+        std::future::pending().await
     }
 }
 

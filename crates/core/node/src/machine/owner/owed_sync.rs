@@ -59,7 +59,7 @@ impl Owner<'_> {
         let syncs = match command {
             Command::Suspend => envelope.preconditions.call.is_some(),
             Command::Checkpoint { id } => !self.keeps_checkpoint(id),
-            Command::Flush | Command::Share { checkpoint: None } => true,
+            Command::Pause | Command::Flush | Command::Share { checkpoint: None } => true,
             Command::Reboot => !self.owed_sync.hung.is_cancelled(),
             _ => false,
         };

@@ -22,7 +22,7 @@ use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::message::Message;
 use crate::machine::ownership::EgressGate;
 use crate::tuning::admission::START_PERMIT_TIME;
-use crate::tuning::machine::{MAX_TICK_INTERVAL, START_TIMEOUT};
+use crate::tuning::machine::{MAX_BOOTS_CUT_SHORT, MAX_TICK_INTERVAL, START_TIMEOUT};
 
 impl Owner<'_> {
     pub(super) async fn admit(
@@ -85,8 +85,9 @@ impl Owner<'_> {
         let was_preempted = started.is_err();
         let started = started.flatten();
         match &started {
+            _ if was_preempted => self.starts_cut_short = self.starts_cut_short.saturating_add(1),
             Err(RouteError::Failed(error)) if error.code == Code::Overloaded => {}
-            started => self.has_failed_start = started.is_err(),
+            started => (self.has_failed_start, self.starts_cut_short) = (started.is_err(), 0),
         }
         if !matches!(started, Ok(Some(_))) {
             // A driver ends an abandoned guest in the background, and until then it can still
@@ -115,10 +116,12 @@ impl Owner<'_> {
     }
 
     /// Whether `message` may cut short the boot that is under way. One that follows a failed start
-    /// will probably fail too, and must not keep the machine from being repaired or moved.
+    /// will probably fail too, and must not keep the machine from being repaired or moved. But it may
+    /// also succeed, so commands that keep coming must leave it a chance.
     pub(super) fn ends_futile_boot(&self, message: &Message) -> bool {
         let Message::Command { command, .. } = message else { return false };
         self.has_failed_start
+            && self.starts_cut_short < MAX_BOOTS_CUT_SHORT
             && matches!(self.guest, Guest::Gone(None))
             && self.context.status.is_starting.load(SeqCst)
             && !matches!(command, Command::Wake | Command::ListCheckpoints | Command::Take { .. })

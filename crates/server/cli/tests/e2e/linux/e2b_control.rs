@@ -70,20 +70,43 @@ async fn a_pause_that_fails_keeps_the_timeout_and_one_that_is_refused_changes_no
         client.call(&call).await.unwrap();
         ends_at().await
     };
-    let [sooner, later, _] =
-        [set_timeout(2995).await, set_timeout(3060).await, set_timeout(3000).await];
+    let before = set_timeout(3000).await;
 
     let guests = super::qemus(&lab, 0);
     futures::future::join_all(guests.iter().map(|&pid| freeze(pid))).await;
     let failed = status(&client, pause(&name)).await;
     guests.iter().for_each(|&pid| signal(pid, Signal::CONT));
-    assert!((sooner..later).contains(&ends_at().await), "the timeout is gone, after a {failed}");
-    assert_eq!(failed, 502);
+    assert_eq!(ends_at().await, before, "the timeout has changed, after a {failed}");
+    assert_eq!(failed, 503);
 
     let past_end = set_timeout(0).await;
     retried(async || client.suspend(&name).await).await;
     assert_eq!(status(&client, pause(&name)).await, 409);
     assert_eq!(ends_at().await, past_end);
+}
+
+#[tokio::test]
+async fn a_pause_that_follows_a_failed_one_leaves_no_timeout() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    let name = make(&client, json!({"templateID": "base", "timeout": 3000})).await;
+    lab.sh(&name, "true").await;
+    let guests = super::qemus(&lab, 0);
+    futures::future::join_all(guests.iter().map(|&pid| freeze(pid))).await;
+    // Whatever the first pause writes as it fails is still on its way when the second comes.
+    let (failed, hold) = tokio::join!(status(&client, pause(&name)), async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        lab.tap.hold_writes(&format!("machines/{name}/"), Stage::Request)
+    });
+    assert_ne!(failed, 204);
+    guests.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    let request = pause(&name);
+    tokio::join!(retried(async || client.call(&request).await), async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        lab.tap.stop_catching();
+        hold.release().await
+    });
+    assert_eq!(status(&client, pause(&name)).await, 409, "it still had a timeout to remove");
 }
 
 #[tokio::test]
@@ -250,4 +273,33 @@ async fn a_sandbox_with_time_left_or_a_job_that_keeps_it_awake_runs_on_after_its
         assert_eq!(retried(async || show(&client, name).await).await["state"], "running", "{name}");
     }
     until("both run", async || lab.total("roost_machines_running").await == 2.0).await;
+}
+
+#[tokio::test]
+async fn the_wake_of_a_new_sandbox_does_not_come_after_the_pause_that_follows_its_making() {
+    let (lab, mut relay) = (Lab::start(0).await, Relay::bind().await);
+    let mut spec = HostSpec::default();
+    spec.process.args = vec![format!("--peer-advertise={}", relay.front)];
+    let owner = lab.client(lab.add_host(spec).await.unwrap());
+    relay.lead_to(lab.peer_addr(0));
+    lab.add_base_image().await;
+    let entry = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
+    lab.acquainted().await;
+    succeeds(&mut lab.cli("drain host-1")).await;
+
+    // The sandbox is made after 6 s, and its wake is then held up on the way to its owner.
+    let writes = lab.tap.hold_writes("machines/", Stage::Request);
+    let entry = entry.with_timeout(TEST_TIMEOUT);
+    let (name, closed) = tokio::join!(make(&entry, json!({"templateID": "base"})), async {
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        let closed = relay.valve.write().await;
+        lab.tap.stop_catching();
+        writes.release().await;
+        closed
+    });
+    let request = pause(&name);
+    retried(async || owner.call(&request).await).await;
+    drop(closed);
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(show(&owner, &name).await.unwrap()["state"], "paused");
 }

@@ -1,6 +1,9 @@
 //! Guests that never finish starting, and their neighbours.
 
+use std::time::Duration;
+
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 
 use super::*;
 
@@ -40,5 +43,50 @@ async fn boots_that_hang_keep_no_neighbour_from_waking_or_from_booting() {
     tokio::join!(retried(async || client.wake("resumes").await), begins_to_boot);
     for name in hostile {
         assert!(!console(name).await.contains("did not boot"), "they waited for {name}");
+    }
+}
+
+#[tokio::test]
+async fn a_machine_whose_boots_fail_is_drained_and_updated_under_traffic() {
+    let lab = Lab::with_linux(1).await;
+    let client = &lab.client(0).with_timeout(TEST_TIMEOUT);
+    lab.create_linux("mole", "").await;
+    let mut spoil = lab.cli("exec mole --user root -- sh -c");
+    let script = "cd /.roost; rm ld.so; printf '#!/bin/sh\\nsleep 1; exit 1\\n' > ld.so";
+    succeeds(spoil.arg(format!("{script}; chmod +x ld.so; sync"))).await;
+    retried(async || client.call(&post("/v1/machines/mole/reboot")).await).await;
+    lab.add_host(HostSpec::default()).await.unwrap();
+    lab.acquainted().await;
+
+    let read = get("/files?path=/etc/hostname").header("e2b-sandbox-id", "mole");
+    let read = &read.header("x-access-token", &lab.spec().token);
+    let traffic = stream::repeat(())
+        .then(|()| tokio::time::sleep(Duration::from_millis(20)))
+        .for_each_concurrent(None, async |()| assert!(client.call(read).await.is_err()));
+    let repair = async {
+        // After this long, requests that are about to expire are always at the head of the queue.
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        until("a boot has failed", async || {
+            let console = client.call(&get("/v1/machines/mole/console")).await.unwrap();
+            String::from_utf8_lossy(&console.body).contains("did not boot")
+        })
+        .await;
+        let limit = Duration::from_secs(30);
+        for change in [json!({"idle_timeout_ms": 1000}), json!({"memory_mib": 320})] {
+            let patch = update("mole", change);
+            until_within(limit, "it is updated", async || client.call(&patch).await.is_ok()).await;
+        }
+        retried(async || client.call(&post("/v1/hosts/host-0/drain")).await).await;
+        let is_moved = async || {
+            client.machine("mole").await.is_ok_and(|it| it.host.as_deref() == Some("host-1"))
+        };
+        until_within(limit, "it has moved", is_moved).await;
+        let patch = update("mole", json!({"idle_timeout_ms": 2000}));
+        until_within(limit, "it is updated there", async || client.call(&patch).await.is_ok())
+            .await;
+    };
+    tokio::select! {
+        () = traffic => unreachable!("it goes on for ever"),
+        () = repair => {}
     }
 }

@@ -223,14 +223,11 @@ pub async fn find(node: &Node, target: Target<'_>) -> Result<MachineInfo> {
 }
 
 /// A new sandbox is expected to run. It exists whether or not this works, and any request wakes it.
+/// The wake must not outlast the call, or it could undo a pause that the client asks for next.
 pub async fn start(node: &Node, machine: &MachineInfo) {
-    let name = machine.name.clone();
-    let wake = |node: Node| async move {
-        if let Err(error) = node.wake((&name).into()).await {
-            tracing::warn!(machine = %name, %error, "cannot start a new sandbox yet");
-        }
-    };
-    node.finish(wake).await;
+    if let Err(error) = node.wake((&machine.name).into()).await {
+        tracing::warn!(machine = %machine.name, %error, "cannot start a new sandbox yet");
+    }
 }
 
 pub async fn create(
@@ -329,30 +326,9 @@ pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Respo
         let why = "it is paused already";
         return Ok(error_response_as(StatusCode::CONFLICT, "paused", why, false).into_response());
     }
-    let Some(timeout_unix_ms) = timeout_unix_ms else {
-        node.suspend(target).await?;
-        return Ok(StatusCode::NO_CONTENT.into_response());
-    };
-    // As in E2B, a paused sandbox is kept until it is killed. The timeout goes first, since it could
-    // otherwise destroy the sandbox while that is being saved.
-    node.set_timeout(target, Timeout::Never).await?;
-    let Err(error) = node.suspend(target).await else {
-        return Ok(StatusCode::NO_CONTENT.into_response());
-    };
-    // A suspend that may have had effect may have left a paused sandbox, which has no timeout.
-    if error.code != Code::Interrupted {
-        let left_s = timeout_unix_ms.saturating_sub(node.unix_time_ms()).div_ceil(1000);
-        let left = Timeout::InAtLeast(left_s.try_into().unwrap_or(u32::MAX));
-        let (name, Target { if_epoch, life, .. }) = (machine.name, target);
-        let put_back = |node: Node| async move {
-            if let Err(error) = node.set_timeout(Target { name: &name, if_epoch, life }, left).await
-            {
-                tracing::warn!(machine = %name, %error, "a failed pause has removed its timeout");
-            }
-        };
-        node.finish(put_back).await;
-    }
-    Err(after_a_step(error).into())
+    // As in E2B, a paused sandbox is kept until it is killed.
+    node.pause(target, timeout_unix_ms).await?;
+    Ok(StatusCode::NO_CONTENT.into_response())
 }
 
 #[derive(Deserialize)]
