@@ -32,7 +32,7 @@ test, 50 requests at once to a host that gossip could not reach made one look.
 
 After a rotation an old token's tag no longer checks, and its row alone carries it. So while a row is
 missing, such a token gets 401 where a newer one would get a look. That can happen for some seconds after a large fleet
-is wiped, because each host reads only its own part of the bucket.
+is wiped, because each host reads only its own part of the bucket. So since format 3 the tag is [made with the fleet's identity](../bugs/W18-good-token-refused-after-a-new-key.md).
 
 ## Measured
 

@@ -40,6 +40,8 @@ impl FleetFormat {
     pub const MARKED_LIVES: Self = Self(3);
     /// From here on a heartbeat can say that its sender's renewal waits behind its uploads.
     pub const HELD_UP: Self = Self(3);
+    /// From here on a machine token is tagged with the fleet's identity, which outlives its keys.
+    pub const LASTING_TAGS: Self = Self(3);
 
     /// The format after this one.
     pub const fn next(self) -> Self {

@@ -1,5 +1,6 @@
 //! A revocation, and hosts that were not there to hear of it.
 
+use futures::future::join_all;
 use roost_node::TokenInfo;
 use roost_sim::{Host, Symptom, World, name};
 
@@ -145,5 +146,29 @@ fn a_host_that_loses_its_lease_twice_reads_a_token_once_and_misses_no_revocation
             assert_eq!(stands(&all[0], "revoked").await, !is_second);
             assert!(stands(&all[0], "kept").await);
         }
+    });
+}
+
+#[test]
+fn a_host_that_gossip_does_not_reach_finds_a_revocation_as_soon_among_many_rows() {
+    scenario_times(1, hosts(3), async |world| {
+        let all = world.hosts();
+        let (maker, ids) = (all[1].node().expect("it has started"), 0..50_000);
+        let id = |number| name(format!("t{number}"));
+        for batch in Vec::from_iter(ids).chunks(100) {
+            let token = |&number| TokenInfo { id: id(number), expires_unix_ms: u64::MAX };
+            let made = join_all(batch.iter().map(|it| maker.create_token(token(it), Vec::new())));
+            assert!(made.await.iter().all(Result::is_ok));
+        }
+        world.pass_ms(30_000).await;
+        let _cut = split(world, &all[..1], &all[1..]);
+        world.pass_ms(12_000).await;
+        let revoke = async |number: u64| {
+            world.pass_ms(4000 * number).await;
+            maker.revoke_token(&id(number)).await.expect("the bucket is there");
+            world.pass_ms(40_000).await;
+            assert!(!stands(&all[0], id(number).as_str()).await, "it still works");
+        };
+        join_all((0..20).map(revoke)).await;
     });
 }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use roost_fence::FenceError;
 use roost_fence::index::{Intent, Shard};
 use roost_store::Class;
-use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Instant, Kind, Row, Value};
 
 use super::garbage;
@@ -18,7 +17,7 @@ use super::reconciler::Reconciler;
 use super::snapshots::{self, SavedSnapshots};
 use crate::local::LocalIncarnation;
 use crate::tuning::reconcile::{
-    FLEET_REBUILD_LOOKUPS, MEETING_TIME_PER_HOST, POLL_INTERVAL, REBUILDERS_PER_SHARD,
+    FLEET_REBUILD_LOOKUPS, MEETING_TIME_PER_HOST, PAGE_PAUSE, POLL_INTERVAL, REBUILDERS_PER_SHARD,
     REPLICA_WALK_INTERVAL_PER_ROW, ROWS_PER_PAGE, SCAN_INTERVAL, SCAN_RETRY_INTERVAL,
 };
 
@@ -117,7 +116,7 @@ struct Scanner<'a> {
     local: &'a Arc<LocalIncarnation>,
     reconciler: &'a Reconciler,
     snapshots: SavedSnapshots,
-    /// When the replica's volumes and tokens are next gone through.
+    /// When the replica's volumes are next gone through, and its expired tokens collected.
     next_walk: Instant,
 }
 
@@ -136,9 +135,7 @@ impl Scanner<'_> {
         if restored.is_ok() {
             self.snapshots.save(local, &shards, &intents).await;
         }
-        if local.env.now() >= self.next_walk {
-            self.walk_replica(&shards, &intents).await;
-        }
+        self.walk_replica(&shards, &intents).await;
         restored
     }
 
@@ -148,14 +145,20 @@ impl Scanner<'_> {
     /// token.
     async fn walk_replica(&mut self, shards: &BTreeSet<Shard>, intents: &[Intent]) {
         let local = self.local;
-        let row_count = local.gossip().stats().rows as u32;
-        self.next_walk = local.env.now() + REPLICA_WALK_INTERVAL_PER_ROW * row_count;
-        let mut rows = self.rows_in(shards, Kind::Volume).await;
-        rows.extend(self.rows_in(shards, Kind::Token).await);
-        let has_no_intent =
-            |row: &&Row| intents.binary_search_by(|it| it.log.cmp(&row.key)).is_err();
-        self.reconciler.enqueue(rows.iter().filter(has_no_intent).map(|row| row.key.clone()));
-        garbage::collect_expired_tokens(local, rows).await;
+        let look_up_missing = |rows: &[Row]| {
+            let has_no_intent =
+                |row: &&Row| intents.binary_search_by(|it| it.log.cmp(&row.key)).is_err();
+            self.reconciler.enqueue(rows.iter().filter(has_no_intent).map(|row| row.key.clone()));
+        };
+        // A revoked token works until this finds it, so tokens are gone through at every scan.
+        let tokens = self.rows_in(shards, Kind::Token).await;
+        look_up_missing(&tokens);
+        if local.env.now() >= self.next_walk {
+            let row_count = local.gossip().stats().rows as u32;
+            self.next_walk = local.env.now() + REPLICA_WALK_INTERVAL_PER_ROW * row_count;
+            look_up_missing(&self.rows_in(shards, Kind::Volume).await);
+            garbage::collect_expired_tokens(local, tokens).await;
+        }
     }
 
     /// Reads the replica a page at a time, so that requests are not kept waiting for its lock.
@@ -167,7 +170,7 @@ impl Scanner<'_> {
         {
             after = Some(last.name().clone());
             found.extend(page.into_iter().filter(|row| shards.contains(&Shard::of(row.name()))));
-            self.local.env.sleep(SHORT_PAUSE).await;
+            self.local.env.sleep(PAGE_PAUSE).await;
         }
         found
     }

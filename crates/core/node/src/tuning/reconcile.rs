@@ -25,6 +25,8 @@ pub const SCAN_RETRY_INTERVAL: Duration = fraction(SCAN_INTERVAL, 1, 5);
 pub const REPLICA_WALK_INTERVAL_PER_ROW: Duration = Duration::from_millis(1);
 /// How many rows are read from the replica under one hold of its lock.
 pub const ROWS_PER_PAGE: usize = 200;
+/// How long a walk through the replica rests after each page. 180,000 tokens then take about 2 s.
+pub const PAGE_PAUSE: Duration = Duration::from_millis(2);
 /// A shard with fewer machines than this has no snapshot, since their logs are as quick to read.
 pub const MIN_SNAPSHOT_ROWS: usize = 8;
 

@@ -99,9 +99,10 @@ async fn a_tokens_calls_are_limited_in_number_and_in_headers_and_other_tokens_ar
 #[tokio::test]
 async fn calls_that_wait_for_their_token_to_be_looked_up_end_when_their_client_hangs_up() {
     let lab = Lab::start(1).await;
-    // Only the bucket can tell the host that a token with its own key's tag is another fleet's.
-    let cluster_key = lab.spec().cluster_key.clone();
-    let other = FleetSpec { cluster_key, ..FleetSpec::new(ROOST, 1) };
+    // Only the bucket can tell the host that a token with its own key's tag is another fleet's. It
+    // is in format 2 that the cluster key makes the tag.
+    let (cluster_key, host_args) = (lab.spec().cluster_key.clone(), vec!["--max-format=2".into()]);
+    let other = FleetSpec { cluster_key, host_args, ..FleetSpec::new(ROOST, 1) };
     let other = Fleet::start(other).await.unwrap();
     other.client(0).make("vole").await;
     let token = other.client(0).create_token(&["vole"], 3600).await.unwrap().token;

@@ -5,9 +5,9 @@
 //! reads that; the machine's owner compares it, so a token ends with its machine.
 //!
 //! A machine token's id is its hash, so no claim can be changed, and it is good because the fleet
-//! has that id on record. Its tag, made with the cluster key, only tells a token that gossip has
-//! yet to bring from junk that is not worth a look in the bucket. A sandbox's access token is on no
-//! record, and is good by its tag, which is made with the operator's token and the fleet's identity.
+//! has that id on record. Its tag, made with the fleet's identity, only tells a token that gossip
+//! has yet to bring from junk that is not worth a look in the bucket. A sandbox's access token is on
+//! no record, and is good by its tag, which is made with the operator's token and that identity.
 //! `journal/decisions/tokens.md` says why.
 
 mod access;
@@ -19,7 +19,7 @@ use constant_time_eq::constant_time_eq;
 use roost_node::{Credential, Node, TokenInfo};
 use roost_types::codec::Format;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Env, Epoch, Error, Instant, Life, Name, Result};
+use roost_types::{Code, Env, Epoch, Error, FleetFormat, Instant, Life, Name, Result};
 use serde::{Deserialize, Serialize};
 
 const PREFIX: &str = "e2b_";
@@ -93,8 +93,10 @@ pub struct Tokens {
     operator: blake3::Hash,
     /// The operator's token is kept in the clear only so that it can be removed from headers.
     operators_text: Box<[u8]>,
-    /// There is one key for each cluster key. New tokens are tagged with the first.
+    /// One key for each cluster key. A fleet in an older format tags new tokens with the first.
     tag_keys: Vec<[u8; 32]>,
+    /// What tags machine tokens, once this host has joined a fleet. No rotation changes it.
+    lasting_key: OnceLock<[u8; 32]>,
     /// What tags sandboxes' access tokens, once this host has joined a fleet.
     sandbox_key: OnceLock<[u8; 32]>,
     confirmed: access::Confirmed,
@@ -107,8 +109,8 @@ impl Tokens {
         let tag_keys = [cluster_key].iter().chain(also).map(derive).collect();
         let operators_text = operator.as_bytes().into();
         let operator = blake3::hash(operator.as_bytes());
-        let (sandbox_key, confirmed) = Default::default();
-        Self { operator, operators_text, tag_keys, sandbox_key, confirmed }
+        let (lasting_key, sandbox_key, confirmed) = Default::default();
+        Self { operator, operators_text, tag_keys, lasting_key, sandbox_key, confirmed }
     }
 
     /// Binds access tokens to one fleet, because another has the same names and lives for other
@@ -117,6 +119,8 @@ impl Tokens {
         let fleet = format!("access tokens of fleet {fleet_id} at {prefix}");
         let key = blake3::keyed_hash(self.operator.as_bytes(), fleet.as_bytes());
         self.sandbox_key.set(key.into()).expect("a host joins one fleet");
+        self.lasting_key
+            .get_or_init(|| blake3::derive_key("roost token tags v2", fleet_id.as_bytes()));
     }
 
     /// Finds out whose `token` is. A host that is starting has no `node`, and cannot check a
@@ -164,7 +168,7 @@ impl Tokens {
     /// Refuses names that cannot fit in one token, before anything is looked up about them.
     pub fn check_room(&self, machines: &[Name]) -> Result<()> {
         let machines = machines.iter().map(|name| (name.clone(), Life(Epoch::default())));
-        self.mint(machines.collect(), 0).map(drop)
+        self.mint(machines.collect(), 0, FleetFormat::NEWEST).map(drop)
     }
 
     /// A new machine token, which is good once the node has recorded it.
@@ -172,27 +176,24 @@ impl Tokens {
         &self,
         machines: Vec<(Name, Life)>,
         expires_unix_ms: u64,
+        format: FleetFormat,
     ) -> Result<(TokenInfo, String)> {
         let claims = Claims::Machines { secret: rand::random(), expires_unix_ms, machines };
-        let token = self.write(&claims);
+        let lasting_key = self.lasting_key.get().filter(|_| format >= FleetFormat::LASTING_TAGS);
+        let token = write(&claims, lasting_key.unwrap_or(&self.tag_keys[0]));
         if token.len() > MAX_TOKEN_BYTES {
             return Err(Code::TooLarge.because("these are too many machines for one token"));
         }
         Ok((TokenInfo { id: id_of(token.as_bytes()), expires_unix_ms }, token))
     }
 
-    /// The keys that may have tagged `claims`. New tokens are tagged with the first.
-    fn keys_for(&self, claims: &Claims) -> &[[u8; 32]] {
-        match claims {
-            Claims::Machines { .. } => &self.tag_keys,
-            Claims::Sandbox(..) => self.sandbox_key.get().map_or(&[], std::slice::from_ref),
-        }
-    }
-
-    fn write(&self, claims: &Claims) -> String {
-        let bytes = claims.encode();
-        let tag = blake3::keyed_hash(&self.keys_for(claims)[0], &bytes);
-        format!("{PREFIX}{}{tag}", hex::encode(bytes))
+    /// The keys that may have tagged `claims`.
+    fn keys_for(&self, claims: &Claims) -> impl Iterator<Item = &[u8; 32]> {
+        let (key, older) = match claims {
+            Claims::Machines { .. } => (self.lasting_key.get(), &self.tag_keys[..]),
+            Claims::Sandbox(..) => (self.sandbox_key.get(), &[][..]),
+        };
+        key.into_iter().chain(older)
     }
 
     fn read(&self, token: &[u8]) -> Option<UnverifiedToken> {
@@ -206,11 +207,16 @@ impl Tokens {
         let claims = Claims::decode(encoded).ok()?;
         // The rest of an access token's tag is for `Tokens::fits_machine` to check.
         let known = if matches!(claims, Claims::Sandbox(..)) { HALF_TAG_BYTES } else { tag.len() };
-        let has_our_tag = self.keys_for(&claims).iter().any(|key| {
+        let has_our_tag = self.keys_for(&claims).any(|key| {
             constant_time_eq(&blake3::keyed_hash(key, encoded).as_bytes()[..known], &tag[..known])
         });
         Some(UnverifiedToken { claims, has_our_tag })
     }
+}
+
+fn write(claims: &Claims, key: &[u8; 32]) -> String {
+    let bytes = claims.encode();
+    format!("{PREFIX}{}{}", hex::encode(&bytes), blake3::keyed_hash(key, &bytes))
 }
 
 fn id_of(token: &[u8]) -> Name {
@@ -242,7 +248,9 @@ mod tests {
     use super::*;
 
     fn minted(tokens: &Tokens) -> (TokenInfo, String) {
-        tokens.mint(vec![("vole".parse().unwrap(), Life(Epoch(1)))], 7).unwrap()
+        tokens
+            .mint(vec![("vole".parse().unwrap(), Life(Epoch(1)))], 7, FleetFormat::NEWEST)
+            .unwrap()
     }
 
     fn in_fleet(operator: &str, fleet_id: &str, prefix: &str) -> Tokens {
@@ -269,6 +277,16 @@ mod tests {
         for (also, seems_ours) in [(&["old"][..], true), (&[], false)] {
             let parsed = Tokens::new("op", "new", also).read(token.as_bytes()).unwrap();
             assert_eq!((&id_of(token.as_bytes()), parsed.has_our_tag), (&info.id, seems_ours));
+        }
+    }
+
+    #[test]
+    fn a_token_keeps_its_tag_when_every_secret_of_its_fleet_is_changed() {
+        let token = minted(&in_fleet("op", "ours", "here")).1;
+        for (fleet_id, seems_ours) in [("ours", true), ("theirs", false)] {
+            let tokens = Tokens::new("new operator", "new key", &[]);
+            tokens.join_fleet(fleet_id, "here");
+            assert_eq!(tokens.read(token.as_bytes()).unwrap().has_our_tag, seems_ours);
         }
     }
 

@@ -14,7 +14,7 @@ use roost_driver::ProbeDriver;
 use roost_fence::Fence;
 use roost_qemu::{Accel, Policy, QemuDriver};
 use roost_store::{Bucket, Class, Condition, ConditionsError, Part, StoreError};
-use roost_types::{Env, SystemRuntime};
+use roost_types::{Env, FleetFormat, SystemRuntime};
 
 use crate::process::args::{Secrets, check_advertised, cluster_keys, resolve, secret};
 use crate::process::descriptors::{max_client_connections, raise_descriptor_limit};
@@ -55,6 +55,9 @@ pub struct Args {
     /// The most that the cache may hold
     #[arg(long, env = "ROOST_CACHE_MIB", value_name = "N", default_value = "4096")]
     cache_mib: NonZero<u32>,
+    /// The newest format that it would read or write
+    #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
+    max_format: FleetFormat,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -119,7 +122,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match &args.bucket {
         Some(url) => {
             tell("secrets", secrets());
-            tell("bucket", runtime.block_on(bucket(url, args.bucket_endpoint.as_deref())));
+            let checks = bucket(url, args.bucket_endpoint.as_deref(), args.max_format);
+            tell("bucket", runtime.block_on(checks));
         }
         None => tell("bucket", without("--bucket")),
     }
@@ -243,12 +247,12 @@ fn secrets() -> Finding {
     }
 }
 
-async fn bucket(url: &str, endpoint: Option<&str>) -> Finding {
+async fn bucket(url: &str, endpoint: Option<&str>, max_format: FleetFormat) -> Finding {
     // Without them the S3 client would ask the cloud for a role's, which no host does.
     if secret("AWS_ACCESS_KEY_ID").and(secret("AWS_SECRET_ACCESS_KEY")).is_err() {
         return Skipped.because("it cannot be checked without its keys");
     }
-    let env = Env::new(SystemRuntime::current());
+    let env = Env::new(SystemRuntime::current()).with_max_format(max_format);
     let bucket = match roost_store::connect(&env, url, endpoint) {
         Ok(backend) => Bucket::new(env.clone(), backend),
         Err(error) => return Broken.because(error),

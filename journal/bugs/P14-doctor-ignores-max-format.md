@@ -1,0 +1,25 @@
+# P14. `roost doctor` passed a host whose `ROOST_MAX_FORMAT` kept it from starting
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools, on `6a99c521`.
+
+## How it showed
+
+The fleet was in format 3, and the host's environment still had `ROOST_MAX_FORMAT=2` from an upgrade. The doctor exited with 0, and the host with 1.
+
+## Cause
+
+The doctor did not read that setting.
+
+## Fix
+
+It does, and checks the fleet's record by it.
+
+## Test
+
+`it_fails_a_host_that_is_held_below_the_fleets_format` failed without the fix.
+
+## Cost
+
+None.
