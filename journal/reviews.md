@@ -382,3 +382,39 @@ whose answer was lost is, so a program in the guest that takes files away may se
 | The scripts of the fixed bugs left `testing/blackbox/known-bugs`. | Each has an ordinary test in its place. |
 | `front_door::slow_and_oversized_requests_are_cut_off_and_do_nothing` is unchanged, but takes 62 s of its 90. | It demands what it did. Those 62 s are two timers and no work, so only a stall of 28 s would fail it. |
 | `linux::interruptions::input_that_is_pending_follows_a_move` waits out a drain's 45 s, of its 90. | That is a timer too. The whole test took 53 s on a busy computer. |
+
+## The fixes to deadlines, machines that keep running, starts and lists
+
+A tester who had written none of them read `17d1d05`, `925f5a7`, `e9af8e5`, `bc3ec68`, `d6f69d5`, `a86b2f8` and `540fc01`. The
+reproductions that these commits had deleted were run again on real processes, but for the two of H2, and all 15 held. Four new
+attacks broke something on real processes, and each held with its trigger left out. All four are fixed.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| H5b | A pause is tried again while the last step of a failed one is on its way. | Broken: [the paused sandbox was destroyed](bugs/W06b-paused-sandbox-killed-at-its-old-timeout.md). |
+| H5b | A sandbox is paused while the wake that ends its making is on its way. | Broken: [it was woken](bugs/H05b-calls-outlast-their-deadline.md). |
+| H7a | Commands keep coming after a boot was cut short. | Broken: [a sound machine never booted](bugs/H07a-failing-boots-starve-patch-and-drain.md). |
+| P1 | The last request before a move starts a job. | Broken: [it was left asleep](bugs/P01-left-asleep.md). |
+| P1 | The mark outlives a suspend, a reboot or a restore, or passes to a fork. | Nothing was found, by reading. |
+| H5a, H5b, H2 | A command begins after its 503, or the router's new check of the time hides an attempt that may have acted. | Nothing was found, by reading. |
+| S8b, S8c | A repeat that the replica has missed; a start that keeps a place. | Nothing was found beyond the recorded costs, by reading. |
+| W10, W11, W8d, W8k, P8j | A hint or a row that was taken back brings a deleted machine back. | Nothing was found, by reading. |
+
+The files of `17d1d05` say what its code does, except that H7a's understated its cost. Whether its tests fail without their fixes was
+checked again only for H7a, with a new test. These were seen by reading, and left:
+
+- A repeat of E2B's create or fork wakes the sandbox, even if that has been paused since.
+- A guest that takes over 2 s to say whether it is busy counts as idle when its host leaves.
+- A new host keeps its peer's hints for ten minutes from then on, so a stale one can last longer than it did.
+
+The tests that these commits changed:
+
+- The two in gossip's `deletion.rs` now let a retired author's row stay in view, which is the fix. They still demand that no older row
+  returns and that the row is passed on no more, and they add that it is in doubt. They are as strict as that allows.
+- `junk.rs` only admits a shorter message to its samples. `settle.rs` takes a refused list for a wrong one, within the same time, and
+  skips only a host that ends meanwhile. Both are as strict.
+- `upgrade.rs` ignores the third kind of footer only after the format has been raised. The test of a hung guest only lost its
+  `should_panic`.
+- The known bug of stranded machines had to show in only one of eight schedules. It is now an ordinary test that must pass in all.
+- The reproduction of H7 was deleted with its fix, and only the simulator was left. A test with a real guest now has its load and limits.
+- The tests in `deadlines` measure time, with 2 s or more to spare. They are the likeliest of the new ones to fail on a starved computer.
