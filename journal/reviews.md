@@ -310,6 +310,9 @@ Of 8,000 fresh seeds on `6a99c521`, 17 failed. Seven were [H13](bugs/H13-move-ke
 | 157955150521993, 157955150523965 | That a save is answered within 10 s of its guest's last write, though its packs were landing. I9 allows a call that is moving data and making progress. | The same, within 10 s of that write or of the last pack of a commit that has several. Only the machine's own packs count. |
 | 157955150518203 | That machines have live owners 72 s after the faults, with a ride-out of 55 s. It waited longer if a host had been killed with all its witnesses, but not if they had exited during an outage. | It waits as long for a lease that was left behind in either way. |
 
+The boot that was cut short came again, in seed 168822476590237, and was a fourth error. The oracle was not told when a host drops a guest whose start it has given up,
+which ends a real one. So it took the next boot for a second guest. It now forgets a guest that was dropped, if that had booted and had changed nothing.
+
 ## Claims without a clock, the scavenger, and longer waits for a lease
 
 A tester who had not written them read `e4e07f05` and the five commits that end with `6a99c521`, and tried to break them on real processes.

@@ -75,6 +75,8 @@ pub struct Birthplace {
     volume: Option<Name>,
     /// Whether it has been frozen and not thawed, even if it has ended since.
     pub(super) is_frozen: bool,
+    /// Its first state, if it was booted.
+    booted_as: Option<Moment>,
 }
 
 impl Oracle {
@@ -298,6 +300,7 @@ impl Oracle {
             epoch,
             volume,
             is_frozen: false,
+            booted_as: None,
         });
         tracing::info!(%name, ?id, ?epoch, ?found, "a guest starts");
         self.count(if launch.resume.is_some() { "resumes" } else { "boots" });
@@ -313,6 +316,7 @@ impl Oracle {
         if launch.resume.is_none() {
             moment.memory = self.versions.add(Version(0), PageWrite::default(), found.disks);
             self.memory_made_at.insert(moment.memory, self.now());
+            self.guests[id.0].booted_as = Some(moment);
         }
         let Some(epoch_state) = self.epoch_state_of(id) else { return (id, moment) };
         let (rival, live) = (epoch_state.guest.replace(id), epoch_state.live.replace(moment));
@@ -388,6 +392,22 @@ impl Oracle {
     pub(crate) fn guest_abandoned(&mut self, guest: GuestId) {
         if let Some(epoch_state) = self.epoch_state_of(guest) {
             epoch_state.guest.take_if(|running| *running == guest);
+        }
+    }
+
+    /// The guest that is taken to run in the machine's present epoch.
+    pub(crate) fn guest_of(&self, name: &Name) -> Option<GuestId> {
+        self.epoch_states.get(&(name.clone(), self.owned_epoch(name)?))?.guest
+    }
+
+    /// Its host has dropped it, which ends a real one. If it had booted and done nothing, as when a
+    /// command cuts a start short, its epoch may have another boot.
+    pub(crate) fn guest_dropped(&mut self, guest: GuestId) {
+        let booted_as = self.guests[guest.0].booted_as;
+        if let Some(epoch_state) = self.epoch_state_of(guest)
+            && (epoch_state.guest, epoch_state.live) == (Some(guest), booted_as)
+        {
+            (epoch_state.guest, epoch_state.live) = (None, None);
         }
     }
 
