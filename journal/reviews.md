@@ -256,7 +256,7 @@ Of the reproductions of open bugs that became `testing/blackbox/known-bugs`, two
 ## The fixes to guests, and to hosts that cannot serve
 
 A tester who had not written them attacked the fixes for L8, H10, P8r and W14 on real hosts, and read those for S8e, W12b, H3, H7b, P8i
-and P3. Two faults were found. Both are fixed, and [L8's file](bugs/L08-saves-lack-files.md) has them.
+and P3. Three faults were found. They are fixed, and [L8's file](bugs/L08-saves-lack-files.md) has them.
 
 | Attack | Verdict |
 | --- | --- |
@@ -265,6 +265,7 @@ and P3. Two faults were found. Both are fixed, and [L8's file](bugs/L08-saves-la
 | It was instead woken, suspended, forked, rebooted, or exported, imported and rebooted. | It kept the file. |
 | It had 2,000 files and 8 MiB in its cache, and was rebooted with reads of the bucket at 80, 200 and 400 ms. | It kept all, six times. The slowest reboot took 8.7 s. |
 | A guest wrote 3,000 files and was rebooted, beside 40 busy loops, or beside three loops of `fsync` with writes at 420 ms. | It kept all. |
+| A healthy guest wrote 600 files, and was rebooted while it shared its core with 10, 25, 50 or 100 busy processes. | **With 50 and 100 it lost most or all of them.** |
 | TCP to one host's peer port was dropped for 1 or 3 s, on one link for 20 s, or 40% of it everywhere for 25 s. Each host was restarted. | Nobody resigned. |
 | It was dropped for 15 s, or one host's own connections were reset for as long. | That host resigned, and came back. No memory was lost. |
 | It was dropped between all three hosts for 20 s. | One host resigned to no purpose. No memory was lost. |

@@ -125,3 +125,22 @@ real guest now keeps its file. The cost is up to 5 s, and a wake, for a restore 
 An import copied the mark into a fleet of any format, though only format 3 has it. A host of an older release could not have read that
 machine's record. The import now leaves the mark out there, as that fleet's own hosts do. The memory is kept, and with it the files.
 `an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_read_that` failed without that. It was not run with an older release.
+
+## A reboot of a guest that was kept from a core
+
+**Found by:** a tester of the fix
+
+A healthy guest wrote 600 files, and then shared its core with 50 busy processes. Its reboot got 200, and 74 of the files were left. With
+100 such processes none was, and with 25 all were. That broke `linux-reboot`. The guest's wait for a core had counted towards its 5 s.
+
+The driver now says how long the guest has run, and how long it has waited for a core. While it mostly waits, and has had less than 1 s
+beyond what its writes earn, a reboot gets 503 and the sync goes on (`crates/core/node/src/machine/owner/starvation.rs`). That time is
+counted over all the attempts, and ends after a minute, so a guest that really is hung is still rebooted. To hold the call instead was
+tried, and broke `answer-in-time`.
+
+`a_reboot_is_refused_while_the_guest_gets_next_to_no_core_but_not_for_ever` failed without that. The real guest now keeps all its files,
+and was rebooted after 14 to 16 s beside 50 processes, and after 34 s beside 100.
+
+The cost is that a hung guest with less than a fifth of a core takes longer to reboot, and may need several calls. A guest that cannot
+sync in a minute still loses its cache. So does one that was saved unsynced and is starved while it resumes, and one on a kernel that
+keeps no `schedstat`. A restore and a delete still wait for only 5 s.

@@ -11,7 +11,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_chunks::PageRun;
-use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launch, Stream};
+use roost_driver::{
+    CoreTime, Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launch, Stream,
+};
 use roost_types::{Env, PAGE_BYTES, Platform};
 use tokio::sync::{MutexGuard, OwnedMutexGuard, oneshot};
 
@@ -129,6 +131,7 @@ impl Driver for SimDriver {
             cache: Arc::default(),
             is_hung_up: Mutex::default(),
             has_job: Mutex::default(),
+            core_share: Mutex::default(),
             resume_delay: Mutex::default(),
         });
         if std::mem::take(&mut *world.next_start_fails.lock()) {
@@ -181,6 +184,8 @@ pub struct SimGuest {
     cache: Arc<Mutex<Cache>>,
     is_hung_up: Mutex<bool>,
     has_job: Mutex<bool>,
+    /// It has had one part in so many of a core, and waited for the rest.
+    core_share: Mutex<Option<u32>>,
     resume_delay: Mutex<Duration>,
 }
 
@@ -459,6 +464,11 @@ impl SimGuest {
         *self.has_job.lock() = true;
     }
 
+    /// Has it say that it gets one part in so many of a core. That does not slow it down.
+    pub fn starve(&self, parts: u32) {
+        *self.core_share.lock() = Some(parts);
+    }
+
     /// Whether its host has hung up on it, and so would open no connection to it.
     pub fn is_hung_up(&self) -> bool {
         *self.is_hung_up.lock()
@@ -513,6 +523,13 @@ impl Guest for SimGuest {
 
     fn platform(&self) -> Option<Platform> {
         self.io.world.platforms.lock().get(&self.io.address).copied()
+    }
+
+    fn core_time(&self) -> Option<CoreTime> {
+        let all = self.io.env.now() - roost_types::Instant::default();
+        self.core_share
+            .lock()
+            .map(|parts| CoreTime { used: all / parts, awaited: all - all / parts })
     }
 
     async fn flush_caches(&self) -> Result<(), GuestError> {

@@ -1,9 +1,18 @@
-//! How much CPU a guest has used, for a host that is still waiting for it to start.
+//! How much CPU a guest has used, for a host that is waiting for it to start or to sync.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 type Read = Box<dyn Fn() -> Option<Duration> + Send + Sync>;
+
+/// What the threads of a guest have had of the computer's cores, all together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CoreTime {
+    /// For how long they have run.
+    pub used: Duration,
+    /// For how long they could have run, and had no core.
+    pub awaited: Duration,
+}
 
 /// A driver connects this once the guest has a process. Clones share it.
 #[derive(Clone, Default)]

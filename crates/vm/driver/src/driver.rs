@@ -10,7 +10,7 @@ use roost_chunks::{PageRun, ReadError, Space};
 use roost_types::{Drivers, Name, Platform, Settings};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::Console;
+use crate::{Console, CoreTime};
 
 /// A root disk or a volume, as a guest uses it.
 ///
@@ -169,6 +169,11 @@ pub trait Guest: Any + Send + Sync {
     /// Whether the guest has asked not to be taken for idle. This takes a short, bounded time.
     async fn is_busy(&self) -> bool {
         false
+    }
+
+    /// What it has had of the computer's cores so far, if that is known.
+    fn core_time(&self) -> Option<CoreTime> {
+        None
     }
 
     /// Has the guest write what it has cached to its disks, however long that takes. A capture does

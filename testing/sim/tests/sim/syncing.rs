@@ -352,3 +352,26 @@ fn a_restore_or_a_delete_resumes_a_guest_that_owes_its_volume_a_sync_but_does_no
         });
     }
 }
+
+#[test]
+fn a_reboot_is_refused_while_the_guest_gets_next_to_no_core_but_not_for_ever() {
+    // Each case has the guest's share of a core, its sync's time, and the longest wait in seconds.
+    let cases = [(50, seconds(20), 23), (2, FOR_EVER, 7), (20, FOR_EVER, 29), (1000, FOR_EVER, 69)];
+    for (parts, time, longest_s) in cases {
+        scenario_times(2, hosts(2), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (guest, _slow) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+            guest.starve(parts);
+            guest.cache(Work::Disk, 1, time);
+            let (asked, mut has_rebooted) = (world.now(), false);
+            while !has_rebooted {
+                let outcome = world.call(Ask::Reboot.of(name)).await;
+                has_rebooted = outcome.is_ok();
+                assert!(has_rebooted || code(&outcome) == Some(Code::Unavailable), "{outcome:?}");
+                assert!(world.now() - asked < seconds(longest_s), "with 1/{parts} of a core");
+            }
+            assert_eq!(guest.syncs_done(), u64::from(time != FOR_EVER));
+            assert_eq!(epoch(world, name), Epoch(2));
+        });
+    }
+}

@@ -65,6 +65,11 @@ pub const HOLD_FOR_MOVE: Range<Duration> =
 pub const SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 1, 3);
 /// The same for a reboot, which then drops those caches.
 pub const REBOOT_SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 5, 9);
+/// A guest that mostly waits for a core is not hung for a reboot until it has run for this long,
+/// which is several times what a usual sync needs under emulation.
+pub const STARVED_SYNC_CPU_TIME: Duration = Duration::from_secs(1);
+/// However little it gets, reboots are refused for no longer than this.
+pub const MAX_STARVED_SYNC: Duration = Duration::from_secs(60);
 /// How much of its time a restore or a delete keeps for its commit, however the sync is going.
 pub const TIME_AFTER_LAST_SYNC: Duration = fraction(REQUEST_DEADLINE, 4, 9);
 /// Fewer pages than this in a second are next to nothing. A program that logs writes fewer.

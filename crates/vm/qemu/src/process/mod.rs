@@ -192,6 +192,11 @@ impl Qemu {
         Err(GuestError::Unsupported(format!("it did not boot: {why}")))
     }
 
+    pub fn core_time(&self) -> Option<roost_driver::CoreTime> {
+        let (used, awaited) = (priority::time_used(self.pid)?, priority::time_awaited(self.pid)?);
+        Some(roost_driver::CoreTime { used, awaited })
+    }
+
     /// Connects the process to a machine's memory, disks and console.
     pub fn assign(&self, launch: &Launch) {
         self.lifecycle.machines_console.get_or_init(|| launch.console.clone());

@@ -45,6 +45,15 @@ pub fn time_used(pid: u32) -> Option<Duration> {
     user_and_system.map(|ticks| Some(TICK * ticks.parse::<u32>().ok()?)).sum()
 }
 
+/// For how long its threads have waited for a core. One that has just exited is left out.
+pub fn time_awaited(pid: u32) -> Option<Duration> {
+    let awaited = |thread: std::fs::DirEntry| {
+        let stat = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        stat.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+    };
+    Some(std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten().filter_map(awaited).sum())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -13,6 +13,7 @@ mod pause;
 mod reclaim;
 mod roll_back;
 mod save_ahead;
+mod starvation;
 mod sync;
 mod sync_progress;
 mod tick;
@@ -36,6 +37,7 @@ use self::flush_schedule::FlushSchedule;
 use self::offer::Offer;
 use self::owed_sync::OwedSync;
 use self::roll_back::Loss;
+use self::starvation::Starvation;
 use self::timer::Timer;
 use super::context::ActorContext;
 use super::disks::Spaces;
@@ -72,6 +74,8 @@ pub(super) struct Owner<'a> {
     /// The offer of the machine to a host that can resume its memory, if one has been made.
     offer: Option<Offer>,
     owed_sync: OwedSync,
+    /// This is boxed to keep a sleeping machine's task small.
+    starvation: Mutex<Option<Box<Starvation>>>,
     volume_task: Option<Task>,
     guest: Guest,
     /// When to wake a machine that is to keep running, if it has no running guest.
@@ -137,6 +141,7 @@ impl<'a> Owner<'a> {
             synced_calls: VecDeque::new(),
             offer: None,
             owed_sync: OwedSync::default(),
+            starvation: Mutex::default(),
             volume_task: None,
             history: WakeHistory::default(),
             saved_ahead_at: Instant::default(),

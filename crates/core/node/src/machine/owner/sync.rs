@@ -79,8 +79,11 @@ impl Owner<'_> {
         let syncing = async {
             tokio::select! {
                 biased;
-                done = gate.guest.flush_caches() => done.map_err(|error| self.uncaptured(error)),
-                outcome = self.watch_sync(&mut synced) => outcome,
+                done = gate.guest.flush_caches() => {
+                    *self.starvation.lock() = None;
+                    done.map_err(|error| self.uncaptured(error))
+                }
+                outcome = self.watch_sync(gate, &mut synced) => outcome,
             }
         };
         let priority =
@@ -123,13 +126,19 @@ impl Owner<'_> {
     }
 
     /// Completes when a sync is no longer worth waiting for, and says whether to go on without it.
-    async fn watch_sync(&self, synced: &mut Synced) -> Result<(), Uncaptured> {
+    async fn watch_sync(&self, gate: &RequestGate, synced: &mut Synced) -> Result<(), Uncaptured> {
         let (env, purpose, by) = (&self.context.machines.env, synced.purpose, synced.by);
         let hung_after = match purpose {
             SyncFor::Departure | SyncFor::Reboot => REBOOT_SYNC_HUNG_AFTER,
             _ => SYNC_HUNG_AFTER,
         };
         let mut progress = SyncProgress::new(self.sample(), hung_after, self.spaces.memory.pages());
+        // Only a reboot drops the cache of a guest that it has wrongly taken for hung.
+        if purpose == SyncFor::Reboot
+            && let Some(had) = gate.guest.core_time()
+        {
+            self.starvation.lock().get_or_insert_default().begin(self.sample(), had);
+        }
         loop {
             env.sleep(SYNC_CHECK_INTERVAL).await;
             let now = env.now();
@@ -137,6 +146,13 @@ impl Owner<'_> {
             match (progress.note(self.sample()), purpose) {
                 (_, SyncFor::Idleness) if is_late || !self.context.mailbox.is_empty() => break,
                 (_, SyncFor::Idleness) => {}
+                (Progress::Hung, SyncFor::Reboot) if self.is_starved(gate) => {
+                    if !is_late {
+                        continue;
+                    }
+                    let why = "its host is short of CPU, and its guest has yet to sync";
+                    return Err(Uncaptured::Refused(self.not_saved(why)));
+                }
                 (Progress::Hung, SyncFor::Move | SyncFor::Departure | SyncFor::Reboot) => {
                     synced.is_hung = true;
                     return Ok(());
@@ -155,6 +171,11 @@ impl Owner<'_> {
             true => self.not_saved("its guest's writes are waiting for the bucket"),
             false => self.too_busy(),
         }))
+    }
+
+    fn is_starved(&self, gate: &RequestGate) -> bool {
+        let Some(had) = gate.guest.core_time() else { return false };
+        self.starvation.lock().as_ref().is_some_and(|it| it.excuses(self.sample(), had))
     }
 
     pub(super) fn sample(&self) -> Sample {

@@ -151,7 +151,7 @@ impl Owner<'_> {
         self.context.machines.set_gate(&self.context.status, Some(gate.clone()));
         self.context.status.is_starting.store(false, SeqCst);
         self.history.note_wake(gate.opened);
-        self.wake_at = None;
+        (self.wake_at, *self.starvation.get_mut()) = (None, None);
         let first_tick =
             self.settings().idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
         let (tick_at, has_new_memory) =
