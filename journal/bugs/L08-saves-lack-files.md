@@ -1,6 +1,6 @@
 # L8. A save of a Linux machine lacked files that were written before it
 
-**State:** fixed
+**State:** partly fixed. The last section says which syncs are still given up.
 
 ## How it showed
 
@@ -143,4 +143,5 @@ and was rebooted after 14 to 16 s beside 50 processes, and after 34 s beside 100
 
 The cost is that a hung guest with less than a fifth of a core takes longer to reboot, and may need several calls. A guest that cannot
 sync in a minute still loses its cache. So does one that was saved unsynced and is starved while it resumes, and one on a kernel that
-keeps no `schedstat`. A restore and a delete still wait for only 5 s.
+keeps no `schedstat`. A restore and a delete still wait for only 5 s, which
+`known_bug_a_delete_waits_for_a_long_sync_of_the_volume_that_is_making_progress` shows.

@@ -375,3 +375,16 @@ fn a_reboot_is_refused_while_the_guest_gets_next_to_no_core_but_not_for_ever() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the volume lacks some of its files")]
+fn known_bug_a_delete_waits_for_a_long_sync_of_the_volume_that_is_making_progress() {
+    scenario_times(1, hosts(2), async |world| {
+        let (name, _slow) = (&create_with_volume(world).await, world.trouble(Trouble::Guest));
+        count(world, name).await.expect("all is well");
+        let guest = world.guests().remove(0);
+        guest.cache(Work::Volume, 100, Duration::from_millis(100));
+        world.call(Ask::Delete.of(name)).await.expect("no guest can refuse that");
+        assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+    });
+}
