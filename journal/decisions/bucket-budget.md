@@ -37,7 +37,8 @@ Two more were weighed and not built:
 A refusal cuts the host's rate to 70%. After t seconds it is `1 + t/2 + 8t⁶` times that: level at
 first, then steep. Two seconds after the last cut there is no limit, so a bucket that never refuses
 is never paced. Leases skip the queue. Waiting calls go next, but one start in five is a suspend's.
-Background work gets what is left, one call at a time.
+Background work got what was left, one call at a time. It has had a small share since
+[L26](../bugs/L26-busy-volumes-starve-flushes.md).
 
 Against a real `roost bucket` on a shared 32-core machine (the `stampede` example of `roost-bucket`: 8
 budgets, real sockets, one run), 25 of 446 renewals failed, or 5.6%. The last wake ended after

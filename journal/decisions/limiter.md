@@ -56,7 +56,8 @@ is a rate limit again.
 
 There are two laws behind one interface, `roost_store::Limiter`, with one queue and one kind of permit.
 
-- Every call passes the rate limit, in order of its priority class. Lease calls never wait.
+- Every call passes the rate limit, in order of its priority class. Lease calls never wait. (A strict order starved the lower
+  classes, so since [L26](../bugs/L26-busy-volumes-starve-flushes.md) each has a share of every limit.)
 - A wake, a takeover or a large upload is first admitted whole by an adaptive concurrency limit. Each kind has its own, because
   each has its own unit and target.
 - Hedges and background prefetches never wait. They have fixed limits, and run only while cold wakes have headroom.

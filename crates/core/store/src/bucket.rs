@@ -318,7 +318,7 @@ impl Bucket {
         }
         let meter = self.meters.of(call.operation, call.class);
         let mut deadline = self.env.now() + call.max_wait();
-        let priority = self.limiter.next_priority(call.class);
+        let priority = self.limiter.next_priority(call.queueing_class());
         let mut failures = 0;
         // Once a write may have landed, no later attempt can say that the call had no effect.
         let mut doubt: Option<StoreError> = None;

@@ -56,6 +56,12 @@ impl<'a> Call<'a> {
         }
     }
 
+    /// The class in which it queues for the rate limit. A transfer has its room on the link by
+    /// then, which more urgent ones may be waiting for.
+    pub fn queueing_class(self) -> Class {
+        if self.work().is_some() { self.class.min(Class::Suspend) } else { self.class }
+    }
+
     /// For how long it may queue and be retried. An attempt in flight is not cut short by this.
     pub fn max_wait(self) -> Duration {
         match self.class {

@@ -55,13 +55,18 @@ pub const RECOVERY_TIME: Duration = Duration::from_secs(2);
 /// The least time between two warnings about one kind of call.
 pub const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
+// The shares of the priority classes, in every limit.
+
+/// While both classes queue, requests get this many calls or bytes for each that suspends get.
+pub const WAITING_PER_SUSPEND: u64 = 4;
+/// The same for background work.
+pub const WAITING_PER_BACKGROUND: u64 = 32;
+
 // The limits on calls.
 
 /// The most calls in flight in each of the two highest priority classes. The lower classes get a
 /// quarter and an eighth of this, and each class may queue 32 times its own number or more.
 pub const MAX_CALLS_IN_FLIGHT: usize = 256;
-/// While both classes queue, this many calls for requests start for each call for a suspend.
-pub const WAITING_CALLS_PER_SUSPEND: u32 = 4;
 /// The multiplicative decrease: what a request to slow down leaves of the rate.
 pub const RATE_DECREASE: f64 = 0.7;
 /// The rate limit is never cut below this many calls a second.

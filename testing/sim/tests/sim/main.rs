@@ -26,6 +26,7 @@ mod second_claim;
 mod slow_bucket;
 mod starting;
 mod syncing;
+mod throttled;
 mod tokens;
 mod unreadable;
 mod witnesses;

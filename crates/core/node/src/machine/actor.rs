@@ -28,7 +28,6 @@ impl ActorContext {
 
     async fn acquire_and_serve(&mut self, message: Box<Message>) {
         let is_create = matches!(*message, Message::Command { command: Command::Create(_), .. });
-        let class = self.class_for(&message);
         self.lease = self.machines.lease();
         match (Box::pin(self.acquire(&message)).await, *message) {
             (Ok(Acquired::Claimed { machine, volume, wakes }), message) => {
@@ -37,7 +36,7 @@ impl ActorContext {
                 status.is_starting.store(wakes, SeqCst);
                 let mut owner = Owner::new(self, machine, volume.map(|volume| *volume));
                 // If this fails, the first wake tries again.
-                let _ = Box::pin(owner.claim_volume(class)).await;
+                let _ = Box::pin(owner.claim_volume()).await;
                 // The wake comes before any message, since one of those may be a command to
                 // suspend.
                 if wakes {

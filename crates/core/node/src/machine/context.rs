@@ -32,14 +32,21 @@ pub(super) struct ActorContext {
 }
 
 impl ActorContext {
-    pub(super) fn class_for(&self, message: &Message) -> Class {
-        match message {
-            Message::Command {
-                command: Command::Take { from: None, .. } | Command::ForkCleanup(_),
-                ..
-            } if self.mailbox.is_empty() => Class::Background,
-            _ => Class::Waiting,
+    /// Reads the bucket for the sake of `message`. A rescue reads in the background, but only until
+    /// another message has to wait behind it. The read is then dropped, and made again urgently.
+    pub(super) async fn read_for<F: Future>(
+        &self,
+        message: &Message,
+        read: impl Fn(Class) -> F,
+    ) -> F::Output {
+        if matches!(message, Message::Command { command: Command::Take { from: None, .. }, .. }) {
+            tokio::select! {
+                biased;
+                () = self.mailbox.until_not_empty() => {}
+                outcome = read(Class::Background) => return outcome,
+            }
         }
+        read(Class::Waiting).await
     }
 
     pub(super) fn take_slot(&mut self, is_needed: bool) -> Result<(), RouteError> {

@@ -87,6 +87,12 @@ impl Mailbox {
         queue.insert(queue.partition_point(|other| other.priority() > message.priority()), message);
     }
 
+    pub async fn until_not_empty(&self) {
+        while self.is_empty() {
+            self.posted().await;
+        }
+    }
+
     /// Completes if a message has been posted since this last completed.
     pub async fn posted(&self) {
         self.0.posted.notified().await;

@@ -3,7 +3,7 @@
 use roost_fence::gc::garbage;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Machine, Snapshot, State};
-use roost_store::Work;
+use roost_store::{Class, Work};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, Incarnation, Instant, Settings};
 
@@ -81,21 +81,23 @@ impl ActorContext {
         message: &Message,
         needs_slot: bool,
     ) -> Result<Result<Takeover, Fenced>, RouteError> {
-        let (machines, class) = (self.machines.clone(), self.class_for(message));
+        let machines = self.machines.clone();
         // The replica usually names the owner, so its lease can be read beside the log.
-        let read_lease = async {
+        let read_lease = |class| async move {
+            let machines = &self.machines;
             let owner = machines.gossip().get(log.name()).and_then(|row| row.machine()?.owner);
             if let Some(owner) = owner.filter(|&owner| machines.gossip().has_ended(owner)) {
                 let _ = machines.fence.lease_end(owner, class).await;
             }
         };
-        let (tail, ()) = futures::join!(log.tail(class), read_lease);
+        let read = |class| futures::future::join(log.tail(class), read_lease(class));
+        let (tail, ()) = self.read_for(message, read).await;
         let tail = tail?.ok_or(RouteError::Moved(None))?;
         let last = &tail.record;
         let moved = || RouteError::Moved(Some(machines.replica.observe(log.name(), last)));
         let machine = last.machine().ok_or_else(moved)?;
-        let vacancy = machines.fence.vacancy(last, &self.lease, self.class_for(message)).await?;
-        let vacancy = vacancy.ok_or_else(moved)?;
+        let vacancy = |class| machines.fence.vacancy(last, &self.lease, class);
+        let vacancy = self.read_for(message, vacancy).await?.ok_or_else(moved)?;
         if let Some(owner) =
             machine.owner.as_ref().filter(|owner| owner.id != self.lease.incarnation().id)
         {
@@ -110,9 +112,9 @@ impl ActorContext {
             message,
             Message::Command { command: Command::Delete | Command::Restore { .. }, .. }
         );
-        let checked =
-            log.check_packs(&tail, machine.saved.usable().packs(), self.class_for(message)).await;
-        let is_damaged = match checked {
+        let saved = machine.saved.usable();
+        let check = |class| log.check_packs(&tail, saved.packs(), class);
+        let is_damaged = match self.read_for(message, check).await {
             Err(error) if error.is_damage() && replaces_state => true,
             checked => checked.map(|()| false)?,
         };
@@ -126,13 +128,14 @@ impl ActorContext {
             return Err(lapsed());
         }
 
-        let (owner, saved) = (Some(self.lease.incarnation().clone()), machine.saved.usable());
+        let owner = Some(self.lease.incarnation().clone());
         let prefetched = self.prefetch_for(message, &machine.settings, &saved);
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
         // No wake is written to the bucket, so only the last owner's load report can show this.
         let was_awake =
             machine.owner.as_ref().is_some_and(|it| machines.gossip().is_awake(it.id, &self.name));
-        let claimed = log.take_over(vacancy, state, self.class_for(message)).await;
+        // A claim cannot be dropped and made again, and requests may come to wait for it.
+        let claimed = log.take_over(vacancy, state, Class::Waiting).await;
         if let Ok(writer) = &claimed {
             machines.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
             *self.status.interrupted_until.lock() =

@@ -29,7 +29,7 @@ impl Machines {
             settings.check_volume(volume.size_mib).map_err(RouteError::Failed)?;
             log.check_packs(&tail, volume.data.packs(), Class::Waiting).await?;
             let volume = Volume { holder: Some(holder.clone()), ..volume };
-            Ok(self.seize(&log, &tail, volume, epoch, Class::Waiting).await)
+            Ok(self.seize(&log, &tail, volume, epoch).await)
         })
         .await
     }
@@ -40,12 +40,11 @@ impl Machines {
         name: &Name,
         machine: &Machine,
         epoch: Epoch,
-        class: Class,
     ) -> Result<Writer, RouteError> {
         let log = self.fence.log(LogName::volume(name));
         log.retry_claim(|| async {
             let missing = || log.incomplete("its log is missing".into());
-            let tail = log.tail(class).await?.ok_or_else(missing)?;
+            let tail = log.tail(Class::Waiting).await?.ok_or_else(missing)?;
             let is_ours = |volume: &&Volume| {
                 volume.holder.as_ref().is_some_and(|holder| holder.birth == machine.birth)
                     && tail.record.epoch <= epoch
@@ -54,8 +53,8 @@ impl Machines {
                 return Err(Contended(log.name().clone()).into());
             };
             machine.check_volume(volume).map_err(|evidence| log.incomplete(evidence))?;
-            log.check_packs(&tail, volume.data.packs(), class).await?;
-            Ok(self.seize(&log, &tail, volume.clone(), epoch, class).await)
+            log.check_packs(&tail, volume.data.packs(), Class::Waiting).await?;
+            Ok(self.seize(&log, &tail, volume.clone(), epoch).await)
         })
         .await
     }
@@ -66,10 +65,9 @@ impl Machines {
         tail: &Tail,
         volume: Volume,
         epoch: Epoch,
-        class: Class,
     ) -> Result<Writer, Fenced> {
         let state = State::Volume(Box::new(volume));
-        let writer = log.claim(Some(&tail.record), epoch, state, class).await?;
+        let writer = log.claim(Some(&tail.record), epoch, state, Class::Waiting).await?;
         self.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
         Ok(writer)
     }

@@ -8,15 +8,15 @@ use tokio::sync::oneshot;
 
 use super::queue::{Class, Load, Priority, Queue};
 use super::rate::RateLimit;
-use crate::tuning::{MAX_CALLS_IN_FLIGHT, MAX_FAILURES, WAITING_CALLS_PER_SUSPEND};
+use super::shares::Shares;
+use crate::tuning::{MAX_CALLS_IN_FLIGHT, MAX_FAILURES};
 
 #[derive(Default)]
 pub(super) struct CallScheduler {
     /// One for each class.
     queues: [Queue; 4],
     pub rate: RateLimit,
-    /// How many calls of [`Class::Waiting`] have started since one of a lower class did.
-    waiting_in_a_row: u32,
+    shares: Shares,
     /// How many attempts have gone unanswered since the store last answered one.
     pub unanswered: u32,
 }
@@ -58,22 +58,13 @@ impl CallScheduler {
         self.rate.advance(now);
         while let Some(class) = self.next_class() {
             self.rate.try_start()?;
-            self.waiting_in_a_row = match class {
-                Class::Waiting => self.waiting_in_a_row.saturating_add(1),
-                _ => 0,
-            };
-            self.queues[class as usize].admit_first();
+            self.shares.charge(class, 1);
+            self.queues[class as usize].admit_first(class);
         }
         Ok(())
     }
 
     fn next_class(&self) -> Option<Class> {
-        let order = if self.waiting_in_a_row < WAITING_CALLS_PER_SUSPEND {
-            [Class::Waiting, Class::Suspend, Class::Background]
-        } else {
-            [Class::Suspend, Class::Waiting, Class::Background]
-        };
-        (order.into_iter())
-            .find(|&class| !self.queues[class as usize].is_empty() && self.has_room(class))
+        self.shares.next(|class| !self.queues[class as usize].is_empty() && self.has_room(class))
     }
 }

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use super::link::Link;
 use super::queue::{Load, Priority, Queue};
+use super::shares::Shares;
 use crate::tuning::{
     Bounds, IDLE_RESET, MAX_REQUEST_WAIT, MAX_TARGET_SCALE, MIN_ADMITTED, NOMINAL_LATENCY,
     QUICK_LINK_LASTS, THROUGHPUT_AVERAGE, UNTRIED_LINK_BYTES, WIDE_LINK_BYTES,
@@ -77,6 +78,7 @@ pub(super) struct ConcurrencyLimit {
     latency: Duration,
     throughput: Throughput,
     queue: Queue,
+    shares: Shares,
     /// When the queue was last empty.
     queued_since: Instant,
     last_completed: Option<Instant>,
@@ -93,6 +95,7 @@ impl ConcurrencyLimit {
             latency: Duration::ZERO,
             throughput: Throughput::default(),
             queue: Queue::default(),
+            shares: Shares::default(),
             queued_since: Instant::default(),
             last_completed: None,
             link: Link::default(),
@@ -227,8 +230,13 @@ impl ConcurrencyLimit {
             true => load.count == 0 || (load.weight + next) as f64 <= self.limit,
             false => load.count < MIN_ADMITTED || (load.weight as f64) < self.limit,
         };
-        while self.queue.first_weight().is_some_and(|next| has_room(self.queue.admitted(), next)) {
-            self.queue.admit_first();
+        // Work whose turn it is and that does not fit yet is not passed, or it might never fit.
+        while let Some(class) = self.shares.next(|class| self.queue.first(class).is_some())
+            && let Some((_, weight)) = self.queue.first(class)
+            && has_room(self.queue.admitted(), weight)
+        {
+            self.shares.charge(class, weight);
+            self.queue.admit_first(class);
         }
     }
 

@@ -7,11 +7,13 @@
 //!
 //! A store shows in two ways that it is overloaded, and each has its control law:
 //!
-//! - It refuses calls. Every call passes a rate limit (`rate`), in order of [`Class`] (`calls`).
+//! - It refuses calls. Every call passes a rate limit (`rate`), in the queue of its [`Class`]
+//!   (`calls`).
 //! - It gets slow. [`Work`] is admitted whole under a concurrency limit (`concurrency`), so that
 //!   some of it ends in time rather than all of it late.
 //!
-//! Both wait in the same kind of `queue`, and both give a [`Permit`]. [`Speculative`] work never
+//! Both wait in the same kind of `queue`, and both give a [`Permit`]. Under either the more urgent
+//! class gets most of the turns, and every class gets some (`shares`). [`Speculative`] work never
 //! waits, and runs only while there is headroom. Lease calls pass the limiter by, and uploads give
 //! way to them (`link`).
 //! `journal/decisions/limiter.md` says why one law is not enough.
@@ -21,6 +23,7 @@ mod concurrency;
 mod link;
 mod queue;
 mod rate;
+mod shares;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use tokio::sync::oneshot;
 
-/// The priority class of a call, which says who is waiting for it. The most urgent comes first.
+/// The priority class of a call, which says who is waiting for it. The more urgent a class
+/// is, the larger its share of a bucket that cannot serve all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     /// A lease depends on the call. It never queues, and is never retried.
@@ -13,7 +14,7 @@ pub enum Class {
     Waiting,
     /// The call is for a machine on its way to sleep, or for a flush.
     Suspend,
-    /// Nobody is waiting for the call.
+    /// Nobody is waiting for the call, and nobody can come to wait behind it.
     Background,
 }
 
@@ -49,9 +50,11 @@ impl Queue {
         Load { count: self.waiters.len(), weight: self.waiting_weight }
     }
 
-    /// The weight of the most urgent waiter.
-    pub fn first_weight(&self) -> Option<u64> {
-        self.waiters.first_key_value().map(|(_, (weight, _))| *weight)
+    /// The position and the weight of the first waiter of `class`.
+    pub fn first(&self, class: Class) -> Option<(Priority, u64)> {
+        let (priority, (weight, _)) =
+            self.waiters.range(Priority { class, sequence: 0 }..).next()?;
+        (priority.class == class).then_some((*priority, *weight))
     }
 
     pub fn admitted(&self) -> Load {
@@ -67,9 +70,10 @@ impl Queue {
         admitted
     }
 
-    /// Admits the most urgent waiter, if there is one.
-    pub fn admit_first(&mut self) {
-        let Some((_, (weight, admit))) = self.waiters.pop_first() else { return };
+    /// Admits the first waiter of `class`, if there is one.
+    pub fn admit_first(&mut self, class: Class) {
+        let first = self.first(class).and_then(|(priority, _)| self.waiters.remove(&priority));
+        let Some((weight, admit)) = first else { return };
         self.waiting_weight -= weight;
         self.admitted.count += 1;
         self.admitted.weight += weight;

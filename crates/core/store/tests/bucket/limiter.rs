@@ -69,7 +69,7 @@ async fn only_what_is_safe_is_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn under_a_limit_waiting_calls_go_first_and_suspends_keep_a_share() {
+async fn under_a_limit_waiting_calls_go_first_and_the_other_classes_keep_a_share() {
     let store = Distant::new(1);
     store.behaviour().limit = Some((ms(5), ms(100)));
     let bucket = store.bucket();
@@ -81,8 +81,23 @@ async fn under_a_limit_waiting_calls_go_first_and_suspends_keep_a_share() {
     store.env.sleep(ms(10_000)).await;
     let [waiting, suspend, background] =
         ["Waiting", "Suspend", "Background"].map(|key| arrivals(&store, key));
-    assert!(waiting > 1200 && suspend > 300 && background == 0, "{waiting} {suspend} {background}");
-    assert!(waiting > 3 * suspend);
+    assert!(waiting > 1200 && suspend > 300 && background > 30, "{waiting} {suspend} {background}");
+    assert!(waiting > 3 * suspend && waiting > 25 * background);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_does_not_keep_its_room_on_the_link_behind_a_queue_of_background_calls() {
+    let store = Distant::new(1);
+    store.behaviour().limit = Some((ms(5), ms(100)));
+    let bucket = store.bucket();
+    flood(&store, &bucket, Class::Waiting, 100);
+    flood(&store, &bucket, Class::Background, 500);
+    store.env.sleep(ms(1000)).await;
+    let (body, start) = (bytes::Bytes::from(vec![0; 8 << 20]), store.env.now());
+    let put = async |class| bucket.put("k", vec![body.clone()], Condition::None, class).await;
+    // Two fill the initial limit.
+    let outcomes = join_all([Class::Background, Class::Background, Class::Waiting].map(put)).await;
+    assert!(store.env.now() - start < ms(2000) && outcomes.iter().all(Result::is_ok));
 }
 
 #[tokio::test(start_paused = true)]

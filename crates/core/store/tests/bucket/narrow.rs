@@ -229,3 +229,29 @@ async fn a_bucket_that_has_only_become_slow_is_soon_sent_much_at_once_again() {
         outcome = env.timeout(ms(60_000), save) => assert!(outcome.is_ok()),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn every_class_keeps_a_share_of_a_full_link_whatever_the_size_of_its_writes() {
+    for sizes in [[MIB; 3], [MIB, 4 * MIB, 4 * MIB], [4 * MIB, MIB, MIB], [MIB / 4; 3]] {
+        let (env, _, bucket) = Narrow::new(8 * MIB, 32 << 10).bucket();
+        let landed_bytes = Arc::new(Mutex::new([0; 3]));
+        let classes = [Class::Waiting, Class::Suspend, Class::Background];
+        for index in (0..300).map(|writer| writer % 3) {
+            let (bucket, landed_bytes) = (bucket.clone(), landed_bytes.clone());
+            let (body, class) = (Bytes::from(vec![0; sizes[index]]), classes[index]);
+            env.spawn(async move {
+                loop {
+                    if bucket.put("k", vec![body.clone()], Condition::None, class).await.is_ok() {
+                        landed_bytes.lock()[index] += body.len();
+                    }
+                }
+            });
+        }
+        env.sleep(ms(10_000)).await;
+        *landed_bytes.lock() = [0; 3];
+        env.sleep(ms(100_000)).await;
+        env.cancel();
+        let mib @ [waiting, suspend, background] = landed_bytes.lock().map(|bytes| bytes / MIB);
+        assert!(waiting > 580 && suspend > 130 && background > 10, "{sizes:?}: {mib:?}");
+    }
+}

@@ -121,11 +121,8 @@ impl LogWriter {
     /// Queues an entry. One that would change nothing is not written, but is still answered only
     /// after all earlier ones.
     pub fn submit(&self, contents: Contents, edit: Edit, reply: Option<Reply<Report>>) {
-        let class = match (&reply, &edit) {
-            (_, Edit::ForkCleanup(_)) => Class::Background,
-            (Some(_), _) => Class::Waiting,
-            (None, _) => Class::Suspend,
-        };
+        // No entry is background work, since all the machine's later ones wait behind it.
+        let class = if reply.is_some() { Class::Waiting } else { Class::Suspend };
         let bytes =
             (!matches!(contents, Contents::None)).then(|| contents.unsaved_pages() * PAGE_BYTES);
         let is_sleep = matches!(&contents, Contents::All(capture) if capture.is_sleep);

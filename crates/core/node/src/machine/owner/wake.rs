@@ -8,7 +8,6 @@ use futures::future::BoxFuture;
 use roost_driver::{CpuMeter, GuestError, Launch};
 use roost_fence::log::Writer;
 use roost_fence::record::Resume;
-use roost_store::Class;
 use roost_types::{Code, Drivers, Error, Instant};
 
 use super::flush_schedule::FlushSchedule;
@@ -64,7 +63,7 @@ impl Owner<'_> {
     async fn wake_new_guest(&mut self) -> Result<Arc<RequestGate>, RouteError> {
         let Guest::Gone(resume) = &self.guest else { unreachable!("the machine is asleep") };
         let (resume, machines) = (resume.clone(), self.context.machines.clone());
-        self.claim_volume(Class::Waiting).await?;
+        self.claim_volume().await?;
         // The machine counts as asleep during that claim, so its host may have gone on to leave.
         self.check_may_wake()?;
         let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
@@ -282,13 +281,12 @@ impl Owner<'_> {
     }
 
     /// Fences the volume, unless that is done. Only then is it known whether memory can be resumed.
-    pub async fn claim_volume(&mut self, class: Class) -> Result<(), RouteError> {
+    pub async fn claim_volume(&mut self) -> Result<(), RouteError> {
         let is_held = self.spaces.volume.is_some();
         if let Some(volume) = &self.settings().volume.filter(|_| !is_held) {
             let record = self.record();
             let machine = machine_of(&record);
-            let writer =
-                self.context.machines.claim_volume(volume, machine, record.epoch, class).await?;
+            let writer = self.context.machines.claim_volume(volume, machine, record.epoch).await?;
             self.attach(writer);
         }
         Ok(())
