@@ -55,10 +55,17 @@ pub const MAX_CLIENT_CONNECTIONS: u64 = 2 * EXPECTED_DESCRIPTORS;
 /// while as many are admitted as the limit allows.
 pub const RANKINGS_PER_TURNOVER: usize = 16;
 pub const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
+/// How much of a body in HTTP/2 may wait unread, and so how much may be sent in one round trip.
+pub const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+/// The largest window that HTTP/2 allows, so that no stream waits for another. hyper also ends a
+/// connection whose small unread frames count for half of its window, which at this size comes
+/// only after [`MAX_RECEIVED_BYTES`] has been passed.
+pub const CONNECTION_WINDOW_BYTES: u32 = u32::MAX >> 1;
 /// How long a new connection may take over its TLS handshake, and then over its first request head.
 pub const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection that begins no request in one such period is closed once its responses have ended.
-/// This is longer than most load balancers keep a connection, so that they are the ones to close.
+/// A connection that begins no request in one such period, and has no open stream of HTTP/2 in it,
+/// is closed once its responses have ended. This is longer than most load balancers keep a
+/// connection, so that they are the ones to close.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// How long a small body is waited for, so that it can be sent again. A slower one is streamed.
 pub const GATHER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -154,6 +161,14 @@ pub const HEADER_BLOCK_BYTES: usize = 4 * MAX_HEAD_BYTES;
 pub const HEADER_BYTES: usize = 112;
 /// The future that answers a request.
 pub const REQUEST_BYTES: usize = 13 << 10;
+
+// Unread bodies can use up neither a connection's window nor, on one connection, the host's room,
+// even if each frame keeps as much again of the buffer that it was read into.
+const ALL_STREAM_WINDOWS: u32 = MAX_STREAMS_PER_CONNECTION * STREAM_WINDOW_BYTES;
+const _: () = assert!(ALL_STREAM_WINDOWS < CONNECTION_WINDOW_BYTES);
+const _: () = assert!(2 * (ALL_STREAM_WINDOWS as usize) < MAX_RECEIVED_BYTES);
+// hyper counts a small frame as up to 256 bytes.
+const _: () = assert!(MAX_RECEIVED_BYTES / SLOT_BYTES < CONNECTION_WINDOW_BYTES as usize / 2 / 256);
 
 // Connections to guests.
 

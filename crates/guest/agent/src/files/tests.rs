@@ -4,9 +4,10 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, symlink};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use roost_init::accounts::User;
@@ -14,9 +15,10 @@ use rustix::fs::{CWD, FileType, Mode};
 use tempfile::TempDir;
 
 use super::staging::Staged;
-use super::transfer::upload;
+use super::transfer::{download, upload};
 use super::watch::Watchers;
 use crate::protocol::RpcError;
+use crate::tuning::{MAX_FILE_THREADS, PIECE_BYTES};
 
 struct Home(TempDir);
 
@@ -87,6 +89,36 @@ async fn an_upload_that_breaks_off_changes_nothing() {
     }
     assert_eq!([home.read("file"), home.read("linked")], ["old contents"; 2]);
     assert_eq!(home.names(), ["file", "linked", "other"]);
+}
+
+#[test]
+fn uploads_that_wait_for_their_bodies_leave_the_threads_to_other_calls() {
+    let (home, contents) = (Home::new(), "0123456789".repeat(PIECE_BYTES));
+    fs::write(home.path("source"), &contents).unwrap();
+    let copy = async |number: usize| {
+        let (user, name) = (home.user(), number.to_string());
+        let (_, pieces) = download(&user, Some("source".as_ref())).await.unwrap();
+        let pieces = pieces.map_err(|error| panic!("{error}")).boxed();
+        upload(&user, Some(name.as_ref()), None, &HeaderMap::new(), pieces).await.unwrap();
+        assert!(home.read(&name) == contents);
+    };
+    let copies = futures::future::join_all((0..2 * MAX_FILE_THREADS).map(copy));
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().max_blocking_threads(MAX_FILE_THREADS).build().unwrap();
+    let ended =
+        runtime.block_on(async { tokio::time::timeout(Duration::from_secs(60), copies).await });
+    ended.expect("they deadlocked");
+}
+
+#[tokio::test]
+async fn a_compressed_upload_may_come_in_any_pieces() {
+    let (home, contents) = (Home::new(), "0123456789".repeat(10_000));
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(contents.as_bytes()).unwrap();
+    let pieces = stream::iter(encoder.finish().unwrap()).map(|byte| Ok(vec![byte].into()));
+    let headers = HeaderMap::from_iter([(CONTENT_ENCODING, "gzip".parse().unwrap())]);
+    upload(&home.user(), Some("file".as_ref()), None, &headers, pieces).await.unwrap();
+    assert!(home.read("file") == contents);
 }
 
 #[tokio::test]

@@ -131,19 +131,8 @@ impl Upload {
         mut pieces: impl Stream<Item = Result<Bytes, RpcError>> + Unpin,
     ) -> Result<Written, RpcError> {
         let (sender, receiver) = mpsc::channel(PIECES_AHEAD);
-        let writing = in_thread_pool(move || {
-            make_directories(&self.user, path.parent().unwrap_or(&path))?;
-            let old = match open(&path, File::options().write(true)) {
-                Err(error) if error.code == Code::NotFound => None,
-                old => Some(old?),
-            };
-            let staged = Staged::new(&path, old).map_err(at(&path))?;
-            self.fill(&staged.file, receiver).map_err(at(&path))?;
-            // On a volume this is what makes an answered upload an acknowledged write.
-            staged.commit(|file| self.describe(file)).map_err(at(&path))?;
-            let (name, metadata) = (name_of(&path), self.metadata);
-            Ok(Written { name, kind: "file", path: path.display().to_string(), metadata })
-        });
+        // In a task of its own, a write that has all its pieces ends though its client hangs up.
+        let writing = tokio::spawn(self.write(path, receiver));
         // The body is read to its end even if the write fails, so that the client hears why.
         let reading = async move {
             while let Some(piece) = pieces.try_next().await? {
@@ -153,23 +142,29 @@ impl Upload {
             Ok(())
         };
         let (written, read) = tokio::join!(writing, reading);
-        read.and(written)
+        read.and(written.map_err(|error| Code::Internal.because(error))?)
     }
 
     /// The pieces end with None. If they only stop, the upload has broken off.
-    fn fill(&self, mut file: &File, mut pieces: mpsc::Receiver<Option<Bytes>>) -> io::Result<()> {
-        let mut copy_to = |out: &mut dyn Write| -> io::Result<()> {
-            while let Some(piece) = pieces.blocking_recv().ok_or(io::ErrorKind::UnexpectedEof)? {
-                out.write_all(&piece)?;
+    ///
+    /// No thread is kept while they are awaited, since they may be waiting for a call that needs one.
+    async fn write(
+        self,
+        path: PathBuf,
+        mut pieces: mpsc::Receiver<Option<Bytes>>,
+    ) -> Result<Written, RpcError> {
+        let mut draft = in_thread_pool(move || Draft::open(self, path)).await?;
+        loop {
+            let mut batch = Vec::new();
+            if pieces.recv_many(&mut batch, PIECES_AHEAD).await == 0 {
+                // Freeing what was written may have to wait for the disk.
+                return in_thread_pool(move || Err(draft.abandon())).await;
             }
-            Ok(())
-        };
-        if !self.is_gzip {
-            return copy_to(&mut file);
+            if batch.last() == Some(&None) {
+                return in_thread_pool(move || draft.append(batch)?.commit()).await;
+            }
+            draft = in_thread_pool(move || draft.append(batch)).await?;
         }
-        let mut decoder = MultiGzDecoder::new(file);
-        copy_to(&mut decoder)?;
-        decoder.finish().map(drop)
     }
 
     fn describe(&self, file: &File) -> io::Result<()> {
@@ -178,5 +173,52 @@ impl Upload {
             file.set_permissions(Permissions::from_mode(mode & 0o777))?;
         }
         set_metadata(file, &self.metadata)
+    }
+}
+
+/// A file that is being uploaded. All that is done with it may wait for the disk.
+struct Draft {
+    upload: Upload,
+    path: PathBuf,
+    staged: Staged,
+    /// It writes to the staged file.
+    decoder: Option<MultiGzDecoder<File>>,
+}
+
+impl Draft {
+    fn open(upload: Upload, path: PathBuf) -> Result<Self, RpcError> {
+        make_directories(&upload.user, path.parent().unwrap_or(&path))?;
+        let old = match open(&path, File::options().write(true)) {
+            Err(error) if error.code == Code::NotFound => None,
+            old => Some(old?),
+        };
+        let staged = Staged::new(&path, old).map_err(at(&path))?;
+        let decoder = upload.is_gzip.then(|| staged.file.try_clone().map(MultiGzDecoder::new));
+        let decoder = decoder.transpose().map_err(at(&path))?;
+        Ok(Self { upload, path, staged, decoder })
+    }
+
+    fn append(mut self, pieces: Vec<Option<Bytes>>) -> Result<Self, RpcError> {
+        for piece in pieces.into_iter().flatten() {
+            let written = match &mut self.decoder {
+                Some(decoder) => decoder.write_all(&piece),
+                None => self.staged.file.write_all(&piece),
+            };
+            written.map_err(at(&self.path))?;
+        }
+        Ok(self)
+    }
+
+    fn commit(self) -> Result<Written, RpcError> {
+        let Self { upload, path, staged, decoder } = self;
+        decoder.map(MultiGzDecoder::finish).transpose().map_err(at(&path))?;
+        // On a volume this is what makes an answered upload an acknowledged write.
+        staged.commit(|file| upload.describe(file)).map_err(at(&path))?;
+        let (name, metadata) = (name_of(&path), upload.metadata);
+        Ok(Written { name, kind: "file", path: path.display().to_string(), metadata })
+    }
+
+    fn abandon(self) -> RpcError {
+        at(&self.path)(io::ErrorKind::UnexpectedEof)
     }
 }

@@ -78,7 +78,8 @@ impl BufferBudget {
         }
     }
 
-    const fn by_size_alone(max_bytes: usize) -> Self {
+    /// A budget in which old bytes count for no more than new ones.
+    pub const fn by_size_alone(max_bytes: usize) -> Self {
         let mut budget = Self::new(max_bytes);
         budget.counts_time = false;
         budget
@@ -181,6 +182,11 @@ impl BufferAccount {
     /// The most charges that it has had at once.
     pub fn most_charges(&self) -> usize {
         self.usage.lock().most_charges
+    }
+
+    /// Whether its connection has been cut off.
+    pub fn is_cut(&self) -> bool {
+        self.cut.is_cancelled()
     }
 
     /// Stops counting it against the budget.

@@ -5,6 +5,8 @@ mod limit;
 mod socket_age;
 mod stream;
 
+#[cfg(test)]
+pub use self::buffers::BufferBudget;
 pub use self::buffers::{
     AccountedBody, BufferAccount, Charge, RECEIVE_BUFFERS, SEND_BUFFERS, request_bytes,
 };

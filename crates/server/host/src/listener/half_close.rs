@@ -7,7 +7,6 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker, ready};
 
 use bytes::Bytes;
@@ -27,17 +26,29 @@ use crate::tuning::{HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOS
 #[derive(Default)]
 pub struct Exchange {
     stage: Mutex<Stage>,
-    /// Whether more of the request's body has been asked for, and none has come since.
-    awaits_body: AtomicBool,
+    reading: Mutex<Reading>,
     body_reader: AtomicWaker,
+    /// Who has found the end of the input, and has not reported it.
+    input_reader: AtomicWaker,
 }
 
 /// More of the body has come. Its reader may be busy with something else for long.
 impl Wake for Exchange {
     fn wake(self: Arc<Self>) {
-        self.awaits_body.store(false, Relaxed);
+        *self.reading.lock() = Reading::Busy;
         self.body_reader.wake();
     }
+}
+
+/// What the reader of a request's body is doing.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Reading {
+    #[default]
+    Busy,
+    /// It is asking for more, which may be there.
+    Asking,
+    /// It has taken all that there was, and nothing has come since.
+    Waiting,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -101,11 +112,17 @@ impl http_body::Body for ClientBody {
         let Self { incoming, exchange } = &mut *self;
         let Some(exchange) = exchange else { return Pin::new(incoming).poll_frame(context) };
         exchange.body_reader.register(context.waker());
-        exchange.awaits_body.store(true, Relaxed);
+        *exchange.reading.lock() = Reading::Asking;
         let waker = Waker::from(exchange.clone());
-        let frame = ready!(Pin::new(incoming).poll_frame(&mut Context::from_waker(&waker)));
-        exchange.awaits_body.store(false, Relaxed);
-        Poll::Ready(frame)
+        let frame = Pin::new(incoming).poll_frame(&mut Context::from_waker(&waker));
+        let mut reading = exchange.reading.lock();
+        let waits = frame.is_pending() && *reading == Reading::Asking;
+        *reading = if waits { Reading::Waiting } else { Reading::Busy };
+        drop(reading);
+        if waits {
+            exchange.input_reader.wake();
+        }
+        frame
     }
 
     fn is_end_stream(&self) -> bool {
@@ -119,7 +136,7 @@ impl http_body::Body for ClientBody {
 
 impl Drop for ClientBody {
     fn drop(&mut self) {
-        self.exchange.iter().for_each(|it| it.awaits_body.store(false, Relaxed));
+        self.exchange.iter().for_each(|it| *it.reading.lock() = Reading::Busy);
     }
 }
 
@@ -165,6 +182,12 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         if self.ended.is_none() && !may_be_waiting {
             return Poll::Ready(Ok(()));
         }
+        self.exchange.input_reader.register(cx.waker());
+        let is_cut_short = *self.exchange.reading.lock() == Reading::Waiting;
+        // A client that has stopped sending because its answer has begun is given time to read it.
+        if is_cut_short && stage == Stage::Unanswered && !self.is_backed_up {
+            return Poll::Ready(Ok(()));
+        }
         // An end that comes well after the request is most often that of a client that gives up.
         let is_prompt = self.spoke_at.is_some_and(|at| now - at < HALF_CLOSE_FOLLOWS_WITHIN);
         let ended = self.ended.get_or_insert_with(|| Ended {
@@ -172,7 +195,7 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
             probe_at: if is_prompt { now + HALF_CLOSE_PROBE_AFTER } else { now },
         });
         while ended.timer.as_mut().poll(cx).is_ready() {
-            let is_owed = stage != Stage::Idle && !self.exchange.awaits_body.load(Relaxed);
+            let is_owed = stage != Stage::Idle && !is_cut_short;
             if !(is_owed || self.is_backed_up) || self.connection.is_reset() {
                 return Poll::Ready(Ok(()));
             }
@@ -240,5 +263,69 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.io).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::time::Duration;
+
+    use http_body_util::BodyExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::body::whole;
+    use crate::connection::{Connections, RECEIVE_BUFFERS, SEND_BUFFERS};
+    use crate::listener::{Meter, protocols};
+
+    /// Sends `rest` of a request, and ends the input after `pause`. The server takes a second to
+    /// say whether the body was whole. Returns that, and how long it took from the end.
+    async fn upload(rest: &str, pause: Duration) -> (bool, Duration) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let ((mut client, server), account) = (duplex(4096), SEND_BUFFERS.open_account());
+        let (socket, exchange) = (Connections::new(1).admit(socket), Arc::<Exchange>::default());
+        let server = HalfClosable::new(server, socket, account.clone(), exchange.clone());
+        let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), account.clone());
+        let respond = move |request| {
+            let (owed, account) = (exchange.begin(), account.clone());
+            let body = tokio::spawn(ClientBody::wrap(request, Some(&owed)).into_body().collect());
+            async move {
+                let text = body.await.unwrap().map_or("broken", |_| "whole");
+                sleep(Duration::from_secs(1)).await;
+                Ok(account.track(owed.until_end_of(Response::new(whole(text)))))
+            }
+        };
+        tokio::spawn(protocols::serve(server, meter, respond, pending()));
+        let request = format!("PUT / HTTP/1.1\r\nconnection: close\r\n{rest}");
+        client.write_all(request.as_bytes()).await.unwrap();
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
+        client.shutdown().await.unwrap();
+        let (ended, mut answer) = (Instant::now(), String::new());
+        client.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
+        (answer.ends_with("whole"), ended.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_is_cut_short_fails_at_once_and_a_whole_one_is_answered() {
+        for (rest, is_whole) in [
+            ("content-length: 2\r\n\r\n", false),
+            ("content-length: 2\r\n\r\nx", false),
+            ("content-length: 2\r\n\r\nxy", true),
+            ("transfer-encoding: chunked\r\n\r\n1\r\nx\r\n1\r\ny\r\n", false),
+            ("transfer-encoding: chunked\r\n\r\n1\r\nx\r\n1\r\ny\r\n0\r\n\r\n", true),
+        ] {
+            for pause_ms in [0, 500] {
+                let (was_whole, took) = upload(rest, Duration::from_millis(pause_ms)).await;
+                assert_eq!(was_whole, is_whole, "{rest:?}");
+                assert!(took < HALF_CLOSE_TIMEOUT, "{rest:?} took {took:?}");
+            }
+        }
     }
 }

@@ -10,6 +10,7 @@ use std::io::IoSlice;
 use std::sync::Arc;
 
 use super::header_table::HeaderTable;
+use super::idle::Activity;
 use crate::connection::{BufferAccount, Charge};
 use crate::tuning::{
     HEADER_BLOCK_BYTES, HTTP1_BYTES, HTTP2_BYTES, MAX_HEAD_BYTES, SLOT_BYTES, STREAM_BYTES,
@@ -35,7 +36,9 @@ const PRIORITY: u8 = 0x20;
 
 /// Watches one connection's bytes, as hyper sees them.
 pub struct Meter {
+    received: Arc<BufferAccount>,
     charge: Charge,
+    activity: Arc<Activity>,
     /// The account of the responses, each of whose charges is a frame in a queue.
     responses: Arc<BufferAccount>,
     /// What hyper has read since its state for HTTP/1 was made.
@@ -45,7 +48,18 @@ pub struct Meter {
 
 impl Meter {
     pub fn new(received: &Arc<BufferAccount>, responses: Arc<BufferAccount>) -> Self {
-        Self { charge: received.charge(0), responses, read_bytes: 0, http2: None }
+        let (charge, activity) = (received.charge(0), Arc::default());
+        Self { received: received.clone(), charge, activity, responses, read_bytes: 0, http2: None }
+    }
+
+    /// Where it notes whether streams of HTTP/2 are open.
+    pub fn activity(&self) -> Arc<Activity> {
+        self.activity.clone()
+    }
+
+    /// Whether the connection has been cut off, so that what it reads is no longer counted.
+    pub fn is_cut(&self) -> bool {
+        self.received.is_cut()
     }
 
     /// hyper's state for HTTP/1 has been dropped.
@@ -70,6 +84,7 @@ impl Meter {
             let Some(frame) = http2.input.next(&mut bytes) else { break };
             http2.received(frame);
         }
+        self.activity.note_streams(!http2.streams.is_empty());
         self.charge.resize(http2.bytes(self.responses.most_charges()));
     }
 
@@ -83,6 +98,7 @@ impl Meter {
                 http2.sent(frame);
             }
         }
+        self.activity.note_streams(!http2.streams.is_empty());
         self.charge.resize(http2.bytes(self.responses.most_charges()));
     }
 }

@@ -4,6 +4,9 @@
 mod dispatch;
 mod half_close;
 mod header_table;
+#[cfg(test)]
+mod http2_tests;
+mod idle;
 mod meter;
 mod protocols;
 mod records;
@@ -16,7 +19,6 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use http::{Request, Version};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -38,7 +40,7 @@ use crate::connection::{
     BufferAccount, ClientStream, Connection, Connections, RECEIVE_BUFFERS, SEND_BUFFERS, SocketAge,
     request_bytes,
 };
-use crate::tuning::{IDLE_TIMEOUT, OPENING_TIMEOUT};
+use crate::tuning::OPENING_TIMEOUT;
 
 /// Serves clients until `stop`, and then until their requests are answered.
 pub async fn serve(
@@ -102,13 +104,13 @@ async fn serve_http(
 ) {
     let Accepted { socket, account, received, age, shutdown, dispatcher } = accepted;
     let stop = shutdown.token();
-    // A flag that is looked at now and then is cheaper than a timer for every request.
-    let used = AtomicBool::new(false);
+    let meter = Meter::new(&received, account.clone());
+    let activity = meter.activity();
     let exchange = Arc::new(Exchange::default());
     let stream = HalfClosable::new(stream, socket.clone(), account.clone(), exchange.clone());
     let respond = |mut request: Request<_>| {
         socket.attach(request.extensions_mut());
-        used.store(true, Relaxed);
+        activity.note_request();
         let (dispatcher, account) = (dispatcher.clone(), account.clone());
         let arrived = age.arrived_at();
         let unframed = (request.version() < Version::HTTP_11).then(|| socket.clone());
@@ -131,12 +133,8 @@ async fn serve_http(
         })
     };
     let closing = async {
-        stop.run_until_cancelled(tokio::time::sleep(OPENING_TIMEOUT)).await;
-        while used.swap(false, Relaxed) && !stop.is_cancelled() {
-            stop.run_until_cancelled(tokio::time::sleep(IDLE_TIMEOUT)).await;
-        }
+        stop.run_until_cancelled(activity.idle()).await;
     };
-    let meter = Meter::new(&received, account.clone());
     let mut serving = pin!(protocols::serve(stream, meter, respond, closing));
     // Each poll hands every request that it has parsed to `respond` before it returns.
     let serving = poll_fn(|context| {

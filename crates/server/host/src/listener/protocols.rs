@@ -28,7 +28,10 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::meter::Meter;
 use crate::connection::AccountedBody;
-use crate::tuning::{HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES, MAX_STREAMS_PER_CONNECTION};
+use crate::tuning::{
+    CONNECTION_WINDOW_BYTES, HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES,
+    MAX_STREAMS_PER_CONNECTION, STREAM_WINDOW_BYTES,
+};
 
 /// Has `respond` answer the requests on `io`. Once `closing` has completed, the responses that are
 /// under way are finished and the connection is closed. Errors are the client's, and are not logged.
@@ -87,6 +90,8 @@ fn http2_settings() -> http2::Builder<TokioExecutor> {
     settings
         .timer(TokioTimer::new())
         .keep_alive_interval(IDLE_TIMEOUT)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_header_list_size(MAX_HEAD_BYTES as u32)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     settings
@@ -188,6 +193,10 @@ impl<I: AsyncRead + Unpin> AsyncRead for Stream<I> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        // In what is left of its turn, hyper could buffer a few hundred thousand small frames.
+        if self.meter.is_cut() {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         let before = buffer.filled().len();
         if self.unread.is_empty() {
             ready!(Pin::new(&mut self.io).poll_read(context, buffer))?;

@@ -1,0 +1,33 @@
+# H17. A connection in HTTP/2 was taken for idle while a stream was open
+
+**State:** fixed
+
+**Found by:** a tester of the clients, on `6a99c521`.
+
+## How it showed
+
+With a certificate, a command that E2B's JavaScript SDK ran on Node 20 failed 85 s after its connection had opened, and
+its exit code never came.
+
+## Cause
+
+A connection counted as idle once no request had begun for 75 s, and was sent a GOAWAY. HTTP/2 lets open streams finish
+after that, but undici 7 fails them at once.
+
+## Fix
+
+A connection is also in use while a stream is open, which is until the last frame of its response has been written. It is
+closed after a whole period with none. A first request must still have come within 10 s.
+
+A host that exits, or is near its limit on connections, still sends a GOAWAY with streams open. HTTP/2 has no other way to
+send new requests elsewhere.
+
+## Tests
+
+`a_connection_is_not_idle_until_its_streams_have_ended` failed without the fix.
+`a_stream_whose_head_never_ends_does_not_keep_a_new_connection_open` guards the first 10 s. The tester's command of 180 s
+now ends with all its output.
+
+## Cost
+
+A connection stays open for up to 150 s after a long stream, as it does after a short one.
