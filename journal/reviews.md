@@ -422,3 +422,8 @@ The tests that these commits changed:
 - The known bug of stranded machines had to show in only one of eight schedules. It is now an ordinary test that must pass in all.
 - The reproduction of H7 was deleted with its fix, and only the simulator was left. A test with a real guest now has its load and limits.
 - The tests in `deadlines` measure time, with 2 s or more to spare. They are the likeliest of the new ones to fail on a starved computer.
+
+## A set-up that took a 502 for a machine
+
+`a_host_lists_a_volume_with_the_machine_that_it_has_attached_and_then_with_none` failed once its schedule had changed. Its create was offered to the
+host beyond the cut and got 502, and the test went on as if the machine had been made. It now repeats the create, with a key, until it gets 201. It demands the same of the lists.

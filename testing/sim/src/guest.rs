@@ -108,10 +108,7 @@ impl Driver for SimDriver {
             disk.write(page, &[0; PAGE_BYTES]).await.map_err(GuestError::unavailable)?;
         }
         let found = io.look_around().await.map_err(|error| GuestError::Unavailable(error.0))?;
-        let is_dropped =
-            |id: &_| world.guests.lock().get(id).is_none_or(|it| it.strong_count() == 0);
-        let last = world.oracle().guest_of(&io.launch.name);
-        last.filter(is_dropped).into_iter().for_each(|id| world.oracle().guest_dropped(id));
+        report_if_dropped(world, &io.launch.name);
         let (id, moment) = world.oracle().guest_started(&io.launch, self.process, found);
         let mut state = GuestState { moment, dirty: BTreeMap::new(), touched: BTreeSet::new() };
         state.dirty.insert(0, moment.memory.0);
@@ -161,6 +158,14 @@ impl Driver for SimDriver {
         }
         world.guests.lock().insert(id, Arc::downgrade(&guest));
         Ok(guest)
+    }
+}
+
+/// Tells the oracle if the machine's guest has been dropped without being killed.
+fn report_if_dropped(world: &World, name: &roost_types::Name) {
+    let Some(id) = world.oracle().guest_of(name) else { return };
+    if world.guests.lock().get(&id).is_none_or(|guest| guest.strong_count() == 0) {
+        world.oracle().guest_dropped(id);
     }
 }
 

@@ -22,10 +22,16 @@ async fn volumes(host: &Host) -> Vec<(Name, Option<Name>)> {
 
 async fn attach(world: &World, host: &Arc<Host>, machine: &Name, volume: &Name) {
     let settings = Settings { volume: Some(volume.clone()), ..Settings::default() };
-    let call = Ask::Create { settings, is_named: true }.of(machine);
-    while world.call_at(host, call.clone()).await.is_err_and(|it| it.is_refusal()) {
+    let mut call = Ask::Create { settings, is_named: true }.of(machine);
+    call.key = Some(machine.to_string());
+    // The first offer may go into a cut, and get no answer.
+    for _ in 0..100 {
+        if world.call_at(host, call.clone()).await.is_ok() {
+            return;
+        }
         world.pass_ms(100).await;
     }
+    panic!("{machine} was not made");
 }
 
 #[test]
