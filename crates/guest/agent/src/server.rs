@@ -25,7 +25,8 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, timeout_at};
 
-use crate::commands::{Commands, Reset};
+use crate::commands::Commands;
+use crate::connection::{Connection, Socket};
 use crate::files::copies::Copies;
 use crate::files::watch::{self, Watchers};
 use crate::files::{self, transfer};
@@ -63,24 +64,23 @@ pub async fn serve(listener: TcpListener) -> Infallible {
         drop(stream.set_nodelay(true));
         let agent = agent.clone();
         tokio::spawn(async move {
-            let reset = Reset::default();
+            let connection = Connection::default();
             let service = service_fn(async |request| {
-                Ok::<_, Infallible>(agent.answer(request, &reset).await)
+                Ok::<_, Infallible>(agent.answer(request, &connection).await)
             });
             let http = hyper::server::conn::http1::Builder::new();
-            drop(
-                http.serve_connection(TokioIo::new(&mut stream), service).without_shutdown().await,
-            );
+            let socket = TokioIo::new(Socket(&mut stream, &connection));
+            drop(http.serve_connection(socket, service).without_shutdown().await);
             // A socket that the other end has only closed still has a peer.
             if stream.peer_addr().is_err() {
-                reset.get_or_init(Instant::now);
+                connection.reset.get_or_init(Instant::now);
             }
         });
     }
 }
 
 impl Agent {
-    async fn answer(&self, request: Request<Incoming>, reset: &Reset) -> Answer {
+    async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> Answer {
         let (head, body) = request.into_parts();
         let place = head
             .headers
@@ -92,7 +92,7 @@ impl Agent {
                 self.copies.in_turn(place, move_file(&head, body)).await
             }
             (&Method::POST, Some(("/process.Process", call))) => {
-                self.on_process(call, &head.headers, body, reset).await
+                self.on_process(call, &head.headers, body, connection).await
             }
             (&Method::POST, Some(("/filesystem.Filesystem", call))) => {
                 self.copies.in_turn(place, self.on_filesystem(call, &head.headers, body)).await
@@ -110,20 +110,25 @@ impl Agent {
         call: &str,
         headers: &HeaderMap,
         body: Incoming,
-        reset: &Reset,
+        connection: &Connection,
     ) -> Result<Answer, RpcError> {
-        let commands = &self.commands;
+        let (commands, reset) = (&self.commands, &connection.reset);
         let idle = || EventMessage { event: Event::Keepalive(Empty {}) };
         Ok(match call {
             "Start" => {
                 let start = only(body).await?;
+                connection.begin_stream();
                 streamed(
                     headers,
                     commands.start(start, &user(headers)?, &environment(headers), reset)?,
                     idle,
                 )
             }
-            "Connect" => streamed(headers, commands.attach(only(body).await?, reset)?, idle),
+            "Connect" => {
+                let attach = only(body).await?;
+                connection.begin_stream();
+                streamed(headers, commands.attach(attach, reset)?, idle)
+            }
             "Acknowledge" => json(&commands.acknowledge(unary(body).await?)?),
             "List" => unary::<Empty>(body).await.map(|_| json(&commands.list()))?,
             "Update" => json(&commands.resize(unary(body).await?)?),

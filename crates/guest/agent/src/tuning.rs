@@ -19,7 +19,10 @@ pub const PIPE_READ_BYTES: usize = 32 << 10;
 /// How much of a command's output is kept, and how much more is read from each of its pipes after
 /// it has exited.
 pub const MAX_OUTPUT_BYTES: usize = 1 << 20;
-/// In how many pieces it is kept. Only output that changes its channel every few bytes has so many.
+/// The output that is kept for all commands may take one part in this many of the guest's memory.
+pub const OUTPUT_SHARE: usize = 4;
+/// In how many pieces a command's output is kept. Only output that changes its channel every few
+/// bytes has so many.
 pub const MAX_OUTPUT_PIECES: usize = MAX_OUTPUT_BYTES / 16;
 /// Writes to one channel are joined into pieces of up to this size.
 pub const SHARED_PIECE_BYTES: usize = 4 << 10;
@@ -27,6 +30,8 @@ pub const SHARED_PIECE_BYTES: usize = 4 << 10;
 pub const RETURN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long output may take to reach a client's computer, if there is room for it there.
 pub const DELIVERY_TIME: Duration = Duration::from_secs(2);
+/// How long a client may have lost its network before a host notices, which takes a minute.
+pub const UNNOTICED_TIME: Duration = Duration::from_secs(75);
 /// How much output there is room for at a client's computer, even if the client reads none.
 pub const CLIENT_BUFFER_BYTES: usize = 32 << 10;
 /// How long a command's pipes are read after it has exited. What it has left in the background may

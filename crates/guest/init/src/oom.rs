@@ -102,6 +102,12 @@ struct Process {
 
 impl Process {
     fn read(pid: &str) -> Option<Self> {
+        // Until its `exec`, a new command shares the memory of the agent or of init, which are one
+        // program. To kill it would free none of that.
+        let program = |pid| fs::read_link(format!("/proc/{pid}/exe")).ok();
+        if program(pid).is_some_and(|it| Some(it) == program("self")) {
+            return None;
+        }
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         Some(Self {
             pid: Pid::from_raw(pid.parse().ok()?)?,
@@ -131,5 +137,16 @@ fn attribute_kernel_memory(commands: &mut [Vec<Process>]) {
     let descriptors: u64 = commands.iter().flatten().map(|it| it.extra_descriptors).sum();
     for process in commands.iter_mut().flatten() {
         process.kernel_bytes = held * process.extra_descriptors / descriptors.max(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_that_still_runs_this_program_is_not_blamed_for_its_memory() {
+        assert!(Process::read(&std::process::id().to_string()).is_none());
+        assert!(Process::read(&std::os::unix::process::parent_id().to_string()).is_some());
     }
 }

@@ -15,6 +15,14 @@ pub const MAX_WAITING_LINES: usize = 4096;
 
 /// A call that moves data may take long, as long as it makes progress.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a host's kernel has to accept a connection. That leaves time for two lost packets.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// After this much silence, a host is probed to see whether it is still there.
+pub const PROBE_AFTER: Duration = Duration::from_secs(5);
+/// How long TCP waits for the answer to each keepalive probe.
+pub const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A host that misses so many probes in a row is taken to be gone.
+pub const MAX_MISSED_PROBES: u32 = 3;
 /// The pause before a call is repeated, unless `Retry-After` asks for a longer one.
 pub const MIN_RETRY_PAUSE: Duration = Duration::from_millis(250);
 

@@ -30,6 +30,9 @@ pub const EXIT_GRACE: Duration = Duration::from_millis(500);
 /// How long a drain waits for an answer that has begun and has no stated length, and so may be
 /// endless.
 pub const FINISH_STREAMS_FOR: Duration = Duration::from_secs(15);
+/// How long another host has to confirm a command's output. A piece may wait for two such answers,
+/// and the agent must hear of a doubt before it takes that piece for received.
+pub const CONFIRM_TIMEOUT: Duration = fraction(roost_agent::protocol::DELIVERY_TIME, 3, 8);
 /// How long the crash monitor tries to end a lease. Later, peers have little left to wait out.
 pub const CRASH_MONITOR_TIMEOUT: Duration = fraction(LEASE_TERM, 2, 5);
 
@@ -79,6 +82,8 @@ pub const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// and is sent nothing ahead of its response unless that takes [`HALF_CLOSE_PROBE_AFTER`].
 pub const HALF_CLOSE_FOLLOWS_WITHIN: Duration = Duration::from_millis(250);
 pub const HALF_CLOSE_PROBE_AFTER: Duration = Duration::from_secs(20);
+/// How often a connection that has a token is checked for a client that is alive but does not read.
+pub const READER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a closed connection goes on discarding input, for its client to finish and hang up.
 pub const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// While this many connections are lingering, others are closed outright.

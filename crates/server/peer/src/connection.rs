@@ -75,6 +75,8 @@ pub struct ExchangeState {
     pub wanted_until: Option<Instant>,
     /// When [`Frame::StillWanted`] was sent, if it has not been answered.
     pub queried_at: Option<Instant>,
+    /// Whether [`Frame::Wanted`] has come since `Requester::confirm` last asked for it.
+    pub is_confirmed: bool,
     /// Whether the request is known to have reached its guest. Only the requester's end sets this.
     pub has_receipt: bool,
     /// The other end has given up, or the connection has ended.
@@ -185,6 +187,7 @@ impl State {
                 {
                     *until = at + PING_TIMEOUT;
                 }
+                exchange.is_confirmed = true;
             }),
             Frame::Ping => self.send(&Frame::Pong(now)),
             Frame::Pong(reading) => self.clock.as_mut().ok_or(Malformed)?.observe(reading, now),

@@ -43,6 +43,32 @@ impl Receipt<'_> {
     pub fn send(self) {
         self.0.connection.state.lock().send(&Frame::Receipt(self.0.id));
     }
+
+    /// The host that has sent the request, for as long as the response is being sent.
+    pub fn requester(self) -> Requester {
+        Requester(self.0.clone())
+    }
+}
+
+/// Lets the sender of a streamed response find out whether that reaches the requester.
+pub struct Requester(Handle);
+
+impl Requester {
+    /// Completes when the requester has all that was sent before this call. The request's body must
+    /// have been read, and only one such call may be waited for at a time.
+    pub fn confirm(&self) -> impl Future<Output = Result<(), Broken>> + use<> {
+        let (handle, mut state) = (self.0.clone(), self.0.connection.state.lock());
+        state.exchanges.entry(handle.id).and_modify(|it| it.is_confirmed = false);
+        state.send(&Frame::StillWanted(handle.id));
+        poll_fn(move |context| {
+            handle.poll(Role::Reader, context, |it| it.is_confirmed.then_some(()))
+        })
+    }
+
+    /// Whether the connection to it has ended. One that merely gives a request up keeps that.
+    pub fn is_lost(&self) -> bool {
+        self.0.connection.state.lock().has_ended
+    }
 }
 
 impl Handle {

@@ -63,7 +63,7 @@ pub enum Frame {
     /// Answers a ping with the sender's time.
     Pong(Instant),
     /// Asks whether the requester is still waiting, when a request's body has outlasted its
-    /// deadline.
+    /// deadline. During a response, it asks whether all that was sent before has arrived.
     StillWanted(Id),
     /// Confirms that the requester is still waiting.
     Wanted(Id),

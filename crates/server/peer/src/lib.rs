@@ -31,13 +31,14 @@ pub mod socket;
 mod tuning;
 
 pub use client::PeerClient;
-pub use exchange::Receipt;
+pub use exchange::{Receipt, Requester};
 pub use keys::{KeyError, Keys};
 pub use message::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piece, RequestBody};
 pub use server::{Handler, PeerPort, PeerSockets};
 pub use tuning::{
     ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, DIAL_AHEAD_PAUSE, FAIL_FAST_PERIOD,
-    HANDSHAKE_TIMEOUT, PING_AFTER_SILENCE, RECEIPT_AHEAD, REDIAL_AFTER, WINDOW_BYTES,
+    HANDSHAKE_TIMEOUT, PING_AFTER_SILENCE, RECEIPT_AHEAD, REDIAL_AFTER, STREAM_ACK_TIMEOUT_MS,
+    WINDOW_BYTES,
 };
 
 /// Counts something that arrived on the peer port and was thrown away.

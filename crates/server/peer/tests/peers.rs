@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_peer::{
-    Content, Handler, Keys, Message, PeerClient, PeerPort, Piece, Receipt, RequestBody,
+    Content, Handler, Keys, Message, PeerClient, PeerPort, Piece, Receipt, RequestBody, Requester,
 };
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::{Env, Instant, Network, Runtime, Service, SystemRuntime};
@@ -55,6 +55,7 @@ struct Echo {
     /// Counts the bytes of endless answers. Each of those, and each request that hangs, has a
     /// clone.
     poured: Arc<AtomicUsize>,
+    requester: Mutex<Option<Requester>>,
 }
 
 impl Handler for Echo {
@@ -86,6 +87,7 @@ impl Handler for Echo {
         receipt: Receipt<'_>,
     ) -> Message {
         self.calls.lock().push((Bytes::new(), deadline));
+        *self.requester.lock() = Some(receipt.requester());
         let poured = self.poured.clone();
         match &request.head[..] {
             b"decline" => Message::bare("declined"),
@@ -128,8 +130,12 @@ impl Host {
         let keys = Keys::new(keys[0], &keys[1..]).unwrap();
         let port = PeerPort::bind(env.clone(), &keys, ([127, 0, 0, 1], 0).into(), None).unwrap();
         let (sender, datagrams) = mpsc::unbounded_channel();
-        let echo =
-            Arc::new(Echo { datagrams: sender, calls: Mutex::default(), poured: Arc::default() });
+        let echo = Arc::new(Echo {
+            datagrams: sender,
+            calls: Mutex::default(),
+            poured: Arc::default(),
+            requester: None.into(),
+        });
         let (address, peer_client) = (port.address(), port.peer_client());
         runtime.spawn(port.serve(echo.clone()));
         drop(entered);
@@ -339,6 +345,30 @@ async fn an_answer_is_broken_off_when_its_sender_or_its_relay_falls_silent_and_n
     let ends = tokio::time::timeout(Duration::from_secs(10), ends).await.unwrap();
     assert!(ends.iter().all(Result::is_err), "{ends:?}");
     tokio::time::timeout(Duration::from_secs(2), quiet.try_next()).await.unwrap_err();
+}
+
+async fn assert_silent_requester_confirms_nothing(is_relayed: bool) {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    let (next, valve) = delay_line(if is_relayed { relay.address } else { b.address }).await;
+    let (to, via) = if is_relayed { (b.address, Some(next)) } else { (next, None) };
+    let (head, body) = (Bytes::new(), Content::Stream(stream::pending().boxed()).into());
+    let _answer = a.peer_client.forward(to, via, &head, &body, a.env.now() + AMPLE).await.unwrap();
+    let requester = b.echo.requester.lock().take().unwrap();
+    requester.confirm().await.unwrap();
+    let _closed = valve.write().await;
+    let confirmed = tokio::time::timeout(BRIEF, requester.confirm()).await;
+    assert!(confirmed != Ok(Ok(())), "a silent requester has confirmed");
+}
+
+#[tokio::test]
+async fn a_requester_confirms_an_answer_until_it_falls_silent() {
+    assert_silent_requester_confirms_nothing(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a silent requester has confirmed")]
+async fn known_bug_a_relay_confirms_only_what_the_requester_has() {
+    assert_silent_requester_confirms_nothing(true).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Commands and terminals. A command belongs to the agent, not to the client that started it: it
 //! runs on when that client leaves, and sleeps and wakes with the machine.
 
+mod budget;
 mod input;
 mod output_log;
 mod spawn;
@@ -23,6 +24,7 @@ use tokio::process::Child;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::budget::Budget;
 use self::input::Inlet;
 pub use self::output_log::Reset;
 use self::output_log::{Channel, OutputLog, Reader};
@@ -35,13 +37,17 @@ use crate::protocol::{Blob, Code, Empty, RpcError};
 use crate::tuning::{DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING, PIPE_READ_BYTES};
 use roost_init::accounts::User;
 
-/// The commands that the agent knows of, oldest first.
 #[derive(Default)]
-pub struct Commands(Mutex<VecDeque<Arc<Command>>>);
+pub struct Commands {
+    /// The commands that the agent knows of, oldest first.
+    known: Mutex<VecDeque<Arc<Command>>>,
+    budget: Budget,
+}
 
 struct Command {
     listed: Listed,
     output_log: OutputLog,
+    budget: Budget,
     /// Where the agent's own remarks go among the output.
     remarks: Channel,
     input: Inlet,
@@ -65,7 +71,8 @@ impl Commands {
         let pid = child.id().expect("it has not been waited for");
         let command = Arc::new(Command {
             listed: Listed { config: start.process, pid, tag: start.tag },
-            output_log: OutputLog::new(),
+            output_log: self.budget.open_log(),
+            budget: self.budget.clone(),
             remarks: if start.pty.is_some() { Output::Pty } else { Output::Stderr },
             input: Inlet::new(pipes.input),
             terminal: pipes.terminal.into(),
@@ -73,7 +80,7 @@ impl Commands {
         });
         let events =
             command.events(command.output_log.read(None, start.reading, reset)?, start.reading);
-        self.0.lock().push_back(command.clone());
+        self.known.lock().push_back(command.clone());
         tokio::spawn(async move {
             command.attend(child, pipes.outputs).await;
             drop(awake);
@@ -82,8 +89,10 @@ impl Commands {
     }
 
     fn make_room(&self) -> Result<(), RpcError> {
-        let mut commands = self.0.lock();
-        let ended = commands.iter().filter(|command| command.output_log.has_ended()).count();
+        let mut commands = self.known.lock();
+        // A command counts as running for as long as its client is to be waited for.
+        let is_over = |log: &OutputLog| log.has_ended() && !log.is_awaited();
+        let ended = commands.iter().filter(|command| is_over(&command.output_log)).count();
         if commands.len() - ended >= MAX_RUNNING {
             let why = format!("a machine may run {MAX_RUNNING} commands at once");
             return Err(Code::ResourceExhausted.because(why));
@@ -92,7 +101,8 @@ impl Commands {
         let mut excess = ended.saturating_sub(MAX_ENDED);
         for may_go in [OutputLog::is_told, OutputLog::has_ended] {
             commands.retain(|command| {
-                let goes = excess > 0 && may_go(&command.output_log);
+                let goes =
+                    excess > 0 && is_over(&command.output_log) && may_go(&command.output_log);
                 excess -= usize::from(goes);
                 !goes
             });
@@ -123,7 +133,7 @@ impl Commands {
     }
 
     pub fn list(&self) -> Running {
-        let commands = self.0.lock();
+        let commands = self.known.lock();
         let running = commands.iter().filter(|command| !command.exited.is_cancelled());
         Running { processes: running.map(|command| command.listed.clone()).collect() }
     }
@@ -182,7 +192,8 @@ impl Commands {
             Which::Pid(pid) => command.listed.pid == *pid,
             Which::Tag(tag) => command.listed.tag.as_ref() == Some(tag),
         };
-        let found = self.0.lock().iter().rfind(is_meant).filter(|command| fits(command)).cloned();
+        let found =
+            self.known.lock().iter().rfind(is_meant).filter(|command| fits(command)).cloned();
         found.ok_or_else(|| match which {
             Which::Pid(pid) => Code::NotFound.because(format!("no command has the pid {pid}")),
             Which::Tag(tag) => Code::NotFound.because(format!("no command has the tag {tag:?}")),
@@ -247,6 +258,7 @@ impl Command {
                 return;
             }
             late_bytes += if self.exited.is_cancelled() { length } else { 0 };
+            self.budget.charge(length);
             self.output_log.write(channel, &buffer[..length]).await;
         }
         // Whatever holds the pipe now would die of SIGPIPE if nobody read it.
@@ -275,3 +287,6 @@ fn end_of(status: io::Result<ExitStatus>) -> End {
     let error = (code != Some(0)).then(|| status.clone());
     End { exit_code: code.unwrap_or(-1), exited: code.is_some(), signal, status, error }
 }
+
+#[cfg(test)]
+mod tests;

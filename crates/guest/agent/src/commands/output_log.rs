@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -19,7 +19,7 @@ use crate::protocol::process::{
 use crate::protocol::{Blob, Code, RpcError};
 use crate::tuning::{
     CLIENT_BUFFER_BYTES, DELIVERY_TIME, MAX_OUTPUT_BYTES, MAX_OUTPUT_PIECES, RETURN_TIMEOUT,
-    SHARED_PIECE_BYTES,
+    SHARED_PIECE_BYTES, UNNOTICED_TIME,
 };
 
 // Otherwise a command and its client would each wait for the other.
@@ -30,11 +30,20 @@ const _: () = assert!(2 * ACKNOWLEDGE_BYTES <= MAX_OUTPUT_PIECES * PIECE_OVERHEA
 pub type Channel = fn(Blob) -> Output;
 
 /// When a connection was reset, if it was. That is how the host cuts one off, whereas it closes the
-/// connection of a client that has left.
+/// connection of a client that has left. It is also set when the host doubts that output arrives.
 pub type Reset = Arc<OnceLock<Instant>>;
 
 #[derive(Clone)]
-pub struct OutputLog(watch::Sender<State>);
+pub struct OutputLog(Arc<watch::Sender<State>>);
+
+/// Finds a log for as long as its command or a reader keeps it.
+pub struct WeakLog(Weak<watch::Sender<State>>);
+
+impl WeakLog {
+    pub fn upgrade(&self) -> Option<OutputLog> {
+        self.0.upgrade().map(OutputLog)
+    }
+}
 
 /// Offsets count the bytes of all channels together.
 #[derive(Default)]
@@ -79,6 +88,8 @@ struct Sent {
     has_end: bool,
     /// When the last of it was sent.
     at: Instant,
+    /// When each recent piece was sent, and where it ended, if a silent client had room for it.
+    recent: VecDeque<(Instant, u64)>,
 }
 
 impl State {
@@ -116,14 +127,22 @@ impl State {
         self.kept_bytes += bytes.len();
     }
 
+    fn memory_bytes(&self) -> usize {
+        self.kept_bytes + self.pieces.len() * PIECE_OVERHEAD_BYTES
+    }
+
     fn trim(&mut self) {
+        self.trim_while(Self::is_overfull);
+    }
+
+    fn trim_while(&mut self, is_too_large: impl Fn(&Self) -> bool) {
         self.expected_until.take_if(|until| *until <= Instant::now());
         let needed = self.readers.values().map(|&(offset, reading)| match reading {
             Reading::Acknowledged => offset.min(self.received),
             _ => offset,
         });
         let needed = needed.chain(self.expected_until.map(|_| self.received)).min();
-        while self.is_overfull()
+        while is_too_large(self)
             && let Some(piece) =
                 self.pieces.pop_front_if(|piece| needed.is_none_or(|it| piece.end() <= it))
         {
@@ -147,6 +166,12 @@ impl State {
         };
         let offset = self.unharmed().filter(is_sure).map_or(0, |sent| sent.offset);
         self.received = self.received.max(offset);
+        // A steady command never leaves such a pause, so its output is judged by its age.
+        let Some(sent) = &mut self.sent else { return };
+        let until = sent.reset.get().copied().unwrap_or_else(Instant::now);
+        while let Some((_, end)) = sent.recent.pop_front_if(|it| it.0 + UNNOTICED_TIME <= until) {
+            self.received = self.received.max(end);
+        }
     }
 
     fn take(&mut self, reader: u64) -> Option<Event> {
@@ -166,6 +191,9 @@ impl State {
             (sent.offset, sent.at) = (offset, Instant::now());
             sent.has_end = matches!(event, Event::End(_));
             sent.bytes = sent.bytes.saturating_add(length + PIECE_OVERHEAD_BYTES);
+            if sent.reading == Reading::Silent && sent.bytes <= CLIENT_BUFFER_BYTES && length > 0 {
+                sent.recent.push_back((sent.at, offset));
+            }
         }
         Some(event)
     }
@@ -173,7 +201,26 @@ impl State {
 
 impl OutputLog {
     pub fn new() -> Self {
-        Self(watch::Sender::default())
+        Self(Arc::default())
+    }
+
+    pub fn downgrade(&self) -> WeakLog {
+        WeakLog(Arc::downgrade(&self.0))
+    }
+
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.0.borrow().memory_bytes()
+    }
+
+    /// Drops the oldest output beyond `bytes` of memory, unless a client is waited for to take it.
+    pub fn shrink_to(&self, bytes: usize) {
+        if self.memory_bytes() > bytes {
+            self.0.send_modify(|state| {
+                state.trim_while(|state| state.memory_bytes() > bytes);
+                state.pieces.shrink_to_fit();
+            });
+        }
     }
 
     /// Returns once there is room for more.
@@ -206,6 +253,14 @@ impl OutputLog {
         self.0.borrow().unharmed().is_some_and(|sent| sent.has_end)
     }
 
+    /// Whether a client that acknowledges has yet to hear the end, and is attached or expected back.
+    pub fn is_awaited(&self) -> bool {
+        let state = self.0.borrow();
+        let is_attached = state.readers.values().any(|it| it.1 == Reading::Acknowledged);
+        let is_expected = state.expected_until.is_some_and(|until| until > Instant::now());
+        is_attached || (is_expected && !state.unharmed().is_some_and(|sent| sent.has_end))
+    }
+
     pub fn acknowledge(&self, offset: u64, is_leaving: bool) {
         self.0.send_modify(|state| {
             state.received = state.received.max(offset.min(state.written));
@@ -232,8 +287,16 @@ impl OutputLog {
             state.next_reader += 1;
             let (number, reset, at) = (state.next_reader, reset.clone(), Instant::now());
             state.readers.insert(number, (offset, reading));
-            state.sent =
-                Some(Sent { reader: number, reading, reset, offset, bytes: 0, has_end: false, at });
+            state.sent = Some(Sent {
+                reader: number,
+                reading,
+                reset,
+                offset,
+                bytes: 0,
+                has_end: false,
+                at,
+                recent: VecDeque::new(),
+            });
             let (output_log, dropped) = (self.clone(), offset - wanted);
             reader = Some(Reader { output_log, number, began_at: offset, checksum, dropped });
         });
@@ -290,119 +353,4 @@ impl Drop for Reader {
 }
 
 #[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    static BLOCK: [u8; 300 << 10] = [7; _];
-
-    fn write(output_log: &OutputLog, bytes: &[u8]) -> bool {
-        output_log.write(Output::Stdout, bytes).now_or_never().is_some()
-    }
-
-    fn read(output_log: &OutputLog, offset: Option<u64>) -> Result<Reader, RpcError> {
-        output_log.read(offset, Reading::Silent, &Reset::default())
-    }
-
-    fn drain(reader: &mut Reader) -> Vec<u8> {
-        let mut all = Vec::new();
-        while let Some(Event::Data(Output::Stdout(Blob(bytes)))) = reader.next().now_or_never() {
-            all.extend(bytes);
-        }
-        all
-    }
-
-    #[test]
-    fn a_client_that_comes_back_gets_what_it_missed_or_what_it_asks_for() {
-        let output_log = OutputLog::new();
-        write(&output_log, b"seen ");
-        assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"seen ");
-        write(&output_log, b"missed");
-        assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"missed");
-        assert_eq!(drain(&mut read(&output_log, Some(2)).unwrap()), b"en missed");
-        assert!(read(&output_log, Some(12)).is_err());
-    }
-
-    #[test]
-    fn a_whole_mib_is_kept_however_short_its_writes() {
-        let dots = OutputLog::new();
-        assert!((0..MAX_OUTPUT_BYTES).all(|_| write(&dots, b".")));
-        assert_eq!(drain(&mut read(&dots, Some(0)).unwrap()).len(), MAX_OUTPUT_BYTES);
-
-        let lines = OutputLog::new();
-        let channels: [Channel; 2] = [Output::Stdout, Output::Stderr];
-        for channel in channels.into_iter().cycle().take(MAX_OUTPUT_BYTES / 16) {
-            lines.write(channel, &[b'.'; 16]).now_or_never().unwrap();
-        }
-        assert_eq!(read(&lines, None).unwrap().dropped, 0);
-    }
-
-    #[test]
-    fn a_command_waits_for_an_attached_client_and_for_no_other() {
-        let output_log = OutputLog::new();
-        let mut reader = read(&output_log, None).unwrap();
-        assert_eq!([(); 4].map(|()| write(&output_log, &BLOCK)), [true, true, true, false]);
-        assert_eq!(drain(&mut reader).len(), 4 * BLOCK.len());
-        drop(reader);
-        assert!((0..20).all(|_| write(&output_log, &BLOCK)));
-        assert_eq!(read(&output_log, Some(0)).err().unwrap().code, Code::DataLoss);
-        assert_eq!(drain(&mut read(&output_log, None).unwrap()).len(), 3 * BLOCK.len());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn output_that_was_on_its_way_at_a_reset_is_sent_again_and_so_is_the_end() {
-        let (output_log, reset) = (OutputLog::new(), Reset::default());
-        let mut reader = output_log.read(None, Reading::Silent, &reset).unwrap();
-        for bytes in [&b"seen "[..], b"in flight"] {
-            tokio::time::sleep(DELIVERY_TIME).await;
-            write(&output_log, bytes);
-            assert_eq!(drain(&mut reader), bytes);
-        }
-        output_log.finish(crate::commands::end_of(Ok(Default::default())));
-        drain(&mut reader);
-        drop(reader);
-        assert!(output_log.is_told());
-        reset.set(Instant::now()).unwrap();
-        assert!(!output_log.is_told());
-        assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"in flight");
-        assert!(output_log.is_told());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn much_output_is_sent_again_however_long_ago_it_was_sent_and_a_gap_is_told() {
-        let output_log = OutputLog::new();
-        let mut reader = read(&output_log, None).unwrap();
-        write(&output_log, &BLOCK);
-        drain(&mut reader);
-        tokio::time::sleep(10 * DELIVERY_TIME).await;
-        drop(reader);
-        assert_eq!(drain(&mut read(&output_log, None).unwrap()).len(), BLOCK.len());
-        assert!((0..4).all(|_| write(&output_log, &BLOCK)));
-        assert_eq!(read(&output_log, None).unwrap().dropped, 2 * BLOCK.len() as u64);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn output_is_kept_until_it_is_acknowledged_or_its_client_is_long_gone() {
-        let output_log = OutputLog::new();
-        let attach = |offset| output_log.read(offset, Reading::Acknowledged, &Reset::default());
-        let mut reader = attach(None).unwrap();
-        let send = |()| (write(&output_log, &BLOCK), drain(&mut reader)).0;
-        assert_eq!([(); 4].map(send), [true, true, true, false]);
-        drop(reader);
-        let reader = attach(None).unwrap();
-        assert_eq!((reader.began_at, reader.dropped), (0, 0));
-        drop(reader);
-        output_log.acknowledge(2 * BLOCK.len() as u64, false);
-        assert!(write(&output_log, &BLOCK));
-
-        let began = Instant::now();
-        output_log.write(Output::Stdout, &BLOCK).await;
-        assert_eq!(began.elapsed(), RETURN_TIMEOUT);
-
-        let reader = attach(None).unwrap();
-        output_log.acknowledge(0, true);
-        drop(reader);
-        assert!((0..20).all(|_| write(&output_log, &BLOCK)));
-    }
-}
+mod tests;

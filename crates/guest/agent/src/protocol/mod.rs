@@ -14,10 +14,15 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use crate::tuning::DELIVERY_TIME;
+
 /// The `Content-Type` of a stream.
 pub const STREAM_TYPE: &str = "application/connect+json";
 /// The header in which the host gives a machine's environment: JSON, in base64.
 pub const ENVIRONMENT_HEADER: &str = "roost-environment";
+/// A host sends this byte during a command's stream if that may not be reaching its client. No
+/// request begins with it.
+pub const DOUBT: u8 = 0;
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 

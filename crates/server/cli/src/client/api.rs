@@ -10,10 +10,9 @@ use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
 use http::{Method, Request, Response, StatusCode};
 use http_body_util::BodyExt;
-use hyper_util::client::legacy;
 use serde_json::{Value, json};
 
-use super::entrance::{Body, Entrance, full};
+use super::entrance::{Body, Entrance, full, is_unreachable, is_unsent};
 use crate::dev::DevFleet;
 use crate::tuning::{CALL_TIMEOUT, MIN_RETRY_PAUSE};
 
@@ -159,7 +158,8 @@ impl Api {
                     pause = pause.max(Duration::from_secs(asked_s.unwrap_or(0)));
                     explain(&answer)
                 }
-                Err(error) if error.downcast_ref().is_some_and(legacy::Error::is_connect) => {
+                Err(error) if is_unsent(&error) => {
+                    reached |= is_unreachable(&error);
                     format!("cannot reach {}: {}", host.address, error.root_cause())
                 }
                 Err(error) => {
@@ -172,7 +172,7 @@ impl Api {
                 "{problem}; the call may have had effect, so look before you repeat it"
             );
             attempts += 1;
-            // Where nothing listens at all, the URL is more likely wrong than the fleet busy.
+            // Where every connection is refused, the URL is more likely wrong than the fleet busy.
             if attempts >= self.hosts.len() && (!reached || started.elapsed() >= self.retry_timeout)
             {
                 let doubt = if maybe_done { "; the call may have had effect" } else { "" };
@@ -190,7 +190,7 @@ impl Api {
 /// Sends a request once, and reads its whole answer.
 async fn exchange(host: &Entrance, request: Request<Body>) -> anyhow::Result<Response<Bytes>> {
     let answer = async {
-        let (head, body) = host.http.request(request).await?.into_parts();
+        let (head, body) = host.send(request).await?.into_parts();
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
     };
     tokio::time::timeout(CALL_TIMEOUT, answer).await?

@@ -1,21 +1,27 @@
 //! HTTP and HTTPS to one address of a fleet.
 
+use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use http::{Method, Request, Uri, request};
+use http::{Method, Request, Response, Uri, request};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
 use hyper_rustls::{ConfigBuilderExt, FixedServerNameResolver, HttpsConnector};
-use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{self, Client};
 use hyper_util::rt::TokioExecutor;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::tuning::{CONNECT_TIMEOUT, MAX_MISSED_PROBES, PROBE_AFTER, PROBE_INTERVAL};
 
 /// A request's body, which may be a stream.
 pub type Body = UnsyncBoxBody<Bytes, std::io::Error>;
@@ -29,8 +35,7 @@ pub fn full(bytes: impl Into<Bytes>) -> Body {
 pub struct Entrance {
     pub address: SocketAddr,
     scheme: &'static str,
-    /// It repeats no request that has begun to leave. After an error that `is_connect`, none has.
-    pub http: Client<HttpsConnector<HttpConnector>, Body>,
+    http: Client<HttpsConnector<HttpConnector>, Body>,
 }
 
 impl Entrance {
@@ -59,6 +64,10 @@ impl Entrance {
         let mut tcp = HttpConnector::new();
         tcp.set_nodelay(true);
         tcp.enforce_http(false);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        tcp.set_keepalive(Some(PROBE_AFTER));
+        tcp.set_keepalive_interval(Some(PROBE_INTERVAL));
+        tcp.set_keepalive_retries(Some(MAX_MISSED_PROBES));
         let name = Arc::new(FixedServerNameResolver::new(host.to_owned().try_into()?));
         let connector = HttpsConnector::new(tcp, tls.with_no_client_auth(), false, name);
         let http = Client::builder(TokioExecutor::new()).build(connector);
@@ -70,6 +79,47 @@ impl Entrance {
     pub fn request(&self, method: &Method, path: &str) -> request::Builder {
         Request::builder().method(method).uri(format!("{}://{}{path}", self.scheme, self.address))
     }
+
+    /// Sends a request, and never repeats one that has begun to leave.
+    pub async fn send(&self, request: Request<Body>) -> anyhow::Result<Response<Incoming>> {
+        tokio::select! {
+            biased;
+            answer = self.http.request(request) => Ok(answer?),
+            () = self.vanished() => bail!("the host has stopped answering"),
+        }
+    }
+
+    /// Completes once the host's kernel answers no more. TCP sends no keepalive probes while a request
+    /// is unacknowledged, and its own timeout for that would also end an upload that a guest is slow
+    /// to read. So the probes are new connections, and a refusal is an answer too.
+    async fn vanished(&self) {
+        let mut missed_probes = 0;
+        while missed_probes < MAX_MISSED_PROBES {
+            if missed_probes == 0 {
+                sleep(PROBE_AFTER).await;
+            }
+            missed_probes = match timeout(CONNECT_TIMEOUT, TcpStream::connect(self.address)).await {
+                Ok(Err(error)) if is_silence(&error) => missed_probes + 1,
+                Ok(_) => 0,
+                Err(_) => missed_probes + 1,
+            };
+        }
+    }
+}
+
+/// Whether [`Entrance::send`] failed before any of the request had left.
+pub fn is_unsent(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(legacy::Error::is_connect)
+}
+
+/// Whether it failed because the host, or the way to it, is down for now.
+pub fn is_unreachable(error: &anyhow::Error) -> bool {
+    error.chain().filter_map(|cause| cause.downcast_ref()).any(is_silence)
+}
+
+fn is_silence(error: &io::Error) -> bool {
+    use ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+    matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable)
 }
 
 fn authorities(file: &Path) -> anyhow::Result<RootCertStore> {

@@ -83,7 +83,7 @@ impl Process {
         let (entrance, started) = (&Entrance::resolve(&self.url, None)?[0], Instant::now());
         let problem = loop {
             let request = entrance.request(&Method::GET, path).body(Body::default())?;
-            let answer = timeout(PROMISED_WAIT, entrance.http.request(request)).await;
+            let answer = timeout(PROMISED_WAIT, entrance.send(request)).await;
             // The process is checked after the call, because another process may have answered.
             if let Some(status) = self.exit_status() {
                 break format!("ended ({status})");

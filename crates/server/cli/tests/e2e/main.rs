@@ -49,6 +49,7 @@ mod streams;
 mod tokens;
 mod updates;
 mod upgrade;
+mod vanished_hosts;
 mod volumes;
 mod watching;
 mod witnesses;

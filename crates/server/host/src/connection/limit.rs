@@ -177,6 +177,11 @@ impl Connection {
         self.socket.lock().as_ref().is_none_or(|(stream, _)| stream.peer_addr().is_err())
     }
 
+    /// Looks at the socket, unless that has been closed.
+    pub(super) fn with_socket<T>(&self, look: impl FnOnce(&TcpStream) -> T) -> Option<T> {
+        self.socket.lock().as_ref().map(|(stream, _)| look(stream))
+    }
+
     /// Frees its descriptor now.
     pub(super) fn close(&self) {
         drop(self.socket.lock().take());

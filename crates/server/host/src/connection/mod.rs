@@ -2,6 +2,7 @@
 
 mod buffers;
 mod limit;
+mod paused_reader;
 mod socket_age;
 mod stream;
 
@@ -11,5 +12,6 @@ pub use self::buffers::{
     AccountedBody, BufferAccount, Charge, RECEIVE_BUFFERS, SEND_BUFFERS, request_bytes,
 };
 pub use self::limit::{Connection, Connections};
+pub use self::paused_reader::PausedReader;
 pub use self::socket_age::{PollClock, SocketAge};
 pub use self::stream::ClientStream;

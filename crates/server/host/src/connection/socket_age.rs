@@ -210,17 +210,22 @@ impl SocketAge {
 }
 
 /// How many connections the kernel holds for `listener`, if it says.
-#[allow(unsafe_code)]
 fn unaccepted(listener: &TcpListener) -> Option<usize> {
+    // For a listener, Linux gives its queue's limit and length in these.
+    tcp_info(listener).filter(|info| info.tcpi_sacked > 0).map(|info| info.tcpi_unacked as usize)
+}
+
+/// What the kernel knows of a TCP socket.
+#[allow(unsafe_code)]
+pub(super) fn tcp_info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
     // SAFETY: it consists of integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let (socket, mut size) = (listener.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    let (socket, mut size) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
     // SAFETY: the kernel writes at most `size` bytes.
     let outcome = unsafe {
         libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
     };
-    // For a listener, Linux gives its queue's limit and length in these.
-    (outcome == 0 && info.tcpi_sacked > 0).then_some(info.tcpi_unacked as usize)
+    (outcome == 0).then_some(info)
 }
 
 impl State {

@@ -43,6 +43,11 @@ pub fn sandbox_addressed<B>(request: &Request<B>) -> Option<Result<Name>> {
     Some(String::from_utf8_lossy(machine.as_bytes()).parse())
 }
 
+/// Whether the request is a call about commands, whose answer carries output if it is a stream.
+pub fn is_about_commands(request: &RequestHead) -> bool {
+    request.port == PORT && request.bytes.starts_with(b"POST /process.Process/")
+}
+
 fn is_agents(path: &str) -> bool {
     match path.rsplit_once('/') {
         Some(("", "files" | "health")) => true,

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
+use roost_agent::protocol::DOUBT;
 use roost_driver::Stream;
 use roost_driver::panics::contain;
 use roost_peer::{Broken, Content, ContentStream, Piece};
@@ -156,6 +157,14 @@ impl GuestConnection {
             if self.fill(BODY_READ_BYTES).await? == 0 {
                 return if self.rest == Rest::UntilClose { Ok(None) } else { Err(Broken) };
             }
+        }
+    }
+
+    /// Tells an agent, once, that the stream which it sends may not be reaching its client.
+    pub fn send_doubt(&mut self) {
+        if std::mem::take(&mut self.may_keep) {
+            // The agent has read the whole request, so there is room.
+            let _ = self.socket.write(&[DOUBT][..]).now_or_never();
         }
     }
 

@@ -8,6 +8,7 @@
 
 pub mod agent;
 mod backlog;
+mod delivery;
 mod forward;
 mod grant;
 mod guest_connection;

@@ -9,12 +9,14 @@ use std::fmt::Display;
 use std::future::pending;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use roost_node::{Access, Credential, Node, Permit, RouteError, Wake};
 use roost_peer::{Broken, Content, Piece, RECEIPT_AHEAD, Receipt, RequestBody};
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Env, Instant};
 
+use super::delivery::Delivery;
 use super::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use super::guest_connection::{Failure, GuestConnection};
 use super::http1::{Head, Rest};
@@ -66,6 +68,9 @@ pub async fn call_guest(
         None => permit.hold_moves_up_for(FINISH_STREAMS_FOR),
     }
     tracing::debug!(request = %request.id, machine = %request.machine, "the guest answered");
+    let delivery = receipt
+        .filter(|_| head.rest == Rest::ChunkLine && agent::is_about_commands(request))
+        .map(|receipt| Delivery::new(receipt.requester()));
     let head = ResponseHead {
         bytes: head.bytes,
         host: permit.host().clone(),
@@ -85,6 +90,7 @@ pub async fn call_guest(
                 permit,
                 port: request.port,
                 connection: Some(connection),
+                delivery,
             };
             Content::Stream(stream::try_unfold(rest, ResponseStream::next).boxed())
         }
@@ -187,18 +193,39 @@ struct ResponseStream {
     permit: Permit,
     port: Option<u16>,
     connection: Option<GuestConnection>,
+    delivery: Option<Delivery>,
+}
+
+impl Drop for ResponseStream {
+    fn drop(&mut self) {
+        if let Some((delivery, connection)) = self.delivery.as_ref().zip(self.connection.as_mut()) {
+            delivery.abandon(connection);
+        }
+    }
 }
 
 impl ResponseStream {
     async fn next(mut self) -> Result<Option<(Piece, Self)>, Broken> {
         let Some(connection) = &mut self.connection else { return Ok(None) };
-        let piece = tokio::select! {
-            biased;
-            // The host that the client came to looks for this too, but its replica may lag.
-            () = self.permit.made_private() => return Err(Broken),
-            piece = connection.next() => piece?,
-            () = self.permit.closed() => return Err(Broken),
+        let piece = loop {
+            let doubted =
+                OptionFuture::from(self.delivery.as_mut().map(|it| it.doubted(&self.env)));
+            tokio::select! {
+                biased;
+                // The host that the client came to looks for this too, but its replica may lag.
+                () = self.permit.made_private() => return Err(Broken),
+                Some(()) = doubted => connection.send_doubt(),
+                piece = connection.next() => break piece?,
+                () = self.permit.closed() => return Err(Broken),
+            }
         };
+        if let Some(delivery) = &mut self.delivery {
+            // Once the connection is in the pool, nothing more can be said about this stream.
+            if connection.is_done() && !delivery.is_confirmed(&self.env).await {
+                connection.send_doubt();
+            }
+            delivery.note_piece();
+        }
         // The connection is returned now, because a reader that knows the length will not ask for
         // the end.
         if let Some(connection) = self.connection.take_if(|connection| connection.is_done()) {

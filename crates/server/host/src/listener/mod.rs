@@ -21,6 +21,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use http::{Request, Version};
+use roost_peer::STREAM_ACK_TIMEOUT_MS;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -37,10 +38,10 @@ pub use self::request_log::RequestLog;
 use self::shutdown::ShutdownQueue;
 use crate::body::is_open_ended;
 use crate::connection::{
-    BufferAccount, ClientStream, Connection, Connections, RECEIVE_BUFFERS, SEND_BUFFERS, SocketAge,
-    request_bytes,
+    BufferAccount, ClientStream, Connection, Connections, PausedReader, RECEIVE_BUFFERS,
+    SEND_BUFFERS, SocketAge, request_bytes,
 };
-use crate::tuning::OPENING_TIMEOUT;
+use crate::tuning::{OPENING_TIMEOUT, READER_CHECK_INTERVAL};
 
 /// Serves clients until `stop`, and then until their requests are answered.
 pub async fn serve(
@@ -141,7 +142,16 @@ async fn serve_http(
         age.begin_batch();
         serving.as_mut().poll(context)
     });
-    received.unless_cut(account.unless_cut(repoll_on_self_wake(serving))).await;
+    let mut reader = PausedReader::new(&socket, STREAM_ACK_TIMEOUT_MS, READER_CHECK_INTERVAL);
+    let serving = async {
+        tokio::select! {
+            biased;
+            () = repoll_on_self_wake(serving) => {}
+            never = reader.watch() => match never {},
+        }
+        stop.run_until_cancelled(reader.finish()).await;
+    };
+    received.unless_cut(account.unless_cut(serving)).await;
     // A WebSocket outlives this task, which alone could cut it. It counts as a request in flight.
     received.close();
 }

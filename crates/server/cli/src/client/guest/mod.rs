@@ -28,7 +28,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::api::{Api, is_retryable};
-use super::entrance::{Body, full};
+use super::entrance::{Body, full, is_unsent};
 use crate::tuning::MIN_RETRY_PAUSE;
 
 /// A stream's messages, and the epoch that sends them.
@@ -82,7 +82,7 @@ impl<'a> Agent<'a> {
                 request = request.header(PLACE_HEADER, serde_urlencoded::to_string(place)?);
             }
             let may_retry = started.elapsed() < self.api.retry_timeout();
-            let answer = entrance.http.request(request.body(body()?)?).await;
+            let answer = entrance.send(request.body(body()?)?).await;
             self.epochs.borrow_mut().extend(answer.as_ref().ok().and_then(epoch_of));
             match answer {
                 Ok(answer) if answer.status().is_success() => {
@@ -94,10 +94,10 @@ impl<'a> Agent<'a> {
                     return Err(cut_off(self.complaint(answer).await));
                 }
                 Ok(answer) => return Err(self.complaint(answer).await),
-                Err(error) if may_retry && error.is_connect() => drop(self.status().await?),
+                Err(error) if may_retry && is_unsent(&error) => drop(self.status().await?),
                 Err(error) => {
                     let what = format!("no answer from {}", entrance.address);
-                    return Err(cut_off(anyhow::Error::new(error).context(what)));
+                    return Err(cut_off(error.context(what)));
                 }
             }
             tokio::time::sleep(MIN_RETRY_PAUSE).await;

@@ -12,6 +12,7 @@ mod kvm;
 mod reboot;
 mod service;
 mod shortage;
+mod silent_clients;
 mod sizes;
 mod starting;
 mod state;

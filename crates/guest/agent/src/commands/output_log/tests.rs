@@ -1,0 +1,140 @@
+use futures::FutureExt;
+
+use super::*;
+
+static BLOCK: [u8; 300 << 10] = [7; _];
+
+fn write(output_log: &OutputLog, bytes: &[u8]) -> bool {
+    output_log.write(Output::Stdout, bytes).now_or_never().is_some()
+}
+
+fn read(output_log: &OutputLog, offset: Option<u64>) -> Result<Reader, RpcError> {
+    output_log.read(offset, Reading::Silent, &Reset::default())
+}
+
+fn drain(reader: &mut Reader) -> Vec<u8> {
+    let mut all = Vec::new();
+    while let Some(Event::Data(Output::Stdout(Blob(bytes)))) = reader.next().now_or_never() {
+        all.extend(bytes);
+    }
+    all
+}
+
+#[test]
+fn a_client_that_comes_back_gets_what_it_missed_or_what_it_asks_for() {
+    let output_log = OutputLog::new();
+    write(&output_log, b"seen ");
+    assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"seen ");
+    write(&output_log, b"missed");
+    assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"missed");
+    assert_eq!(drain(&mut read(&output_log, Some(2)).unwrap()), b"en missed");
+    assert!(read(&output_log, Some(12)).is_err());
+}
+
+#[test]
+fn a_whole_mib_is_kept_however_short_its_writes() {
+    let dots = OutputLog::new();
+    assert!((0..MAX_OUTPUT_BYTES).all(|_| write(&dots, b".")));
+    assert_eq!(drain(&mut read(&dots, Some(0)).unwrap()).len(), MAX_OUTPUT_BYTES);
+
+    let lines = OutputLog::new();
+    let channels: [Channel; 2] = [Output::Stdout, Output::Stderr];
+    for channel in channels.into_iter().cycle().take(MAX_OUTPUT_BYTES / 16) {
+        lines.write(channel, &[b'.'; 16]).now_or_never().unwrap();
+    }
+    assert_eq!(read(&lines, None).unwrap().dropped, 0);
+}
+
+#[test]
+fn a_command_waits_for_an_attached_client_and_for_no_other() {
+    let output_log = OutputLog::new();
+    let mut reader = read(&output_log, None).unwrap();
+    assert_eq!([(); 4].map(|()| write(&output_log, &BLOCK)), [true, true, true, false]);
+    assert_eq!(drain(&mut reader).len(), 4 * BLOCK.len());
+    drop(reader);
+    assert!((0..20).all(|_| write(&output_log, &BLOCK)));
+    assert_eq!(read(&output_log, Some(0)).err().unwrap().code, Code::DataLoss);
+    assert_eq!(drain(&mut read(&output_log, None).unwrap()).len(), 3 * BLOCK.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn output_that_was_on_its_way_at_a_reset_is_sent_again_and_so_is_the_end() {
+    let (output_log, reset) = (OutputLog::new(), Reset::default());
+    let mut reader = output_log.read(None, Reading::Silent, &reset).unwrap();
+    for bytes in [&b"seen "[..], b"in flight"] {
+        tokio::time::sleep(DELIVERY_TIME).await;
+        write(&output_log, bytes);
+        assert_eq!(drain(&mut reader), bytes);
+    }
+    output_log.finish(crate::commands::end_of(Ok(Default::default())));
+    drain(&mut reader);
+    drop(reader);
+    assert!(output_log.is_told());
+    reset.set(Instant::now()).unwrap();
+    assert!(!output_log.is_told());
+    assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"in flight");
+    assert!(output_log.is_told());
+}
+
+#[tokio::test(start_paused = true)]
+async fn much_output_is_sent_again_however_long_ago_it_was_sent_and_a_gap_is_told() {
+    let output_log = OutputLog::new();
+    let mut reader = read(&output_log, None).unwrap();
+    write(&output_log, &BLOCK);
+    drain(&mut reader);
+    tokio::time::sleep(10 * DELIVERY_TIME).await;
+    drop(reader);
+    assert_eq!(drain(&mut read(&output_log, None).unwrap()).len(), BLOCK.len());
+    assert!((0..4).all(|_| write(&output_log, &BLOCK)));
+    assert_eq!(read(&output_log, None).unwrap().dropped, 2 * BLOCK.len() as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn output_is_kept_until_it_is_acknowledged_or_its_client_is_long_gone() {
+    let output_log = OutputLog::new();
+    let attach = |offset| output_log.read(offset, Reading::Acknowledged, &Reset::default());
+    let mut reader = attach(None).unwrap();
+    let send = |()| (write(&output_log, &BLOCK), drain(&mut reader)).0;
+    assert_eq!([(); 4].map(send), [true, true, true, false]);
+    drop(reader);
+    let reader = attach(None).unwrap();
+    assert_eq!((reader.began_at, reader.dropped), (0, 0));
+    drop(reader);
+    output_log.acknowledge(2 * BLOCK.len() as u64, false);
+    assert!(write(&output_log, &BLOCK));
+
+    let began = Instant::now();
+    output_log.write(Output::Stdout, &BLOCK).await;
+    assert_eq!(began.elapsed(), RETURN_TIMEOUT);
+
+    let reader = attach(None).unwrap();
+    output_log.acknowledge(0, true);
+    drop(reader);
+    assert!((0..20).all(|_| write(&output_log, &BLOCK)));
+}
+
+/// How many of the bytes that a command wrote, one a second, come again after a reset.
+async fn repeated_after_steady_output(seconds: usize) -> usize {
+    let (output_log, reset) = (OutputLog::new(), Reset::default());
+    let mut reader = output_log.read(None, Reading::Silent, &reset).unwrap();
+    for _ in 0..seconds {
+        tokio::time::sleep(DELIVERY_TIME / 2).await;
+        write(&output_log, b".");
+        drain(&mut reader);
+    }
+    reset.set(Instant::now()).unwrap();
+    drop(reader);
+    tokio::time::sleep(2 * UNNOTICED_TIME).await;
+    drain(&mut read(&output_log, None).unwrap()).len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_output_comes_again_for_as_long_as_its_loss_could_have_gone_unnoticed() {
+    assert_eq!(repeated_after_steady_output(400).await as u64, UNNOTICED_TIME.as_secs());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "older output came again")]
+async fn known_bug_steady_output_comes_again_only_from_just_before_a_reset() {
+    assert!(repeated_after_steady_output(8).await <= 2, "older output came again");
+}

@@ -1,0 +1,86 @@
+//! Clients that acknowledge no output, as E2B's SDKs do, when they pause or their host crashes.
+
+use std::time::Duration;
+
+use roost_agent::protocol::process::{Event, EventMessage, Output};
+use roost_agent::protocol::{Envelopes, STREAM_TYPE, envelope};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::processes::{freeze, signal};
+use crate::harness::*;
+
+async fn call(lab: &Lab, host: usize, name: &str, message: Value) -> TcpStream {
+    let (body, token) = (envelope(&message), &lab.spec().token);
+    let head = format!(
+        "POST /process.Process/{name} HTTP/1.0\r\nhost: localhost\r\ne2b-sandbox-id: vole\r\nx-access-token: {token}\r\n\
+         content-type: {STREAM_TYPE}\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut socket = TcpStream::connect(lab.client(host).addr()).await.unwrap();
+    socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+    socket
+}
+
+/// Starts a script, and waits until its answer has begun.
+async fn start(lab: &Lab, host: usize, tag: &str, words: &str) -> TcpStream {
+    let message = json!({"process": {"cmd": "sh", "args": ["-c", words]}, "tag": tag});
+    let socket = call(lab, host, "Start", message).await;
+    timeout(TEST_TIMEOUT, socket.peek(&mut [0])).await.unwrap().unwrap();
+    socket
+}
+
+async fn output(mut socket: TcpStream) -> Vec<u8> {
+    let mut answer = Vec::new();
+    while timeout(TEST_TIMEOUT, socket.read_buf(&mut answer)).await.unwrap().unwrap() > 0 {}
+    let body = answer.split_off(answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
+    let (mut events, mut output) =
+        (Envelopes::new(http_body_util::Full::new(body.into())), Vec::new());
+    while let Some(EventMessage { event }) = events.next().await.unwrap() {
+        if let Event::Data(Output::Stdout(bytes)) = event {
+            output.extend(bytes.0);
+        }
+    }
+    output
+}
+
+#[tokio::test]
+async fn output_and_an_end_that_a_crashed_host_held_are_sent_again() {
+    let lab = Lab::with_linux(3).await;
+    lab.create_linux("vole", "").await;
+    let owner = lab.owner("vole").await;
+    let entry = (owner + 1) % 3;
+    let wait = |file| format!("until [ -e {file} ]; do sleep 0.1; done");
+    let ends = format!("{}; echo held; touch ends", wait("go"));
+    let runs = format!("{}; echo held; touch runs; {}", wait("go"), wait("stop"));
+    let _streams =
+        (start(&lab, entry, "ends", &ends).await, start(&lab, entry, "runs", &runs).await);
+    let sh = async |words: &str| output(start(&lab, owner, "sh", words).await).await;
+    sh("true").await;
+    freeze(lab.pid(entry).unwrap()).await;
+    // The silence is longer than the agent allows for output to arrive.
+    sh(&format!("touch go; {}; {}; sleep 3", wait("ends"), wait("runs"))).await;
+    signal(lab.pid(entry).unwrap(), Signal::KILL);
+    sh("touch stop").await;
+    for tag in ["runs", "ends"] {
+        let again = call(&lab, owner, "Connect", json!({"process": {"tag": tag}})).await;
+        assert_eq!(output(again).await, b"held\n", "{tag}");
+    }
+}
+
+/// The first output is too large for the buffers on its way, and the second fits in them.
+#[tokio::test]
+async fn a_client_with_a_token_may_read_nothing_for_longer_than_a_minute() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let mut streams = Vec::new();
+    for bytes in [10_000_000, 500_000] {
+        streams.push((bytes, start(&lab, 0, "t", &format!("head -c {bytes} /dev/zero")).await));
+    }
+    sleep(Duration::from_secs(80)).await;
+    for (bytes, stream) in streams {
+        assert_eq!(output(stream).await.len(), bytes);
+    }
+}

@@ -1,0 +1,30 @@
+# P16. Kept output filled a guest's memory, and every new command was killed
+
+**State:** fixed
+
+**Found by:** a tester of the clients.
+
+## How it showed
+
+In a machine of 256 MiB, 160 detached commands each wrote 1.1 MB and slept. `roost exec m -- echo hello` then ended with 137.
+
+## Cause
+
+Nothing limited the output that the agent kept for all commands together, and it grew to 140 MiB. Until its `exec`, a new command
+shares the agent's memory, so init took it for the largest process and killed it, which freed nothing.
+
+## Fix
+
+Kept output may take a quarter of the guest's memory. Past that, the commands that keep the most lose their oldest output, and
+a client that attaches is told how much. To hold those commands back instead would stop a detached job for good. Output that an
+attached or expected client has yet to take is never dropped. Init passes over a process that has not reached its `exec`.
+
+## Tests
+
+- `all_logs_together_keep_to_the_limit_and_only_unwanted_output_of_the_largest_goes`, in `roost-agent`
+- `a_process_that_still_runs_this_program_is_not_blamed_for_its_memory`, in `roost-init`
+
+## Cost
+
+In a machine of 256 MiB, less than 1 MiB is kept for each command once more than about 55 have written that much. Each client
+that is attached and does not read can still make the agent keep 1 MiB beyond the limit. Images must be made again.

@@ -1,0 +1,39 @@
+# W19. Output was skipped in silence when the host that an SDK talked to crashed
+
+**State:** partly fixed
+
+**Found by:** a tester of the clients.
+
+## How it showed
+
+An SDK talked to one host, and another owned its sandbox. The first stalled for 1 s and was killed. `commands.connect` then
+went on after a gap of 10 words, with no remark. If the command's end was in the gap, it found no such command.
+
+## Cause
+
+The owner closed the agent's connection in the same way whether the client had left or the other host had crashed. The agent
+also took output for received after a pause of 2 s, although the other host might have been silent all that time.
+
+## Fix
+
+The owner asks the other host to confirm a command's output, with the frame that already asked whether a request was still
+wanted. If that takes over 0.75 s, or the peer connection ends, it sends the agent one byte, which the agent takes as it does
+a reset. The stream itself goes on, so a host that only stalled costs nobody a stream. The connection returns to the pool only
+once the stream's end is confirmed. See `crates/server/host/src/ingress/delivery.rs`.
+
+A reset alone would not have done. The owner notices a host's loss of power only after a minute, and the agent judges after 2 s.
+
+What is left: a host that relays between the two confirms by itself. So while they cannot reach each other directly, a crash
+of the client's host is still taken for a client that disconnects. So is a crash in the instant between a `connect` reaching
+the agent and its answer beginning. Both lose what [W3](W03-attaching-skips-output.md) says such a client loses.
+
+## Tests
+
+- `linux::silent_clients::output_and_an_end_that_a_crashed_host_held_are_sent_again`
+- `known_bug_a_relay_confirms_only_what_the_requester_has`, in `roost-peer`
+
+## Cost
+
+A forwarded command's stream has two more small frames in each round trip that carries output, and its HTTP body ends a round
+trip later. After one late confirmation, a client that attaches again may get all that the stream has carried since. The byte
+is new between host and agent, so images must be made again.
