@@ -23,8 +23,7 @@ client's suspend, an idle sleep, a reboot and a restore clear the mark. E2B's ca
 running, and can pause it. The agent now takes the lock that keeps a machine awake before it answers a
 command's start: a SIGTERM just after one once found the guest idle.
 
-A crash is as [the guide](../../docs/guide/e2b.md#when-a-host-crashes) says: the next call wakes the machine.
-No wake is written to the bucket, so only a machine that still has the mark is woken unasked.
+This left out [a crash](P11-left-asleep-after-a-crash.md).
 
 ## Tests
 
@@ -38,7 +37,7 @@ Both reproductions on real processes hold.
 ## Cost
 
 The mark is a third version of an entry's footer, and needs format 3. A fleet that is held below that has
-the fix only for moves. An export does not keep it. After a resignation or a restart of the fleet, a machine
+the fix only for moves. An export does not keep it. After a restart of the fleet, a machine
 that nobody calls still waits 20 s for a new owner. Hosts then start guests that nobody has called.
 
 ## A job that the last request started

@@ -256,3 +256,12 @@ These runs followed, on the same build.
 | `awake` | 997988494 | held | A long partition hid the wait after a resignation, so that limit now counts from the partition's start. |
 | `awake` | 997988494 | broken | `keep-awake` (2). Machines ran again 25 s after a partition began. |
 | `awake` | 783799409 | broken | `keep-awake` (2). The same. |
+
+## The fixes for P11 and P12
+
+These ran on debug builds, on two cores that other tests shared.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `awake` | 895717816 | held | This was a draft of the fixes. |
+| `awake` | 123562149 | held |  |

@@ -151,12 +151,13 @@ impl Log {
     /// Leaves a progress mark after `record`, which has been committed, if one is due.
     ///
     /// One is due when the generation's first entry is `dropped`, since the log could then pass for
-    /// one that this writer never wrote to. The others are so far apart that they cost next to
-    /// nothing.
-    pub(crate) fn mark_progress(&self, record: &Record, dropped: &[PackId]) {
+    /// one that this writer never wrote to. That is not so if the entry `is_marked_early`. The
+    /// others are so far apart that they cost next to nothing.
+    pub(crate) fn mark_progress(&self, record: &Record, dropped: &[PackId], is_marked_early: bool) {
         let Position { generation, index } = record.position;
         let first = self.entry(Position { generation, index: 0 });
-        if dropped.contains(&first) || index >= FIRST_REGULAR_MARK && index.is_power_of_two() {
+        let drops_first = dropped.contains(&first) && !is_marked_early;
+        if drops_first || index >= FIRST_REGULAR_MARK && index.is_power_of_two() {
             let key = PackId { side: Some(PROGRESS_TAG), ..self.entry(record.next()) }.key();
             self.fence.leave_evidence(move |fence| {
                 let key = key.clone();
@@ -166,6 +167,12 @@ impl Log {
                 }
             });
         }
+    }
+
+    /// Makes one attempt to leave a progress mark after `record`, which has been committed.
+    pub(crate) async fn write_progress_mark(&self, record: &Record) -> Result<(), StoreError> {
+        let key = PackId { side: Some(PROGRESS_TAG), ..self.entry(record.next()) }.key();
+        self.fence.bucket.put(&key, vec![], Condition::None, Class::Suspend).await.map(drop)
     }
 
     /// Fails if one of `packs`, which `tail` refers to, is this log's and is gone. Either it was

@@ -275,7 +275,7 @@ impl Log {
         if record.birth().is_some_and(|birth| birth.position == position) {
             self.fence.note_birth(self.name.clone(), position);
         }
-        Ok(Writer { log: self.clone(), last: record, is_hedged: false })
+        Ok(Writer { log: self.clone(), last: record, is_hedged: false, is_marked_early: false })
     }
 
     /// Creates an entry. A write with no clear answer is sent again, unchanged, until there is one.
@@ -345,6 +345,8 @@ pub struct Writer {
     log: Log,
     last: Record,
     is_hedged: bool,
+    /// Whether [`Writer::mark_progress_early`] has left a mark in the last entry's generation.
+    is_marked_early: bool,
 }
 
 impl Writer {
@@ -406,8 +408,17 @@ impl Writer {
         let owns = |pack: &PackId| before.birth().is_some_and(|birth| birth.owns(name, pack));
         dropped.retain(|pack| owns(pack) && !kept.contains(pack));
         let dropped = Vec::from_iter(dropped);
-        self.log.mark_progress(&self.last, &dropped);
+        self.is_marked_early &= position.index > 0;
+        self.log.mark_progress(&self.last, &dropped, self.is_marked_early);
         Ok(dropped)
+    }
+
+    /// If the last entry is its generation's first, leaves now the progress mark that would
+    /// otherwise follow the commit which drops it. This may be given up at any point.
+    pub async fn mark_progress_early(&mut self) {
+        if self.last.position.index == 0 && self.log.write_progress_mark(&self.last).await.is_ok() {
+            self.is_marked_early = true;
+        }
     }
 
     /// Gives the log up, leaving `state`, which has no writer, as its last word.

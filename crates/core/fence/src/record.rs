@@ -103,7 +103,7 @@ pub struct Machine {
     pub shares: Vec<Share>,
     /// The share that it was forked from, while it may still read those packs.
     pub origin: Option<Origin>,
-    /// Whether its host saved it while it had to stay awake, so that whoever takes it must wake it.
+    /// Whether it was running and had to stay awake, so that whoever takes it must wake it.
     /// An entry's footer says this, and so an export does not.
     #[serde(skip)]
     pub keeps_running: bool,

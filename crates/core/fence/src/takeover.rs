@@ -3,7 +3,7 @@
 //! Gossip and listings say which lease is worth reading, and nothing more. The proofs here can be
 //! made only by this crate, and [`Log::take_over`] and [`Fence::remove_lease`] ask for them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use roost_store::Class;
@@ -17,12 +17,20 @@ use crate::{Fence, FenceError};
 
 /// Proof that a lease has ended, so that its holder will never answer again.
 #[derive(Clone, Copy, Debug)]
-pub struct LeaseEnd(IncarnationId);
+pub struct LeaseEnd {
+    incarnation: IncarnationId,
+    is_handed_over: bool,
+}
 
 impl LeaseEnd {
     /// Whose lease it was.
     pub fn incarnation(self) -> IncarnationId {
-        self.0
+        self.incarnation
+    }
+
+    /// Whether its holder is known to have saved its machines, and to want others to take them.
+    pub fn is_handed_over(self) -> bool {
+        self.is_handed_over
     }
 }
 
@@ -30,21 +38,25 @@ impl LeaseEnd {
 #[derive(Debug)]
 pub struct Vacancy<'a>(&'a Record);
 
-/// The leases that this host has itself read or written as ended. An end is final.
+/// The leases that this host has itself read or written as ended. An end is final. Each has its
+/// [`LeaseEnd::is_handed_over`].
 #[derive(Default)]
-pub(crate) struct SeenEnds(Mutex<BTreeSet<IncarnationId>>);
+pub(crate) struct SeenEnds(Mutex<BTreeMap<IncarnationId, bool>>);
 
 impl SeenEnds {
-    pub fn insert(&self, incarnation: IncarnationId) {
+    pub fn insert(&self, incarnation: IncarnationId, is_handed_over: bool) {
         let mut ends = self.0.lock();
         if ends.len() >= MAX_ENDS_REMEMBERED {
             ends.pop_first();
         }
-        ends.insert(incarnation);
+        *ends.entry(incarnation).or_default() |= is_handed_over;
     }
 
     fn proof(&self, incarnation: IncarnationId) -> Option<LeaseEnd> {
-        self.0.lock().contains(&incarnation).then_some(LeaseEnd(incarnation))
+        self.0
+            .lock()
+            .get(&incarnation)
+            .map(|&is_handed_over| LeaseEnd { incarnation, is_handed_over })
     }
 }
 

@@ -1,7 +1,8 @@
-//! A machine that must stay awake runs on, unasked, after its host has had to save it.
+//! A machine that must stay awake runs on, unasked, after its host has had to save it, or
+//! has crashed.
 
 use roost_node::Timeout;
-use roost_sim::{Ask, Trouble, World};
+use roost_sim::{Ask, Trouble, World, name};
 use roost_types::Name;
 
 use crate::script::*;
@@ -84,5 +85,52 @@ fn a_host_that_need_not_resign_after_all_wakes_what_it_had_saved() {
         drop(cut);
         world.pass_ms(60_000).await;
         assert_eq!(running(world, &names).await, [true, true]);
+    });
+}
+
+#[test]
+fn what_must_stay_awake_runs_again_after_a_crash_and_nothing_else_does() {
+    scenario_times(3, hosts(1), async |world| {
+        let (mut names, owner) = (four_machines(world).await, world.hosts().remove(0));
+        names.extend(populate(world, "more", 2, 0).await);
+        world.call(Ask::Suspend.of(&names[4])).await.expect("all is well");
+        count(world, &names[4]).await.expect("all is well");
+        world.pass_ms(3000).await;
+        // The last three are suspended, left alone and booted just before the crash.
+        world.call(Ask::Suspend.of(&names[5])).await.expect("all is well");
+        names.push(name("never-woken"));
+        world.call(create(0).of(&names[6])).await.expect("all is well");
+        names.extend(populate(world, "just-booted", 1, 0).await);
+        world.kill(&owner);
+        world.add_host();
+        world.pass_ms(60_000).await;
+        let expected = [true, false, true, false, true, false, false, true];
+        assert_eq!(running(world, &names).await, expected);
+    });
+}
+
+#[test]
+fn a_machine_whose_timeout_came_while_it_was_an_orphan_does_not_stay_awake() {
+    scenario_times(2, hosts(1), async |world| {
+        let (names, owner) = (populate(world, "m", 1, 600_000).await, world.hosts().remove(0));
+        let node = owner.node().expect("it has started");
+        node.set_timeout((&names[0]).into(), Timeout::In(10)).await.expect("all is well");
+        world.pass_ms(3000).await;
+        world.kill(&owner);
+        world.add_host();
+        world.pass_ms(60_000).await;
+        assert_eq!(running(world, &names).await, [false]);
+    });
+}
+
+#[test]
+fn the_machines_of_a_host_that_resigns_do_not_wait_for_it_to_return() {
+    scenario(hosts(3), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, machine);
+        let _cut = split(world, std::slice::from_ref(&owner), &others);
+        assert!(world.until(seconds(10), || leases_given_up(world) == 1).await);
+        assert!(world.until(seconds(8), || !world.guests().is_empty()).await);
+        assert!(!is_on(world, machine, &owner));
     });
 }

@@ -172,3 +172,31 @@ fn a_full_host_does_not_keep_an_orphan_that_it_took_for_a_delete_which_was_refus
         assert_eq!(owned_by(world, &names, &others[0]), names[1..]);
     });
 }
+
+#[test]
+fn a_create_gets_only_the_slots_that_a_restarted_hosts_orphans_do_not_need() {
+    for is_crash in [false, true] {
+        scenario_times(3, crowded(3, 4), async |world| {
+            let (names, host) = (populate(world, "m", 12, 200).await, world.hosts().remove(0));
+            let spare = &owned_by(world, &names, &host)[0];
+            world.call(Ask::Delete.of(spare)).await.expect("all is well");
+            world.pass_ms(2000).await;
+            match is_crash {
+                true => assert!(world.kill(&host)),
+                false => assert!(world.terminate(&host).await),
+            }
+            world.restart(&host);
+            world.pass_ms(3000).await;
+            let mut made = Vec::new();
+            for number in 0..3 {
+                made.push(world.call(create(200).of(&name(format!("new{number}")))).await.is_ok());
+            }
+            assert_eq!(made, [true, false, false]);
+            world.pass_ms(30_000).await;
+            assert_eq!(code(&world.call(create(0).of(&name("more"))).await), Some(Code::FleetFull));
+            for name in world.living(Kind::Machine) {
+                count(world, &name).await.expect("it has a slot");
+            }
+        });
+    }
+}

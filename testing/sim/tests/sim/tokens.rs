@@ -172,3 +172,22 @@ fn a_host_that_gossip_does_not_reach_finds_a_revocation_as_soon_among_many_rows(
         join_all((0..20).map(revoke)).await;
     });
 }
+
+#[test]
+fn a_dead_hosts_machines_do_not_wait_behind_its_tokens() {
+    scenario_times(1, hosts(2), async |world| {
+        let machine = &populate(world, "m", 1, 200).await[0];
+        let (owner, _) = owner_and_others(world, machine);
+        let node = owner.node().expect("it has started");
+        for batch in 0..80 {
+            let make = |number| {
+                let id = name(format!("t{batch}-{number}"));
+                node.create_token(TokenInfo { id, expires_unix_ms: u64::MAX }, Vec::new())
+            };
+            futures::future::try_join_all((0..50).map(make)).await.expect("no fault");
+        }
+        world.pass_ms(5000).await;
+        world.kill(&owner);
+        await_unasked_rescue(world, &owner, machine).await;
+    });
+}

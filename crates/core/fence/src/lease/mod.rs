@@ -58,6 +58,9 @@ pub struct LeaseRecord {
     /// its kernel answers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_starve: bool,
+    /// Whether its holder ended it so that other hosts should take its machines, which are all saved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_handed_over: bool,
 }
 
 /// The hosts that answered one roll call. A host that they cannot reach reads this, to learn
@@ -85,6 +88,7 @@ impl LeaseRecord {
             ride_out_ms,
             group,
             may_starve: false,
+            is_handed_over: false,
         }
     }
 
@@ -165,7 +169,7 @@ impl Fence {
         let key = format!("{PREFIX}{incarnation}");
         let object = match self.bucket.get(&key, Part::Whole, class).await {
             Err(StoreError::NotFound) => {
-                self.seen_ends.insert(incarnation);
+                self.seen_ends.insert(incarnation, false);
                 return Ok(None);
             }
             object => object?,
@@ -179,7 +183,7 @@ impl Fence {
     /// Every version that this host reads or writes passes through here.
     fn note_version(&self, record: LeaseRecord, etag: ETag) -> LeaseVersion {
         if record.state == LeaseState::Ended {
-            self.seen_ends.insert(record.incarnation.id);
+            self.seen_ends.insert(record.incarnation.id, record.is_handed_over);
         }
         LeaseVersion { record, etag }
     }

@@ -66,6 +66,8 @@ struct Shared {
     was_written: Notify,
     lapse_is_over: Notify,
     resigning: CancellationToken,
+    /// Set before `resigning`, by [`Lease::hand_over`].
+    is_handing_over: AtomicBool,
     over: CancellationToken,
 }
 
@@ -125,6 +127,7 @@ impl Lease {
             was_written: Notify::new(),
             lapse_is_over: Notify::new(),
             resigning: CancellationToken::new(),
+            is_handing_over: AtomicBool::new(false),
             over: CancellationToken::new(),
         }));
         metrics::gauge!("roost_lease_witnesses").set(0);
@@ -211,6 +214,13 @@ impl Lease {
     pub async fn resign(&self) {
         self.0.resigning.cancel();
         self.over().await;
+    }
+
+    /// Like [`Lease::resign`], and tells the others not to wait for this host to claim its machines
+    /// again. They must all be saved.
+    pub async fn hand_over(&self) {
+        self.0.is_handing_over.store(true, SeqCst);
+        self.resign().await;
     }
 
     /// Says which peers should be witnesses, best first. The first few that grant are named.

@@ -34,6 +34,7 @@ pub use self::hosts::{HostInfo, HostStatus};
 pub use self::images::ImageInfo;
 use self::images::KnownImages;
 pub use self::profiles::Extras;
+pub(crate) use self::status::machine_rows;
 pub use self::status::{MachineInfo, MachineState};
 pub use self::tokens::TokenInfo;
 use self::tokens::TokenLookups;

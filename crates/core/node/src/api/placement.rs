@@ -102,7 +102,7 @@ impl Placement<'_> {
         match self.offer(local, vacancies).await {
             Err(RouteError::Full) if !is_certain => Err(out_of_reach(local)),
             Err(RouteError::Full) if !is_full => {
-                let why = "the last free slots are being taken, or their hosts are stopping";
+                let why = "the last free slots are being taken or kept for orphans, or their hosts are stopping";
                 Err(RouteError::Later(Code::Unavailable.because(why)))
             }
             outcome => outcome,

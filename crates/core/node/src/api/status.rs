@@ -32,8 +32,7 @@ pub struct MachineInfo {
     pub was_suspended: Option<bool>,
     /// The transition that its owner says it is in.
     pub transition: Option<Transition>,
-    /// Whether it is known that a host saved it while it had to stay awake. If it is not running, it
-    /// soon will be.
+    /// Whether it is known that it has to stay awake. If it is not running, it soon will be.
     pub keeps_running: bool,
     /// Its owner, or its last one, if that is known.
     pub host: Option<HostName>,

@@ -56,6 +56,7 @@ pub async fn vacate(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
             break (0, 0);
         }
     };
+    let _ = local.env.timeout(LEAVE_STEP_FOR, local.machines.await_answers()).await;
     let failed = local.machines.unsaved_while_leaving();
     match (unsaved, local.machines.taken_while_leaving()) {
         (0, 0) if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),

@@ -1,8 +1,8 @@
 //! How a host that is cut off or slow gives up its machines, with their memory.
 //!
 //! It may be unable to reach those who should have them. So it saves its running machines and ends
-//! its lease, which frees them all with one write, and the others take them over as from a host
-//! that has died. A guest that will not pause keeps the lease alive, since its memory would be
+//! its lease, which frees them all with one write, and the others take them over without waiting
+//! for it to return. A guest that will not pause keeps the lease alive, since its memory would be
 //! lost. The other machines are then released one by one.
 
 use std::sync::Arc;
@@ -69,7 +69,7 @@ async fn try_to_resign(
     }
     metrics::counter!("roost_resignations_total", "reason" => reason).increment(1);
     local.machines.give_up();
-    local.lease.resign().await;
+    local.lease.hand_over().await;
     true
 }
 

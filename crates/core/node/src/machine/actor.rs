@@ -8,7 +8,7 @@ use super::context::{Acquired, ActorContext};
 use super::message::Message;
 use super::owner::Owner;
 use super::takeover::Takeover;
-use crate::calls::{Command, Priority, RouteError};
+use crate::calls::{Command, RouteError};
 
 impl ActorContext {
     /// Handles `message` and all that follow it. Returns when the actor owns no machine and has no
@@ -93,9 +93,14 @@ impl ActorContext {
         let Takeover { machine, slot, prefetched, is_damaged } = takeover;
         (self.prefetched, self.is_damaged) = (prefetched, is_damaged);
         self.slot = self.slot.take().or(slot);
-        // A delete, a reboot and a restore would only end the guest again.
-        let keeps_running = machine.last().machine().is_some_and(|it| it.keeps_running)
-            && message.priority() == Priority::Ordinary;
+        // A client's command does not wait for a wake, which follows unless it has cleared the mark.
+        // A request that wakes the machine makes one itself.
+        let wakes_first = match message {
+            Message::Command { command, .. } => matches!(command, Command::Take { .. }),
+            Message::Request { access, .. } => !access.wakes,
+        };
+        let keeps_running =
+            machine.last().machine().is_some_and(|it| it.keeps_running) && wakes_first;
         let wakes = keeps_running || wake_in == Some(machine.last().epoch);
         Ok(Acquired::Claimed { machine, volume: None, wakes })
     }

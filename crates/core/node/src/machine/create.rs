@@ -25,7 +25,10 @@ impl ActorContext {
             // it.
             return Err(RouteError::Moved(None));
         }
-        let has_slot = self.take_slot(true);
+        let mut has_slot = self.take_slot(true);
+        if has_slot.is_ok() && !self.machines.is_slot_spare().await {
+            (self.slot, has_slot) = (None, Err(RouteError::Full));
+        }
         // Most names are new, so the first attempt skips reading the log. If that guess is wrong,
         // only an intent record is written.
         let is_guessing = AtomicBool::new(

@@ -13,7 +13,7 @@ use super::long_calls::{LongCall, Posted};
 use super::message::{Envelope, Message, Preconditions};
 use super::table::{Machines, NewActor};
 use crate::admission::Access;
-use crate::calls::{Answer, Command, RouteError};
+use crate::calls::{Answer, Command, Priority, RouteError};
 
 impl Machines {
     pub async fn admit(
@@ -65,6 +65,8 @@ impl Machines {
         deadline: Instant,
     ) -> Result<Answer, RouteError> {
         let lease = self.live_lease()?;
+        let _unanswered =
+            (command.priority() > Priority::Ordinary).then(|| self.unanswered.clone());
         let (may_repeat, is_reboot) = (command.may_repeat(), matches!(command, Command::Reboot));
         let (moves_data, arrived) = (command.moves_data(), self.env.now());
         // Only a move or the host's exit waits for requests. To a client's save that is no progress.

@@ -19,6 +19,7 @@ use super::gate::RequestGate;
 use super::long_calls::SaveProgress;
 use super::mailbox::{self, Mailbox};
 use super::message::Message;
+use super::spare_slots::OrphanCount;
 use super::status::MachineStatus;
 use crate::admission::{CommitQueue, GuestMemory, HostCommits, StartPlaces, WakeQueue};
 use crate::calls::{Detail, Report, RouteError, Transition};
@@ -40,6 +41,10 @@ pub(crate) struct Machines {
     pub(super) rejoined: tokio::sync::Notify,
     /// Sleeping machines queue here to be claimed again.
     pub(super) reclaim_queue: tokio::sync::Mutex<()>,
+    /// The last count of the orphans. Creates that need one together share it.
+    pub(super) orphan_count: tokio::sync::Mutex<Option<OrphanCount>>,
+    /// Each delete, reboot and restore holds a copy until its answer has been checked against the lease.
+    pub(super) unanswered: Arc<()>,
     slots: u32,
     drivers: Drivers,
     inner: Mutex<Inner>,
@@ -135,6 +140,8 @@ impl Machines {
             current: RwLock::new((lease, detector)),
             rejoined: Default::default(),
             reclaim_queue: Default::default(),
+            orphan_count: Default::default(),
+            unanswered: Arc::default(),
             slots: host.config.slots,
             drivers: host.parts.driver.drivers(),
             inner: Mutex::default(),
@@ -449,6 +456,14 @@ impl Machines {
     /// holds a slot, but is not counted as owned.
     pub async fn await_transfers(&self) {
         while self.summary().machines as usize > self.owned().len() {
+            self.env.sleep(SHORT_PAUSE).await;
+        }
+    }
+
+    /// Waits for the answers to commands that end a guest, since a host may be waiting only for
+    /// that to end its lease.
+    pub async fn await_answers(&self) {
+        while Arc::strong_count(&self.unanswered) > 1 {
             self.env.sleep(SHORT_PAUSE).await;
         }
     }

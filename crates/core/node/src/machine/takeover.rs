@@ -131,7 +131,7 @@ impl ActorContext {
         let owner = Some(self.lease.incarnation().clone());
         let prefetched = self.prefetch_for(message, &machine.settings, &saved);
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
-        // No wake is written to the bucket, so only the last owner's load report can show this.
+        // Few wakes are written to the bucket, so only the last owner's load report can show this.
         let was_awake =
             machine.owner.as_ref().is_some_and(|it| machines.gossip().is_awake(it.id, &self.name));
         // A claim cannot be dropped and made again, and requests may come to wait for it.

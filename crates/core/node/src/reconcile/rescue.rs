@@ -4,13 +4,16 @@
 //! way only ownership moves, and no memory or disk is read.
 //!
 //! A host whose lease was ended may only have been stopped, and then keeps whatever nobody else has
-//! claimed. So its machines are left alone for a while, unless they are asked for.
+//! claimed. So its machines are left alone for a while, unless they are asked for. A host that has
+//! resigned claims nothing again, and its lease says so.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use roost_store::Work;
-use roost_types::{IncarnationId, Instant, Name, Row};
+use futures::future::join_all;
+use roost_store::{Class, Work};
+use roost_types::{IncarnationId, Instant, Name, Row, Task};
 
 use super::reconciler::{Lookup, Reconciler};
 use crate::api::Node;
@@ -18,23 +21,28 @@ use crate::calls::Command;
 use crate::local::LocalIncarnation;
 use crate::rate_limit::{RateLimit, give_way};
 use crate::tuning::reconcile::{
-    FLEET_RESCUES_PER_S, HOST_RESCUES_PER_S, LOOKUPS_AT_ONCE, POLL_INTERVAL, RESCUE_DEADLINE,
-    RESCUE_DELAY, RESCUE_INTERVAL_PER_ROW,
+    FLEET_RESCUES_PER_S, HOST_RESCUES_PER_S, LEASE_READ_TIMEOUT, LEASE_READS_AT_ONCE,
+    LOOKUPS_AT_ONCE, POLL_INTERVAL, RESCUE_DEADLINE, RESCUE_DELAY, RESCUE_INTERVAL_PER_ROW,
 };
 
 /// Rescues this host's share of the orphans, for as long as the incarnation lasts.
 pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler>) {
     let (mut waiting, mut delays) = (BTreeSet::new(), Delays::default());
+    let mut adoption = Adoption::default();
     loop {
         local.env.sleep_coarsely(local.env.jitter(POLL_INTERVAL)).await;
         give_way(&local.env).await;
         if !local.lease.is_live() || local.machines.is_closing() {
             continue;
         }
-        let (mut rows, of_dead_authors) = share_of_dead_authors_rows(&local).await;
+        let (rows, of_dead_authors) = share_of_dead_authors_rows(&local).await;
+        let (mut rows, others): (Vec<_>, _) =
+            rows.into_iter().partition(|it| it.machine().is_some());
+        adoption.begin(&local, &reconciler, others, of_dead_authors);
         let (orphans, unwanted) = orphans_in_own_rows(&local);
         rows.extend(orphans);
         delays.update(&local, rows.iter().chain(&unwanted));
+        delays.end_those_handed_over(&local, &rows).await;
         // This host may have written such a row while the owner lived, and then missed the delete.
         let unwanted = BTreeSet::from_iter(unwanted.into_iter().map(|row| row.key));
         reconciler.enqueue(unwanted.difference(&waiting).cloned());
@@ -53,7 +61,48 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
                 reconciler.enqueue([Lookup::verify(row.key)]);
             }
         };
-        limit.for_each(&local.env, delayed, 1, verify).await;
+        // No machine's rescue waits for these checks.
+        if let Some(until) = delayed.iter().filter_map(|row| delays.end_for(row)).min() {
+            let checks = limit.for_each(&local.env, delayed, 1, verify);
+            let _ = local.env.timeout_at(until, checks).await;
+        }
+    }
+}
+
+/// Makes this host the author of dead hosts' rows that are not machines. There may be very many, so
+/// this is a task apart, which no machine waits for.
+#[derive(Default)]
+struct Adoption {
+    is_running: Arc<AtomicBool>,
+    _task: Option<Task>,
+}
+
+impl Adoption {
+    /// Goes through `rows`, out of about `in_fleet`, unless the last pass is still under way.
+    fn begin(
+        &mut self,
+        local: &Arc<LocalIncarnation>,
+        reconciler: &Arc<Reconciler>,
+        rows: Vec<Row>,
+        in_fleet: usize,
+    ) {
+        if rows.is_empty() || self.is_running.swap(true, SeqCst) {
+            return;
+        }
+        let limit = rate_limit(local, rows.len(), in_fleet);
+        let (env, is_running) = (&local.env, self.is_running.clone());
+        let (local, reconciler) = (local.clone(), reconciler.clone());
+        self._task = Some(env.spawn_owned(async move {
+            let (local, reconciler) = (&local, &reconciler);
+            let adopt = |row: Row| async move {
+                give_way(&local.env).await;
+                if is_current(local, &row) && has_headroom(local) {
+                    reconciler.enqueue([row.key]);
+                }
+            };
+            limit.for_each(&local.env, rows, 1, adopt).await;
+            is_running.store(false, SeqCst);
+        }));
     }
 }
 
@@ -63,6 +112,8 @@ struct Delays(BTreeMap<IncarnationId, Delay>);
 
 struct Delay {
     until: Instant,
+    /// Whether the owner's lease has been read, to see if the delay is needed.
+    has_read_lease: bool,
     /// The machines whose rows have been checked against the bucket meanwhile.
     checked: BTreeSet<Name>,
 }
@@ -77,9 +128,40 @@ impl Delays {
         let owners = BTreeSet::from_iter(rows.filter_map(owner_of));
         let ended = owners.into_iter().filter(|&owner| gossip.has_ended(owner));
         for owner in ended.chain(gossip.ended_authors()) {
-            let delay = Delay { until: now + RESCUE_DELAY, checked: BTreeSet::new() };
+            let delay = Delay {
+                until: now + RESCUE_DELAY,
+                has_read_lease: false,
+                checked: BTreeSet::new(),
+            };
             self.0.entry(owner).or_insert(delay);
         }
+    }
+
+    /// Ends the delays of those owners in `rows` that have resigned. A takeover would have to read
+    /// each of these leases anyway, and then need not.
+    async fn end_those_handed_over(&mut self, local: &LocalIncarnation, rows: &[Row]) {
+        let (owners, now) =
+            (BTreeSet::from_iter(rows.iter().filter_map(owner_of)), local.env.now());
+        let unread = self.0.iter_mut().filter(|(owner, delay)| {
+            owners.contains(owner)
+                && !delay.has_read_lease
+                && now < delay.until
+                && has_headroom(local)
+        });
+        let reads = unread.take(LEASE_READS_AT_ONCE).map(|(&owner, delay)| async move {
+            if let Ok(Some(end)) = local.fence.lease_end(owner, Class::Background).await {
+                delay.has_read_lease = true;
+                if end.is_handed_over() {
+                    delay.until = now;
+                }
+            }
+        });
+        // A read that is cut short is made again in the next round.
+        let _ = local.env.timeout(LEASE_READ_TIMEOUT, join_all(reads)).await;
+    }
+
+    fn end_for(&self, row: &Row) -> Option<Instant> {
+        Some(self.0.get(&owner_of(row)?)?.until)
     }
 
     /// Whether the machine has no owner, or that owner's delay has both begun and ended.
@@ -88,7 +170,7 @@ impl Delays {
     }
 
     fn holds_back(&self, row: &Row, now: Instant) -> bool {
-        owner_of(row).and_then(|owner| self.0.get(&owner)).is_some_and(|delay| now < delay.until)
+        self.end_for(row).is_some_and(|until| now < until)
     }
 
     /// True only the first time that it is asked of a row which is held back.

@@ -28,6 +28,14 @@ pub const UNASKED_WAKE_INTERVAL: Duration = Duration::from_secs(1);
 pub const FAILED_WAKE_RETRY_AFTER: Duration = Duration::from_secs(15);
 /// How many boots in a row may be cut short by commands, only because the start before them failed.
 pub const MAX_BOOTS_CUT_SHORT: u32 = 8;
+/// The bucket is told that a resumed guest has to stay awake once it has had no request for this
+/// long, or else once it has run for that long.
+pub const MARK_WHEN_QUIET_FOR: Duration = Duration::from_secs(1);
+pub const MARK_AT_LATEST_AFTER: Duration = Duration::from_secs(4);
+/// For how long a boot's caller, or a later commit, waits for the bucket to be told.
+pub const MARK_TIMEOUT: Duration = Duration::from_secs(2);
+/// For how long a capture waits for its guest to say whether a job keeps it awake.
+pub const ASK_BUSY_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long an idle guest has to pause. For any sleep, requests in flight have half as long to end.
 pub const IDLE_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 2, 3);
 /// How long a captured guest has to freeze. One that takes longer is killed, and loses nothing.

@@ -62,6 +62,10 @@ pub const FLEET_TOKEN_COLLECTIONS_PER_S: usize = 50;
 /// How long after a lease has ended its machines are left for their host to claim again, unless
 /// they are asked for.
 pub const RESCUE_DELAY: Duration = fraction(PROMISED_WAIT, 2, 1);
+/// For how long a round waits to learn from their leases whether owners have resigned.
+pub const LEASE_READ_TIMEOUT: Duration = fraction(RESCUE_DELAY, 1, 10);
+/// For how long a count of the orphans serves creates, in a fleet that may have no slot to spare.
+pub const ORPHAN_COUNT_TTL: Duration = POLL_INTERVAL;
 /// How many orphans one host may take over in a second, within [`FLEET_RESCUES_PER_S`].
 pub const HOST_RESCUES_PER_S: usize = 20;
 /// The least and the most that the fleet as a whole takes over in a second.

@@ -108,8 +108,8 @@ pub fn counts_as_running(machine: &MachineInfo, now_unix_ms: u64) -> bool {
 
 /// The machines whose last call on the agent through this host was cut off, and when.
 ///
-/// No wake is written to the bucket, so a machine's next owner has only a load report, which may be
-/// late, to tell whether it was running when the last one crashed. For a machine with no timeout,
+/// Few wakes are written to the bucket, so a machine's next owner may have only a late load report
+/// to tell whether it was running when the last one crashed. For a machine with no timeout,
 /// the call that was cut off is the surer evidence.
 #[derive(Clone, Default)]
 pub struct Interruptions(Arc<Mutex<HashMap<Name, Instant>>>);

@@ -183,6 +183,7 @@ impl<'a> Renewal<'a> {
             state: if is_resigning { LeaseState::Ended } else { LeaseState::Held },
             group,
             may_starve,
+            is_handed_over: is_resigning && self.lease.0.is_handing_over.load(SeqCst),
             ..self.current.record.clone().with_witnesses(write.witnesses, write.ride_out)
         };
         let condition = Condition::Matches(self.current.etag.clone());

@@ -21,6 +21,8 @@ pub enum Edit {
     Timeout(Option<u64>),
     Update(Box<Update>),
     Service(Option<String>),
+    /// Have the next owner wake the machine, should this host crash.
+    KeepRunning,
     /// Let the machine sleep until it is asked for.
     StayAsleep {
         drops_timeout: bool,
@@ -92,6 +94,7 @@ impl Edit {
                     machine.receipt.settings.get_or_insert_with(|| Box::new(old));
                 }
             }
+            Self::KeepRunning => machine.keeps_running = true,
             Self::ExpireMemory => machine.saved.resume = None,
             Self::RollBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
             Self::RollBack(None) => machine.saved = machine.saved.usable(),

@@ -29,7 +29,7 @@ use super::status::MachineStatus;
 use crate::admission::{CommitQueue, QueuedCommit};
 use crate::calls::{Detail, Report, RouteError};
 use crate::machine::table::Machines;
-use crate::tuning::machine::LARGE_COMMIT_PAGES;
+use crate::tuning::machine::{LARGE_COMMIT_PAGES, MARK_TIMEOUT};
 
 struct Job {
     contents: Contents,
@@ -286,6 +286,11 @@ impl WriterTask {
                 self.status.updated.notify_one();
             }
             metrics::counter!("roost_commits_total", "of" => contents.label()).increment(1);
+            // The next sleep drops this entry, and must still be one write.
+            if matches!(edit, Edit::KeepRunning) {
+                let marking = writer.mark_progress_early();
+                let _ = self.machines.env.timeout(MARK_TIMEOUT, marking).await;
+            }
         }
         contents.mark_durable();
         Ok(detail)

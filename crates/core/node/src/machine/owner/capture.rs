@@ -145,6 +145,7 @@ impl Owner<'_> {
         let captured = async {
             let room = self.make_room(&gate, SyncFor::Save, by).await?;
             let synced = self.sync_for_call(&gate, call, room.by).await?;
+            self.mark_if_busy().await;
             let pause = self.begin_pause(&gate, synced.by).await?;
             Ok((self.capture(&gate, pause, synced.by, Purpose::Save).await?, synced.began))
         };

@@ -168,7 +168,10 @@ impl Owner<'_> {
     ) -> Result<Contents, Uncaptured> {
         let (env, memory) = (self.context.machines.env.clone(), self.spaces.memory.clone());
         let outcome = match self.copy_ahead(gate, max_pages).await {
-            Ok(true) => self.capture_between_requests(gate, by).await,
+            Ok(true) => {
+                self.mark_if_busy().await;
+                self.capture_between_requests(gate, by).await
+            }
             Ok(false) => Ok(Contents::Staged(memory.freeze())),
             Err(why) => Err(why),
         };

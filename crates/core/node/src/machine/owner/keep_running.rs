@@ -1,11 +1,19 @@
-//! Keeping a machine running, although its host has to save it in order to move it, exit or resign.
+//! Keeping a machine running, although its host moves it, exits, resigns or crashes.
 //!
-//! The entry that saves it says so, and whichever host owns it next wakes it unasked. That may be
-//! the same host. The record goes on saying so until the machine next sleeps or goes back.
+//! The machine's record has a mark for this, and whichever host owns it next wakes it unasked. That
+//! may be the same host. A host that saves such a guest sets the mark in the same entry. One that
+//! crashes cannot, so the mark is also written ahead, once in each run of a guest that has to stay
+//! awake. It stays until the machine next sleeps or goes back.
 
-use super::Owner;
+use roost_types::FleetFormat;
+
+use super::{Guest, Owner};
 use crate::machine::gate::RequestGate;
-use crate::tuning::machine::{FAILED_WAKE_RETRY_AFTER, UNASKED_WAKE_INTERVAL};
+use crate::machine::log_writer::{Contents, Edit};
+use crate::tuning::machine::{
+    ASK_BUSY_TIMEOUT, FAILED_WAKE_RETRY_AFTER, MARK_AT_LATEST_AFTER, MARK_TIMEOUT,
+    MARK_WHEN_QUIET_FOR, UNASKED_WAKE_INTERVAL,
+};
 
 impl Owner<'_> {
     /// Whether the running guest would stay awake however long nobody called it.
@@ -14,12 +22,72 @@ impl Owner<'_> {
         self.timer.idle_timeout(usual, gate.opened, now).is_none() || gate.guest.is_busy().await
     }
 
+    /// The running guest's gate, unless this run has been marked or the fleet's format has no mark.
+    fn unmarked_gate(&self) -> Option<&RequestGate> {
+        let can_be_said =
+            self.context.machines.env.formats().current() >= FleetFormat::KEEPS_RUNNING;
+        match &self.guest {
+            Guest::Running { gate, is_marked: false, .. } if can_be_said => Some(gate),
+            _ => None,
+        }
+    }
+
+    /// Queues the mark. No entry is written if the record has it already.
+    pub(super) fn mark(&mut self) {
+        if self.unmarked_gate().is_some()
+            && let Guest::Running { is_marked, .. } = &mut self.guest
+        {
+            *is_marked = true;
+            self.log_writer.submit(Contents::None, Edit::KeepRunning, None);
+        }
+    }
+
+    /// Marks a guest that its settings or its timeout keep awake, or has a tick come when that is
+    /// due. The wait keeps the bucket out of a warm wake.
+    pub(super) fn mark_if_due(&mut self) {
+        let Some(gate) = self.unmarked_gate() else { return };
+        let (opened, now) = (gate.opened, self.context.machines.env.now());
+        if self.timer.idle_timeout(self.settings().idle_timeout(), opened, now).is_some() {
+            return;
+        }
+        let due = gate.check_idle(MARK_WHEN_QUIET_FOR).err().unwrap_or(now);
+        let due = due.min(opened + MARK_AT_LATEST_AFTER);
+        if now >= due {
+            self.mark();
+        } else if let Guest::Running { tick_at, .. } = &mut self.guest {
+            *tick_at = (*tick_at).min(due);
+        }
+    }
+
+    /// Marks a guest that has just booted and is never idle, before its caller is told that it runs.
+    /// A boot does not depend on the bucket, so this gives up waiting soon.
+    pub(super) async fn mark_boot(&mut self) {
+        let Some(opened) = self.unmarked_gate().map(|gate| gate.opened) else { return };
+        if self.timer.idle_timeout(self.settings().idle_timeout(), opened, opened).is_none() {
+            self.mark();
+            let marked = self.log_writer.commit(Edit::None);
+            let _ = self.context.machines.env.timeout(MARK_TIMEOUT, marked).await;
+        }
+    }
+
+    /// Marks a guest whose memory is about to be saved, if a job keeps it awake. A crash could
+    /// otherwise go back to memory that has the job, and leave it asleep.
+    pub(super) async fn mark_if_busy(&mut self) {
+        let Some(gate) = self.unmarked_gate() else { return };
+        if self.context.machines.env.timeout(ASK_BUSY_TIMEOUT, gate.guest.is_busy()).await
+            == Ok(true)
+        {
+            self.mark();
+        }
+    }
+
     /// Wakes the machine, or else sets a time to try again, since no client will.
     pub async fn wake_unasked(&mut self) {
         if self.context.lease.is_live()
             && self.check_may_wake().is_ok()
-            && self.wake().await.is_ok()
+            && let Ok(gate) = self.wake().await
         {
+            self.timer.carried_on_at = Some(gate.opened);
             self.wake_at = None;
             return;
         }

@@ -94,6 +94,8 @@ enum Guest {
         gate: Arc<RequestGate>,
         tick_at: Instant,
         has_new_memory: bool,
+        /// Whether the mark that has the next owner wake it has been queued in this run.
+        is_marked: bool,
         flushes: FlushSchedule,
     },
 }

@@ -37,10 +37,16 @@ impl Owner<'_> {
                     let gate = gate.clone();
                     return self.sleep_for_idleness(gate, timeout).await;
                 }
-                Err(idle_at) => *tick_at = idle_at.clamp(now + MIN_TICK_INTERVAL, *tick_at),
+                Err(Wakeful::Until(idle_at)) => {
+                    *tick_at = idle_at.clamp(now + MIN_TICK_INTERVAL, *tick_at);
+                }
+                Err(Wakeful::Busy) => {
+                    *tick_at = (machines.env.now() + BUSY_GUEST_INTERVAL).min(*tick_at);
+                    self.mark();
+                }
             },
             Some(_) => *tick_at = now + MAX_TICK_INTERVAL / 16,
-            None => {}
+            None => self.mark_if_due(),
         }
         self.flush_if_due().await
     }
@@ -89,14 +95,28 @@ impl Owner<'_> {
     }
 }
 
-/// Lets a guest that has been idle for `timeout` sleep, or else says when to try again. A microVM's
+/// Why a guest does not sleep yet.
+enum Wakeful {
+    /// It may then.
+    Until(Instant),
+    /// A job keeps it awake.
+    Busy,
+}
+
+impl From<Instant> for Wakeful {
+    fn from(idle_at: Instant) -> Self {
+        Self::Until(idle_at)
+    }
+}
+
+/// Lets a guest that has been idle for `timeout` sleep, or else says why it may not. A microVM's
 /// capture costs more than its thaw, so it first waits for a permit, and answers requests meanwhile.
 async fn admit_sleep(
     machines: &Machines,
     gate: &RequestGate,
     timeout: Duration,
     needs: Drivers,
-) -> Result<Option<ExpiringPermit>, Instant> {
+) -> Result<Option<ExpiringPermit>, Wakeful> {
     let (env, mut permit) = (&machines.env, None);
     if needs != Drivers::NONE {
         gate.check_idle(timeout)?;
@@ -105,7 +125,8 @@ async fn admit_sleep(
     }
     gate.check_idle(timeout)?;
     if gate.guest.is_busy().await {
-        return Err(env.now() + BUSY_GUEST_INTERVAL);
+        return Err(Wakeful::Busy);
     }
-    gate.check_idle(timeout).map(|()| permit)
+    gate.check_idle(timeout)?;
+    Ok(permit)
 }

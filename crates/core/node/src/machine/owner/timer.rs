@@ -15,11 +15,14 @@ pub(super) struct Timer {
     pub unix_ms: Option<u64>,
     at: Option<Instant>,
     action: OnTimeout,
+    /// When a guest last started unasked, to carry on a run that may have begun before the timeout.
+    pub carried_on_at: Option<Instant>,
 }
 
 impl Timer {
     pub fn new(machines: &Machines, profile: &Profile) -> Self {
-        let mut timer = Self { unix_ms: None, at: None, action: profile.on_timeout };
+        let mut timer =
+            Self { unix_ms: None, at: None, action: profile.on_timeout, carried_on_at: None };
         timer.set(
             &machines.env,
             profile.timeout_unix_ms,
@@ -52,7 +55,9 @@ impl Timer {
     ) -> Option<Duration> {
         match self.at {
             Some(at) if now < at => None,
-            Some(at) if woken < at => Some(IDLE_BEFORE_TIMEOUT),
+            Some(at) if woken < at || self.carried_on_at == Some(woken) => {
+                Some(IDLE_BEFORE_TIMEOUT)
+            }
             _ => usual,
         }
     }

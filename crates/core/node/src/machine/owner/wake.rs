@@ -111,6 +111,9 @@ impl Owner<'_> {
             self.roll_back(Contents::None, Edit::ForgetMemory).await?;
             return Box::pin(self.wake()).await;
         };
+        if resume.is_none() {
+            self.mark_boot().await;
+        }
         Ok(gate)
     }
 
@@ -157,7 +160,14 @@ impl Owner<'_> {
             (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
         let interval = self.ownership.memory_age.flush_after;
         let flushes = FlushSchedule::new(gate.opened, self.spaces.volume_writes(), interval);
-        self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory, flushes };
+        self.guest = Guest::Running {
+            gate: gate.clone(),
+            tick_at,
+            has_new_memory,
+            is_marked: false,
+            flushes,
+        };
+        self.mark_if_due();
         self.begin_run();
         self.declare_service();
         gate

@@ -1,0 +1,98 @@
+//! Which free slots a new machine may have: those that no orphan is waiting for.
+//!
+//! This goes by the replica, which may lag. So it only makes a create wait, and a create is told
+//! that the fleet is full only once the orphans have taken the slots.
+
+use std::collections::BTreeSet;
+
+use roost_gossip::{Gossip, Status};
+use roost_types::{Drivers, IncarnationId, Instant};
+
+use super::table::Machines;
+use crate::api::machine_rows;
+use crate::tuning::reconcile::ORPHAN_COUNT_TTL;
+
+/// How many orphans need each set of drivers, as of one moment.
+pub(super) struct OrphanCount {
+    at: Instant,
+    by_needs: Vec<(Drivers, usize)>,
+}
+
+impl Machines {
+    /// Whether the orphans can do without the slot that has just been taken here for a new machine.
+    pub(super) async fn is_slot_spare(&self) -> bool {
+        let (gossip, own) = (self.gossip(), self.summary());
+        if !gossip.is_caught_up() {
+            return false;
+        }
+        let replaced = replaced(gossip);
+        let at_most =
+            gossip.unowned() + replaced.iter().map(|&id| gossip.owned_by(id)).sum::<usize>();
+        // The replica is gone through only if the answer may be no.
+        if at_most == 0 || at_most <= self.free_slots(own.drivers, &replaced) {
+            return true;
+        }
+        let mut count = self.orphan_count.lock().await;
+        if count.as_ref().is_none_or(|count| self.env.now() > count.at + ORPHAN_COUNT_TTL) {
+            let (gossip, replaced) = (gossip.clone(), replaced.clone());
+            let by_needs = self.env.offload(move || count_orphans(&gossip, &replaced)).await;
+            *count = Some(OrphanCount { at: self.env.now(), by_needs });
+        }
+        let by_needs = &count.as_ref().expect("it has just been made").by_needs;
+        by_needs.iter().filter(|(needs, _)| own.drivers.covers(*needs)).all(|&(needs, _)| {
+            let rivals = by_needs.iter().filter(|(it, _)| it.covers(needs));
+            // Orphans that this host cannot run take no more than the slots that they can have.
+            let waiting = rivals.map(|&(it, count)| match own.drivers.covers(it) {
+                true => count,
+                false => count.min(self.free_slots(it, &replaced)),
+            });
+            waiting.sum::<usize>() <= self.free_slots(needs, &replaced)
+        })
+    }
+
+    /// The free slots of the hosts that take machines and have these drivers.
+    fn free_slots(&self, needs: Drivers, replaced: &BTreeSet<IncarnationId>) -> usize {
+        let (gossip, me) = (self.gossip(), self.lease().incarnation().id);
+        let free = gossip.members().into_iter().filter_map(|member| {
+            let id = member.incarnation.id;
+            // Rows spread sooner than the counts in load reports.
+            let (summary, taken) = match id == me {
+                true => (self.summary(), self.summary().machines as usize),
+                false => (member.summary, gossip.owned_by(id)),
+            };
+            let is_there =
+                member.status != Status::Dead && !gossip.has_ended(id) && !replaced.contains(&id);
+            (is_there && !summary.draining && summary.drivers.covers(needs))
+                .then(|| (summary.slots as usize).saturating_sub(taken))
+        });
+        free.sum()
+    }
+}
+
+/// The incarnations whose leases have yet to end, though another is alive at the same address.
+fn replaced(gossip: &Gossip) -> BTreeSet<IncarnationId> {
+    let missing = gossip.missing();
+    if missing.is_empty() {
+        return BTreeSet::new();
+    }
+    let alive = gossip.members().into_iter().filter(|it| it.status == Status::Alive);
+    let addresses = BTreeSet::from_iter(alive.map(|it| it.incarnation.address));
+    let is_replaced = |id: &IncarnationId| {
+        gossip.member(*id).is_some_and(|it| addresses.contains(&it.incarnation.address))
+    };
+    missing.into_iter().filter(is_replaced).collect()
+}
+
+fn count_orphans(gossip: &Gossip, replaced: &BTreeSet<IncarnationId>) -> Vec<(Drivers, usize)> {
+    let mut by_needs = Vec::<(Drivers, usize)>::new();
+    for row in machine_rows(gossip, None) {
+        let Some(machine) = row.machine() else { continue };
+        if machine.owner.is_none_or(|owner| gossip.has_ended(owner) || replaced.contains(&owner)) {
+            match by_needs.iter_mut().find(|(needs, _)| *needs == machine.settings.needs()) {
+                Some((_, count)) => *count += 1,
+                None => by_needs.push((machine.settings.needs(), 1)),
+            }
+        }
+    }
+    by_needs
+}
