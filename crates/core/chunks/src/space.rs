@@ -44,6 +44,8 @@ struct State {
     working_set: Option<Arc<PageList>>,
     /// The pages that were fetched because the guest is expected to use them, or has asked to.
     fetched: PageSet,
+    /// The last read that found a pack damaged or missing.
+    damage: Option<ReadError>,
 }
 
 /// A page's bytes, or none if it is zero.
@@ -141,8 +143,20 @@ impl Space {
                 }
             };
             if !self.was_superseded(&manifest, &outcome) {
-                return outcome;
+                return outcome.inspect_err(|error| self.note_failure(error));
             }
+        }
+    }
+
+    /// Why a read has failed, if that was for a pack that is damaged or missing.
+    pub fn damage(&self) -> Option<ReadError> {
+        self.0.state.lock().damage.clone()
+    }
+
+    fn note_failure(&self, error: &ReadError) {
+        if matches!(error, ReadError::Damaged(_) | ReadError::Missing(_)) {
+            metrics::counter!("roost_unreadable_objects_total").increment(1);
+            self.0.state.lock().damage = Some(error.clone());
         }
     }
 
@@ -227,7 +241,7 @@ impl Space {
                 fetched.runs().into_iter().for_each(|run| state.fetched.insert(run));
             });
             if !self.was_superseded(&manifest, &outcome) {
-                return outcome;
+                return outcome.inspect_err(|error| self.note_failure(error));
             }
         }
     }

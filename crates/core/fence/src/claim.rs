@@ -2,7 +2,7 @@
 //! beaten.
 
 use roost_store::{Class, StoreError};
-use roost_types::{Code, Epoch, LogName};
+use roost_types::{Code, Epoch, LogName, Position};
 
 use crate::FenceError;
 use crate::index::Intent;
@@ -43,6 +43,35 @@ impl Log {
             }
         }
         Err(Contended(self.name().clone()).into())
+    }
+
+    /// Makes sure that a birth after `last`, where nothing lives, would land past `stamp`. If not,
+    /// it adds tombstones and returns `Fenced`, so that the caller reads the tail again.
+    ///
+    /// Only a log that has been lost ends before its row's stamp. The replica keeps the later of two
+    /// rows, so it would go on showing the lost life. No position is skipped, since a rival's birth
+    /// could land there.
+    pub async fn pad_past(
+        &self,
+        last: Option<&Record>,
+        stamp: Option<Position>,
+        class: Class,
+    ) -> Result<Result<(), Fenced>, FenceError> {
+        let is_behind =
+            |last: Option<&Record>| Some(last.map(Record::next).unwrap_or_default()) <= stamp;
+        if !is_behind(last) {
+            return Ok(Ok(()));
+        }
+        self.fence.check_births(self.name(), class).await?;
+        let (epoch, mut last) = (last.map_or(Epoch::default(), |last| last.epoch), last.cloned());
+        while is_behind(last.as_ref()) {
+            let tombstone = State::Tombstone(Tombstone::default());
+            let Ok(writer) = self.claim(last.as_ref(), epoch, tombstone, class).await else {
+                break;
+            };
+            last = Some(writer.last().clone());
+        }
+        Ok(Err(Fenced))
     }
 
     /// Begins the life of a volume, an image or a token after `last`, where nothing lives.

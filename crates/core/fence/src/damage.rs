@@ -304,6 +304,22 @@ impl Log {
         Ok(landed.await.map(|()| tombstone))
     }
 
+    /// Revokes a token whose log has been lost, and returns its tombstone's position. That is where
+    /// it would have been anyway, so the token stays revoked if its birth is put back.
+    pub async fn delete_lost_token(&self, class: Class) -> Result<Position, FenceError> {
+        assert_eq!(self.name().kind, Kind::Token, "any other log may have gone further");
+        let position = Position { generation: 1, index: 0 };
+        let birth = Some(Birth { position: Position::default(), nonce: 0 });
+        let state = State::Tombstone(Tombstone { birth, ..Tombstone::default() });
+        let (nonce, epoch) = (self.fence.env.random(), Epoch::default());
+        let tombstone =
+            Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
+        self.fence.write_intent(&Intent { log: self.name().clone(), position }, class).await?;
+        // Whoever wins, it is a tombstone.
+        let (Ok(()) | Err(Fenced)) = self.create(Vec::new(), &tombstone, class, false).await;
+        Ok(position)
+    }
+
     /// The shares were in the entry that was lost, so they are made again from the pins. Each keeps
     /// all that the log held when it was made. No fork is born later, since each reads the log
     /// first.

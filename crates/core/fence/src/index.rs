@@ -125,6 +125,17 @@ impl Fence {
         Ok(())
     }
 
+    /// Fails if any intent record of `log` says that a birth landed which the log lacks.
+    pub async fn check_births(&self, log: &LogName, class: Class) -> Result<(), FenceError> {
+        let prefix =
+            format!("{}{}.{}.", Shard::of(&log.name).prefix(), log.kind.as_str(), log.name);
+        let page = self.bucket.list(&prefix, None, class).await?;
+        for intent in page.objects.iter().filter_map(|object| Intent::parse(&object.key)) {
+            self.check_birth(&intent, class).await?;
+        }
+        Ok(())
+    }
+
     /// The intent records of `shards`, sorted.
     ///
     /// Each page is asked for at the next of `shards` that has not been read to its end. So a small

@@ -41,6 +41,8 @@ pub fn start(args: &Args, is_server: bool) -> anyhow::Result<Option<WorkerGuard>
     // an error to answer a QEMU that has just been killed.
     let filter = filter.add_directive("fuser=error".parse()?);
     let filter = filter.add_directive("fuser::reply=off".parse()?);
+    // It warns of the answer to each PING that the listener writes past it.
+    let filter = filter.add_directive("h2::proto::ping_pong=error".parse()?);
     let is_file = std::fs::metadata("/proc/self/fd/2").is_ok_and(|it| it.is_file());
     let (writer, flusher) = if is_server && !is_file {
         let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_WAITING_LINES);

@@ -53,7 +53,7 @@ fn start_at_zero() {
     for code in [Code::Unavailable, Code::Overloaded, Code::Interrupted] {
         zero("roost_errors_total", &[("code", code.as_str())]);
     }
-    for why in ["crashed", "unsaved"] {
+    for why in ["crashed", "damaged", "killed", "taken", "unresumable", "unsaved", "unstarted"] {
         zero("roost_guests_lost_total", &[("why", why)]);
     }
     for reason in ["cut_off", "slow"] {

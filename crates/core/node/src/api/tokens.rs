@@ -13,11 +13,12 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use roost_fence::log::{Log, Tail};
 use roost_fence::record::{Machine, Record, State, Token};
 use roost_gossip::Status;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Instant, Kind, Life, LogName, Name, Result, Row, Value};
+use roost_types::{Code, Instant, Kind, Life, LogName, Name, Position, Result, Row, Value};
 
 use super::Node;
 use crate::gc::collect_deleted;
@@ -246,7 +247,10 @@ pub(crate) async fn revoke_token(
     class: Class,
 ) -> Result<()> {
     let log = local.fence.log(log);
-    let last = log.tail(class).await?.ok_or_else(|| not_found(log.name()))?.record;
+    let is_known = local.gossip().get(log.name()).is_some();
+    let Some(Tail { record: last, .. }) = log.tail(class).await? else {
+        return revoke_lost_token(&local, &log, is_known, class).await;
+    };
     let Some(birth) = last.birth() else {
         local.replica.observe(log.name(), &last);
         return Err(not_found(log.name()));
@@ -256,5 +260,25 @@ pub(crate) async fn revoke_token(
     let stamp = last.next();
     local.gossip().publish(Row { key: log.name().clone(), stamp, value: Value::Gone });
     collect_deleted(&local.env, &local.fence, log.name().clone(), birth.position);
+    Ok(())
+}
+
+/// Revokes a token that has no log, if the replica or the index shows that it was made. Hosts that
+/// have its row accept it without asking the bucket.
+async fn revoke_lost_token(
+    local: &LocalIncarnation,
+    log: &Log,
+    is_known: bool,
+    class: Class,
+) -> Result<()> {
+    let key = log.name().clone();
+    match local.fence.check_births(&key, class).await {
+        Ok(()) if !is_known => return Err(not_found(&key)),
+        Err(error) if !error.is_damage() => return Err(error.into()),
+        _ => {}
+    }
+    let stamp = log.delete_lost_token(class).await?;
+    local.gossip().publish(Row { key: key.clone(), stamp, value: Value::Gone });
+    collect_deleted(&local.env, &local.fence, key, Position::default());
     Ok(())
 }

@@ -127,6 +127,7 @@ async fn create_volume(
 ) -> Result<()> {
     let (log, class) = (local.fence.log(log), Class::Waiting);
     log.retry_claim(|| async {
+        let stamp = local.gossip().get(log.name()).map(|row| row.stamp);
         let last = log.tail(class).await?.map(|tail| tail.record);
         if let Some(last) = &last
             && let Some(existing) = last.volume()
@@ -134,6 +135,9 @@ async fn create_volume(
             local.replica.observe(log.name(), last);
             let is_repeat = existing.request == request;
             return if is_repeat { Ok(Ok(())) } else { Err(name_taken(log.name())) };
+        }
+        if let Err(fenced) = log.pad_past(last.as_ref(), stamp, class).await? {
+            return Ok(Err(fenced));
         }
         check_in_time(&local.env, deadline)?;
         let data = Default::default();

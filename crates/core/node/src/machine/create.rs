@@ -39,9 +39,12 @@ impl ActorContext {
         );
         let volume_refusal = Mutex::new(None);
         log.retry_claim(|| async {
-            let tail = match is_guessing.swap(false, Relaxed) {
-                true => None,
-                false => log.tail_near(*since, Class::Waiting).await?,
+            let (stamp, tail) = match is_guessing.swap(false, Relaxed) {
+                true => (None, None),
+                false => (
+                    self.machines.gossip().get(log.name()).map(|row| row.stamp),
+                    log.tail_near(*since, Class::Waiting).await?,
+                ),
             };
             let last = tail.as_ref().map(|tail| &tail.record);
             if let Some(last) = last.filter(|last| last.machine().is_some()) {
@@ -56,6 +59,9 @@ impl ActorContext {
             }
             Record::next_life(last).check_unborn(create.life)?;
             volume_refusal.lock().take().map_or(has_slot.clone(), Err)?;
+            if let Err(Fenced) = Box::pin(log.pad_past(last, stamp, Class::Waiting)).await? {
+                return Ok(Err(Fenced));
+            }
             match self.write_birth(log, last, create, envelope).await {
                 // The volume may have gone to an earlier copy of this very request.
                 Err(RouteError::Failed(error)) if error.code == Code::VolumeAttached => {

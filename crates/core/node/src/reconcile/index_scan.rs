@@ -139,10 +139,9 @@ impl Scanner<'_> {
         restored
     }
 
-    /// Queues the volumes and tokens that have a row and no intent record, and collects expired
-    /// tokens. Machines need no such check: only its owner deletes one, and if that host dies
-    /// before it has told anyone, rescue finds the row. But any host may delete a volume or a
-    /// token.
+    /// Queues the volumes, images and tokens that have a row and no intent record, and collects
+    /// expired tokens. Machines need no such check: only its owner deletes one, and if that host
+    /// dies before it has told anyone, rescue finds the row. But any host may delete the others.
     async fn walk_replica(&mut self, shards: &BTreeSet<Shard>, intents: &[Intent]) {
         let local = self.local;
         let look_up_missing = |rows: &[Row]| {
@@ -157,6 +156,7 @@ impl Scanner<'_> {
             let row_count = local.gossip().stats().rows as u32;
             self.next_walk = local.env.now() + REPLICA_WALK_INTERVAL_PER_ROW * row_count;
             look_up_missing(&self.rows_in(shards, Kind::Volume).await);
+            look_up_missing(&self.rows_in(shards, Kind::Image).await);
             garbage::collect_expired_tokens(local, tokens).await;
         }
     }

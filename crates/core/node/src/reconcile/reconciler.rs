@@ -11,7 +11,7 @@ use roost_fence::FenceError;
 use roost_fence::index::{BirthOutcome, Intent, Shard};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{LogName, Position};
+use roost_types::{LogName, Position, Row, Value};
 
 use super::garbage::Collector;
 use crate::local::LocalIncarnation;
@@ -201,6 +201,7 @@ impl Reconciler {
     /// Brings one row up to the end of its log.
     async fn reconcile(&self, lookup: &Lookup, class: Class) -> Result<(), FenceError> {
         let (local, log) = (&self.local, &lookup.log);
+        let known = local.gossip().get(log);
         let tail = if let Doubt::Intent(position) = lookup.doubt {
             let intent = Intent { log: log.clone(), position };
             match local.fence.birth_outcome(&intent, class).await? {
@@ -215,6 +216,10 @@ impl Reconciler {
         } else {
             local.fence.log(log.clone()).tail_near(local.replica.known_position(log), class).await?
         };
+        let end = tail.as_ref().map(|tail| tail.record.position);
+        if let Some(row) = known.filter(|row| end < Some(row.stamp)) {
+            return self.withdraw(row, class).await;
+        }
         match tail {
             Some(tail) if lookup.doubt == Doubt::Value => {
                 local.replica.observe(log, &tail.record);
@@ -222,6 +227,20 @@ impl Reconciler {
             // If a live host has published the same row already, this changes nothing.
             Some(tail) => local.gossip().publish(tail.record.row(log)),
             None => {}
+        }
+        Ok(())
+    }
+
+    /// Withdraws a row whose log has been lost, once the index no longer shows that loss. The bucket
+    /// is left alone, so the log can still be put back.
+    async fn withdraw(&self, row: Row, class: Class) -> Result<(), FenceError> {
+        let local = &self.local;
+        let has_owner = row.machine().is_some() && !local.replica.is_orphan(&row);
+        if row.value != Value::Gone && !has_owner {
+            local.fence.check_births(&row.key, class).await?;
+            tracing::warn!(log = %row.key, "no longer listing what the bucket has lost");
+            let stamp = Position { index: row.stamp.index + 1, ..row.stamp };
+            local.gossip().publish(Row { key: row.key, stamp, value: Value::Gone });
         }
         Ok(())
     }

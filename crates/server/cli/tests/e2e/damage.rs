@@ -134,6 +134,121 @@ async fn fsck_tells_a_missing_log_from_a_creation_that_was_cut_short() {
     assert!(problems.iter().all(|it| !it.contains("unborn")), "{problems:#?}");
 }
 
+/// Deletes every object whose key has `part` in it.
+async fn lose(lab: &Lab, prefix: &str, part: &str) {
+    let keys = lab.objects(prefix).await.into_iter().map(|(key, _)| key);
+    lab.store.delete(&Vec::from_iter(keys.filter(|key| key.contains(part)))).await.unwrap();
+}
+
+/// Waits until every intent record says that its birth has landed, so that none is written later.
+async fn births_noted(lab: &Lab) {
+    until("births are noted", async || lab.objects("index/").await.iter().all(|it| it.1 > 0)).await;
+}
+
+#[tokio::test]
+async fn a_token_whose_log_is_lost_can_be_revoked() {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    for loses_intent in [false, true] {
+        let token = lab.client(0).create_token(&["vole"], 600).await.unwrap();
+        let holders = [0, 1].map(|host| lab.client(host).with_token(&token.token));
+        for holder in &holders {
+            retried(async || holder.status("vole").await).await;
+        }
+        births_noted(&lab).await;
+        lose(&lab, "tokens/", &token.id).await;
+        let revoke = delete(format!("/v1/tokens/{}", token.id));
+        if loses_intent {
+            lose(&lab, "index/", &token.id).await;
+        }
+        lab.client(0).call(&revoke).await.unwrap();
+        for holder in &holders {
+            let is_refused =
+                async || holder.status("vole").await.is_err_and(|it| it.status() == Some(401));
+            until("the token is refused", is_refused).await;
+        }
+        assert_eq!(refusal(lab.client(1).call(&revoke).await), 404);
+        until("its intent records are collected", async || lab.objects("index/").await.len() == 1)
+            .await;
+    }
+    succeeds(&mut fsck(&lab)).await;
+}
+
+/// A fleet that lists a machine and a volume that the bucket has no trace of.
+async fn fleet_with_lost_logs() -> Lab {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    lab.client(0).create_volume("data", 16).await.unwrap();
+    lab.client(0).call(&post("/v1/machines/vole/reboot")).await.unwrap();
+    lab.converged(1).await;
+    births_noted(&lab).await;
+    let owner = lab.owner("vole").await;
+    lose(&lab, "", "vole").await;
+    lose(&lab, "", "data").await;
+    lab.kill(owner).await;
+    lose(&lab, "", "vole").await;
+    lab.restart(owner).await.unwrap();
+    lab
+}
+
+#[tokio::test]
+async fn what_is_made_in_place_of_a_lost_log_is_listed_as_it_is() {
+    let lab = fleet_with_lost_logs().await;
+    let machine = post("/v1/machines").json(&json!({"name": "vole", "public": true}));
+    retried(async || lab.client(0).call(&machine).await).await;
+    lab.client(0).create_volume("data", 32).await.unwrap();
+    for client in lab.clients() {
+        let stranger = client.without_token();
+        until("it is public", async || stranger.status("vole").await.is_ok()).await;
+        until("the volume has its new size", async || {
+            let list: Value = client.call_json(&get("/v1/volumes")).await.unwrap();
+            list["volumes"][0]["size_mib"] == 32
+        })
+        .await;
+    }
+    succeeds(&mut fsck(&lab)).await;
+}
+
+#[tokio::test]
+async fn a_machine_that_the_bucket_has_no_trace_of_leaves_the_list() {
+    let lab = fleet_with_lost_logs().await;
+    for client in lab.clients() {
+        let is_gone = async || client.machines().await.is_ok_and(|all| all.is_empty());
+        until("it is not listed", is_gone).await;
+    }
+    assert_eq!(lab.objects("machines/").await, []);
+}
+
+#[tokio::test]
+async fn a_damaged_pack_of_memory_is_counted_and_named_until_it_is_put_back() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.count("vole").await.unwrap();
+    client.suspend("vole").await.unwrap();
+    lab.kill(0).await;
+    lab.wipe_cache(0).unwrap();
+    let key = entries(&lab, "machines/vole/").await.pop().unwrap();
+    let sound = lab.store.get(&key, Part::Whole).await.unwrap().bytes;
+    let mut damaged = sound.to_vec();
+    damaged[20] ^= 1;
+    put(&lab, &key, &damaged).await;
+
+    lab.restart(0).await.unwrap();
+    until("a request is told of the damage", async || {
+        let refused = client.count("vole").await.unwrap_err();
+        matches!(refused, CallError::Refused(it) if it.error_code() == Some("damaged"))
+    })
+    .await;
+    assert!(lab.total("roost_unreadable_objects_total").await >= 1.0);
+    let metrics = client.metrics().await.unwrap();
+    let lost = |why| metrics.sum("roost_guests_lost_total", why);
+    assert_eq!((lost("crashed"), lost("taken")), (Some(0.0), Some(0.0)));
+
+    put(&lab, &key, &sound).await;
+    until("it is served again", async || client.count("vole").await.is_ok()).await;
+}
+
 /// A copy that lists the keys and then reads them has only the objects that outlived the copying.
 #[tokio::test]
 async fn a_copy_of_a_live_bucket_is_reported_and_its_volumes_are_never_read_as_blank() {

@@ -43,6 +43,9 @@ impl Format for RequestHead {
 }
 
 /// A guest's response. The owner checks its lease before each part of it can be read here.
+///
+/// An empty piece of data ends it. Its stream then lasts until the guest has been given the rest of
+/// the request's body, and to drop the stream is to break that off.
 pub struct GuestResponse {
     pub head: ResponseHead,
     pub content: Content,

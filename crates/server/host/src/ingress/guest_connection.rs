@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::forward::Framing;
 use super::http1::{Head, InvalidResponse, Rest};
-use crate::tuning::{BODY_READ_BYTES, HALF_CLOSE_TIMEOUT, HEAD_READ_BYTES};
+use crate::tuning::{BODY_READ_BYTES, CLIENT_STALL_TIMEOUT, HALF_CLOSE_TIMEOUT, HEAD_READ_BYTES};
 
 /// Why there is no response.
 pub enum Failure {
@@ -36,6 +37,8 @@ pub struct GuestConnection {
     /// What is still to come of the current response.
     rest: Rest,
     may_keep: bool,
+    /// Whether the current response is a 2xx. Any other says that no more of the body is wanted.
+    is_accepted: bool,
     /// The task that writes what could not be written at once, since a guest may respond before it
     /// has read everything. It returns whether the guest took all of it.
     upload: Option<AbortOnDropHandle<Result<bool, Broken>>>,
@@ -43,8 +46,9 @@ pub struct GuestConnection {
 
 impl GuestConnection {
     pub fn new(stream: Stream) -> Self {
-        let socket = Socket(Arc::new(Mutex::new(stream)));
-        Self { socket, input: BytesMut::new(), rest: Rest::NOTHING, may_keep: true, upload: None }
+        let socket = Socket(Arc::new(Mutex::new(stream)), Arc::default());
+        let (input, rest) = (BytesMut::new(), Rest::NOTHING);
+        Self { socket, input, rest, may_keep: true, is_accepted: false, upload: None }
     }
 
     /// Returns a function that tells whether the guest has yet to read any of the current request.
@@ -84,6 +88,7 @@ impl GuestConnection {
             }
         };
         (self.rest, self.may_keep) = (head.rest, head.may_keep);
+        self.is_accepted = (200..300).contains(&head.status);
         if let Some(pieces) = tunnel.filter(|_| head.switches.is_some()) {
             self.spawn_upload(self.socket.clone().tunnel(pieces));
         }
@@ -136,6 +141,31 @@ impl GuestConnection {
         Ok(())
     }
 
+    /// Whether the guest has accepted the request, and has not yet been given all of its body.
+    pub fn is_owed_body(&self) -> bool {
+        self.is_accepted && self.upload.as_ref().is_some_and(|upload| !upload.is_finished())
+    }
+
+    /// Lets the upload go on after the response, until it ends or stalls, or the guest hangs up.
+    pub async fn finish_upload(&mut self) {
+        let has_moved = self.socket.1.clone();
+        let stalled = async {
+            while has_moved.swap(false, Relaxed) {
+                tokio::time::sleep(CLIENT_STALL_TIMEOUT).await;
+            }
+        };
+        let ended = poll_fn(|context| {
+            let is_sound = self.poll_upload(context).is_ok()
+                && self.socket.poll_read(context, &mut self.input, HEAD_READ_BYTES).is_pending();
+            self.may_keep &= is_sound;
+            if is_sound && self.upload.is_some() { Poll::Pending } else { Poll::Ready(()) }
+        });
+        tokio::select! {
+            () = ended => {}
+            () = stalled => {}
+        }
+    }
+
     /// The response's body, if all of it came with the head.
     pub fn take_whole(&mut self) -> Option<Bytes> {
         let Rest::Bytes(length) = self.rest else { return None };
@@ -184,9 +214,9 @@ impl GuestConnection {
     }
 }
 
-/// The stream, for a reader and a writer that may be two tasks.
+/// The stream, for a reader and a writer that may be two tasks, and a flag that each write sets.
 #[derive(Clone)]
-struct Socket(Arc<Mutex<Stream>>);
+struct Socket(Arc<Mutex<Stream>>, Arc<AtomicBool>);
 
 impl Socket {
     fn poll_read(
@@ -211,6 +241,7 @@ impl Socket {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 written => unsent.advance(written),
             }
+            self.1.store(true, Relaxed);
         }
         Poll::Ready(Ok(()))
     }

@@ -100,6 +100,7 @@ impl<'a> Parsed<'a> {
 #[derive(Debug, PartialEq)]
 pub struct Head {
     pub bytes: Bytes,
+    pub status: u16,
     pub rest: Rest,
     /// Whether the connection may carry another request afterwards.
     pub may_keep: bool,
@@ -113,7 +114,7 @@ impl Head {
         loop {
             let mut room = header_room();
             let Some(head) = Parsed::from(input, &mut room)? else { return Ok(None) };
-            let bytes = head.bytes;
+            let (bytes, status) = (head.bytes, head.status);
             if head.status < 200 && head.status != 101 {
                 input.advance(bytes);
                 continue;
@@ -124,6 +125,7 @@ impl Head {
                 .then(|| head.lists("upgrade", "websocket") && head.lists("connection", "upgrade"));
             return Ok(Some(Self {
                 bytes: input.split_to(bytes).freeze(),
+                status,
                 rest,
                 may_keep,
                 switches,

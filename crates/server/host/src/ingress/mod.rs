@@ -20,12 +20,14 @@ mod pool;
 mod request_body;
 mod response;
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use roost_node::{
@@ -46,7 +48,7 @@ use self::response::to_client;
 use crate::auth::{Caller, Tokens, is_public};
 use crate::body::Body;
 use crate::connection::Connection;
-use crate::listener::ClientBody;
+use crate::listener::{ClientBody, Pings};
 use crate::metrics::WaitHistograms;
 use crate::tuning::{FORWARDED_BYTES, GATHER_TIMEOUT, LAGS_TO_REFUSE, MOST_TIME_TO_REFUSE};
 
@@ -114,8 +116,10 @@ impl Ingress {
             let target = Target { life: credential.life(), ..machine.into() };
             return Box::pin(agent::health(env, node, interruptions, target, deadline)).await;
         }
-        let (bytes, framing) =
-            headers::write_request_head(&request, request_body::length(&incoming))?;
+        let writes_file = port == agent::PORT && request.uri.path() == "/files";
+        let pings = request.extensions.remove::<Arc<Pings>>().filter(|_| writes_file);
+        let length = request_body::length(&incoming).filter(|_| pings.is_none());
+        let (bytes, framing) = headers::write_request_head(&request, length)?;
         if self.env.now() >= deadline {
             return Err(Code::Unavailable.because("the request waited too long for this host"));
         }
@@ -130,6 +134,11 @@ impl Ingress {
                 (upgrade, content) = Upgrade::new(it);
                 upgrade
             });
+        let mut confirming = None;
+        if let Some(pings) = pings {
+            let (held, future) = request_body::confirm_end(content, pings);
+            (content, confirming) = (held, Some(future.then(|()| pending::<Infallible>())));
+        }
         let is_safe = matches!(request.method, Method::GET | Method::HEAD);
         // The parsed headers keep the 8 KiB buffer that they were read into, and the request may
         // wait long.
@@ -152,6 +161,7 @@ impl Ingress {
             Some(Ok(why)) = OptionFuture::from(failure) => return Err(Code::Interrupted.because(why)),
             outcome = self.node.dispatch(machine, deadline, &mut routed) => outcome,
             Some(()) = lapsed => Err(grant::ended()),
+            Some(never) = OptionFuture::from(confirming) => match never {},
         };
         if port == agent::PORT {
             outcome = self.interruptions.watch(&self.env, machine, outcome);
@@ -161,7 +171,7 @@ impl Ingress {
         response.content = limit(response.content);
         let waited = self.env.now() - arrived;
         self.waits.record(response.head.wake, waited);
-        to_client(response, waited, guard, upgrade)
+        to_client(response, waited, guard, upgrade, framing != Framing::Length(0))
     }
 
     /// The credential to present to the machine's owner, if the request is worth sending there. A

@@ -9,6 +9,7 @@ use std::fmt::Display;
 use std::future::pending;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use roost_node::{Access, Credential, Node, Permit, RouteError, Wake};
@@ -79,7 +80,8 @@ pub async fn call_guest(
         wake_time,
         guest_time: env.now() - admitted,
     };
-    let content = match connection.take_whole() {
+    let whole = if connection.is_owed_body() { None } else { connection.take_whole() };
+    let content = match whole {
         Some(body) => {
             permit.attachment::<GuestPool>().put(env, &permit, request.port, connection);
             Content::Whole(body)
@@ -91,6 +93,7 @@ pub async fn call_guest(
                 port: request.port,
                 connection: Some(connection),
                 delivery,
+                has_ended: false,
             };
             Content::Stream(stream::try_unfold(rest, ResponseStream::next).boxed())
         }
@@ -193,6 +196,8 @@ struct ResponseStream {
     permit: Permit,
     port: Option<u16>,
     connection: Option<GuestConnection>,
+    /// Whether the response has ended ahead of the request's body.
+    has_ended: bool,
     delivery: Option<Delivery>,
 }
 
@@ -207,7 +212,15 @@ impl Drop for ResponseStream {
 impl ResponseStream {
     async fn next(mut self) -> Result<Option<(Piece, Self)>, Broken> {
         let Some(connection) = &mut self.connection else { return Ok(None) };
-        let piece = loop {
+        if self.has_ended {
+            tokio::select! {
+                biased;
+                () = self.permit.made_private() => return Err(Broken),
+                () = connection.finish_upload() => {}
+                () = self.permit.closed() => return Err(Broken),
+            }
+        }
+        let mut piece = loop {
             let doubted =
                 OptionFuture::from(self.delivery.as_mut().map(|it| it.doubted(&self.env)));
             tokio::select! {
@@ -226,9 +239,15 @@ impl ResponseStream {
             }
             delivery.note_piece();
         }
+        // An agent that sends a command's output has read all that it wants.
+        let may_go_on = !self.has_ended && self.delivery.is_none();
+        let goes_on = may_go_on && connection.is_done() && connection.is_owed_body();
+        if goes_on && piece.is_none() {
+            (piece, self.has_ended) = (Some(Piece::Data(Bytes::new())), true);
+        }
         // The connection is returned now, because a reader that knows the length will not ask for
         // the end.
-        if let Some(connection) = self.connection.take_if(|connection| connection.is_done()) {
+        if let Some(connection) = self.connection.take_if(|it| it.is_done() && !goes_on) {
             self.permit.attachment::<GuestPool>().put(
                 &self.env,
                 &self.permit,

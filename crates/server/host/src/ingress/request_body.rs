@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use http_body::Body;
@@ -20,6 +21,7 @@ use tokio_util::io::ReaderStream;
 use super::headers::write_trailers;
 use crate::auth::Tokens;
 use crate::body::gather_into;
+use crate::listener::Pings;
 use crate::tuning::{CLIENT_STALL_TIMEOUT, MAX_BUFFERED_BODY_BYTES, TUNNEL_READ_BYTES};
 
 /// The room that is left for buffered bodies. When it runs out, small bodies are streamed too.
@@ -75,13 +77,17 @@ where
 }
 
 /// A body that has none of Roost's headers or tokens in its trailers.
-fn stream_of(
-    body: impl Body<Data = Bytes> + Send + Unpin + 'static,
+fn stream_of<B: Body<Data = Bytes> + Send + Unpin + 'static>(
+    body: B,
     tokens: Arc<Tokens>,
     max_pause: Duration,
 ) -> BoxStream<'static, Result<Piece, &'static str>> {
     const BROKEN: &str = "the client broke off the request's body";
-    let next = move |(mut body, tokens): (_, Arc<Tokens>)| async move {
+    let next = move |(mut body, tokens): (B, Arc<Tokens>)| async move {
+        // If the response has ended first, hyper follows a body's last byte with an error.
+        if body.is_end_stream() {
+            return Ok(None);
+        }
         let frame = timeout(max_pause, BodyExt::frame(&mut body)).await;
         let stalled = |_| "the client sent nothing of the request's body for too long";
         let Some(frame) = frame.map_err(stalled)? else { return Ok(None) };
@@ -96,6 +102,27 @@ fn stream_of(
         Ok(Some((piece, (body, tokens))))
     };
     stream::try_unfold((body, tokens), next).boxed()
+}
+
+/// Holds back the end of a body in HTTP/2 until it is known that no reset follows it. Node ends a
+/// body whose source has failed as it would a whole one, and only then resets the stream.
+///
+/// The future that is returned must be polled by the request's own. If it is dropped, the body
+/// breaks.
+pub fn confirm_end(content: Content, pings: Arc<Pings>) -> (Content, BoxFuture<'static, ()>) {
+    let ((reach, reached), (confirm, confirmed)) = (oneshot::channel(), oneshot::channel());
+    let confirming = async move {
+        if reached.await.is_ok() {
+            pings.hear_out().await;
+            let _ = confirm.send(());
+        }
+    };
+    let end = async move {
+        let _ = reach.send(());
+        confirmed.await.map(|()| stream::empty()).map_err(|_| Broken)
+    };
+    let pieces = content.into_stream().chain(end.try_flatten_stream());
+    (Content::Stream(pieces.boxed()), Box::pin(confirming))
 }
 
 /// A client's connection, which becomes a WebSocket if its guest agrees.

@@ -1,15 +1,18 @@
 //! Turns an owner's response into the one that the client gets.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
+use http::header::CONTENT_LENGTH;
 use http::{HeaderValue, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use roost_driver::panics::contain;
-use roost_peer::{Broken, Content, Piece};
+use roost_peer::{Broken, Content, ContentStream, Piece};
 use roost_types::{Code, Result};
 use tokio::io::AsyncWriteExt;
 
@@ -22,12 +25,13 @@ use crate::connection::SEND_BUFFERS;
 use crate::tuning::UPSTREAM_BYTES;
 
 /// Builds the client's response, with Roost's own headers in place of any that the guest forged.
-/// The request keeps its `guard` until the response has ended.
+/// The request keeps its `guard` until the response has ended, and its body too if it `has_body`.
 pub fn to_client(
     GuestResponse { head, content }: GuestResponse,
     waited: Duration,
     guard: InFlightGuard,
     upgrade: Option<Upgrade>,
+    has_body: bool,
 ) -> Result<Response<Body>> {
     let unreadable = || Code::Interrupted.because("the guest's answer cannot be passed on");
     let read = contain(|| headers::read_response_head(&head.bytes)).ok().flatten();
@@ -44,12 +48,55 @@ pub fn to_client(
         }
         (Content::Whole(bytes), _) => whole(bytes),
         (Content::Stream(pieces), _) => {
-            boxed(StreamBody::new(guard.attach_to(pieces).map(|piece| frame(piece?))))
+            let mut pieces = guard.attach_to(pieces);
+            if has_body && status.is_success() {
+                let stated = || fields.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
+                let left = if status == StatusCode::NO_CONTENT { Some(0) } else { stated() };
+                pieces = AheadOfUpload { pieces: Some(pieces), left }.boxed();
+            }
+            boxed(StreamBody::new(pieces.map(|piece| frame(piece?))))
         }
     };
     let mut response = Response::new(body);
     (*response.status_mut(), *response.headers_mut()) = (status, fields);
     Ok(response)
+}
+
+/// A response that may end before its request's body does. hyper drops a response as soon as it has
+/// all of it, so the stream, with which the upload would end, is then kept by a task.
+struct AheadOfUpload {
+    pieces: Option<ContentStream>,
+    /// How many bytes of the response are to come, if that is known.
+    left: Option<u64>,
+}
+
+impl Stream for AheadOfUpload {
+    type Item = Result<Piece, Broken>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        let Some(pieces) = &mut self.pieces else { return Poll::Ready(None) };
+        let next = ready!(pieces.poll_next_unpin(context));
+        match &next {
+            Some(Ok(Piece::Data(bytes))) if bytes.is_empty() => {
+                self.left = Some(0);
+                return Poll::Ready(None);
+            }
+            Some(Ok(Piece::Data(bytes))) => {
+                self.left = self.left.map(|left| left.saturating_sub(bytes.len() as u64));
+            }
+            Some(Ok(Piece::Trailers(_))) => self.left = Some(0),
+            Some(Err(Broken)) | None => self.pieces = None,
+        }
+        Poll::Ready(next)
+    }
+}
+
+impl Drop for AheadOfUpload {
+    fn drop(&mut self) {
+        if let Some(pieces) = self.pieces.take().filter(|_| self.left == Some(0)) {
+            tokio::spawn(pieces.try_for_each(async |_| Ok(())));
+        }
+    }
 }
 
 fn frame(piece: Piece) -> Result<Frame<Bytes>, Broken> {

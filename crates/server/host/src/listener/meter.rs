@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use super::header_table::HeaderTable;
 use super::idle::Activity;
+use super::pings::Pings;
 use crate::connection::{BufferAccount, Charge};
 use crate::tuning::{
     HEADER_BLOCK_BYTES, HTTP1_BYTES, HTTP2_BYTES, MAX_HEAD_BYTES, SLOT_BYTES, STREAM_BYTES,
@@ -27,9 +28,11 @@ const MAX_RESETS: usize = 8192;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
+const PING: u8 = 6;
 const WINDOW_UPDATE: u8 = 8;
 const CONTINUATION: u8 = 9;
 const END_STREAM: u8 = 1;
+const ACK: u8 = 1;
 const END_HEADERS: u8 = 4;
 const PADDED: u8 = 8;
 const PRIORITY: u8 = 0x20;
@@ -88,6 +91,18 @@ impl Meter {
         self.charge.resize(http2.bytes(self.responses.most_charges()));
     }
 
+    /// The connection's PINGs, if it is in HTTP/2.
+    pub fn pings(&self) -> Option<&Arc<Pings>> {
+        self.http2.as_ref().map(|http2| &http2.pings)
+    }
+
+    /// hyper asks for more input, and so has acted on every whole frame that it was given.
+    pub fn will_read(&mut self) {
+        if let Some(http2) = self.http2.as_mut().filter(|http2| http2.new_answers > 0) {
+            http2.pings.note_answers(std::mem::take(&mut http2.new_answers));
+        }
+    }
+
     /// The first `count` bytes of `slices` have been written.
     pub fn wrote(&mut self, slices: &[IoSlice], mut count: usize) {
         let Some(http2) = &mut self.http2 else { return };
@@ -124,6 +139,9 @@ struct Http2 {
     header_table: HeaderTable,
     /// The buffer in which heads are encoded stays as large as the largest.
     has_sent_long_head: bool,
+    pings: Arc<Pings>,
+    /// The answers to PINGs among the bytes that were read last.
+    new_answers: u64,
 }
 
 /// A stream whose response has not been written to its end.
@@ -194,6 +212,7 @@ impl Http2 {
                 self.data_frames += 1;
             }
             (RST_STREAM, _) => self.close(id),
+            (PING, _) if flags & ACK != 0 => self.new_answers += 1,
             _ => {}
         }
         self.most_slots = self.most_slots.max(self.streams.len() + self.data_frames);
@@ -206,6 +225,7 @@ impl Http2 {
                 self.resets += 1;
                 self.close(id);
             }
+            (PING, _) if flags & ACK == 0 => self.pings.note_sent(),
             (CONTINUATION, _) => self.has_sent_long_head = true,
             (WINDOW_UPDATE, Some(stream)) => {
                 while let Some((length, bytes)) = stream.data.pop_front_if(|it| it.0 <= increment) {

@@ -18,15 +18,17 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::{Request, Response};
+use http::header::CONTENT_LENGTH;
+use http::{Method, Request, Response};
 use hyper::body::Incoming;
 use hyper::rt::{Sleep, Timer};
 use hyper::server::conn::{http1, http2};
-use hyper::service::service_fn;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::meter::Meter;
+use super::pings;
 use crate::connection::AccountedBody;
 use crate::tuning::{
     CONNECTION_WINDOW_BYTES, HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES,
@@ -51,7 +53,8 @@ pub async fn serve<I, F>(
     });
     let mut settings = http1::Builder::new();
     settings.max_buf_size(MAX_HEAD_BYTES).timer(BetweenRequests(progress.clone()));
-    let mut stream = Stream { io, meter, unread: Bytes::new(), progress: progress.clone() };
+    let mut stream =
+        Stream { io, meter, unread: Bytes::new(), ping: &[], progress: progress.clone() };
     let (mut closing, mut is_new) = (pin!(closing), true);
     loop {
         tokio::select! {
@@ -80,6 +83,14 @@ pub async fn serve<I, F>(
         }
     }
     stream.meter.begin_http2();
+    let pings = stream.meter.pings().cloned().expect("HTTP/2 has begun");
+    let service = service_fn(|mut request: Request<Incoming>| {
+        // Only where no length is stated can a body that is cut short pass for a whole one.
+        if request.method() != Method::GET && !request.headers().contains_key(CONTENT_LENGTH) {
+            request.extensions_mut().insert(pings.clone());
+        }
+        service.call(request)
+    });
     let mut connection =
         Box::new(http2_settings().serve_connection(TokioIo::new(stream), &service));
     progress.drive(&mut *connection, closing, http2::Connection::graceful_shutdown).await;
@@ -166,6 +177,8 @@ struct Stream<I> {
     io: I,
     meter: Meter,
     unread: Bytes,
+    /// What is left to write of a PING that is not hyper's.
+    ping: &'static [u8],
     progress: Arc<Progress>,
 }
 
@@ -197,6 +210,7 @@ impl<I: AsyncRead + Unpin> AsyncRead for Stream<I> {
         if self.meter.is_cut() {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
+        self.meter.will_read();
         let before = buffer.filled().len();
         if self.unread.is_empty() {
             ready!(Pin::new(&mut self.io).poll_read(context, buffer))?;
@@ -205,6 +219,20 @@ impl<I: AsyncRead + Unpin> AsyncRead for Stream<I> {
             buffer.put_slice(&self.unread.split_to(count));
         }
         self.meter.read(&buffer.filled()[before..]);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<I: AsyncWrite + Unpin> Stream<I> {
+    fn poll_finish_ping(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while !self.ping.is_empty() {
+            let count = ready!(Pin::new(&mut self.io).poll_write(context, self.ping))?;
+            if count == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+            self.meter.wrote(&[IoSlice::new(self.ping)], count);
+            self.ping = &self.ping[count..];
+        }
         Poll::Ready(Ok(()))
     }
 }
@@ -220,6 +248,7 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         self.progress.is_unflushed.store(true, Relaxed);
+        ready!(self.poll_finish_ping(context))?;
         let count = ready!(Pin::new(&mut self.io).poll_write_vectored(context, slices))?;
         self.meter.wrote(slices, count);
         Poll::Ready(Ok(count))
@@ -230,6 +259,12 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_finish_ping(context))?;
+        // hyper flushes whenever it is polled, once it has written whole frames and header blocks.
+        if self.meter.pings().is_some_and(|pings| pings.take_wanted(context.waker())) {
+            self.ping = pings::FRAME;
+            ready!(self.poll_finish_ping(context))?;
+        }
         ready!(Pin::new(&mut self.io).poll_flush(context))?;
         self.progress.is_unflushed.store(false, Relaxed);
         Poll::Ready(Ok(()))

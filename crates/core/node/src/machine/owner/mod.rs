@@ -28,6 +28,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
+use roost_chunks::ReadError;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
 use roost_types::tuning::SHORT_PAUSE;
@@ -65,6 +66,8 @@ pub(super) struct Owner<'a> {
     has_unstarted_writes: bool,
     /// The epoch in which a damaged machine was taken, only to be restored or deleted.
     damaged_in: Option<Epoch>,
+    /// The damage in saved memory that ended the last guest, and until when no other is started.
+    damaged_memory: Option<Box<(ReadError, Instant)>>,
     /// Whether the last guest that was let start did not.
     has_failed_start: bool,
     /// How many starts have been cut short since one last ran to its end.
@@ -138,6 +141,7 @@ impl<'a> Owner<'a> {
                 context.lease.clone(),
             ),
             has_unstarted_writes: false,
+            damaged_memory: None,
             has_failed_start: false,
             starts_cut_short: 0,
             synced_calls: VecDeque::new(),

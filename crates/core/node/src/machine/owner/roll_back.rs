@@ -8,6 +8,7 @@ use super::{Guest, Owner, Step, machine_of, ownership};
 use crate::calls::{Report, RouteError};
 use crate::machine::disks::Spaces;
 use crate::machine::log_writer::{Contents, Edit};
+use crate::tuning::machine::DAMAGED_MEMORY_RETRY_AFTER;
 
 /// Why a guest's memory has been lost.
 #[derive(Clone, Copy)]
@@ -36,7 +37,9 @@ impl Owner<'_> {
     /// Begins a new epoch after a guest has been lost. What it wrote to its root disk is kept if it
     /// can be.
     pub(super) async fn recover(&mut self, loss: Loss) -> Step {
+        let damage = self.spaces.memory.damage().filter(|_| matches!(loss, Loss::Crashed));
         let (why, keeps_disk) = match loss {
+            Loss::Crashed if damage.is_some() => ("damaged", true),
             Loss::Crashed => ("crashed", true),
             Loss::Killed => ("killed", true),
             Loss::Unsaved => ("unsaved", false),
@@ -53,6 +56,8 @@ impl Owner<'_> {
         console.note(format_args!("the guest was lost ({why}); going back to saved state"));
         let has_recovered = keeps_disk && self.keep_disk_and(Edit::RollBack(None)).await.is_ok()
             || self.roll_back(Contents::None, Edit::RollBack(None)).await.is_ok();
+        let until = self.context.machines.env.now() + DAMAGED_MEMORY_RETRY_AFTER;
+        self.damaged_memory = damage.map(|damage| Box::new((damage, until)));
         if has_recovered { Continue(()) } else { Break(()) }
     }
 
@@ -75,7 +80,7 @@ impl Owner<'_> {
         let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
         let report = report?;
         self.log_writer.clear_failures();
-        (self.has_unstarted_writes, self.wake_at) = (false, None);
+        (self.has_unstarted_writes, self.wake_at, self.damaged_memory) = (false, None, None);
         let record = self.record();
         let saved = &machine_of(&record).saved;
         let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());

@@ -63,6 +63,13 @@ impl Owner<'_> {
     async fn wake_new_guest(&mut self) -> Result<Arc<RequestGate>, RouteError> {
         let Guest::Gone(resume) = &self.guest else { unreachable!("the machine is asleep") };
         let (resume, machines) = (resume.clone(), self.context.machines.clone());
+        if let Some((damage, until)) = self.damaged_memory.as_deref()
+            && resume.is_some()
+            && machines.env.now() < *until
+        {
+            let why = format!("the machine's saved memory cannot be read: {damage}");
+            return Err(RouteError::Failed(Code::Damaged.because(why)));
+        }
         self.claim_volume().await?;
         // The machine counts as asleep during that claim, so its host may have gone on to leave.
         self.check_may_wake()?;

@@ -18,6 +18,7 @@ mod starting;
 mod state;
 mod thawing;
 mod trouble;
+mod uploads;
 mod volumes;
 mod working;
 

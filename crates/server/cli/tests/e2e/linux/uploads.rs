@@ -1,0 +1,147 @@
+//! Request bodies that end oddly, or later than their responses.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::processes::succeeds;
+use crate::harness::*;
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const END_STREAM: u8 = 1;
+const ACK: u8 = 1;
+const END_HEADERS: u8 = 4;
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Reads up to the next PING or response, and returns the acknowledgement if it is a PING.
+async fn next_ping(socket: &mut TcpStream) -> Option<Vec<u8>> {
+    loop {
+        let mut header = [0; 9];
+        socket.read_exact(&mut header).await.unwrap();
+        let mut payload = vec![0; usize::from(header[1]) << 8 | usize::from(header[2])];
+        socket.read_exact(&mut payload).await.unwrap();
+        match header[3] {
+            PING => return Some(frame(PING, ACK, 0, &payload)),
+            HEADERS => return None,
+            _ => {}
+        }
+    }
+}
+
+/// Sends all of an upload of no stated length in HTTP/2.
+async fn upload(client: &Client, text: &str) -> TcpStream {
+    let fields = [
+        (":method", "POST"),
+        (":path", "/files?path=/tmp/keep"),
+        (":scheme", "http"),
+        (":authority", "49983-vole.localhost"),
+        ("roost-token", client.token().unwrap()),
+        ("content-type", "application/octet-stream"),
+    ];
+    let literal = |text: &str| [&[u8::try_from(text.len()).unwrap()], text.as_bytes()].concat();
+    let block = fields.map(|(name, value)| [vec![0], literal(name), literal(value)].concat());
+    let frames = [
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
+        frame(SETTINGS, 0, 0, &[]),
+        frame(HEADERS, END_HEADERS, 1, &block.concat()),
+        frame(DATA, END_STREAM, 1, text.as_bytes()),
+    ];
+    let mut socket = TcpStream::connect(client.addr()).await.unwrap();
+    socket.write_all(&frames.concat()).await.unwrap();
+    socket
+}
+
+/// Node does this when a body's source fails. Here the reset comes as late as it can.
+#[tokio::test]
+async fn an_upload_that_is_ended_and_then_reset_leaves_the_old_file() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "--idle-timeout-ms 0").await;
+    for (client, old) in lab.clients().iter().zip(["one", "two"]) {
+        let mut socket = upload(client, old).await;
+        while let Some(answer) = next_ping(&mut socket).await {
+            socket.write_all(&answer).await.unwrap();
+        }
+        for fragment in ["fragment", ""] {
+            let mut socket = upload(client, fragment).await;
+            if let Some(first) = next_ping(&mut socket).await {
+                socket.write_all(&first).await.unwrap();
+                let second = next_ping(&mut socket).await.unwrap_or_default();
+                socket
+                    .write_all(&[frame(RST_STREAM, 0, 1, &[0; 4]), second].concat())
+                    .await
+                    .unwrap();
+            }
+            assert_eq!(lab.sh("vole", "cat /tmp/keep").await, old);
+        }
+    }
+}
+
+/// It answers in the way that its path names, and then stores how much of the body it got.
+const EARLY_SERVER: &str = r#"
+import http.server as h
+ANSWERS = {
+    "/empty": b"202 OK\r\nContent-Length: 0\r\n\r\n",
+    "/none": b"204 OK\r\n\r\n",
+    "/length": b"200 OK\r\nContent-Length: 4\r\n\r\nhi\r\n",
+    "/chunks": b"200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n",
+}
+class Handler(h.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    def do_GET(self):
+        self.wfile.write(b"HTTP/1.1 " + ANSWERS["/length"])
+    def do_POST(self):
+        self.wfile.write(b"HTTP/1.1 " + ANSWERS[self.path])
+        got = len(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+        while self.headers["Transfer-Encoding"] and (size := int(self.rfile.readline() or "0", 16)):
+            got += len(self.rfile.read(size + 2)) - 2
+        with open("/tmp/stored", "a") as stored:
+            print(got, file=stored)
+        if self.headers["Transfer-Encoding"]:
+            self.rfile.readline()
+h.ThreadingHTTPServer(("", 8080), Handler).serve_forever()
+"#;
+
+#[tokio::test]
+async fn a_guest_that_accepts_an_upload_before_reading_it_gets_all_of_it() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "--idle-timeout-ms 0").await;
+    succeeds(lab.cli("exec vole -d -- python3 -c").arg(EARLY_SERVER)).await;
+    retried(async || lab.client(0).call(&Request::machine("vole", Method::GET, "/")).await).await;
+    let ends = [
+        ("empty", "\r\n\r\n"),
+        ("none", "\r\n\r\n"),
+        ("length", "hi\r\n"),
+        ("chunks", "\n0\r\n\r\n"),
+    ];
+    let mut sockets = Vec::new();
+    for (client, (path, end)) in lab.clients().iter().flat_map(|it| ends.map(|end| (it, end))) {
+        let mut socket = TcpStream::connect(client.addr()).await.unwrap();
+        let (framing, last) = match path {
+            "none" => ("Transfer-Encoding: chunked\r\n\r\nf4240", "\r\n0\r\n\r\n"),
+            _ => ("Content-Length: 1000000\r\n", ""),
+        };
+        let head = format!(
+            "POST /{path} HTTP/1.1\r\nHost: vole.localhost\r\nRoost-Token: {}\r\n{framing}\r\nx",
+            lab.spec().token
+        );
+        socket.write_all(head.as_bytes()).await.unwrap();
+        // The end of the response does not wait for the end of the body.
+        let mut answer = Vec::new();
+        while !answer.ends_with(end.as_bytes()) {
+            answer.push(socket.read_u8().await.unwrap());
+        }
+        assert!(answer.starts_with(b"HTTP/1.1 20"), "{}", answer.escape_ascii());
+        socket.write_all(&[&vec![0; 999_999], last.as_bytes()].concat()).await.unwrap();
+        sockets.push(socket);
+    }
+    let stored = async || lab.sh("vole", "cat /tmp/stored").await;
+    until("every body has ended", async || stored().await.lines().count() == sockets.len()).await;
+    assert_eq!(Vec::from_iter(stored().await.lines()), ["1000000"; 8]);
+}

@@ -1,0 +1,31 @@
+# W21. An upload was cut short, under a 2xx, if its guest answered before it had read all
+
+**State:** fixed
+
+**Found by:** a tester of the clients.
+
+## How it showed
+
+A server answered 202 at once and stored the body as it came. The client sent 200,000 bytes with no error, and the guest got 50,000.
+
+## Cause
+
+The connection to the guest, and the exchange with a peer, ended when the response did. That aborted the upload.
+
+## Fix
+
+After a 2xx the upload goes on, and keeps its permit. The owner marks the response's end with an empty piece, and ends its stream only
+when the upload has ended. The client's host ends the response at that mark, or at its stated length, and keeps the stream in a task.
+A body of stated length now ends at its last byte, because hyper follows that with an error if the response has ended first.
+
+The upload is still dropped after any other status, when the guest hangs up, and when no byte of it has moved for one to two minutes.
+Otherwise a guest that never reads would be kept awake for ever.
+
+## Test
+
+`a_guest_that_accepts_an_upload_before_reading_it_gets_all_of_it` failed without the fix. It goes through the owner and through a peer.
+
+## Cost
+
+A streamed 2xx to a request with a body ends in one more short task. No encoding changes. A host of an earlier build does not know the
+mark, so through it a response of no stated length ends only when the upload does, and any other still cuts the upload short.
