@@ -427,3 +427,9 @@ The tests that these commits changed:
 
 `a_host_lists_a_volume_with_the_machine_that_it_has_attached_and_then_with_none` failed once its schedule had changed. Its create was offered to the
 host beyond the cut and got 502, and the test went on as if the machine had been made. It now repeats the create, with a key, until it gets 201. It demands the same of the lists.
+
+## A lease that an exiting host never used
+
+Seed 58439531088789 broke `no-false-takeover` on `b1316487`. A starved host had resigned, and got SIGTERM while it was asking for its next lease. It
+exited, that lease's first version stayed behind, and a peer ended it. The promise is about taking a machine from a host that is only busy. The oracle now
+excuses the end of a first version that no log names, if its holder has exited.

@@ -88,10 +88,12 @@ impl Oracle {
                 let owner = commit.record.machine().and_then(|it| it.owner.as_ref());
                 owner.is_some_and(|owner| owner.id == incarnation)
             };
-            let was_too_starved = before.record.number == 0
-                && !self.logs.values().flatten().any(is_named)
-                && self.troubles.any_since(since, |it| it == Trouble::SlowerThanATerm(holder));
-            let is_excused = was_too_starved
+            let is_unused =
+                before.record.number == 0 && !self.logs.values().flatten().any(is_named);
+            let was_too_starved =
+                self.troubles.any_since(since, |it| it == Trouble::SlowerThanATerm(holder));
+            // A host that is told to exit does not wait for a lease that it has only just asked for.
+            let is_excused = is_unused && (was_too_starved || self.ended_hosts.contains(&holder))
                 || self.was_kept_from_bucket(before, is_witness)
                 || self.troubles.any_since(since, |it| {
                     it.hinders(holder) && (is_abandoned || !matches!(it, Trouble::Bucket(_)))
