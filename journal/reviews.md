@@ -407,8 +407,8 @@ attacks broke something on real processes, and each held with its trigger left o
 The files of `17d1d05` say what its code does, except that H7a's understated its cost. Whether its tests fail without their fixes was
 checked again only for H7a, with a new test. These were seen by reading, and left:
 
-- A repeat of E2B's create or fork wakes the sandbox, even if that has been paused since.
-- A guest that takes over 2 s to say whether it is busy counts as idle when its host leaves.
+- A repeat of E2B's create or fork wakes the sandbox, even if that has been paused since. This is now W25.
+- A guest that takes over 2 s to say whether it is busy counts as idle when its host leaves. This is now P21.
 - A new host keeps its peer's hints for ten minutes from then on, so a stale one can last longer than it did.
 
 The tests that these commits changed:
@@ -433,3 +433,13 @@ host beyond the cut and got 502, and the test went on as if the machine had been
 Seed 58439531088789 broke `no-false-takeover` on `b1316487`. A starved host had resigned, and got SIGTERM while it was asking for its next lease. It
 exited, that lease's first version stayed behind, and a peer ended it. The promise is about taking a machine from a host that is only busy. The oracle now
 excuses the end of a first version that no log names, if its holder has exited.
+## Nine leads that earlier testers had left
+
+A tester staged each on real processes of `dec3641f`. They became L30, L31, W25 to W28, P20, P21 and a further case of H1. These parts
+did not reproduce:
+
+| Lead | What was tried | Outcome |
+| --- | --- | --- |
+| `roost exec` truncates the input of a command that ends and is then rolled back. | The command's end was kept from `exec`, and a checkpoint from before it had read its input was restored. One run. | `exec` offered the input again, and the command got all 100,000 bytes that it wanted. |
+| A guest misses a page because a deleted machine's collection deleted its pack. | Commits that overwrote 150, 190 and 200 pages of a pack of 200, with their answers held. | Only the last dropped the pack, which was deleted too early (L30). No read failed. |
+| A busy guest is left asleep when its host leaves. | Init was held for 3 s after a sync, and the host got a SIGTERM. One run. | The machine ran on. The same cause showed in an idle sleep (P21). |

@@ -87,8 +87,12 @@ These were made separately from the fix, on real processes.
   in fleets of 3 to 9 hosts, also while 8 more join or 5% of datagrams are lost. At 0.7 MiB/s it does not.
 - **Still open: a link that all but stops in a burst.** If one pack takes over 10 s, the host cannot be told from one that has lost the
   bucket. It is not waited for either if the queue takes over a minute, or if its heartbeats wait in the same queue.
-  By reading, neither does a host wait that is no witness, and watches the lease because no witness answered its question.
   `testing/blackbox/known-bugs/H01-link-all-but-stops-in-a-burst.py` shows it at 0.25 MiB/s.
+- **Still open: a host that is cut off from the holder does not wait,** since only heartbeats say that a renewal is held up. At 1.5 MiB/s, a
+  witness that was cut off ended the lease, and the neighbour booted elsewhere after 5 s. With no cut it kept its memory.
+  In a fleet of 11 it also took 8 s, the ride-out that a host waits if it is no witness.
+  No fix has been tried. The lease's record would have to say so before the burst, and
+  a host that died in a burst would then be replaced late. `testing/blackbox/known-bugs/H01-cut-off-host-does-not-wait.py` shows it.
 - **The wait delayed the failover of a host whose bucket refused every call,** if that began in a burst. A tester of this fix found it.
   Its machines were taken after 10.6 to 11.6 s in 9 runs of 12. A write that fails at once was in no queue, so the bytes in flight
   no longer count after one. All 12 runs then took 7.0 to 7.8 s. Without that,

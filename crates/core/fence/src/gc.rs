@@ -234,6 +234,11 @@ impl Fence {
             let claimed = log.claim(Some(&record), record.epoch, free, class).await;
             record = claimed.map_err(|Fenced| StoreError::Busy)?.last().clone();
         }
+        // The next holder has committed. It may not have heard so yet, and then still reads what
+        // that commit dropped. It collects for itself, and so does whoever fences it.
+        if !record.is_fence {
+            return Ok(());
+        }
         self.delete_fenced(&fenced_garbage(log.name(), &record, &objects)).await
     }
 

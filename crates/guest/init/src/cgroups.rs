@@ -34,7 +34,7 @@ pub(crate) const SERVICE: &str = "/sys/fs/cgroup/machine/commands/service";
 
 /// The highest process id that the kernel allows, so that the cgroups' limits are the ones that
 /// count.
-const MAX_PROCESS_ID: u64 = 4 << 20;
+pub(crate) const MAX_PROCESS_ID: u64 = 4 << 20;
 
 /// What differs between the agent and a command.
 #[derive(Clone, Copy)]
@@ -73,7 +73,7 @@ pub(crate) fn set_up() -> anyhow::Result<u64> {
         (MACHINE, "memory.max", for_machine.to_string()),
         (COMMANDS, "memory.max", for_commands.to_string()),
         (COMMANDS, "pids.max", tasks.to_string()),
-        ("/proc/sys/kernel", "pid_max", MAX_PROCESS_ID.min(2 * tasks).max(1 << 15).to_string()),
+        ("/proc/sys/kernel", "pid_max", MAX_PROCESS_ID.to_string()),
         ("/proc/sys/kernel", "threads-max", (2 * tasks).max(1024).to_string()),
         // Open files count as memory, which is limited already.
         ("/proc/sys/fs", "file-max", i64::MAX.to_string()),

@@ -1,7 +1,7 @@
 //! The UDP server that answers the host's calls.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::net::UdpSocket;
 use std::sync::mpsc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -11,6 +11,7 @@ use roost_types::codec::Format;
 use rustix::fs::{FlockOperation, flock};
 use rustix::time::{ClockId, Timespec};
 
+use crate::cgroups::MAX_PROCESS_ID;
 use crate::protocol::{BOOTED, Call, GUEST, HOST, LISTENING, PARKS, PORT, Refresh, Reply, Request};
 use crate::service::Supervisor;
 use crate::setup::AWAKE_LOCK;
@@ -115,8 +116,19 @@ impl Refresher {
         change_clock(unix_ns)?;
         // Renaming may need a lock that a task on another processor has.
         parking::release_processors();
+        // Root may have lowered the limit on process ids, and the rest must be done all the same.
+        let _ = move_process_ids();
         rename(&mut self.known_name, name)
     }
+}
+
+/// Has process ids go on from a random number. A machine that has gone back to saved state would
+/// otherwise give out again the ids by which clients still know the commands that it has lost.
+fn move_process_ids() -> io::Result<()> {
+    let mut random = [0; 8];
+    File::open("/dev/urandom")?.read_exact(&mut random)?;
+    let last = u64::from_le_bytes(random) % MAX_PROCESS_ID;
+    std::fs::write("/proc/sys/kernel/ns_last_pid", last.to_string())
 }
 
 fn reply(socket: &UdpSocket, number: u32, value: u64) {

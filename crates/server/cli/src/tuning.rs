@@ -31,8 +31,8 @@ pub const MIN_RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A machine that moves is asleep on its old host for a moment. One that stays asleep for longer
 /// than this was suspended.
 pub const MAX_ASLEEP_IN_MOVE: Duration = Duration::from_secs(2);
-/// A machine that is being suspended counts as running until its state is uploaded. One that stays
-/// running for longer than this is not being suspended.
+/// A machine that is being suspended counts as running until its state is uploaded. If one stays
+/// running for longer than this, its host is asked whether a suspend is under way.
 pub const MAX_RUNNING_IN_SUSPEND: Duration = Duration::from_secs(10);
 
 // A command's output.

@@ -166,7 +166,8 @@ pub trait Guest: Any + Send + Sync {
     /// called at every wake, so it must cost next to nothing if the guest knows already.
     fn declare_service(&self, _command: Option<&str>) {}
 
-    /// Whether the guest has asked not to be taken for idle. This takes a short, bounded time.
+    /// Whether the guest may have asked not to be taken for idle. This takes a short, bounded
+    /// time.
     async fn is_busy(&self) -> bool {
         false
     }

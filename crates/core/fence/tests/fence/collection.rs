@@ -325,3 +325,23 @@ async fn a_damaged_log_can_be_deleted_though_the_base_of_its_last_sound_entry_ha
     let tombstone = host.log.delete_damaged(&remains, CLASS).await.unwrap().unwrap();
     assert_eq!(host.tail().await, tombstone);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_machines_collection_spares_what_its_volumes_next_holder_may_still_read() {
+    let [host, next] = hosts();
+    let mut volume = host.claim(None).await.unwrap();
+    commit(&mut volume, 1).await.unwrap();
+    let pack = volume.log().entry(volume.last().position).key();
+    // Its next holder's first commit has landed, and refers to nothing that is older.
+    let mut holder = next.take_over().await;
+    let State::Volume(mut held) = state(2) else { unreachable!() };
+    held.holder = Some(Holder { machine: name(), birth: Birth { nonce: 2, ..BIRTH } });
+    holder.append(Vec::new(), Epoch(1), State::Volume(held), CLASS).await.unwrap();
+
+    let State::Machine(mut deleted) = machine(0, 0) else { unreachable!() };
+    deleted.settings.volume = Some(name());
+    let log = host.fence.log(LogName::machine(&name()));
+    let writer = log.claim(None, Epoch(1), State::Machine(deleted), CLASS).await.unwrap();
+    host.delete_and_collect(writer).await;
+    assert!(host.link.get(&pack, Part::Whole).await.is_ok(), "a pack in use was deleted");
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_chunks::Manifest;
 use roost_fence::record::{Image, Record};
+use roost_store::Class;
 use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings, Shape};
 
 use super::Node;
@@ -28,7 +29,7 @@ pub struct ImageInfo {
 }
 
 /// The ready images that this host has read. A stale entry is safe, because an image that has been
-/// deleted cannot be pinned.
+/// deleted cannot be pinned, and one whose log was lost is no longer found at its position.
 #[derive(Default)]
 pub(crate) struct KnownImages(Mutex<BTreeMap<Name, Arc<Record>>>);
 
@@ -142,13 +143,27 @@ impl Node {
         Ok(Some(Forked { snapshot, origin, parent_epoch: Default::default() }))
     }
 
+    /// If an image's log is lost, the next image of its name has the same positions and keys.
+    async fn is_still_stored(
+        &self,
+        log: &LogName,
+        record: &Record,
+        deadline: Instant,
+    ) -> Result<bool> {
+        let log = self.local().fence.log(log.clone());
+        let read = log.read_if_sound(record.position, Class::Waiting);
+        let late = |_| Code::Unavailable.because("the bucket did not answer in time");
+        let stored = self.env().timeout_at(deadline, read).await.map_err(late)??;
+        Ok(stored.is_some_and(|stored| stored.nonce == record.nonce))
+    }
+
     async fn ready_image(&self, name: &Name, deadline: Instant) -> Result<Image> {
         let (log, known) = (LogName::image(name), &self.state.images.0);
         let stamp = self.host.gossip.get(&log).map(|row| row.stamp);
         let remembered = known.lock().get(name).filter(|it| Some(it.stamp) >= stamp).cloned();
         let record = match remembered {
-            Some(record) => Some(record),
-            None => match self.local().replica.look_up(&log, deadline).await {
+            Some(record) if self.is_still_stored(&log, &record, deadline).await? => Some(record),
+            _ => match self.local().replica.look_up(&log, deadline).await {
                 Err(error) if error.code == Code::NotFound => None,
                 record => Some(Arc::new(record?)),
             },

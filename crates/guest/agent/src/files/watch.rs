@@ -196,10 +196,13 @@ struct Polled {
 
 impl Watchers {
     pub async fn create(&self, user: &User, watch: Watch) -> Result<Watcher, RpcError> {
+        // A count would give the same id again after the machine has gone back to saved state.
+        let id = std::fs::read_to_string("/proc/sys/kernel/random/uuid")
+            .map_err(|error| RpcError::of("an id for the watcher", error))?;
+        let id = id.trim().to_owned();
         let directory = DirectoryWatch::open(user, watch).await?;
         let own = directory.clone();
         let task = tokio::spawn(async move { while own.wait_for_events().await.is_ok() {} });
-        let id = task.id().to_string();
         let mut watchers = self.0.lock();
         if watchers.len() >= MAX_POLLED_WATCHERS {
             watchers.pop_front();

@@ -46,6 +46,9 @@ pub fn write_request_head(request: &Parts, length: Option<u64>) -> Result<(Bytes
     if method == Method::CONNECT {
         return Err(Code::BadRequest.because("a machine's address is not a proxy"));
     }
+    if is_coded(items(headers, TRANSFER_ENCODING)) {
+        return Err(Code::BadRequest.because("the only Transfer-Encoding is `chunked`"));
+    }
     let mut hosts = headers.get_all(HOST).into_iter().map(HeaderValue::as_bytes);
     let (host, None) = (hosts.next(), hosts.next()) else {
         return Err(Code::BadRequest.because("a request may have only one Host"));
@@ -130,6 +133,9 @@ impl Lines {
 pub fn read_response_head(bytes: &Bytes) -> Option<(StatusCode, HeaderMap)> {
     let mut room = header_room();
     let head = Parsed::from(bytes, &mut room).ok()??;
+    if is_coded(head.items("transfer-encoding")) {
+        return None;
+    }
     let status = StatusCode::from_u16(head.status).ok()?;
     let mut headers = read_all(bytes, head.headers, &private(head.items("connection")))?;
     if status == StatusCode::SWITCHING_PROTOCOLS {
@@ -179,6 +185,14 @@ fn may_cross(name: &HeaderName) -> bool {
 /// The hop-by-hop headers that the items of `Connection` name.
 fn private<'a>(items: impl Iterator<Item = &'a [u8]>) -> Vec<HeaderName> {
     items.filter_map(|item| HeaderName::from_bytes(item).ok()).filter(may_cross).collect()
+}
+
+/// Whether a body with these transfer codings is still encoded once its chunks have been joined.
+/// Their header does not cross, so the other side would take the encoded bytes for the content.
+fn is_coded<'a>(codings: impl Iterator<Item = &'a [u8]>) -> bool {
+    let mut codings = codings.filter(|it| !it.is_empty() && !it.eq_ignore_ascii_case(b"identity"));
+    codings.next().is_some_and(|it| !it.eq_ignore_ascii_case(b"chunked"))
+        || codings.next().is_some()
 }
 
 fn is_websocket(headers: &HeaderMap) -> bool {
@@ -266,6 +280,22 @@ mod tests {
         assert_eq!(written, "server-timing: x\r\ndigest: 1\r\n\r\n");
         let read = read_trailers(&[b"Roost-Epoch: 9\r\n", &written[..]].concat().into()).unwrap();
         assert_eq!(read.keys().collect::<Vec<_>>(), ["digest"]);
+    }
+
+    #[test]
+    fn a_body_does_not_cross_without_its_transfer_coding() {
+        for (codings, crosses) in [
+            ("Chunked", true),
+            ("identity", true),
+            ("gzip", false),
+            ("gzip, chunked", false),
+            ("chunked, chunked", false),
+        ] {
+            let (request, ()) = request("/", &[("transfer-encoding", codings)]).into_parts();
+            assert_eq!(write_request_head(&request, None).is_ok(), crosses, "{codings}");
+            let response = format!("HTTP/1.1 200 OK\r\nTransfer-Encoding: {codings}\r\n\r\n");
+            assert_eq!(read_response_head(&response.into()).is_some(), crosses, "{codings}");
+        }
     }
 
     fn junk_headers() -> impl Strategy<Value = Vec<(String, String)>> {

@@ -298,7 +298,8 @@ impl Guest for Vm {
     }
 
     async fn is_busy(&self) -> bool {
-        timeout(INIT_CALL_TIMEOUT, self.qemu.network.call(|| Call::IsBusy)).await == Ok(1)
+        // A guest that is slow to answer may well be busy. Only its own word makes it idle.
+        timeout(INIT_CALL_TIMEOUT, self.qemu.network.call(|| Call::IsBusy)).await != Ok(0)
     }
 
     fn core_time(&self) -> Option<CoreTime> {

@@ -58,6 +58,12 @@ impl<'a> Agent<'a> {
         self.api.call(Method::GET, &format!("/v1/machines/{}", self.machine), None).await
     }
 
+    /// Whether the machine runs on. The answer waits for a suspend that is under way, and the call
+    /// wakes nothing.
+    async fn is_healthy(&self) -> bool {
+        self.send(Method::GET, "/health", "text/plain", || Ok(full(Bytes::new()))).await.is_ok()
+    }
+
     /// Sends a request until it may have had effect, and gives the answer if that is a success.
     async fn send(
         &self,

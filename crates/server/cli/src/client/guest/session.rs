@@ -126,15 +126,22 @@ impl<'a> Session<'a> {
             }
             let name = &self.agent.machine;
             if self.was_suspended(epoch).await? {
+                // The rest of a pipe is lost with this process. Whoever types can go on typing.
+                let is_cut_short = !feed.pieces.is_closed() && terminal::terminal().is_none();
+                let has_rest = !feed.pending.is_empty() || !feed.pieces.is_empty();
                 ensure!(
-                    feed.is_refused || (feed.pending.is_empty() && feed.pieces.is_empty()),
+                    feed.is_refused || !(has_rest || is_cut_short && feed.place.offset > 0),
                     "{name} was suspended, and the command has not had all its input"
                 );
                 let (Some(pid), Some(offset)) = (heard.pid, heard.offset) else {
                     bail!("{name} was suspended");
                 };
+                let need = match is_cut_short && !feed.is_refused {
+                    true => ", and must be given all of the command's input",
+                    false => "",
+                };
                 bail!(
-                    "{name} was suspended; `roost exec {name} --attach {pid} --offset {offset}` carries on"
+                    "{name} was suspended; `roost exec {name} --attach {pid} --offset {offset}` carries on{need}"
                 );
             }
             let has_fed = feed.place.offset > 0 || !(feed.is_refused || feed.pending.is_empty());
@@ -200,14 +207,20 @@ impl<'a> Session<'a> {
 
     /// Finds out why a stream broke. To attach again would undo a suspend.
     async fn was_suspended(&self, epoch: u64) -> anyhow::Result<bool> {
-        let (broke, mut last_running) = (Instant::now(), Instant::now());
+        let (mut broke, mut last_running) = (Instant::now(), Instant::now());
         loop {
             let machine = self.agent.status().await?;
             if machine["state"] != "asleep" {
                 last_running = Instant::now();
             }
-            if machine["epoch"] != epoch || last_running - broke > MAX_RUNNING_IN_SUSPEND {
+            if machine["epoch"] != epoch {
                 return Ok(false);
+            }
+            if last_running - broke > MAX_RUNNING_IN_SUSPEND {
+                if machine["state"] != "running" || self.agent.is_healthy().await {
+                    return Ok(false);
+                }
+                (broke, last_running) = (Instant::now(), Instant::now());
             }
             if last_running.elapsed() > MAX_ASLEEP_IN_MOVE {
                 return Ok(true);

@@ -59,6 +59,28 @@ async fn a_repeat_gets_its_first_answer_in_a_drain_and_after_its_source_is_gone(
 }
 
 #[tokio::test]
+async fn a_repeat_does_not_wake_a_sandbox_that_has_been_paused_since() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let mut call = post("/v2/sandboxes").json(&json!({"templateID": "base"}));
+    for id in ["/sandboxID", "/0/sandbox/sandboxID"] {
+        let keyed = call.header("idempotency-key", "key");
+        let made: Value = retried(async || client.call_json(&keyed).await).await;
+        let name = made.pointer(id).and_then(Value::as_str).unwrap_or_else(|| panic!("{made}"));
+        until("it runs", async || {
+            retried(async || client.call(&keyed).await).await;
+            client.machine(name).await.unwrap().state == "running"
+        })
+        .await;
+        until("it is paused", async || matches!(status(&client, pause(name)).await, 204 | 409))
+            .await;
+        retried(async || client.call(&keyed).await).await;
+        assert_eq!(show(&client, name).await.unwrap()["state"], "paused");
+        call = post(format!("/sandboxes/{name}/fork")).json(&json!({}));
+    }
+}
+
+#[tokio::test]
 async fn a_pause_that_fails_keeps_the_timeout_and_one_that_is_refused_changes_nothing() {
     let lab = Lab::with_linux(1).await;
     let client = lab.client(0);

@@ -48,6 +48,26 @@ async fn an_imported_image_runs_and_is_kept_only_as_long_as_a_machine_needs_it()
 }
 
 #[tokio::test]
+async fn a_host_does_not_take_a_new_image_for_one_whose_log_was_lost() {
+    let lab = Lab::with_linux(1).await;
+    make_tar(&lab, "echo hello >greeting").await;
+    for memory_mib in [128, 160] {
+        let objects = [lab.objects("images/tiny/").await, lab.objects("index/").await].concat();
+        let lost: Vec<_> =
+            objects.into_iter().map(|it| it.0).filter(|it| it.contains("tiny")).collect();
+        if !lost.is_empty() {
+            roost_store::Backend::delete(&lab.store, &lost).await.unwrap();
+        }
+        let import = format!("import tiny root.tar --memory-mib {memory_mib} --disk-mib 200");
+        succeeds(&mut lab.image_command(&import)).await;
+        let name = format!("vole-{memory_mib}");
+        succeeds(&mut lab.cli(&format!("create {name} --image tiny"))).await;
+        assert_eq!(lab.client(0).machine(&name).await.unwrap().memory_mib, memory_mib);
+    }
+    assert_eq!(lab.sh("vole-160", "read word </greeting; echo $word").await, "hello");
+}
+
+#[tokio::test]
 async fn an_image_and_a_sandbox_with_its_memory_and_its_time_left_go_to_another_fleet() {
     let (from, to) = tokio::join!(Lab::with_linux(1), Lab::start(1));
     let create = post("/v2/sandboxes").json(&json!({"templateID": "base", "timeout": 3000}));

@@ -281,6 +281,56 @@ async fn the_advice_after_a_suspend_skips_and_repeats_nothing() {
     assert!(all == numbers(all.iter().filter(|byte| **byte == b'\n').count() as u32));
 }
 
+#[tokio::test]
+async fn no_attachment_is_advised_in_the_middle_of_a_slow_pipe() {
+    let lab = lab(1).await;
+    let mut talk = Talk::start(script(&lab, "", "cat >got"));
+    talk.say("the first line\n").await;
+    until_there(&lab, "test -s got").await;
+    succeeds(&mut lab.cli("suspend vole")).await;
+    let (code, complaint) = talk.end().await;
+    assert!(code == 1 && complaint.contains("not had all its input"), "{code}: {complaint}");
+}
+
+#[tokio::test]
+async fn exec_does_not_undo_a_slow_suspend() {
+    let lab = lab(1).await;
+    let (exec, _) = begun(&lab, "echo; sleep 1000").await;
+    let (client, hold) = (lab.client(0), lab.tap.hold_writes("machines/vole/", Stage::Request));
+    let held = async {
+        hold.caught_one().await;
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        lab.tap.stop_catching();
+        hold.release().await;
+    };
+    let suspend = post("/v1/machines/vole/suspend");
+    // A repeat after its 502 would hide that it had been undone.
+    let begun = until(
+        "the suspend has begun",
+        async || !matches!(client.call(&suspend).await, Err(CallError::Refused(it)) if it.status == 503),
+    );
+    tokio::join!(begun, held);
+    let (_, complaint) = ended(exec).await;
+    assert!(complaint.contains("was suspended"), "{complaint}");
+    assert_eq!(client.machine("vole").await.unwrap().state, "asleep");
+}
+
+#[tokio::test]
+async fn a_machine_that_has_gone_back_gives_out_other_ids() {
+    let lab = lab(1).await;
+    let client = lab.client(0);
+    let checkpoint = client.checkpoint("vole").await.unwrap();
+    let watch = post("/filesystem.Filesystem/CreateWatcher").json(&json!({"path": "/tmp"}));
+    let watch = watch.header("e2b-sandbox-id", "vole").header("x-access-token", &lab.spec().token);
+    let ids = async || {
+        succeeds(&mut lab.cli(&format!("restore vole {checkpoint}"))).await;
+        let pid = succeeds(&mut script(&lab, "--detach", "sleep 1000")).await;
+        (pid, retried(async || client.call_json::<Value>(&watch).await).await)
+    };
+    let (lost, new) = (ids().await, ids().await);
+    assert!(lost.0 != new.0 && lost.1 != new.1, "{lost:?} and then {new:?}");
+}
+
 /// The SDKs' calls, on a connection of their own whose answer is not read.
 #[tokio::test]
 async fn a_client_that_acknowledges_nothing_is_sent_again_what_a_suspend_cut_off() {

@@ -71,6 +71,22 @@ async fn a_paused_server_thaws_with_its_clock_set_and_loses_nothing_with_its_pro
 }
 
 #[tokio::test]
+async fn a_guest_that_is_slow_to_say_that_it_is_busy_is_not_taken_for_idle() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "--idle-timeout-ms 0").await;
+    succeeds(&mut lab.cli("exec vole --detach --keep-awake sleep 1000")).await;
+    succeeds(&mut lab.cli("update vole --idle-timeout-ms 1000")).await;
+    let guests = qemus(&lab, 0);
+    for _ in 0..3 {
+        for (signal, ms) in [(Signal::STOP, 3500), (Signal::CONT, 2000)] {
+            guests.iter().for_each(|pid| processes::signal(*pid, signal));
+            tokio::time::sleep(Duration::from_millis(ms)).await;
+        }
+        assert_eq!(lab.client(0).machine("vole").await.unwrap().state, "running");
+    }
+}
+
+#[tokio::test]
 async fn a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "--idle-timeout-ms 1000").await;

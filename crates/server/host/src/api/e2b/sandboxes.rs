@@ -224,8 +224,18 @@ pub async fn find(node: &Node, target: Target<'_>) -> Result<MachineInfo> {
 
 /// A new sandbox is expected to run. It exists whether or not this works, and any request wakes it.
 /// The wake must not outlast the call, or it could undo a pause that the client asks for next.
-pub async fn start(node: &Node, machine: &MachineInfo) {
-    if let Err(error) = node.wake((&machine.name).into()).await {
+///
+/// A call that `may_be_repeat` must not wake a sandbox that has been paused since it was made.
+pub async fn start(node: &Node, machine: &MachineInfo, may_be_repeat: bool) {
+    let started: Result<()> = async {
+        let target = Target { life: machine.life, ..(&machine.name).into() };
+        if !may_be_repeat || counts_as_running(&node.machine(target).await?, node.unix_time_ms()) {
+            node.wake(target).await?;
+        }
+        Ok(())
+    }
+    .await;
+    if let Err(error) = started {
         tracing::warn!(machine = %machine.name, %error, "cannot start a new sandbox yet");
     }
 }
@@ -239,7 +249,7 @@ pub async fn create(
 ) -> Reply<(StatusCode, Json<Value>)> {
     new.check()?;
     let machine = new.make(&call.node, key.as_deref()).await?;
-    start(&call.node, &machine).await;
+    start(&call.node, &machine, key.is_some()).await;
     Ok((StatusCode::CREATED, Json(api.introduce(&machine, &headers))))
 }
 

@@ -52,7 +52,7 @@ pub async fn fork(
             Ok(moment) => node.fork_named(&naming, parent, moment, &extras).await?.0,
             Err(error) => node.or_first_answer(&naming, Err(error)).await?,
         };
-        sandboxes::start(node, &machine).await;
+        sandboxes::start(node, &machine, key.is_some()).await;
         Ok(machine)
     };
     let made: Vec<Result<_>> = join_all((0..count).map(one)).await;
