@@ -30,5 +30,18 @@ to demand a 502 and a timeout within a minute of the old one. It now demands a 5
 The command is new in format 3. A fleet that is held below that still takes three steps. There a pause always removes the
 timeout first, and puts it back only within the call's deadline, so one that fails with 502 may leave none.
 
-The timeout leaves the bucket after the guest's state has reached it, and not before. If the owner crashes in between,
-the pause has not been answered, and the timeout still counts.
+## The state and the timeout went in two entries
+
+**Found by:** a tester of the fix for W6b, on `dec3641f`.
+
+The bucket took a pause's state and held up its next write, which removed the timeout. The pause got 502. The sandbox was then shown as
+paused, and once its timeout had passed a second pause got 409, "paused already". Its host crashed, and the next one destroyed it.
+
+One entry now saves the state and removes the timeout. A pause that a reboot overtakes at that point gets 502, since it may have had effect.
+A sandbox that was asleep before its pause is not called paused already while it has a timeout that kills. A pause writes one entry less.
+
+These failed without the fix:
+
+- `a_machine_is_not_shown_as_paused_while_a_crash_would_bring_its_timeout_back`
+- `a_pause_that_a_reboot_overtakes_is_not_refused_once_it_has_removed_the_timeout`
+- `linux::e2b_control::a_sandbox_is_not_called_paused_already_while_the_bucket_has_a_timeout_that_kills_it`

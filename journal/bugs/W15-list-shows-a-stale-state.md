@@ -24,3 +24,11 @@ The outcome is kept with its epoch, and does not hold for a later one. A guest's
 ## Cost
 
 Each answered request takes one more lock.
+
+## A request made a host forget its wake
+
+**Found by:** a tester of the fix for W15, on `dec3641f`.
+
+A host woke a machine and passed it a request. It then listed the machine as asleep, six times of six, against `own-writes`. The answer had
+removed what the host knew, and gossip had yet to bring the wake. An answer now turns that outcome into "running", and does not remove it.
+`a_request_does_not_make_a_host_forget_that_it_has_woken_the_machine` failed without that.

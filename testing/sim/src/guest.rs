@@ -389,6 +389,7 @@ impl SimGuest {
     /// Takes a request, which it does whether or not anyone waits. None if it ends first.
     pub async fn handle(&self, call: CallId, work: Work) -> Option<Done> {
         self.io.world.oracle().request_reached_guest(call);
+        self.io.world.oracle().guest_was_asked(self.id);
         let (id, io, state, scope) =
             (self.id, self.io.clone(), self.state.clone(), self.scope.clone());
         let (sender, done) = oneshot::channel();

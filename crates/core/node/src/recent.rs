@@ -27,11 +27,12 @@ impl<K: Ord, V: Copy> Recent<K, V> {
         }
     }
 
-    /// Forgets the value, unless it was inserted after `then`.
-    pub fn remove_if_before(&self, key: &K, then: Instant) {
-        let mut entries = self.entries.lock();
-        if entries.get(key).is_some_and(|(_, expiry)| *expiry <= then + self.lifetime) {
-            entries.remove(key);
+    /// Changes the value, unless it was inserted after `then`. It lasts no longer for that.
+    pub fn change_if_before(&self, key: &K, then: Instant, change: impl FnOnce(&mut V)) {
+        if let Some((value, expiry)) = self.entries.lock().get_mut(key)
+            && *expiry <= then + self.lifetime
+        {
+            change(value);
         }
     }
 

@@ -86,9 +86,11 @@ pub struct Event {
 pub struct Ledger {
     pub attempts: Vec<Attempt>,
     pub events: Vec<Event>,
-    /// When each machine's data last moved: its guest wrote some of its cache out, or the bucket
-    /// took one of the packs of a commit that has several.
-    pub moved_at: BTreeMap<Name, Duration>,
+    /// When each machine's guest last wrote some of its cache out.
+    pub synced_at: BTreeMap<Name, Duration>,
+    /// Each time that a machine's data moved: its guest did that, or the bucket took one of the
+    /// packs of a commit that has several.
+    pub moves: BTreeMap<Name, Vec<Duration>>,
     /// Each checkpoint ever made: machine, id, epoch and contents.
     pub checkpoints: Vec<(Name, String, Epoch, Saved)>,
     pub answered: BTreeMap<Name, Epoch>,

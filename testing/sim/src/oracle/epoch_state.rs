@@ -75,7 +75,7 @@ pub struct Birthplace {
     volume: Option<Name>,
     /// Whether it has been frozen and not thawed, even if it has ended since.
     pub(super) is_frozen: bool,
-    /// Its first state, if it was booted.
+    /// Its first state, if it was booted and no request has reached it.
     booted_as: Option<Moment>,
 }
 
@@ -373,7 +373,9 @@ impl Oracle {
     }
 
     pub(crate) fn guest_synced_some(&mut self, guest: GuestId) {
-        self.ledger.moved_at.insert(self.guests[guest.0].name.clone(), self.now());
+        let (name, now) = (&self.guests[guest.0].name, self.now());
+        self.ledger.synced_at.insert(name.clone(), now);
+        self.ledger.moves.entry(name.clone()).or_default().push(now);
     }
 
     pub(crate) fn guest_failed(&mut self, guest: GuestId) {
@@ -400,11 +402,17 @@ impl Oracle {
         self.epoch_states.get(&(name.clone(), self.owned_epoch(name)?))?.guest
     }
 
+    /// A client may now have seen its memory, even if it changes nothing.
+    pub(crate) fn guest_was_asked(&mut self, guest: GuestId) {
+        self.guests[guest.0].booted_as = None;
+    }
+
     /// Its host has dropped it, which ends a real one. If it had booted and done nothing, as when a
     /// command cuts a start short, its epoch may have another boot.
     pub(crate) fn guest_dropped(&mut self, guest: GuestId) {
         let booted_as = self.guests[guest.0].booted_as;
         if let Some(epoch_state) = self.epoch_state_of(guest)
+            && booted_as.is_some()
             && (epoch_state.guest, epoch_state.live) == (Some(guest), booted_as)
         {
             (epoch_state.guest, epoch_state.live) = (None, None);

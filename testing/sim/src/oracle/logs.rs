@@ -64,9 +64,10 @@ impl Oracle {
         let existed = self.objects.contains_key(&pack);
         self.objects.entry(pack.clone()).or_insert(false);
         let side = |side| PackId { side: Some(side), ..pack.clone() };
-        let has_side_packs = self.objects.range(side(0)..=side(u64::MAX)).next().is_some();
-        if has_side_packs && !existed && pack.log.kind == Kind::Machine {
-            self.ledger.moved_at.insert(pack.log.name.clone(), self.now());
+        let has_side_packs = self.objects.range(side(0)..=side(u64::MAX)).any(|it| !is_mark(it.0));
+        if has_side_packs && !is_mark(&pack) && !existed && pack.log.kind == Kind::Machine {
+            let now = self.now();
+            self.ledger.moves.entry(pack.log.name.clone()).or_default().push(now);
         }
         if pack.side.is_some() {
             return self.count("side packs");

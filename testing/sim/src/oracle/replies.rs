@@ -17,6 +17,16 @@ use crate::executor::ProcessId;
 const AFTERMATH: Duration = Duration::from_secs(10);
 
 impl Oracle {
+    /// For how long a call that moves data has stood still. Packs count only if they kept coming,
+    /// or a save could hang for as long as the bucket does and be excused by its last one.
+    fn time_without_progress(&self, attempt: &Attempt) -> Duration {
+        let (name, began, now) = (&attempt.call.name, attempt.began, self.now());
+        let synced_at = self.ledger.synced_at.get(name).map_or(began, |at| began.max(*at));
+        let moves = self.ledger.moves.get(name).into_iter().flatten().filter(|at| **at > synced_at);
+        let times = Vec::from_iter([&synced_at].into_iter().chain(moves).chain([&now]));
+        times.windows(2).map(|pair| *pair[1] - *pair[0]).max().unwrap_or_default()
+    }
+
     pub(crate) fn call_ended(&mut self, id: CallId, outcome: &Result<Reply, Failure>) {
         tracing::info!(id = id.0, ?outcome, "answer");
         self.ledger.attempts[id.0].outcome = Some(outcome.clone());
@@ -27,13 +37,11 @@ impl Oracle {
         });
         // A call's time counts from when its data last moved, and a guest may think for as long as
         // it likes.
-        let moved_at = self.ledger.moved_at.get(&attempt.call.name);
         let moves_data = matches!(
             attempt.call.ask,
             Ask::Suspend | Ask::Flush | Ask::Checkpoint | Ask::Fork { .. } | Ask::Reboot
         );
-        let moved_at = moved_at.filter(|_| moves_data);
-        let idle = moved_at.map_or(waited, |at| waited.min(self.now() - *at));
+        let idle = if moves_data { self.time_without_progress(attempt) } else { waited };
         let is_in_time = idle <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
         demand!(
             self,

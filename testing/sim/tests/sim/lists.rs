@@ -225,3 +225,16 @@ fn what_a_host_knew_of_a_machine_is_not_listed_for_the_next_of_its_name_or_after
         assert!(world.until(seconds(5), || state() == Some(MachineState::Asleep)).await);
     });
 }
+
+#[test]
+fn a_request_does_not_make_a_host_forget_that_it_has_woken_the_machine() {
+    scenario(hosts(3), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        let (_, others) = owner_and_others(world, machine);
+        let call = async |ask: Ask| world.call_at(&others[0], ask.of(machine)).await.is_ok();
+        assert!(call(Ask::Suspend).await);
+        world.pass_ms(10_000).await;
+        assert!(call(Ask::Wake).await && count_at(world, &others[0], machine).await.is_ok());
+        assert_eq!(node(&others[0]).machines(None, 1)[0].state, MachineState::Running);
+    });
+}

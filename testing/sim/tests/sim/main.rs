@@ -27,6 +27,7 @@ mod slow_bucket;
 mod starting;
 mod syncing;
 mod throttled;
+mod timeouts;
 mod tokens;
 mod unreadable;
 mod witnesses;

@@ -351,7 +351,10 @@ fn keeps_its_machine_through(refused: impl Fn(&Name, Epoch) -> Call) {
         let stopped = world.pause(&host);
         await_lease_end(world, &host).await;
         let outcome = world.call_at(&others[0], refused(name, epoch(world, name))).await;
-        assert!(matches!(code(&outcome), Some(Code::EpochMismatch | Code::NotFound)));
+        assert!(matches!(
+            code(&outcome),
+            Some(Code::EpochMismatch | Code::NotFound | Code::NameTaken)
+        ));
         drop(stopped);
         world.pass_ms(3000).await;
         assert_eq!(world.oracle().counted("guests kept"), 1, "a refused call took the machine");
@@ -367,6 +370,30 @@ fn a_call_that_is_refused_does_not_take_a_stopped_hosts_machine() {
     let checkpoint = Some(unknown());
     let fork = Ask::Fork { child: "child".parse().expect("it is a name"), checkpoint };
     keeps_its_machine_through(|it, _| fork.clone().of(it));
+}
+
+#[test]
+fn nor_does_a_fork_under_a_name_that_is_taken() {
+    keeps_its_machine_through(|it, _| Ask::Fork { child: it.clone(), checkpoint: None }.of(it));
+}
+
+#[test]
+fn nor_does_one_checkpoint_too_many() {
+    scenario_times(1, hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (host, others) = owner_and_others(world, name);
+        let node = others[0].node().expect("it has started");
+        for _ in 0..256 {
+            world.call_at(&host, Ask::Checkpoint.of(name)).await.expect("it has room");
+        }
+        let stopped = world.pause(&host);
+        await_lease_end(world, &host).await;
+        let refusal = node.checkpoint(name.into(), None).await.expect_err("it has too many");
+        assert_eq!(refusal.code, Code::Unprocessable);
+        drop(stopped);
+        world.pass_ms(3000).await;
+        assert_eq!(world.oracle().counted("guests kept"), 1, "a refused call took the machine");
+    });
 }
 
 #[test]

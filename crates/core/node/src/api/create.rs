@@ -1,6 +1,6 @@
 //! Creating and forking: choosing a name, and answering a repeated request as before.
 
-use roost_fence::record::{Receipt, RequestId};
+use roost_fence::record::{Machine, Receipt, RequestId};
 use roost_types::{
     Code, Epoch, FleetFormat, Instant, Life, LogName, Name, Profile, Purpose, Result, Settings,
 };
@@ -11,6 +11,7 @@ use super::profiles::Extras;
 use super::status::{MachineInfo, MachineState};
 use super::{Node, Target, names};
 use crate::calls::{Command, Create, Detail, Forked};
+use crate::replica::name_taken;
 use crate::tuning::api::PLACE_WITHIN;
 
 /// A new machine and, for a fork, the epoch that its parent was in.
@@ -28,6 +29,13 @@ pub struct Naming {
 }
 
 impl Naming {
+    /// What this request was told, if it is the one that made `machine`.
+    fn first_answer_from(&self, machine: &Machine) -> Option<Made> {
+        let Machine { settings, receipt, .. } = machine;
+        (receipt.request == self.request)
+            .then(|| first_answer(&self.name, settings.clone(), receipt.clone()))
+    }
+
     /// The new machine's name.
     pub fn name(&self) -> &Name {
         &self.name
@@ -133,8 +141,11 @@ impl Node {
         // Most names are new, and must not use up the budget for lookups. If the replica lacks
         // what a repeat made, the host that it is offered to gives the first answer.
         let is_known = self.has_heard_of(&naming.name);
-        if is_known && let Some(made) = self.already_made(naming).await? {
-            return Ok(made);
+        // A taken name is refused before the parent is asked, since that may take the parent over.
+        if is_known && let Some(holder) = self.holder_of(naming).await? {
+            holder.life().check(naming.life)?;
+            let taken = || name_taken(&LogName::machine(&naming.name));
+            return naming.first_answer_from(&holder).ok_or_else(taken);
         }
         match self.share_and_place(naming, parent, checkpoint, extras).await {
             Err(refusal) if !is_known && refusal.code != Code::Interrupted => {
@@ -230,20 +241,18 @@ impl Node {
         if !naming.may_be_repeat {
             return Ok(None);
         }
-        let record = match self
-            .local()
-            .replica
-            .look_up(&LogName::machine(&naming.name), self.deadline())
-            .await
-        {
-            Err(error) if error.code == Code::NotFound => return Ok(None),
-            record => record?,
-        };
-        let Some(made) = record.machine().filter(|it| it.receipt.request == naming.request) else {
-            return Ok(None);
-        };
-        made.life().check(naming.life)?;
-        Ok(Some(first_answer(&naming.name, made.settings.clone(), made.receipt.clone())))
+        let Some(holder) = self.holder_of(naming).await? else { return Ok(None) };
+        let Some(made) = naming.first_answer_from(&holder) else { return Ok(None) };
+        holder.life().check(naming.life)?;
+        Ok(Some(made))
+    }
+
+    /// The machine that has the name, going by the bucket.
+    async fn holder_of(&self, naming: &Naming) -> Result<Option<Machine>> {
+        match self.local().replica.look_up(&LogName::machine(&naming.name), self.deadline()).await {
+            Err(error) if error.code == Code::NotFound => Ok(None),
+            record => Ok(record?.machine().cloned()),
+        }
     }
 
     async fn place_under_a_name(

@@ -72,10 +72,12 @@ impl Node {
         Ok(info)
     }
 
-    /// Notes that a guest has answered a request that `arrived` then. What earlier calls said of its
-    /// machine's state no longer holds.
+    /// Notes that a guest has answered a request that `arrived` then. Its machine is running,
+    /// whatever earlier calls said, and gossip may not have brought that yet.
     pub fn note_answer(&self, name: &Name, arrived: Instant) {
-        self.state.state_hints.remove_if_before(name, arrived);
+        self.state
+            .state_hints
+            .change_if_before(name, arrived, |hint| hint.1 = MachineState::Running);
     }
 
     /// Up to `limit` machines by name, from this host's replica.

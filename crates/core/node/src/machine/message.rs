@@ -7,7 +7,7 @@ use roost_types::{Code, Epoch, IncarnationId, Instant, Life, Name};
 use tokio::sync::oneshot;
 
 use super::gate::Permit;
-use super::log_writer::checkpoint;
+use super::log_writer::{check_room_for_checkpoint, checkpoint};
 use crate::admission::Access;
 use crate::calls::{Command, Priority, Report, RouteError};
 
@@ -89,6 +89,7 @@ impl Message {
             Command::Restore { id }
             | Command::DropCheckpoint { id }
             | Command::Share { checkpoint: Some(id) } => checkpoint(machine, id).map(drop),
+            Command::Checkpoint { .. } if !is_repeat => check_room_for_checkpoint(machine),
             Command::Update(update) => update.apply(&machine.settings).map(drop),
             _ => Ok(()),
         };

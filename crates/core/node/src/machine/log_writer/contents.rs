@@ -32,6 +32,9 @@ pub struct Capture {
     pub is_sleep: bool,
     /// Whether it is a sleep that only the host wanted, of a guest that has to stay awake.
     pub keeps_running: bool,
+    /// Whether it is for a pause. The timeout then goes in the same entry, since a machine that is
+    /// shown as paused must not be destroyed.
+    pub drops_timeout: bool,
 }
 
 impl Capture {
@@ -55,6 +58,7 @@ impl Capture {
             is_first,
             is_sleep: false,
             keeps_running: false,
+            drops_timeout: false,
         })
     }
 }

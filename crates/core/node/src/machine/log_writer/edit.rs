@@ -56,10 +56,7 @@ impl Edit {
         match self {
             Self::Checkpoint(id) => {
                 if checkpoint(machine, id).is_err() {
-                    if machine.checkpoints.len() >= MAX_CHECKPOINTS {
-                        let why = format!("a machine may have {MAX_CHECKPOINTS} checkpoints");
-                        return Err(Code::Unprocessable.because(why));
-                    }
+                    check_room_for_checkpoint(machine)?;
                     let snapshot = machine.saved.usable();
                     machine.checkpoints.push(Checkpoint {
                         id: id.clone(),
@@ -139,6 +136,14 @@ impl Edit {
 pub fn checkpoint<'a>(machine: &'a Machine, id: &str) -> Result<&'a Checkpoint, Error> {
     let found = machine.checkpoints.iter().find(|kept| kept.id == id);
     found.ok_or_else(|| Code::NotFound.because(format!("there is no checkpoint {id:?}")))
+}
+
+pub fn check_room_for_checkpoint(machine: &Machine) -> Result<(), Error> {
+    if machine.checkpoints.len() >= MAX_CHECKPOINTS {
+        let why = format!("a machine may have {MAX_CHECKPOINTS} checkpoints");
+        return Err(Code::Unprocessable.because(why));
+    }
+    Ok(())
 }
 
 pub fn list_checkpoints(machine: &Machine) -> Detail {

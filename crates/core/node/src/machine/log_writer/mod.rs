@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 pub use self::contents::{Capture, Contents};
-pub use self::edit::{Edit, checkpoint, list_checkpoints};
+pub use self::edit::{Edit, check_room_for_checkpoint, checkpoint, list_checkpoints};
 use self::jobs::Jobs;
 use super::disks::{self, CommitError};
 use super::message::Reply;
@@ -191,7 +191,13 @@ impl WriterTask {
                 }
             };
             if is_cancelled.load(SeqCst) {
-                answer(Err(preempted(&self.name)));
+                answer(Err(match (preempted(&self.name), edit) {
+                    // The sleep before it may have removed the timeout.
+                    (RouteError::Later(why), Edit::StayAsleep { drops_timeout: true }) => {
+                        RouteError::Failed(why.after_possible_effect())
+                    }
+                    (refusal, _) => refusal,
+                }));
                 continue;
             }
             if matches!(edit, Edit::Release | Edit::Delete) {
@@ -272,6 +278,9 @@ impl WriterTask {
         {
             let can_be_said = self.machines.env.formats().current() >= FleetFormat::KEEPS_RUNNING;
             machine.keeps_running = capture.keeps_running && can_be_said;
+            if capture.drops_timeout {
+                Arc::make_mut(&mut machine.profile).timeout_unix_ms = None;
+            }
         }
         let detail =
             edit.apply(&mut machine, writer, self.machines.host.parts.bucket.unix_time_ms());

@@ -69,7 +69,7 @@ impl Owner<'_> {
         let captured = self.close_and_capture(&gate, synced).await;
         let (mut capture, _pause) = captured.inspect_err(|_| gate.reopen())?;
         gate.close(NETWORK_DELAY).await;
-        capture.is_sleep = true;
+        (capture.is_sleep, capture.drops_timeout) = (true, synced.purpose == SyncFor::Pause);
         if synced.is_hung && machines.env.formats().current() >= FleetFormat::UNSYNCED_MEMORY {
             capture.resume.devices = capture.resume.devices.unsynced();
             self.owed_sync = OwedSync::default();

@@ -62,12 +62,14 @@ impl Owner<'_> {
                 }
                 Edit::None
             }
-            Command::Suspend | Command::Pause => match self.sleep(suspend_for(call), by).await {
-                // No client wanted that, and the host may yet keep the machine.
-                Ok(_) if call.is_none() => Edit::None,
-                Ok(_) => self.stay_asleep(matches!(command, Command::Pause)),
-                Err(why) => return self.fail_to_save(why, reply).await,
-            },
+            Command::Suspend | Command::Pause => {
+                match self.sleep(suspend_for(&command, call), by).await {
+                    // No client wanted that, and the host may yet keep the machine.
+                    Ok(_) if call.is_none() => Edit::None,
+                    Ok(_) => self.stay_asleep(matches!(command, Command::Pause)),
+                    Err(why) => return self.fail_to_save(why, reply).await,
+                }
+            }
             Command::Flush => return self.flush(call, by, reply).await,
             Command::Checkpoint { id } if !self.keeps_checkpoint(&id) => {
                 return self.snapshot(Edit::Checkpoint(id), call, by, reply).await;
@@ -276,8 +278,12 @@ impl Owner<'_> {
 }
 
 /// A suspend that is no client's `call` comes from the host, as it exits or resigns.
-fn suspend_for(call: Option<u64>) -> SyncFor {
-    if call.is_some() { SyncFor::Save } else { SyncFor::Departure }
+fn suspend_for(command: &Command, call: Option<u64>) -> SyncFor {
+    match (command, call) {
+        (_, None) => SyncFor::Departure,
+        (Command::Pause, _) => SyncFor::Pause,
+        _ => SyncFor::Save,
+    }
 }
 
 pub(super) fn answer(reply: Reply<Report>, outcome: Result<Report, RouteError>) -> Step {

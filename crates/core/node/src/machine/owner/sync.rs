@@ -24,6 +24,8 @@ use crate::tuning::machine::{
 pub(super) enum SyncFor {
     /// A suspend, a checkpoint, a fork or a flush.
     Save,
+    /// A suspend that also removes the machine's timeout.
+    Pause,
     /// An idle sleep, which gives way to any message and is tried again later.
     Idleness,
     /// A move. It takes a hung guest as it is, and the next host keeps that guest running.

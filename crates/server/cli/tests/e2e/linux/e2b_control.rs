@@ -132,6 +132,21 @@ async fn a_pause_that_follows_a_failed_one_leaves_no_timeout() {
 }
 
 #[tokio::test]
+async fn a_sandbox_is_not_called_paused_already_while_the_bucket_has_a_timeout_that_kills_it() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    let doomed = json!({"templateID": "base", "timeout": 3000, "autoPause": false});
+    let name = make(&client, doomed).await;
+    retried(async || client.suspend(&name).await).await;
+    // The timeout passes while the first pause is waiting for the bucket.
+    let soon = post(format!("/sandboxes/{name}/timeout")).json(&json!({"timeout": 8}));
+    client.call(&soon).await.unwrap();
+    let _hold = lab.tap.hold_writes(&format!("machines/{name}/"), Stage::Request);
+    assert_ne!(status(&client, pause(&name)).await, 204);
+    assert_ne!(status(&client, pause(&name)).await, 409);
+}
+
+#[tokio::test]
 async fn a_strict_pause_is_refused() {
     let lab = Lab::start(1).await;
     let strict = pause("any").json(&json!({"requireHealthyGuest": true}));

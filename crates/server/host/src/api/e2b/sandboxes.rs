@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use chrono::{DateTime, SecondsFormat};
 use http::{HeaderMap, StatusCode};
 use roost_node::{Extras, MachineInfo, MachineState, Naming, Node, Target, Timeout};
-use roost_types::{Code, Error, Name, OnTimeout, Pairs, Purpose, Result, Settings};
+use roost_types::{Code, Error, Name, OnTimeout, Pairs, Profile, Purpose, Result, Settings};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -327,12 +327,11 @@ pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Respo
     ])?;
     let (node, target) = (&call.node, call.target());
     let machine = find(node, target).await?;
-    let timeout_unix_ms = profile_of(&machine)?.timeout_unix_ms;
+    let &Profile { timeout_unix_ms, on_timeout, .. } = profile_of(&machine)?;
+    // A timeout that kills can outlast its time only while an earlier pause is still removing it.
+    let is_spent = |at| at <= node.unix_time_ms() && on_timeout != OnTimeout::Delete;
     let is_saved = matches!(machine.state, MachineState::Asleep | MachineState::Paused);
-    if is_saved
-        && !machine.keeps_running
-        && timeout_unix_ms.is_none_or(|at| at <= node.unix_time_ms())
-    {
+    if is_saved && !machine.keeps_running && timeout_unix_ms.is_none_or(is_spent) {
         let why = "it is paused already";
         return Ok(error_response_as(StatusCode::CONFLICT, "paused", why, false).into_response());
     }
@@ -354,7 +353,7 @@ pub async fn set_timeout(call: MachineCall, Input(new): Input<NewTimeout>) -> Re
 
 #[cfg(test)]
 mod tests {
-    use roost_types::{Epoch, Profile};
+    use roost_types::Epoch;
 
     use super::*;
 
