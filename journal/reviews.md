@@ -443,3 +443,33 @@ did not reproduce:
 | `roost exec` truncates the input of a command that ends and is then rolled back. | The command's end was kept from `exec`, and a checkpoint from before it had read its input was restored. One run. | `exec` offered the input again, and the command got all 100,000 bytes that it wanted. |
 | A guest misses a page because a deleted machine's collection deleted its pack. | Commits that overwrote 150, 190 and 200 pages of a pack of 200, with their answers held. | Only the last dropped the pack, which was deleted too early (L30). No read failed. |
 | A busy guest is left asleep when its host leaves. | Init was held for 3 s after a sync, and the host got a SIGTERM. One run. | The machine ran on. The same cause showed in an idle sleep (P21). |
+## The fixes that followed the first attacks
+
+A tester who had written none of them read the commits from `e0f0bf6e` to `dec3641f`, and attacked the release build of `dec3641f` as separate
+processes. Three fixes were broken, and each has been corrected.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| W6b | The bucket takes a pause's state and holds up its next write. The host then crashes. | **Broken:** a sandbox that was shown as paused, and was "paused already", [was destroyed](bugs/W06b-paused-sandbox-killed-at-its-old-timeout.md). |
+| W6b | The timeout falls within a slow save, the guest is stopped, or a reboot overtakes the pause. Each was run in formats 3 and 2. | Held. In format 2 a pause that got 502 once left no timeout, which is its recorded cost. In both, a timeout that passes during a pause that fails kills at once. |
+| L24 | Sixteen calls for the machines of a stopped host, of which 15 were refused. | **Broken** by a fork under a name that is taken, and by a 257th checkpoint. [Both are fixed](bugs/L24-refused-call-takes-a-stopped-hosts-machine.md). A 503 for a closed port also follows a takeover, and must. |
+| W15 | A wake, a request and a list through one host. | **Broken:** [it was listed as asleep](bugs/W15-list-shows-a-stale-state.md). It held without the request. |
+| H14, S9 | Two damaged forks, with 20 checkpoints and four or five forks each, were deleted and their names used again. Another name had six lives, three with forks. The hosts ran for two of the scavenger's intervals, and were wiped. In a second run the index listed as empty. | Held. All 106 pages were right in both runs, and `fsck` found nothing missing. |
+| L8 | A guest that was saved unsynced is restored or deleted, with reads of the bucket at 10 and 200 ms. | Held. Its volume had the file all four times. |
+| W18, S12, P14 | Tokens from before, during and after a rise from format 2, then a new key. A revocation in a partition. The doctor with each `--max-format`. | Held. The host that was cut off refused the token after 11 s. The fleet was small. |
+| W16, P9 | `cp` of `dir/.`, `dir/sub/..`, `link/.` and `file/.`, and downloads of `dir/.`. A command that changes its channel 180,000 times. | Held. |
+| H12, H13, L25, P10, H5b, H7a, P1, `c6d9d661`, `801b3cdc`, `ffeaed14` | They were only read. | Nothing was found. |
+| H1 (`961f6ab6`) | It was only read. | One write that fails at once, as on a stale connection, ends the excuse for the whole renewal, even if the link is narrow too. That was not tried. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| The oracle's `collected`. | As strict as the promise. Whatever is garbage 210 s after the faults must be gone at 300 s, and all of it if its machine is gone. Secrets and leases are still checked. |
+| The oracle's `answer-in-time`. | **It was milder than I9.** It looked only at the last pack, so a save could hang for as long as the bucket did. It also took an empty mark for a pack. Now no 10 s may pass between packs, and marks do not count. |
+| The oracle's wait after a host has exited during an outage. | As strict as I10, which allows the ride-out when a host dies with all its witnesses. It still needs the lease left behind and every witness gone. |
+| The oracle forgets a boot that was dropped. | **It was milder than `nothing-lost`.** It also forgot a guest that had answered reads. Now it forgets only one that no request has reached. |
+| `calls_that_wait_for_their_token_to_be_looked_up_end_when_their_client_hangs_up` takes its token from a fleet in format 2. | As strict. Its load and limit are the same, and it still demands that a lookup was caught, so the token's tag is known to pass. |
+| `a_pause_that_fails_keeps_the_timeout_and_one_that_is_refused_changes_nothing`. | Stricter: the very same timeout, and a 503. But no test now reaches the three steps of a fleet in format 2. |
+| `floods.py` counts lookups. | As strict as S16, which limits lookups and not reads. The reads bound the hosts' own count from below. For `keyed_forks` it allows half as many reads again, which a name with a log needs. For strangers it is stricter. |
+| The limits in `awake.py`. | Stricter than the 35 s that they replace, and it now judges the time taken. Each follows from F6, F8 and B10. A drain and a SIGTERM keep their 15 s. |
