@@ -473,3 +473,24 @@ The changed tests were judged by reading. No bug was planted.
 | `a_pause_that_fails_keeps_the_timeout_and_one_that_is_refused_changes_nothing`. | Stricter: the very same timeout, and a 503. But no test now reaches the three steps of a fleet in format 2. |
 | `floods.py` counts lookups. | As strict as S16, which limits lookups and not reads. The reads bound the hosts' own count from below. For `keyed_forks` it allows half as many reads again, which a name with a log needs. For strangers it is stricter. |
 | The limits in `awake.py`. | Stricter than the 35 s that they replace, and it now judges the time taken. Each follows from F6, F8 and B10. A drain and a SIGTERM keep their 15 s. |
+## The shares of the bucket, and the fixes to HTTP/2 and uploads
+
+A tester who had written neither read `dcdb6f8` and `ad22178`, and attacked them on real processes.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| H19, H20 | A client with no token sends padded frames of one byte to a public machine that does not read. | Broken by the fix: the host reached 2 GiB in 4 s. [Fixed](bugs/H19-unread-upload-takes-the-window.md). |
+| H19, H20 | The same without padding, each byte in a buffer of its own, to the owner and through another host. | Held, though the host's peak was about 940 MiB for a limit of 640. |
+| H19, H20 | A guest answers at once and never reads the bodies, which go on arriving. | Held. The streams were reset, to the owner and through another host. |
+| H18, P13 | 400 uploads over an existing file, 14 at a time, whole or broken off by a close, a half-close or a reset of the stream. They were plain, compressed or forms, in HTTP/1.1 and HTTP/2, with and without a length, through either host. | Held. Each whole one was answered and exact, and each other left the old file. |
+| H17 | A SIGTERM for the host through which undici 7 runs a command. | Broken, as before the fix. [A known issue](bugs/H17-idle-goaway-cuts-a-stream.md). |
+| L26 | Four machines write 32 MiB each to their root disks while volume writes fill the link, and the power is cut 62 s later. | Broken: all four lost it. [A known issue](bugs/L26-busy-volumes-starve-flushes.md). |
+| L26 | 24 machines fill a link of 8 MiB/s, and four others have 16 MiB each unsaved. Those four are suspended, or the host is drained, or it gets a SIGTERM. | Held. No machine lost its memory. The suspends took up to 41 s, the drain 69 s and the exit 51 s. One volume write of some 400 got 502 in the drain, and one in the exit. In one run of that exit before the fix, none did. |
+| L26 | The same SIGTERM on a link of 3 MiB/s. | No memory was lost, but the exit took 103 s of the 120 that the guide's unit allows. Two thirds of the volume writes got 502. |
+| L27, H15 | A read that is dropped and made again loses a message or leaves an effect; a class saves up turns, or is passed for ever. | Nothing was found, by reading alone. |
+
+| Changed test | Verdict |
+| --- | --- |
+| `under_a_limit_waiting_calls_go_first_and_the_other_classes_keep_a_share` | As strict. It demanded that background work get no call, which was the bug. That is now bounded from both sides, and the load and the other bounds are the same. |
+| `a_detached_command_keeps_its_output_and_a_gap_in_that_is_told` | Stricter. It demanded a failure where the promises ask for the command's exit code. It now demands that code, the exact count of missing bytes, and a failure with `--offset 0`. |
+| `attach` in the simulator's `lists.rs` | As strict. It ends only at a success, within 100 tries, where it took a 502 for one. The lists are still read at once and must be the same. A create may get 502 in a partition. |

@@ -1,6 +1,6 @@
 # H17. A connection in HTTP/2 was taken for idle while a stream was open
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a tester of the clients, on `6a99c521`.
 
@@ -19,9 +19,6 @@ after that, but undici 7 fails them at once.
 A connection is also in use while a stream is open, which is until the last frame of its response has been written. It is
 closed after a whole period with none. A first request must still have come within 10 s.
 
-A host that exits, or is near its limit on connections, still sends a GOAWAY with streams open. HTTP/2 has no other way to
-send new requests elsewhere.
-
 ## Tests
 
 `a_connection_is_not_idle_until_its_streams_have_ended` failed without the fix.
@@ -31,3 +28,12 @@ now ends with all its output.
 ## Cost
 
 A connection stays open for up to 150 s after a long stream, as it does after a short one.
+
+## What is left
+
+A host that exits, or is near its limit on connections, still sends a GOAWAY with streams open. So a SIGTERM fails the calls
+that undici 7 has in flight through that host, though the host would serve them to their end. That breaks `drain` and `e2b`.
+`testing/blackbox/known-bugs/H17-sigterm-fails-calls-of-undici-7.py` shows it with a command of 8 s, which ends well in HTTP/1.1.
+
+No fix has been tried. HTTP/2 has no other way to send new requests elsewhere. To hold the GOAWAY back until no stream is open
+would have a busy connection, such as a load balancer's, bring new requests until the host must exit and cut them.

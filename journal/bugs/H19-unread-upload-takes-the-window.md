@@ -44,3 +44,16 @@ machine for 14 s, on 16 connections at a time. The host began with 35 MiB, and s
 One upload in HTTP/2 moves at most 256 KiB in a round trip, where it was 1 MiB: by arithmetic, 5 MB/s at 50 ms. Several
 uploads on a connection now have that much each. A few connections can fill the 640 MiB, where it took some hundreds, and
 they are then the ones that are cut.
+
+## Padding let a stranger fill a host's memory
+
+**Found by:** a tester of the fix for H19
+
+A client with no token sent frames of one byte and 255 of padding to a frozen public machine. On one connection the host grew
+to 2 GiB in 4 s, where the attack stopped, and the connection was never cut. Before the fix above, the small window had ended
+that connection with the host at 51 MiB.
+
+The meter takes a `WINDOW_UPDATE` to mean that the oldest frames have been read. But hyper opens the window for padding at once,
+so each frame's padding paid off the charge for an unread one. An update now pays for padding first, and only the rest for
+data. That costs nothing. `padding_opens_the_window_but_frees_no_unread_frame` failed without it. The same
+attack is now cut off, with the host at 649 MiB.

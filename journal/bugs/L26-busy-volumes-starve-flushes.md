@@ -1,6 +1,6 @@
 # L26. While volume writes filled the link to the bucket, no periodic flush and no suspend landed
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a tester of the core, on `6a99c521`.
 
@@ -42,5 +42,12 @@ These failed without the fix:
 On a full link, volume writes and other saves that a client waits for give up to 22% of the bytes to the lower classes,
 where they gave none. On a throttling bucket, requests get 78% of the calls at worst, where they got 80%.
 
+## What is left
+
 The share is no more than that. If a host's machines write more to their root disks than a fifth of a full link carries,
-their flushes are late and they stop answering until those land, as on any link that is too narrow.
+their flushes are late and they stop answering until those land. `disk-minute` holds, but the brief's flush in every 60 s
+does not. In `testing/blackbox/known-bugs/L26-busy-disks-flush-late-on-a-full-link.py`, four machines write 32 MiB each beside
+the load above, and all lose that to a power cut 62 s later. Without the volume writes they keep it.
+
+A larger share for a flush that is nearly late would move the bound, at the cost of volume writes, and has not been tried. No
+share can keep up with guests that write faster than the whole link, unless their writes are slowed.

@@ -127,3 +127,19 @@ async fn a_connection_that_has_been_cut_off_reads_no_more() {
     let input = [PREFACE, &head, &frame(0, 0, 1, b"x").repeat(30_000)].concat();
     client.write_all(&input).await.expect_err("all of it was read");
 }
+
+#[tokio::test(start_paused = true)]
+async fn padding_opens_the_window_but_frees_no_unread_frame() {
+    let padded = frame(0, 8, 1, &[&[255, b'x'][..], &[0; 255]].concat()).repeat(100);
+    for (head, is_read) in
+        [(&b"\x83\x86\x04\x06/never\x01\x01x"[..], false), (&b"\x83\x86\x84\x01\x01x"[..], true)]
+    {
+        let mut client = connect(1 << 20);
+        let mut sent = client.write_all(&[PREFACE, &frame(1, 4, 1, head)].concat()).await;
+        for _ in 0..100 {
+            sent = sent.and(client.write_all(&padded).await);
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(sent.is_ok(), is_read);
+    }
+}

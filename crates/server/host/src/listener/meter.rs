@@ -151,6 +151,8 @@ struct Stream {
     position: usize,
     /// The length and the charge of each frame of data that the window has not been opened for.
     data: VecDeque<(usize, usize)>,
+    /// The padding that it has not been opened for. hyper drops that at once, however much is unread.
+    padding: usize,
 }
 
 impl Http2 {
@@ -194,7 +196,7 @@ impl Http2 {
         match (kind, self.streams.get_mut(&id)) {
             (HEADERS, None) if id > self.last_stream => {
                 let (position, data) = (self.position, VecDeque::new());
-                self.streams.insert(id, Stream { bytes: STREAM_BYTES, position, data });
+                self.streams.insert(id, Stream { bytes: STREAM_BYTES, position, data, padding: 0 });
                 self.stream_bytes += STREAM_BYTES;
                 self.last_stream = id;
             }
@@ -206,7 +208,9 @@ impl Http2 {
             (DATA, Some(stream)) => {
                 // A frame keeps the buffer that it was read into, with whatever else came in that.
                 let bytes = length + MAX_FRAME_BYTES.min(start - stream.position);
-                stream.data.push_back((length, bytes));
+                let padding = frame.padding.min(length);
+                stream.data.push_back((length - padding, bytes));
+                stream.padding += padding;
                 (stream.bytes, stream.position) = (stream.bytes + bytes, self.position);
                 self.stream_bytes += bytes;
                 self.data_frames += 1;
@@ -228,13 +232,15 @@ impl Http2 {
             (PING, _) if flags & ACK == 0 => self.pings.note_sent(),
             (CONTINUATION, _) => self.has_sent_long_head = true,
             (WINDOW_UPDATE, Some(stream)) => {
+                let padding = stream.padding.min(increment);
+                (stream.padding, increment) = (stream.padding - padding, increment - padding);
                 while let Some((length, bytes)) = stream.data.pop_front_if(|it| it.0 <= increment) {
                     increment -= length;
                     stream.bytes -= bytes;
                     self.stream_bytes -= bytes;
                     self.data_frames -= 1;
                 }
-                // The window may be opened for a frame's padding before its data.
+                // Padding that came after this update was made has left a frame paid for in part.
                 stream.data.front_mut().into_iter().for_each(|(length, _)| *length -= increment);
             }
             _ => {}
@@ -257,6 +263,8 @@ struct Frame {
     length: usize,
     /// By how much a `WINDOW_UPDATE` opens the window.
     increment: usize,
+    /// How much of a frame of data is padding, with the byte that says so.
+    padding: usize,
 }
 
 impl Frame {
@@ -277,7 +285,7 @@ impl Frame {
 /// Finds the frames in one direction, however their bytes are divided.
 #[derive(Default)]
 struct Splitter {
-    /// The header of the next frame, and the payload too if it is a `WINDOW_UPDATE`.
+    /// The header of the next frame, and then a `WINDOW_UPDATE`'s payload or the length of padding.
     start: [u8; FRAME_HEADER_BYTES + 4],
     filled: usize,
     /// What is left of the last frame.
@@ -309,6 +317,11 @@ impl Splitter {
             stream: word(5) & STREAM_MASK,
             length: (word(0) >> 8) as usize,
             increment: word(FRAME_HEADER_BYTES) as usize,
+            padding: if self.is_padded_data() {
+                1 + usize::from(self.start[FRAME_HEADER_BYTES])
+            } else {
+                0
+            },
         };
         (self.skip, self.filled) = (FRAME_HEADER_BYTES + frame.length - self.filled, 0);
         Some(frame)
@@ -316,7 +329,15 @@ impl Splitter {
 
     fn wanted(&self) -> usize {
         let is_update = self.start.starts_with(&[0, 0, 4, WINDOW_UPDATE]);
-        if is_update { self.start.len() } else { FRAME_HEADER_BYTES }
+        if is_update {
+            self.start.len()
+        } else {
+            FRAME_HEADER_BYTES + usize::from(self.is_padded_data())
+        }
+    }
+
+    fn is_padded_data(&self) -> bool {
+        self.start[3] == DATA && self.start[4] & PADDED != 0 && self.start[..3] != [0; 3]
     }
 }
 
