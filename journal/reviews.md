@@ -481,7 +481,7 @@ A tester who had written neither read `dcdb6f8` and `ad22178`, and attacked them
 | --- | --- | --- |
 | H19, H20 | A client with no token sends padded frames of one byte to a public machine that does not read. | Broken by the fix: the host reached 2 GiB in 4 s. [Fixed](bugs/H19-unread-upload-takes-the-window.md). |
 | H19, H20 | The same without padding, each byte in a buffer of its own, to the owner and through another host. | Held, though the host's peak was about 940 MiB for a limit of 640. |
-| H19, H20 | A guest answers at once and never reads the bodies, which go on arriving. | Held. The streams were reset, to the owner and through another host. |
+| H19, H20 | A guest answers at once and never reads the bodies, which go on arriving. | Held on `ad22178`, where the streams were reset. Broken once W21 let such an upload go on: the host reached 2 GiB in 4 s. [Fixed](bugs/W21-early-answer-cuts-an-upload.md). |
 | H18, P13 | 400 uploads over an existing file, 14 at a time, whole or broken off by a close, a half-close or a reset of the stream. They were plain, compressed or forms, in HTTP/1.1 and HTTP/2, with and without a length, through either host. | Held. Each whole one was answered and exact, and each other left the old file. |
 | H17 | A SIGTERM for the host through which undici 7 runs a command. | Broken, as before the fix. [A known issue](bugs/H17-idle-goaway-cuts-a-stream.md). |
 | L26 | Four machines write 32 MiB each to their root disks while volume writes fill the link, and the power is cut 62 s later. | Broken: all four lost it. [A known issue](bugs/L26-busy-volumes-starve-flushes.md). |

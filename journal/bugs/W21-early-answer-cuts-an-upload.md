@@ -29,3 +29,19 @@ Otherwise a guest that never reads would be kept awake for ever.
 
 A streamed 2xx to a request with a body ends in one more short task. No encoding changes. A host of an earlier build does not know the
 mark, so through it a response of no stated length ends only when the upload does, and any other still cuts the upload short.
+
+## A body that outlived its response was not charged
+
+**Found by:** a tester of the fix for H19
+
+A public machine answered four uploads at once, and read none. A client with no token went on sending them in HTTP/2, in frames
+of one byte. The host grew to 2 GiB in 4 s, where the attack stopped, and the connection was never cut.
+
+The meter ended a stream's charge with its response, which had been the end of its body too. A connection now counts the bodies
+that are still kept when their responses begin. While it has any, a stream is charged until its request has ended as well.
+What is unread stays in memory even then, and hyper does not say which body is whose. So for each kept body, one of the ended
+streams that had the most unread stays charged.
+
+The cost is that such a connection may be charged for more than it holds, until it next reads or writes after those bodies are
+gone. `a_body_that_outlives_its_response_is_charged_for_as_long_as_it_is_kept` failed without the fix. The same attack is
+now cut off, with the host at under 700 MiB.

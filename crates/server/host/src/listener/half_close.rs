@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
+use super::kept_bodies::{BodyGuard, KeptBodies};
 use crate::body::{Body, is_open_ended, keep_until_end};
 use crate::connection::{BufferAccount, Connection};
 use crate::tuning::{HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT};
@@ -92,12 +93,20 @@ impl Drop for Owed {
 pub struct ClientBody {
     incoming: Incoming,
     exchange: Option<Arc<Exchange>>,
+    guard: Option<Arc<BodyGuard>>,
 }
 
 impl ClientBody {
     pub fn wrap(request: Request<Incoming>, owed: Option<&Owed>) -> Request<Self> {
         let exchange = owed.filter(|_| !request.body().is_end_stream()).map(|it| it.0.clone());
-        request.map(|incoming| Self { incoming, exchange })
+        request.map(|incoming| Self { incoming, exchange, guard: None })
+    }
+
+    /// Has it counted in `bodies` if it is still kept when the returned function is called.
+    pub fn count_in(&mut self, bodies: &Arc<KeptBodies>) -> Option<impl FnOnce() + use<>> {
+        let (guard, note_response) = (!self.incoming.is_end_stream()).then(|| bodies.watch())?;
+        self.guard = Some(guard);
+        Some(note_response)
     }
 }
 
@@ -109,7 +118,7 @@ impl http_body::Body for ClientBody {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Self { incoming, exchange } = &mut *self;
+        let Self { incoming, exchange, .. } = &mut *self;
         let Some(exchange) = exchange else { return Pin::new(incoming).poll_frame(context) };
         exchange.body_reader.register(context.waker());
         *exchange.reading.lock() = Reading::Asking;

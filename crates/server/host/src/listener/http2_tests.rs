@@ -5,18 +5,17 @@ use std::future::pending;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use http::{Request, Response};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::Incoming;
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{sleep, timeout};
 
 use super::meter::Meter;
-use super::protocols;
+use super::{ClientBody, protocols};
 use crate::body::{Body, boxed, whole};
 use crate::connection::{BufferBudget, SEND_BUFFERS};
 use crate::tuning::{
@@ -25,14 +24,20 @@ use crate::tuning::{
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const LONG: Duration = IDLE_TIMEOUT.saturating_mul(5);
+const KEPT: Duration = Duration::from_secs(1);
 
 /// `/late` reads its body after a long time and `/never` not at all. The answer is the body's
-/// length, and that of `/quiet` takes a long time from its head to its end.
-async fn answer(request: Request<Incoming>) -> Body {
+/// length, and that of `/quiet` takes a long time from its head to its end. `/early` is answered
+/// at once, and its body is kept unread for a while.
+async fn answer(request: Request<ClientBody>) -> Body {
     match request.uri().path() {
         "/late" => sleep(LONG).await,
         "/never" => pending().await,
         "/quiet" => return in_pieces(stream::once(sleep(LONG)).map(|()| "0".into())),
+        "/early" => {
+            tokio::spawn(sleep(KEPT).map(|()| drop(request)));
+            return whole("0");
+        }
         _ => {}
     }
     whole(request.into_body().collect().await.unwrap().to_bytes().len().to_string())
@@ -44,10 +49,18 @@ fn in_pieces(pieces: impl futures::Stream<Item = Bytes> + Send + 'static) -> Bod
 
 /// Serves a connection until it is idle.
 async fn serve(io: DuplexStream, meter: Meter) {
-    let activity = meter.activity();
+    let (activity, kept_bodies) = (meter.activity(), meter.kept_bodies());
     let respond = |request| {
         activity.note_request();
-        async { Ok(SEND_BUFFERS.open_account().track(Response::new(answer(request).await))) }
+        let mut request = ClientBody::wrap(request, None);
+        let note_response = request.body_mut().count_in(&kept_bodies);
+        async {
+            let response = Response::new(answer(request).await);
+            if let Some(note_response) = note_response {
+                note_response();
+            }
+            Ok(SEND_BUFFERS.open_account().track(response))
+        }
     };
     protocols::serve(io, meter, respond, activity.idle()).await;
 }
@@ -141,5 +154,27 @@ async fn padding_opens_the_window_but_frees_no_unread_frame() {
             sleep(Duration::from_millis(1)).await;
         }
         assert_eq!(sent.is_ok(), is_read);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_outlives_its_response_is_charged_for_as_long_as_it_is_kept() {
+    let (end, reset) = ((0, 1, &[][..]), (3, 0, &[0, 0, 0, 8][..]));
+    for (pause, fits) in [(Duration::from_millis(1), false), (2 * KEPT, true)] {
+        for last in [None, Some(end), Some(reset)] {
+            let (mut reader, mut client) = tokio::io::split(connect(4 << 20));
+            tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
+            let mut sent = client.write_all(PREFACE).await;
+            for stream in (1..40).step_by(2) {
+                let head = frame(1, 4, stream, b"\x83\x86\x04\x06/early\x01\x01x");
+                sent = sent.and(client.write_all(&head).await);
+                sleep(Duration::from_millis(1)).await;
+                let mut body = frame(0, 0, stream, b"x").repeat(1000);
+                body.extend(last.iter().flat_map(|it| frame(it.0, it.1, stream, it.2)));
+                sent = sent.and(client.write_all(&body).await);
+                sleep(pause).await;
+            }
+            assert_eq!(sent.is_ok(), fits, "{pause:?} {last:?}");
+        }
     }
 }

@@ -5,12 +5,14 @@
 //! finished, bodies and trailers that nobody has read, and streams whose responses are not written.
 //! So the meter follows the frames' headers in both directions. It changes and refuses nothing.
 
-use std::collections::{HashMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::io::IoSlice;
 use std::sync::Arc;
 
 use super::header_table::HeaderTable;
 use super::idle::Activity;
+use super::kept_bodies::KeptBodies;
 use super::pings::Pings;
 use crate::connection::{BufferAccount, Charge};
 use crate::tuning::{
@@ -42,6 +44,7 @@ pub struct Meter {
     received: Arc<BufferAccount>,
     charge: Charge,
     activity: Arc<Activity>,
+    kept_bodies: Arc<KeptBodies>,
     /// The account of the responses, each of whose charges is a frame in a queue.
     responses: Arc<BufferAccount>,
     /// What hyper has read since its state for HTTP/1 was made.
@@ -52,12 +55,25 @@ pub struct Meter {
 impl Meter {
     pub fn new(received: &Arc<BufferAccount>, responses: Arc<BufferAccount>) -> Self {
         let (charge, activity) = (received.charge(0), Arc::default());
-        Self { received: received.clone(), charge, activity, responses, read_bytes: 0, http2: None }
+        Self {
+            received: received.clone(),
+            charge,
+            activity,
+            kept_bodies: Arc::default(),
+            responses,
+            read_bytes: 0,
+            http2: None,
+        }
     }
 
     /// Where it notes whether streams of HTTP/2 are open.
     pub fn activity(&self) -> Arc<Activity> {
         self.activity.clone()
+    }
+
+    /// Where it learns how many bodies may outlive their streams.
+    pub fn kept_bodies(&self) -> Arc<KeptBodies> {
+        self.kept_bodies.clone()
     }
 
     /// Whether the connection has been cut off, so that what it reads is no longer counted.
@@ -81,6 +97,7 @@ impl Meter {
             self.read_bytes = MAX_HEAD_BYTES.min(self.read_bytes + bytes.len());
             return self.charge.resize(HTTP1_BYTES + 2 * self.read_bytes);
         };
+        http2.note_kept_bodies(self.kept_bodies.count());
         loop {
             let payload = http2.input.payload(&mut bytes);
             http2.received_payload(payload);
@@ -106,6 +123,7 @@ impl Meter {
     /// The first `count` bytes of `slices` have been written.
     pub fn wrote(&mut self, slices: &[IoSlice], mut count: usize) {
         let Some(http2) = &mut self.http2 else { return };
+        http2.note_kept_bodies(self.kept_bodies.count());
         for slice in slices {
             let mut bytes = &slice[..count.min(slice.len())];
             count -= bytes.len();
@@ -129,6 +147,11 @@ struct Http2 {
     /// The sums over `streams` of their bytes, and of their frames of data.
     stream_bytes: usize,
     data_frames: usize,
+    /// How many bodies may outlive their streams. Which they are is not known, so they are charged
+    /// as the ended streams that had the most unread. The last field is the sum of those.
+    kept_bodies: usize,
+    ended: BinaryHeap<Reverse<usize>>,
+    ended_bytes: usize,
     /// The most streams and frames of data that there have been at once.
     most_slots: usize,
     resets: usize,
@@ -144,8 +167,11 @@ struct Http2 {
     new_answers: u64,
 }
 
-/// A stream whose response has not been written to its end.
+/// A stream whose response has not been written to its end, or whose body may go on after that.
+#[derive(Default)]
 struct Stream {
+    has_request_ended: bool,
+    has_response_ended: bool,
     bytes: usize,
     /// The position at which its latest frame ended.
     position: usize,
@@ -163,6 +189,7 @@ impl Http2 {
             + blocks * HEADER_BLOCK_BYTES
             + slots * SLOT_BYTES
             + self.stream_bytes
+            + self.ended_bytes
             + self.header_table.bytes()
             + self.header_block.capacity()
     }
@@ -195,8 +222,8 @@ impl Http2 {
         }
         match (kind, self.streams.get_mut(&id)) {
             (HEADERS, None) if id > self.last_stream => {
-                let (position, data) = (self.position, VecDeque::new());
-                self.streams.insert(id, Stream { bytes: STREAM_BYTES, position, data, padding: 0 });
+                let (bytes, position) = (STREAM_BYTES, self.position);
+                self.streams.insert(id, Stream { bytes, position, ..Stream::default() });
                 self.stream_bytes += STREAM_BYTES;
                 self.last_stream = id;
             }
@@ -220,11 +247,26 @@ impl Http2 {
             _ => {}
         }
         self.most_slots = self.most_slots.max(self.streams.len() + self.data_frames);
+        if matches!(kind, DATA | HEADERS)
+            && flags & END_STREAM != 0
+            && let Some(stream) = self.streams.get_mut(&id)
+        {
+            stream.has_request_ended = true;
+            if stream.has_response_ended {
+                self.close(id);
+            }
+        }
     }
 
     fn sent(&mut self, Frame { kind, flags, stream: id, mut increment, .. }: Frame) {
         match (kind, self.streams.get_mut(&id)) {
-            (DATA | HEADERS, _) if flags & END_STREAM != 0 => self.close(id),
+            (DATA | HEADERS, Some(stream)) if flags & END_STREAM != 0 => {
+                stream.has_response_ended = true;
+                // hyper resets a stream whose body is dropped before its end.
+                if stream.has_request_ended || self.kept_bodies == 0 {
+                    self.close(id);
+                }
+            }
             (RST_STREAM, _) => {
                 self.resets += 1;
                 self.close(id);
@@ -251,6 +293,19 @@ impl Http2 {
         if let Some(stream) = self.streams.remove(&id) {
             self.stream_bytes -= stream.bytes;
             self.data_frames -= stream.data.len();
+            if self.kept_bodies > 0 {
+                let bytes = stream.bytes + stream.data.len() * SLOT_BYTES;
+                self.ended.push(Reverse(bytes));
+                self.ended_bytes += bytes;
+                self.note_kept_bodies(self.kept_bodies);
+            }
+        }
+    }
+
+    fn note_kept_bodies(&mut self, count: usize) {
+        self.kept_bodies = count;
+        while self.ended.len() > count {
+            self.ended_bytes -= self.ended.pop().map_or(0, |Reverse(bytes)| bytes);
         }
     }
 }

@@ -7,6 +7,7 @@ mod header_table;
 #[cfg(test)]
 mod http2_tests;
 mod idle;
+mod kept_bodies;
 mod meter;
 mod pings;
 mod protocols;
@@ -108,7 +109,7 @@ async fn serve_http(
     let Accepted { socket, account, received, age, shutdown, dispatcher } = accepted;
     let stop = shutdown.token();
     let meter = Meter::new(&received, account.clone());
-    let activity = meter.activity();
+    let (activity, kept_bodies) = (meter.activity(), meter.kept_bodies());
     let exchange = Arc::new(Exchange::default());
     let stream = HalfClosable::new(stream, socket.clone(), account.clone(), exchange.clone());
     let respond = |mut request: Request<_>| {
@@ -120,11 +121,15 @@ async fn serve_http(
         let is_http2 = request.version() == Version::HTTP_2;
         let charge = received.charge(request_bytes(&request));
         let owed = (!is_http2).then(|| exchange.begin());
-        let request = ClientBody::wrap(request, owed.as_ref());
+        let mut request = ClientBody::wrap(request, owed.as_ref());
+        let note_response = is_http2.then(|| request.body_mut().count_in(&kept_bodies)).flatten();
         // In a box, this is freed once the response begins, however long that then waits.
         Box::pin(async move {
             let mut response = dispatcher.respond(request, arrived).await;
             drop(charge);
+            if let Some(note_response) = note_response {
+                note_response();
+            }
             if let Some(socket) = unframed.filter(|_| is_open_ended(&response)) {
                 response = response.map(|body| socket.reset_unless_complete(body));
             }
