@@ -119,3 +119,8 @@ that did not recover.
 The last is what was kept. It has no test but that stage, and nobody has attacked it. It may delay a failover when a host
 dies with all its observers while every other host is short of CPU. The test of the slice now gives up the capability first,
 which nobody else has checked. [H2](H02-fleet-short-of-cpu-collapses.md) has since given both changes tests.
+
+## In a fresh seed
+
+Seed 154244264170511 of the simulator shows what is left, on `a3ad8b9a`. A host without priority shared two cores with 1,000 busy threads, and lost its lease after 7.3 s.
+That is just short of the starvation that the oracle excuses. The oracle was left as it is. It was one seed of 48,000, so about one run of `scripts/test simulator` in 50 can fail for it.
