@@ -494,3 +494,21 @@ A tester who had written neither read `dcdb6f8` and `ad22178`, and attacked them
 | `under_a_limit_waiting_calls_go_first_and_the_other_classes_keep_a_share` | As strict. It demanded that background work get no call, which was the bug. That is now bounded from both sides, and the load and the other bounds are the same. |
 | `a_detached_command_keeps_its_output_and_a_gap_in_that_is_told` | Stricter. It demanded a failure where the promises ask for the command's exit code. It now demands that code, the exact count of missing bytes, and a failure with `--offset 0`. |
 | `attach` in the simulator's `lists.rs` | As strict. It ends only at a success, within 100 tries, where it took a 502 for one. The lists are still read at once and must be the same. A create may get 502 in a partition. |
+
+## The fixes to commands' output and to the command line's dead hosts
+
+A tester who had written none of them read `00b0de2`, and attacked it on real processes. Two attacks broke something, and neither did
+with the build from before the fix. Both are fixed.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| W19 | A machine from an older image runs on new hosts, and its entry host crashes or stalls. | Broken: [later output was lost in silence](bugs/W19-crashed-entry-host-skips-output.md). |
+| W19 | Entry hosts, one of them older, keep stalling for about 1 s while the guest is busy. Clients use `roost exec`, HTTP/1.1, TLS and HTTP/2, on an old and a new image. | All 291 streams were whole, and no command ran twice. |
+| W19 | A host of `8c13f9e` is asked to confirm a stream. | It answers that frame already, by reading. No fleet at `--max-format 2` was run. |
+| H21 | The way to a host comes back after a call was given up. | Broken: [the call then had its effect](bugs/H21-command-line-hangs-on-a-dead-host.md). |
+| H21 | A call that may have had effect is repeated after the new timeouts. | Nothing was found, by reading. |
+| P16 | The guides' new words are held against their promise of 1 MiB. | They weakened it. The limit is now a [known issue](bugs/P16-kept-output-fills-the-guest.md), with a test that is expected to fail. |
+| P16 | The limit drops output in silence, or output that an attached client has yet to take. | Nothing was found, by reading. |
+| P15 | The wait for a paused reader delays the end of a broken answer, or keeps a client that has no token. | Nothing was found, by reading. |
+| P17 | Output is taken for received by its age after a reset or a doubt. | Nothing was found, by reading. What is left was already a known issue. |
+| W20 | Commands that ended in good order count against the 256. | Nothing was found beyond the recorded cost, by reading. |

@@ -30,3 +30,12 @@ a short loss of its own network.
 A call that is cut off from its host for 11 s is given up, and one that cannot be repeated says that it may have had effect. An
 address to which there is no route fails after `--retry-s`, and not at once. A host whose process is stopped, while its kernel
 answers, is still waited for.
+
+## A correction: a call that was given up could still arrive
+
+A tester of this fix cut the way to a host between two calls of `roost exec`, which failed after 17 s. A look through another host showed
+that the command had not run. Once the way was back it ran, 11 s after `exec` had ended, so a user who had repeated it ran it twice.
+
+The kernel goes on sending what a closed socket holds. The command line's connections now end in a reset, which discards that, also when
+the process is killed. The test is `vanished_hosts::a_call_that_was_given_up_does_not_arrive_once_the_host_is_back`. A proxy in
+front of the hosts may log those resets. A request that a proxy or a host has already taken can still have its effect late.

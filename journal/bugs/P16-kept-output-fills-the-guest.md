@@ -1,6 +1,6 @@
 # P16. Kept output filled a guest's memory, and every new command was killed
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a tester of the clients.
 
@@ -19,9 +19,13 @@ Kept output may take a quarter of the guest's memory. Past that, the commands th
 a client that attaches is told how much. To hold those commands back instead would stop a detached job for good. Output that an
 attached or expected client has yet to take is never dropped. Init passes over a process that has not reached its `exec`.
 
+What is left: the guides promise the last 1 MiB of each command's output, and past the limit less is kept. No guest of 256 MiB can
+keep that in memory for 256 commands. To keep it on the root disk, or to refuse a command for which there is no room, has not been tried.
+
 ## Tests
 
 - `all_logs_together_keep_to_the_limit_and_only_unwanted_output_of_the_largest_goes`, in `roost-agent`
+- `known_bug_each_command_keeps_its_last_mib_however_many_there_are`, in `roost-agent`
 - `a_process_that_still_runs_this_program_is_not_blamed_for_its_memory`, in `roost-init`
 
 ## Cost

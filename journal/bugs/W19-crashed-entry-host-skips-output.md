@@ -37,3 +37,12 @@ the agent and its answer beginning. Both lose what [W3](W03-attaching-skips-outp
 A forwarded command's stream has two more small frames in each round trip that carries output, and its HTTP body ends a round
 trip later. After one late confirmation, a client that attaches again may get all that the stream has carried since. The byte
 is new between host and agent, so images must be made again.
+
+## A correction: the byte made an older agent lose output
+
+A tester of this fix ran a machine from an older image on new hosts. Its entry host crashed while its command was quiet, or stalled
+for 1.5 s before its client left. The next line that the command wrote, 3 s later, never came, and nothing said so. Older hosts lost nothing.
+
+The older agent kept the byte for the start of its next request, and with input waiting it no longer looked for the connection's end. So
+it went on sending to a client that had left. An agent now says in a header of the stream that it expects the byte, and no other is
+sent one. The test is `only_an_agent_that_expects_a_doubt_is_sent_one`, in `roost-host`. A machine from an older image keeps the first bug.

@@ -5,12 +5,13 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
+use http::{HeaderValue, Response};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use crate::commands::Reset;
-use crate::protocol::DOUBT;
+use crate::protocol::{DOUBT, HEARS_DOUBT_HEADER};
 
 /// What the calls on a connection share with its socket.
 #[derive(Default)]
@@ -22,8 +23,10 @@ pub struct Connection {
 
 impl Connection {
     /// The request has been read to its end, and is answered with a command's output.
-    pub fn begin_stream(&self) {
+    pub fn begin_stream<B>(&self, mut answer: Response<B>) -> Response<B> {
         self.is_streaming.store(true, Relaxed);
+        answer.headers_mut().insert(HEARS_DOUBT_HEADER, HeaderValue::from_static("1"));
+        answer
     }
 }
 

@@ -117,17 +117,13 @@ impl Agent {
         Ok(match call {
             "Start" => {
                 let start = only(body).await?;
-                connection.begin_stream();
-                streamed(
-                    headers,
-                    commands.start(start, &user(headers)?, &environment(headers), reset)?,
-                    idle,
-                )
+                let events =
+                    commands.start(start, &user(headers)?, &environment(headers), reset)?;
+                connection.begin_stream(streamed(headers, events, idle))
             }
             "Connect" => {
-                let attach = only(body).await?;
-                connection.begin_stream();
-                streamed(headers, commands.attach(attach, reset)?, idle)
+                let events = commands.attach(only(body).await?, reset)?;
+                connection.begin_stream(streamed(headers, events, idle))
             }
             "Acknowledge" => json(&commands.acknowledge(unary(body).await?)?),
             "List" => unary::<Empty>(body).await.map(|_| json(&commands.list()))?,

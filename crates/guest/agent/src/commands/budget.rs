@@ -88,4 +88,19 @@ mod tests {
         let has_gap = [&small, &attached, &large[0]].map(|log| read(log).unwrap().dropped > 0);
         assert_eq!(has_gap, [false, false, true]);
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "less than 1 MiB was kept")]
+    async fn known_bug_each_command_keeps_its_last_mib_however_many_there_are() {
+        let budget = Budget::new((256 << 20) / OUTPUT_SHARE);
+        let logs = [(); 80].map(|()| budget.open_log());
+        for log in &logs {
+            for _ in 0..MAX_OUTPUT_BYTES / (32 << 10) {
+                budget.charge(32 << 10);
+                log.write(Output::Stdout, &[0; 32 << 10]).await;
+            }
+        }
+        let reader = logs[0].read(None, Reading::Silent, &Reset::default()).unwrap();
+        assert_eq!(reader.dropped, 0, "less than 1 MiB was kept");
+    }
 }

@@ -23,6 +23,9 @@ pub const ENVIRONMENT_HEADER: &str = "roost-environment";
 /// A host sends this byte during a command's stream if that may not be reaching its client. No
 /// request begins with it.
 pub const DOUBT: u8 = 0;
+/// The header with which an agent says that it expects [`DOUBT`] during this answer. An agent from an
+/// older image would keep the byte for its next request, and so not notice when its client leaves.
+pub const HEARS_DOUBT_HEADER: &str = "roost-hears-doubt";
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 

@@ -4,9 +4,11 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
+use std::task::{self, Poll};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http::{Method, Request, Response, Uri, request};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full};
@@ -14,12 +16,13 @@ use hyper::body::Incoming;
 use hyper_rustls::{ConfigBuilderExt, FixedServerNameResolver, HttpsConnector};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::{self, Client};
-use hyper_util::rt::TokioExecutor;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
+use tower_service::Service;
 
 use crate::tuning::{CONNECT_TIMEOUT, MAX_MISSED_PROBES, PROBE_AFTER, PROBE_INTERVAL};
 
@@ -35,7 +38,7 @@ pub fn full(bytes: impl Into<Bytes>) -> Body {
 pub struct Entrance {
     pub address: SocketAddr,
     scheme: &'static str,
-    http: Client<HttpsConnector<HttpConnector>, Body>,
+    http: Client<HttpsConnector<Connector>, Body>,
 }
 
 impl Entrance {
@@ -69,7 +72,7 @@ impl Entrance {
         tcp.set_keepalive_interval(Some(PROBE_INTERVAL));
         tcp.set_keepalive_retries(Some(MAX_MISSED_PROBES));
         let name = Arc::new(FixedServerNameResolver::new(host.to_owned().try_into()?));
-        let connector = HttpsConnector::new(tcp, tls.with_no_client_auth(), false, name);
+        let connector = HttpsConnector::new(Connector(tcp), tls.with_no_client_auth(), false, name);
         let http = Client::builder(TokioExecutor::new()).build(connector);
         let addresses = (host, uri.port_u16().unwrap_or(port)).to_socket_addrs()?;
         Ok(addresses.map(|address| Self { address, scheme, http: http.clone() }).collect())
@@ -104,6 +107,30 @@ impl Entrance {
                 Err(_) => missed_probes + 1,
             };
         }
+    }
+}
+
+/// Makes connections that end in a reset. After an orderly close the kernel would go on sending a
+/// request that was given up, which could then take effect after its user had looked and gone on.
+#[derive(Clone)]
+struct Connector(HttpConnector);
+
+impl Service<Uri> for Connector {
+    type Response = TokioIo<TcpStream>;
+    type Error = Box<dyn std::error::Error + Send + Sync>;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, context: &mut task::Context<'_>) -> Poll<Result<(), Self::Error>> {
+        self.0.poll_ready(context).map_err(Into::into)
+    }
+
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        let connecting = self.0.call(uri);
+        Box::pin(async move {
+            let stream = connecting.await?;
+            stream.inner().set_zero_linger()?;
+            Ok(stream)
+        })
     }
 }
 

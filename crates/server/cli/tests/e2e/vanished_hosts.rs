@@ -10,9 +10,10 @@ use tokio::time::timeout;
 
 use crate::harness::*;
 
+const RETURN: u16 = 6;
+
 /// Drops every packet that comes for the socket.
 fn go_dark(socket: &impl AsFd) {
-    const RETURN: u16 = 6;
     SockRef::from(socket).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
 }
 
@@ -48,4 +49,34 @@ async fn the_command_line_turns_to_another_host_before_during_and_after_an_answe
     let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", page.len());
     let whole = format!("{head}{page}");
     tokio::join!(list(&lab, None), list(&lab, Some(head)), list(&lab, Some(whole)));
+}
+
+#[tokio::test]
+async fn a_call_that_was_given_up_does_not_arrive_once_the_host_is_back() {
+    const LOAD_LENGTH: u16 = 0x80;
+    const JUMP_IF_GREATER: u16 = 0x25;
+    const MAX_HEADER_BYTES: u32 = 60;
+    let lab = Lab::start(1).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let only_headers = [
+        SockFilter::new(LOAD_LENGTH, 0, 0, 0),
+        SockFilter::new(JUMP_IF_GREATER, 0, 1, MAX_HEADER_BYTES),
+        SockFilter::new(RETURN, 0, 0, 0),
+        SockFilter::new(RETURN, 0, 0, u32::MAX),
+    ];
+    SockRef::from(&listener).attach_filter(&only_headers).unwrap();
+    let mut command = lab.cli("rm vole");
+    command.env("ROOST_URL", format!("http://{}", listener.local_addr().unwrap()));
+    let host = async {
+        let (stream, _) = listener.accept().await.unwrap();
+        go_dark(&listener);
+        stream
+    };
+    let both = async { tokio::join!(host, command.output()) };
+    let (mut stream, output) = timeout(Duration::from_secs(60), both).await.unwrap();
+    let complaint = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(complaint.contains("look before you repeat it"), "{complaint}");
+    SockRef::from(&stream).detach_filter().unwrap();
+    let late = timeout(Duration::from_secs(60), stream.read(&mut [0; 4096])).await;
+    assert!(!matches!(late, Ok(Ok(1..))), "the call arrived after all");
 }

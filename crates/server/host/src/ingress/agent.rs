@@ -1,6 +1,6 @@
 //! Requests for the agent in a Linux guest. They travel like any other; this is what differs.
 //!
-//! The host never reads an agent's responses, so a hostile one is no more than a hostile guest.
+//! The host never reads the body of an agent's response, so a hostile one is no more than a hostile guest.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,13 +13,14 @@ use http::header::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
-use roost_agent::protocol::{BASE64, ENVIRONMENT_HEADER};
+use roost_agent::protocol::{BASE64, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER};
 use roost_node::{INTERRUPTION_TTL, MachineInfo, MachineState, Node, Target, Transition};
 use roost_peer::Content;
 use roost_types::{Code, Env, Instant, Name, Pairs, Result, Settings};
 
 use super::forward::{GuestResponse, RequestHead};
 use super::headers::TOKEN;
+use super::http1::{Head, Parsed, Rest, header_room};
 use crate::body::{Body, whole};
 use crate::error::{Reason, add_e2b_error_fields};
 use crate::tuning::{HEALTH_POLL_INTERVAL, MAX_IN_FLIGHT};
@@ -43,9 +44,14 @@ pub fn sandbox_addressed<B>(request: &Request<B>) -> Option<Result<Name>> {
     Some(String::from_utf8_lossy(machine.as_bytes()).parse())
 }
 
-/// Whether the request is a call about commands, whose answer carries output if it is a stream.
-pub fn is_about_commands(request: &RequestHead) -> bool {
-    request.port == PORT && request.bytes.starts_with(b"POST /process.Process/")
+/// Whether a response is a command's stream, from an agent that may be told of doubts about it.
+pub fn hears_doubt(port: Option<u16>, head: &Head) -> bool {
+    port == PORT
+        && head.rest == Rest::ChunkLine
+        && matches!(
+            Parsed::from(&head.bytes, &mut header_room()),
+            Ok(Some(parsed)) if parsed.items(HEARS_DOUBT_HEADER).next().is_some()
+        )
 }
 
 fn is_agents(path: &str) -> bool {
@@ -229,4 +235,19 @@ pub fn reword(mut response: Response<Body>) -> Response<Body> {
         *response.status_mut() = StatusCode::BAD_GATEWAY;
     }
     add_e2b_error_fields(response, whole)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_agent_that_expects_a_doubt_is_sent_one() {
+        let hears = |port, line: &str| {
+            let head = format!("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n{line}\r\n");
+            hears_doubt(port, &Head::take(&mut head.as_str().into(), false).unwrap().unwrap())
+        };
+        let line = format!("{HEARS_DOUBT_HEADER}: 1\r\n");
+        assert_eq!([hears(PORT, &line), hears(PORT, ""), hears(None, &line)], [true, false, false]);
+    }
 }

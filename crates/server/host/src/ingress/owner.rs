@@ -70,7 +70,7 @@ pub async fn call_guest(
     }
     tracing::debug!(request = %request.id, machine = %request.machine, "the guest answered");
     let delivery = receipt
-        .filter(|_| head.rest == Rest::ChunkLine && agent::is_about_commands(request))
+        .filter(|_| agent::hears_doubt(request.port, &head))
         .map(|receipt| Delivery::new(receipt.requester()));
     let head = ResponseHead {
         bytes: head.bytes,
