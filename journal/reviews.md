@@ -433,6 +433,10 @@ host beyond the cut and got 502, and the test went on as if the machine had been
 Seed 58439531088789 broke `no-false-takeover` on `b1316487`. A starved host had resigned, and got SIGTERM while it was asking for its next lease. It
 exited, that lease's first version stayed behind, and a peer ended it. The promise is about taking a machine from a host that is only busy. The oracle now
 excuses the end of a first version that no log names, if its holder has exited.
+
+This was checked separately, by reading, and is sound. The new excuse needs all three: the process is gone, the lease was never renewed, and no
+machine's entry has ever named it. So nothing can be taken from a living host under it. The peer must still have waited for the lease to run out.
+
 ## Nine leads that earlier testers had left
 
 A tester staged each on real processes of `dec3641f`. They became L30, L31, W25 to W28, P20, P21 and a further case of H1. These parts
@@ -512,3 +516,27 @@ with the build from before the fix. Both are fixed.
 | P15 | The wait for a paused reader delays the end of a broken answer, or keeps a client that has no token. | Nothing was found, by reading. |
 | P17 | Output is taken for received by its age after a reset or a doubt. | Nothing was found, by reading. What is left was already a known issue. |
 | W20 | Commands that ended in good order count against the 256. | Nothing was found beyond the recorded cost, by reading. |
+## The fixes for P11, P12, W17 and H16
+
+A tester who had not written `cd4d7c34` read it, and attacked a release build that has it as separate processes. The four reproductions hold.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| P11 | A machine with no idle timeout is woken after its timeout, and then moved. | Broken: [the next host put it to sleep](bugs/P11-left-asleep-after-a-crash.md#a-timeout-that-had-come-before-the-wake). It has been corrected. |
+| P11 | 90 probes are suspended at about the moment of the mark, among flushes, checkpoints and reboots. The whole fleet is killed, some orphans are suspended, and two hosts are killed again. | Held, in one run. Exactly those that had been left running ran again. |
+| P11 | `warm-wake`. | The wake itself calls the bucket for nothing, and the sleep after a mark is one write. The mark is a write that follows the wake, as its file says. |
+| P12, H16 | A host with running guests is stopped for 15 s. | Held, in one run. No guest lost its memory. |
+| W17 | Creates while that host is stopped, and just after a crash, up to the last slot that the orphans leave. | Held, in one run. All eight got 201, and the next got 507 after the rescue. |
+
+These were seen by reading, and left:
+
+- A save that is made because the lease is at risk does not ask whether a job keeps the guest awake, so it sets no mark.
+- In a large fleet, a dead host's tokens still count in the share of the rate for its machines. The fleet's least rate bounds that.
+
+Two tests could meet the delayed mark on a slow computer, though neither was seen to fail:
+
+- `a_sleep_is_one_write_and_a_warm_wake_calls_the_bucket_for_nothing` failed if it stalled for a second after its wake. It now demands no call at all
+  of a machine with a long idle timeout. It demands the same of one with none, but allows one write once a second has passed.
+- `a_sandbox_that_is_being_killed_or_paused_is_not_said_to_run` could take the mark for the write of its kill or pause. It now waits for the mark first.
+
+The other tests that hold or count a running machine's writes use a probe that has just booted, whose mark is written before its first answer.

@@ -53,3 +53,22 @@ With the new write in its schedule,
 `a_host_that_waits_for_a_hung_guest_has_saved_its_disk_and_leaves_once_it_is_rebooted_or_deleted` failed. A host that
 was waiting to exit ended its lease between a delete's tombstone and its answer, so the caller got 502. It now waits for
 the answers to deletes, reboots and restores.
+
+## A timeout that had come before the wake
+
+**State:** fixed
+
+**Found by:** a tester of the fix for P11.
+
+A Linux machine with no idle timeout was given a timeout, slept when that came, and was woken again. It then stayed awake, until
+its host got a SIGTERM: the next host woke it and put it to sleep at once. Without the timeout it ran on.
+
+The fix above has a new owner take any timeout in the past for one that came during the run which it carries on. The record cannot tell
+the two apart. So an owner now removes a timeout that came before the wake of a guest that is never idle, when it marks that guest
+and before it saves it in order to leave.
+
+`a_timeout_that_came_before_a_wake_does_not_end_that_run_on_the_next_host` failed without this. The reproduction on real processes holds.
+
+It costs one more small write for each such timeout, and E2B's `endAt` then shows the present, as for any machine with no timeout.
+A machine that has an idle timeout keeps its old timeout. If a job kept it awake through a move, it sleeps as soon as that job has
+ended and it is idle.

@@ -124,6 +124,29 @@ fn a_machine_whose_timeout_came_while_it_was_an_orphan_does_not_stay_awake() {
 }
 
 #[test]
+fn a_timeout_that_came_before_a_wake_does_not_end_that_run_on_the_next_host() {
+    for is_crash in [false, true] {
+        scenario_times(2, hosts(1), async |world| {
+            let (names, owner) = (populate(world, "m", 1, 0).await, world.hosts().remove(0));
+            let node = owner.node().expect("it has started");
+            node.set_timeout((&names[0]).into(), Timeout::In(1)).await.expect("all is well");
+            world.add_host();
+            world.pass_ms(10_000).await;
+            assert_eq!(running(world, &names).await, [false]);
+            count(world, &names[0]).await.expect("all is well");
+            if is_crash {
+                world.pass_ms(3000).await;
+                world.kill(&owner);
+            } else {
+                assert!(world.terminate(&owner).await);
+            }
+            world.pass_ms(60_000).await;
+            assert_eq!(running(world, &names).await, [true]);
+        });
+    }
+}
+
+#[test]
 fn the_machines_of_a_host_that_resigns_do_not_wait_for_it_to_return() {
     scenario(hosts(3), async |world| {
         let machine = &populate(world, "m", 1, 0).await[0];

@@ -167,18 +167,31 @@ async fn neither_activity_nor_sleep_writes_a_row() {
 #[tokio::test]
 async fn a_sleep_is_one_write_and_a_warm_wake_calls_the_bucket_for_nothing() {
     let lab = Lab::start(2).await;
+    let drowsy = NewMachine { idle_timeout_ms: Some(600_000), ..NewMachine::named("mole") };
+    lab.client(0).create(&drowsy).await.unwrap();
     lab.client(0).make("vole").await;
-    lab.converged(1).await;
-    lab.client(0).mark("vole", 1).await;
+    lab.converged(2).await;
+    for name in ["mole", "vole"] {
+        let (log, is_sleepless) = (format!("machines/{name}/"), name == "vole");
+        lab.client(0).mark(name, 1).await;
+        if is_sleepless {
+            lab.await_keeps_running(name).await;
+        }
 
-    lab.tap.take_calls("");
-    lab.client(0).suspend("vole").await.unwrap();
-    let calls = lab.tap.take_calls("machines/vole/");
-    assert_eq!(calls.iter().filter(|call| call.method == Method::PUT).count(), 1, "{calls:?}");
+        lab.tap.take_calls("");
+        lab.client(0).suspend(name).await.unwrap();
+        let calls = lab.tap.take_calls(&log);
+        assert_eq!(calls.iter().filter(|call| call.method == Method::PUT).count(), 1, "{calls:?}");
 
-    assert_eq!(lab.client(1).check_mark("vole", 1).await.wake(), Some(Wake::Warm));
-    let calls = lab.tap.take_calls("machines/vole/");
-    assert!(calls.is_empty(), "{calls:?}");
+        // The wake of a guest that must stay awake is followed by one write, at least a second later.
+        let began = Instant::now();
+        assert_eq!(lab.client(1).check_mark(name, 1).await.wake(), Some(Wake::Warm));
+        let mut calls = lab.tap.take_calls(&log);
+        if is_sleepless && began.elapsed() >= Duration::from_secs(1) {
+            calls.pop_if(|call| call.method == Method::PUT);
+        }
+        assert!(calls.is_empty(), "{calls:?}");
+    }
 }
 
 #[tokio::test]

@@ -104,6 +104,9 @@ impl Owner<'_> {
         // This is asked only now, since the last request may have started a job.
         let is_hosts_wish = matches!(synced.purpose, SyncFor::Move | SyncFor::Departure);
         let must_run = is_hosts_wish && !synced.is_hung && self.must_stay_awake(gate).await;
+        if must_run {
+            self.drop_spent_timeout();
+        }
         // Only a resume undoes a hang-up, and only the holder of the pause makes one.
         let pause = self.begin_pause(gate, synced.by).await?;
         let has_cut_clients_off = gate.is_in_use() & gate.guest.hang_up();

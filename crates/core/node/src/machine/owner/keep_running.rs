@@ -8,6 +8,7 @@
 use roost_types::FleetFormat;
 
 use super::{Guest, Owner};
+use crate::calls::Timeout;
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
 use crate::tuning::machine::{
@@ -20,6 +21,18 @@ impl Owner<'_> {
     pub(super) async fn must_stay_awake(&self, gate: &RequestGate) -> bool {
         let (usual, now) = (self.settings().idle_timeout(), self.context.machines.env.now());
         self.timer.idle_timeout(usual, gate.opened, now).is_none() || gate.guest.is_busy().await
+    }
+
+    /// Removes a timeout that came before the wake of a guest that is never idle. The next owner
+    /// would take it for one that came during this run, and put the guest to sleep.
+    pub(super) fn drop_spent_timeout(&mut self) {
+        let Guest::Running { gate, .. } = &self.guest else { return };
+        let (machines, usual) = (&self.context.machines, self.settings().idle_timeout());
+        let now = machines.env.now();
+        if self.timer.is_spent(now) && self.timer.idle_timeout(usual, gate.opened, now).is_none() {
+            self.timer.change(machines, Timeout::Never);
+            self.log_writer.submit(Contents::None, Edit::Timeout(None), None);
+        }
     }
 
     /// The running guest's gate, unless this run has been marked or the fleet's format has no mark.

@@ -46,7 +46,10 @@ impl Owner<'_> {
                 }
             },
             Some(_) => *tick_at = now + MAX_TICK_INTERVAL / 16,
-            None => self.mark_if_due(),
+            None => {
+                self.drop_spent_timeout();
+                self.mark_if_due();
+            }
         }
         self.flush_if_due().await
     }

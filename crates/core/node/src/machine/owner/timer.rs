@@ -62,6 +62,11 @@ impl Timer {
         }
     }
 
+    /// Whether the timeout has come, and only had the machine sleep.
+    pub fn is_spent(&self, now: Instant) -> bool {
+        self.action != OnTimeout::Delete && self.at.is_some_and(|at| at <= now)
+    }
+
     /// Completes when the machine is to be deleted.
     pub async fn deletion_due(&self, env: &Env) {
         match self.at.filter(|_| self.action == OnTimeout::Delete) {

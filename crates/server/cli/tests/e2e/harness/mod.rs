@@ -175,6 +175,14 @@ impl Lab {
         }
     }
 
+    /// Waits until the bucket says that a new machine with no idle timeout, which has been woken, is
+    /// to keep running. Its owner says so in the background, and ends with a progress mark.
+    pub async fn await_keeps_running(&self, name: &str) {
+        let is_mark = |(key, _): &(String, u64)| key.ends_with(".0000000000000000");
+        let is_said = async || self.objects(&format!("machines/{name}/")).await.iter().any(is_mark);
+        until("the bucket says that it is to keep running", is_said).await;
+    }
+
     /// What machines and volumes take up in the bucket.
     pub async fn stored_bytes(&self) -> u64 {
         let (machines, volumes) = (self.objects("machines/").await, self.objects("volumes/").await);

@@ -236,6 +236,8 @@ async fn a_sandbox_that_is_being_killed_or_paused_is_not_said_to_run() {
         let name = &format!("vole-{is_kill}");
         lab.create_linux(name, "").await;
         lab.sh(name, "true").await;
+        // That write must not pass for the one that stops it.
+        lab.await_keeps_running(name).await;
         if is_kill {
             let timeout = post(format!("/sandboxes/{name}/timeout"));
             client.call(&timeout.json(&json!({"timeout": 600}))).await.unwrap();
