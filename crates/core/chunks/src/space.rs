@@ -44,8 +44,18 @@ struct State {
     working_set: Option<Arc<PageList>>,
     /// The pages that were fetched because the guest is expected to use them, or has asked to.
     fetched: PageSet,
-    /// The last read that found a pack damaged or missing.
-    damage: Option<ReadError>,
+    /// The last read for a guest that found a pack damaged or missing, and the pages that it was for.
+    damage: Option<(ReadError, Vec<PageRun>)>,
+}
+
+fn is_damage(error: &ReadError) -> bool {
+    matches!(error, ReadError::Damaged(_) | ReadError::Missing(_))
+}
+
+fn count_damage(error: &ReadError) {
+    if is_damage(error) {
+        metrics::counter!("roost_unreadable_objects_total").increment(1);
+    }
 }
 
 /// A page's bytes, or none if it is zero.
@@ -143,20 +153,24 @@ impl Space {
                 }
             };
             if !self.was_superseded(&manifest, &outcome) {
-                return outcome.inspect_err(|error| self.note_failure(error));
+                return outcome.inspect_err(count_damage);
             }
         }
     }
 
-    /// Why a read has failed, if that was for a pack that is damaged or missing.
+    /// Why a guest's read has failed, if that was for a pack that is damaged or missing, and none of
+    /// its pages has been read since.
     pub fn damage(&self) -> Option<ReadError> {
-        self.0.state.lock().damage.clone()
+        self.0.state.lock().damage.as_ref().map(|(error, _)| error.clone())
     }
 
-    fn note_failure(&self, error: &ReadError) {
-        if matches!(error, ReadError::Damaged(_) | ReadError::Missing(_)) {
-            metrics::counter!("roost_unreadable_objects_total").increment(1);
-            self.0.state.lock().damage = Some(error.clone());
+    fn note_outcome(&self, runs: &[PageRun], outcome: &Result<(), ReadError>) {
+        let overlaps = |a: &PageRun| runs.iter().any(|b| a.first < b.end() && b.first < a.end());
+        let damage = &mut self.0.state.lock().damage;
+        match outcome {
+            Ok(()) => drop(damage.take_if(|(_, failed)| failed.iter().any(overlaps))),
+            Err(error) if is_damage(error) => *damage = Some((error.clone(), runs.to_vec())),
+            Err(_) => {}
         }
     }
 
@@ -167,7 +181,10 @@ impl Space {
         loop {
             match self.read(runs, out).await {
                 Err(error) if error.is_retryable() => env.sleep(env.jitter(RETRY_INTERVAL)).await,
-                outcome => return outcome,
+                outcome => {
+                    self.note_outcome(runs, &outcome);
+                    return outcome;
+                }
             }
         }
     }
@@ -241,7 +258,7 @@ impl Space {
                 fetched.runs().into_iter().for_each(|run| state.fetched.insert(run));
             });
             if !self.was_superseded(&manifest, &outcome) {
-                return outcome.inspect_err(|error| self.note_failure(error));
+                return outcome.inspect_err(count_damage);
             }
         }
     }

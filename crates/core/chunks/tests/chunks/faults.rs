@@ -70,6 +70,27 @@ fn a_chunk_that_cannot_be_had_is_an_error_that_says_why() {
 }
 
 #[test]
+fn damage_is_remembered_only_while_a_guest_has_not_had_its_page() {
+    run(async {
+        let mut rig = Rig::new();
+        let (manifest, pack) = saved(&mut rig).await;
+        let space = Space::open(&rig.host(), manifest, PAGES);
+        let sound = rig.store.get(&pack.key(), Part::Whole).await.unwrap().bytes;
+        rig.store.delete(&[pack.key()]).await.unwrap();
+
+        space.read(&one(5), &mut page(0)).await.unwrap_err();
+        assert!(space.damage().is_none(), "no guest has asked");
+        space.read_or_stall(&one(5), &mut page(0)).await.unwrap_err();
+        space.read_or_stall(&one(2900), &mut page(0)).await.unwrap();
+        assert!(matches!(space.damage(), Some(ReadError::Missing(it)) if it == pack));
+
+        rig.store.put(&pack.key(), vec![sound], Condition::None).await.unwrap();
+        space.read_or_stall(&one(5), &mut page(0)).await.unwrap();
+        assert!(space.damage().is_none(), "the guest has had its page");
+    });
+}
+
+#[test]
 fn a_lost_map_is_an_error_and_never_zeros() {
     run(async {
         let mut rig = Rig::new();
