@@ -540,3 +540,26 @@ Two tests could meet the delayed mark on a slow computer, though neither was see
 - `a_sandbox_that_is_being_killed_or_paused_is_not_said_to_run` could take the mark for the write of its kill or pause. It now waits for the mark first.
 
 The other tests that hold or count a running machine's writes use a probe that has just booted, whose mark is written before its first answer.
+
+## The fixes to uploads, lost logs, damaged packs and nine leads
+
+A tester who had written none of them read `f3fc94d9`, `f72d10e0` and `4e7c642f`, and attacked a release build that has all three. Two fixes were broken.
+
+| Fix | How | Attack | Verdict |
+| --- | --- | --- | --- |
+| W22 | Real processes | 443 machines and volumes were made under 24 names, and all but the last of each name deleted. One listing in seven was held for up to 4.5 s, and hosts were cut off and killed. | Held. Nothing was withdrawn, no create was refused, and every list came right. |
+| W22 | Real processes | Six creates raced to pad a lost log. Four calls raced to revoke a lost token, whose log was then put back for a new fleet. | Held. One create won, the lost machine's token did not open it, and the revoked token stayed so. `fsck` found nothing. |
+| W22 | Real processes | A log loses only its last generations, and its host dies. | **Broken:** [a machine that runs is not listed](bugs/W22-replicas-keep-a-lost-logs-row.md). It is open. |
+| P18 | Real processes | One or two reads of a sound pack get a 404 or wrong bytes, and the guest is killed later. | **Broken:** [the machine was refused as damaged](bugs/P18-damaged-pack-looks-like-a-crash.md). The tester fixed it, and nobody else has attacked that fix. |
+| W21, L28 | Real processes | 180 uploads to a Linux guest that answers early or late, in HTTP/1.1 and HTTP/2, through the owner and a peer, with and without a length. Each was finished, hung up on, or reset with one of three codes. | Held. Every whole body arrived, and no cut one looked whole. |
+| L28 | Real processes | 128 uploads of no stated length to `/files` in HTTP/2: plain, multipart, empty, and reset 0.3 s after their end. The script that showed the bug. | Held. None hung, and none that was reset left a file. |
+| W6b | Real processes | A pause's entry lands unanswered, is answered, or never lands. The host then loses power, and a timeout that kills passes. | Held. The first two stayed paused, with their files. The third had got 502, and was killed. But it was [shown as paused](bugs/W29-orphan-past-its-timeout-is-shown-as-paused.md) while it was an orphan, as it is with no pause too. That is open. |
+| W15, W25 to W28, P20 | Real processes | Only the scripts that showed them were run again. | Held. |
+| L24, L30, L31, P21 | Only read | | Nothing was found. |
+
+The two changes to the oracle were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| The oracle's `answer-in-time`. | Stricter. It takes the longest gap between packs, of which the last is what it took before, and fewer objects count as packs. As before, it excuses any gap ahead of a guest's last progress in syncing, which is milder than I9. |
+| The oracle forgets only a boot that no request has reached. | Stricter. Whatever it forgets now, it forgot before. |

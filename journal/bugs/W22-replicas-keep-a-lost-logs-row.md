@@ -39,3 +39,15 @@ lost log had.
 replicas have forgotten the withdrawn row, which takes five minutes, and a public machine needs a token meanwhile. So does a log that
 is put back after its row was withdrawn. A volume that is imported before its row is withdrawn is listed with the lost one's size. The
 test is `testing/blackbox/known-bugs/W22-import-over-a-lost-log-is-listed-late.py`.
+
+## A log that loses only its end
+
+**Found by:** a tester of the fix for W22, on `a3ad8b9a`. It is open, and the fix caused it.
+
+The bucket lost the last generations of a public machine's log, and its host died. The log still held the machine, but ended before its row, so
+the row was withdrawn. The machine then ran and answered, but no host listed it, and a request with no token got 401. Its new rows come from
+before the withdrawn one, so this lasts until the replicas have forgotten that, which took five minutes. Nothing is written to the bucket.
+
+Before the fix the machine was listed, but with what the lost entries had said, until its log had got as far again. To withdraw only the rows of
+empty logs would bring that back, for imports too. A takeover would have to move the log past the row, as a birth does, and that was not tried.
+The test is `testing/blackbox/known-bugs/W22-log-that-loses-its-end-is-listed-late.py`.
