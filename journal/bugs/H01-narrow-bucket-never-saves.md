@@ -2,6 +2,8 @@
 
 **State:** partly fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 Below about 1.1 MiB/s for each host, suspends and SIGTERM never ended, while the hosts uploaded the

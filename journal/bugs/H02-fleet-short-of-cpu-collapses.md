@@ -2,6 +2,8 @@
 
 **State:** partly fixed. The collapse is gone. Some refusals are still late while the CPU is short.
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 In `scripts/test overloaded`, a fifth of the load was served 40 s after the cut had healed, and

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 The bucket held a volume's writes, and two suspends were refused. Afterwards the guest ran, and every

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 `roost-test trial --scenario mixed --seed 3358858084 --hosts 6 --scale 0.2` broke `answer-in-time`. With

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A suspend whose packs the bucket refused was held for 15 minutes, with every call behind it. A flush or a

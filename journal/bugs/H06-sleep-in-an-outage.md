@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A machine with one unsynced write to its volume went idle while the bucket was frozen. Requests that needed

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 The host was healthy, logged nothing, and got its share of new Linux machines. Each wake was refused.

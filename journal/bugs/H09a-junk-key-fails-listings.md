@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 With an object at `leases//x`, no new host became healthy, and `roost fsck` stopped.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 The store answered 500 to every read of one machine's entries. After a restart of the whole fleet, no

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 `roost exec m -- yes`, with nobody reading, outlived two SIGINTs and two SIGTERMs.

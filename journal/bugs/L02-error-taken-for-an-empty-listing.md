@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 The bucket answered the listing of a deleted parent's pins with 200 and an `<Error>` document. The

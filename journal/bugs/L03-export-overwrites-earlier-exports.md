@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 After a fleet's bucket had been put back from a copy, or a lost log had been imported again, the

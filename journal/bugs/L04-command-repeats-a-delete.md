@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 The answer to a restore or a delete was lost. Another client saw that it had taken effect, went on,

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 `roost fork` of a sandbox that was to be killed at its timeout gave a machine with no timeout. The

@@ -2,6 +2,8 @@
 
 **State:** partly fixed. The last section says which syncs are still given up.
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 With no fault, a checkpoint, a fork, a suspend and a reboot of a machine with a busy volume each succeeded

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A Linux machine with a volume of 7 MiB fsynced five files, and its host was killed. After the next

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A machine was given a root disk of 20 GiB and rebooted. It never booted again, and a disk cannot shrink.

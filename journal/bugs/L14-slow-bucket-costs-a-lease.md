@@ -2,6 +2,8 @@
 
 **State:** partly fixed. The loss of memory is gone; the last section says which waits are left.
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 On 400 hosts, a host whose writes to the bucket timed out lost its lease, and its running machines

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A host was restarted while its clock ran 1% fast, as it does when a time daemon slews it. It took itself

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 Each read and write of one host's cache was made to take 15 s. A few wakes stopped the whole host. It

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A terminal that closed, or a hook that "reloads" a server, ended the host at once, and its machines

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 One host's wall clock jumped 20 minutes ahead. The bucket refused all its calls, and its running

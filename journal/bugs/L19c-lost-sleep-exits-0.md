@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A host that had just lost the bucket got SIGTERM. It captured and ended its guest, but could not

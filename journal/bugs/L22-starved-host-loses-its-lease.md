@@ -3,6 +3,8 @@
 **State:** partly fixed. It is fixed for a host that has `CAP_SYS_NICE`, which the guide's unit now grants.
 Without that, a host can still be starved so badly that it loses its lease.
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 In the reproduction on real processes, a host without `CAP_SYS_NICE` ran at the lowest priority beside

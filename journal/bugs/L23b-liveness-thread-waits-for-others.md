@@ -2,6 +2,8 @@
 
 **State:** fixed where the host has `CAP_SYS_NICE`. Without it no thread is favoured, which is [L22](L22-starved-host-loses-its-lease.md).
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A review noted that the liveness thread takes locks that other threads hold for a moment. It was

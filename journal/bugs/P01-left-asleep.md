@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 After a drain or a SIGTERM, a sandbox with time left or with a command that kept it awake stood still until

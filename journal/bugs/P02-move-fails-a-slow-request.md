@@ -2,6 +2,8 @@
 
 **State:** partly fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A POST of 6 s got 502 when its machine's host was drained or told to exit. So did a large `roost cp`. A host

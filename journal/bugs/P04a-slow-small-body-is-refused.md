@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 At 10 kB/s, a body of 120 kB got 503 at every try, and one of 140 kB passed.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 After a pause of 80 s, `exec` ended with "that part of the command's output is not kept".

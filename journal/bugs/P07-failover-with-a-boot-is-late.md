@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 Five machines had written to their volumes, so they had to boot when their host died. On a host with two cores the last

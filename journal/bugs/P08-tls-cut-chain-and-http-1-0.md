@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A chain that was cut off inside its second `BEGIN` line was served as the leaf alone. A client that offered

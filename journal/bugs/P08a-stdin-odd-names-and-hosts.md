@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 `cat /dev/stdin` was refused to `user`. A name that is not UTF-8 aborted a copy. A line added to `/etc/hosts` was gone after a reboot, and in a fork.

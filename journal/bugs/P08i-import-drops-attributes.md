@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A program with a file capability had none in the image.

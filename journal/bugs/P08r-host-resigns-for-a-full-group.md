@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 In a full fleet, a host that was cut off gave up machines that nobody could take. They then answered on

@@ -1,18 +1,18 @@
 # Bugs
 
-Directed faults found these in `8c13f9e`. Each one that has been worked on has a file, which says how
-it showed, what caused it, how it was fixed, which tests show it and what the fix cost. A letter after
-a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 45 more in later builds.
+Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
+cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 86 below, 53 are fixed, 9 are partly fixed and 24 are open. The README's
+Of the 143 below, 124 are fixed, 17 are partly fixed and 2 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
-says whether the fix has been attacked, separately from its making.
+says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
 ## Lost data
 
 | Bug | What | State | Attacked |
 | --- | --- | --- | --- |
-| L1 | [A slow listing confirmed a claim that had lost, and two hosts wrote in one epoch](L01-slow-listing-gives-two-writers.md) | partly fixed | yes |
+| L1 | [A slow listing confirmed a claim that had lost, and two hosts wrote in one epoch](L01-slow-listing-gives-two-writers.md) | fixed | yes |
 | L2 | [An error page was taken for an empty listing, and a living fork's packs were deleted](L02-error-taken-for-an-empty-listing.md) | fixed | yes |
 | L3 | [A later export overwrote the packs of earlier exports](L03-export-overwrites-earlier-exports.md) | fixed | yes |
 | L4 | [`roost rm` and `roost restore` repeated themselves, and destroyed later work](L04-command-repeats-a-delete.md) | fixed | yes |
@@ -36,10 +36,17 @@ says whether the fix has been attacked, separately from its making.
 | L19b | [A wall clock that was 20 minutes out cost a host its lease](L19b-wrong-clock-spoils-signatures.md) | fixed | yes |
 | L19c | [A host that lost a machine's state as it left exited with 0](L19c-lost-sleep-exits-0.md) | fixed | yes |
 | L20 | [A service that was not root could panic its guest's kernel](L20-service-panics-init.md) | fixed | yes |
-| L21 | [A crash resumed memory of any age](L21-crash-resumes-old-memory.md) | partly fixed | yes |
+| L21 | [A crash resumed memory of any age](L21-crash-resumes-old-memory.md) | fixed | by reading |
 | L22 | [A host that was starved of CPU lost its guests' memory](L22-starved-host-loses-its-lease.md) | partly fixed | yes |
 | L23a | [A thaw or a resume of over 30 s could lose the memory of a machine with a volume](L23a-slow-thaw-loses-memory.md) | fixed | yes |
 | L23b | [The lease depended on threads that may get no core](L23b-liveness-thread-waits-for-others.md) | fixed | yes |
+| L24 | [A call that was refused took a stopped host's machine, and so ended its guest](L24-refused-call-takes-a-stopped-hosts-machine.md) | partly fixed | yes |
+| L25 | [A call on the volume of a machine whose log was lost took that volume, and hid the loss](L25-lost-logs-volume-is-taken.md) | fixed | by reading |
+| L26 | [While volume writes filled the link to the bucket, no periodic flush and no suspend landed](L26-busy-volumes-starve-flushes.md) | partly fixed | yes |
+| L27 | [On a throttling bucket, the commit that tidied up after a fork blocked every save of its machine](L27-fork-cleanup-blocks-saves.md) | fixed | by reading |
+| L28 | [Over TLS, a failed upload from the JavaScript SDK replaced a file with its fragment](L28-failed-upload-in-http2-replaces-a-file.md) | fixed | not yet |
+| L30 | [A deleted machine's collection deleted a pack before its volume's next writer had let go of it](L30-collection-deletes-a-pack-too-early.md) | fixed | not yet |
+| L31 | [A host made machines from an image whose log was lost, after another had been imported under its name](L31-host-remembers-a-lost-image.md) | fixed | not yet |
 
 ## Security
 
@@ -50,71 +57,121 @@ says whether the fix has been attacked, separately from its making.
 | S3 | [A hostile archive put the operator's own files into an image](S03-archive-steals-files.md) | fixed | yes |
 | S4 | [A deleted sandbox's token opened an imported machine of that name](S04-dead-sandbox-token-opens-an-imported-machine.md) | partly fixed | yes |
 | S5 | [A machine's token could lift that machine's limits](S05-token-lifts-its-machines-limits.md) | fixed | yes |
-| S6 | [A revoked token went on working, through a host without the bucket and in open streams](S06-revoked-token-outlives-its-revocation.md) | partly fixed | yes |
+| S6 | [A revoked token went on working, through a host without the bucket and in open streams](S06-revoked-token-outlives-its-revocation.md) | fixed | by reading |
 | S7 | [A generated name could be worked out from its idempotency key](S07-generated-names-can-be-worked-out.md) | fixed | yes |
 | S8a | [One swamped machine took all of its owner's room for forwarded bodies](S08a-swamped-machine-takes-room-for-bodies.md) | fixed | yes |
-| S8b | A fork with a key reads the bucket outside the budget for lookups | open |  |
-| S8c | Boots that hang hold all of a small host's places for starting guests | open |  |
+| S8b | [Forks with a key read the bucket outside the budget for lookups](S08b-fork-with-a-key-swamps-the-bucket.md) | fixed | yes |
+| S8c | [Boots that hung held all of a host's places for starting Linux guests](S08c-hung-boots-block-wakes.md) | fixed | yes |
 | S8d | [Guests' outbound connections took all of a host's descriptors](S08d-outbound-uses-up-descriptors.md) | fixed | yes |
-| S8e | The kernel would kill a host before a guest when memory runs out | open |  |
-| S8f | [Long polls with no token kept a public machine's owner from its agent](S08f-long-polls-shut-out-the-agent.md) | fixed | yes |
-| S9 | [A deleted machine's memory and settings stayed in the bucket for ever](S09-deleted-machine-stays-in-the-bucket.md) | partly fixed | yes |
+| S8e | [When memory ran out, the kernel would have killed the host and not a guest](S08e-kernel-would-kill-the-host.md) | fixed | by reading |
+| S8f | [Long polls with no token kept a public machine's owner from its agent](S08f-long-polls-shut-out-the-agent.md) | fixed | by reading |
+| S9 | [A deleted machine's memory and settings stayed in the bucket for ever](S09-deleted-machine-stays-in-the-bucket.md) | fixed | yes |
 | S10a | [Every boot opened /volume to all accounts again](S10a-boot-opens-volume.md) | fixed | yes |
 | S10b | [`roost cp` and `roost bucket` opened up private files](S10b-copies-open-private-files.md) | fixed | yes |
 | S11a | [A guest with `outbound` could reach some clouds' platform and metadata addresses](S11a-cloud-addresses.md) | fixed | yes |
 | S11b | [An import did not validate settings](S11b-import-does-not-validate-settings.md) | fixed | yes |
+| S12 | [In a large fleet, a host that gossip did not reach accepted a revoked token for minutes](S12-revocation-is-found-late-in-a-large-fleet.md) | fixed | yes |
 
 ## Wrong answers
 
 | Bug | What | State | Attacked |
 | --- | --- | --- | --- |
-| W1 | `roost exec` can lose part of its input and exit with 0 | open |  |
-| W2 | `roost cp` can exit with 0 with files missing | open |  |
-| W3 | Attaching to a command again can skip output | open |  |
-| W4 | A stream that was cut can look complete | open |  |
+| W1 | [`roost exec` exited with 0 though input was lost, and died in a move](W01-exec-loses-input.md) | fixed | yes |
+| W2 | [`roost cp` exited with 0 with files missing](W02-cp-succeeds-with-files-missing.md) | fixed | yes |
+| W3 | [Attaching again skipped output, or found no command after `--detach`](W03-attaching-skips-output.md) | partly fixed | yes |
+| W4 | [A stream that was cut looked complete](W04-cut-stream-looks-complete.md) | partly fixed | yes |
 | W5 | [An export and `roost fsck` reported the wrong outcome](W05-export-and-fsck-misreport.md) | fixed | yes |
 | W6 | [E2B's pause and connect were refused, and had changed the timeout](W06-refused-pause-removes-timeout.md) | fixed | yes |
+| W6b | [A paused sandbox was destroyed at the timeout that its pause had removed](W06b-paused-sandbox-killed-at-its-old-timeout.md) | fixed | not yet |
 | W7 | [A repeat with its `Idempotency-Key` did not get its first answer](W07-idempotency-key-ignored.md) | fixed | yes |
 | W8a | [A sandbox made from a snapshot with an image's name was blank](W08a-snapshot-with-an-images-name.md) | fixed | yes |
 | W8b | [A strict pause was accepted and ignored](W08b-strict-pause-ignored.md) | fixed | yes |
 | W8c | [`write_files` doubled a backslash in a file's name](W08c-backslash-doubled-in-a-form.md) | fixed | yes |
-| W8d | Four smaller wrong answers to E2B's SDKs | open |  |
+| W8d | [E2B's list by a snapshot's name was empty](W08d-list-by-snapshot-is-empty.md) | fixed | yes |
+| W8e | [Input that paused for a minute failed, and the host was blamed](W08e-paused-input-blames-the-host.md) | fixed | yes |
+| W8f | [A living sandbox was reported as killed after its host crashed](W08f-living-sandbox-called-killed.md) | partly fixed | yes |
+| W8k | [`is_running` said yes just after a kill had cut the streams](W08k-running-just-after-a-kill.md) | fixed | yes |
 | W9 | [A host without the bucket gave a status from its frozen replica](W09-status-from-a-frozen-replica.md) | fixed | yes |
-| W10a | A host that returns stops listing what it made | open |  |
-| W10b | A volume is listed as attached to a deleted machine | open |  |
+| W10a | [A host that returned stopped listing what it had made](W10a-returning-host-forgets-its-writes.md) | fixed | yes |
+| W10b | [A host listed a volume with a deleted machine, just after it had attached it to another](W10b-volume-list-names-a-deleted-machine.md) | fixed | yes |
 | W10c | [A host that had paused a sandbox called it running](W10c-paused-sandbox-shown-as-running.md) | fixed | yes |
-| W11 | Lists of machines and hosts can be wrong for long | open |  |
+| W10d | [One owner that could not be reached made E2B's whole list a 503](W10d-one-silent-owner-refuses-a-list.md) | fixed | yes |
+| W11a | [A running machine was listed as asleep until its epoch changed](W11a-running-machine-listed-asleep.md) | fixed | yes |
+| W11b | [A host that joined was healthy with machines missing from its list](W11b-healthy-host-lists-too-few.md) | fixed | yes |
+| W11c | [Live hosts of one name hid each other](W11c-hosts-of-one-name.md) | fixed | yes |
 | W12a | [A host with a wrong clock called a live sandbox paused](W12a-sandbox-judged-by-the-hosts-clock.md) | fixed | yes |
-| W12b | A guest is given a wrong or an old time | open |  |
+| W12b | [A guest got its host's wrong time, and a stalled wake set its clock back](W12b-guest-gets-the-wrong-time.md) | fixed | by reading |
 | W13 | [A forwarded request's deadline drifted without bound](W13-deadline-drifts.md) | fixed | yes |
+| W14 | [A list of more than 64 ports was accepted if some were repeats](W14-repeated-ports-pass-the-limit.md) | fixed | yes |
+| W15 | [A host listed a machine in a state that an earlier call had left](W15-list-shows-a-stale-state.md) | fixed | yes |
+| W16 | [`roost cp project/. m:app` exited with 0 and left the old files](W16-cp-of-a-dot-leaves-old-files.md) | fixed | yes |
+| W17 | [Creates in a full fleet took the slots of a restarted host's machines](W17-creates-take-orphans-slots.md) | fixed | yes |
+| W18 | [After a change of cluster key, a large fleet that started afresh gave good tokens 401](W18-good-token-refused-after-a-new-key.md) | fixed | yes |
+| W19 | [Output was skipped in silence when the host that an SDK talked to crashed](W19-crashed-entry-host-skips-output.md) | partly fixed | yes |
+| W20 | [An ended command was forgotten while its `roost exec` was on its way back](W20-ended-command-evicted-too-soon.md) | fixed | by reading |
+| W21 | [An upload was cut short, under a 2xx, if its guest answered before it had read all](W21-early-answer-cuts-an-upload.md) | fixed | not yet |
+| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | partly fixed | not yet |
+| W25 | [A repeat of E2B's create or fork woke a sandbox that had been paused since](W25-repeat-wakes-a-paused-sandbox.md) | fixed | not yet |
+| W26 | [After a suspend, `roost exec` advised an attachment that ended a slow pipe's input early](W26-advice-ends-a-slow-pipe.md) | fixed | not yet |
+| W27 | [After a crash, a lost command's or watcher's id named another](W27-ids-are-given-out-twice.md) | fixed | not yet |
+| W28 | [A body crossed a host without its transfer coding](W28-transfer-coding-is-dropped.md) | fixed | not yet |
 
 ## Hangs
 
 | Bug | What | State | Attacked |
 | --- | --- | --- | --- |
 | H1 | [On a bucket that was short of bandwidth, nothing was ever saved](H01-narrow-bucket-never-saves.md) | partly fixed | yes |
-| H2 | A fleet that is short of CPU collapses at a fault | open |  |
-| H3 | A host that is killed during a Linux cold wake never exits | open |  |
+| H2 | [A fleet that was short of CPU collapsed at a fault](H02-fleet-short-of-cpu-collapses.md) | partly fixed | by reading |
+| H3 | [A host that was killed during a Linux machine's cold wake never exited](H03-killed-host-never-exits.md) | fixed | by reading |
 | H4 | [Two refused suspends left a running Linux machine unreachable](H04-refused-suspends-close-network.md) | fixed | yes |
-| H5 | Calls outlast their 10 s | open |  |
-| H5a | [Making a token could take 13 s](H05a-token-takes-two-deadlines.md) | fixed | not yet |
+| H5a | [Making a token could take 13 s](H05a-token-takes-two-deadlines.md) | fixed | yes |
+| H5b | [API calls took over 10 s without progress, or never returned](H05b-calls-outlast-their-deadline.md) | fixed | yes |
 | H6 | [A Linux machine that went idle during an outage was shut until the bucket returned](H06-sleep-in-an-outage.md) | fixed | yes |
-| H7 | A machine that cannot boot starves a drain, and a host without KVM takes Linux machines | open |  |
+| H7a | [A machine that could not boot starved a drain, and the PATCH that would repair it](H07a-failing-boots-starve-patch-and-drain.md) | fixed | yes |
+| H7b | [A host with `--accel kvm` and no KVM took Linux machines that never booted](H07b-host-without-kvm.md) | fixed | by reading |
 | H8 | [With a full or deleted cache, a Linux machine did not run](H08-full-or-deleted-cache.md) | fixed | yes |
 | H9a | [One odd key failed every listing, so that no host could join](H09a-junk-key-fails-listings.md) | fixed | yes |
 | H9b | [One object that could not be read stopped hosts](H09b-one-unreadable-object.md) | fixed | yes |
-| H10 | A host keeps machines that it cannot serve | open |  |
-| H11 | `roost exec` ignores signals while its output is blocked | open |  |
+| H10 | [A host kept machines that it could not serve](H10-host-keeps-machines-it-cannot-serve.md) | fixed | yes |
+| H11 | [`roost exec` ignored signals while its output was blocked](H11-blocked-exec-ignores-signals.md) | fixed | yes |
+| H12 | [A host that had been stopped took the bucket for slow, and was minutes late in rejoining](H12-stopped-host-takes-the-bucket-for-slow.md) | fixed | by reading |
+| H13 | [A save that was stuck went unanswered for as long as a drain waited for requests](H13-move-keeps-a-stuck-save-waiting.md) | fixed | by reading |
+| H14 | [A damaged machine with many checkpoints could never be deleted](H14-damaged-machine-cannot-be-deleted.md) | fixed | yes |
+| H15 | [On a throttling bucket, a dead host's machine never answered once its rescue had begun](H15-background-takeover-blocks-requests.md) | fixed | by reading |
+| H16 | [A dead host's machines waited behind its tokens](H16-orphans-wait-behind-tokens.md) | fixed | yes |
+| H17 | [A connection in HTTP/2 was taken for idle while a stream was open](H17-idle-goaway-cuts-a-stream.md) | partly fixed | yes |
+| H18 | [Eight uploads to one machine could stop all its file calls](H18-uploads-deadlock-the-agent.md) | fixed | yes |
+| H19 | [In HTTP/2, one unread upload stopped every other body on its connection](H19-unread-upload-takes-the-window.md) | fixed | yes |
+| H20 | [In HTTP/2, a body in many small pieces ended its connection](H20-small-frames-end-the-connection.md) | fixed | yes |
+| H21 | [The command line hung when one of its hosts lost power](H21-command-line-hangs-on-a-dead-host.md) | fixed | yes |
 
 ## Other broken promises
 
 | Bug | What | State | Attacked |
 | --- | --- | --- | --- |
-| P1 | A machine that must stay awake is left asleep after a move | open |  |
-| P2 | A drain or a SIGTERM fails a slow request | open |  |
-| P3 | A busy Linux guest falls behind after a planned move | open |  |
-| P4 | A slow small body is refused, and a reader that pauses loses output | open |  |
+| P1 | [A machine that had to stay awake was left asleep](P01-left-asleep.md) | fixed | yes |
+| P2 | [A drain or a SIGTERM failed any request that needed 3 s more](P02-move-fails-a-slow-request.md) | partly fixed | yes |
+| P3 | [A busy guest with a large heap fell behind after a planned move](P03-busy-guest-falls-behind-after-a-move.md) | fixed | by reading |
+| P4a | [A small body that took over 9 s was always refused](P04a-slow-small-body-is-refused.md) | fixed | yes |
+| P4b | [A reader that paused for a minute lost the output of `roost exec`](P04b-paused-reader-loses-output.md) | fixed | yes |
 | P5 | [The packs of a commit that was begun again were not collected](P05-abandoned-packs.md) | fixed | yes |
 | P6 | [A delete that was refused left its host with more machines than slots](P06-refused-delete-leaves-host-over-its-slots.md) | fixed | yes |
-| P7 | A failover that needs a boot is late under emulation | open |  |
-| P8 | Smaller faults in guests, images, TLS and balancing | open |  |
+| P7 | [A failover that needs a boot is late under emulation](P07-failover-with-a-boot-is-late.md) | open |  |
+| P8 | [A cut chain of certificates was served, and HTTP/1.0 failed its handshake](P08-tls-cut-chain-and-http-1-0.md) | fixed | by reading |
+| P8a | [`/dev/stdin` was denied, an odd name stopped `roost cp`, and edits of `/etc/hosts` vanished](P08a-stdin-odd-names-and-hosts.md) | fixed | yes |
+| P8i | [`roost image import` dropped extended attributes and capabilities without a word](P08i-import-drops-attributes.md) | fixed | by reading |
+| P8j | [Hosts that joined took few running machines](P08j-joiners-take-few-running-machines.md) | fixed | yes |
+| P8r | [A host that was cut off resigned though the other side had no free slot](P08r-host-resigns-for-a-full-group.md) | fixed | yes |
+| P9 | [Far less than 1 MiB of a detached command's output was kept](P09-little-detached-output-is-kept.md) | fixed | yes |
+| P10 | [A backup with keys of its own could be only in us-east-1](P10-backup-ignores-the-region.md) | fixed | by reading |
+| P11 | [After a crash, a machine that had to stay awake was left asleep](P11-left-asleep-after-a-crash.md) | fixed | yes |
+| P12 | [The machines of a host that had resigned stood still for 21 s](P12-resigned-hosts-machines-wait.md) | fixed | yes |
+| P13 | [An upload that its client broke off kept its machine awake for 2 s more](P13-broken-upload-keeps-a-machine-awake.md) | fixed | by reading |
+| P14 | [`roost doctor` passed a host whose `ROOST_MAX_FORMAT` kept it from starting](P14-doctor-ignores-max-format.md) | fixed | yes |
+| P15 | [An SDK that read nothing for a minute lost its command's output](P15-paused-sdk-is-dropped.md) | fixed | by reading |
+| P16 | [Kept output filled a guest's memory, and every new command was killed](P16-kept-output-fills-the-guest.md) | partly fixed | by reading |
+| P17 | [After a pause, all of a steady command's output came again](P17-steady-output-comes-again.md) | partly fixed | by reading |
+| P18 | [A damaged pack was reported as a crashing guest, and was not counted](P18-damaged-pack-looks-like-a-crash.md) | fixed | not yet |
+| P19 | [A chain of forks keeps the memory of every deleted ancestor](P19-chain-of-forks-keeps-its-ancestors.md) | open |  |
+| P20 | [An attached `roost exec` undid a suspend that took over 10 s](P20-exec-undoes-a-slow-suspend.md) | fixed | not yet |
+| P21 | [A guest that was slow to say that it was busy was put to sleep](P21-slow-guest-counts-as-idle.md) | fixed | not yet |

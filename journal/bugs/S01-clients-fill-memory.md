@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 5 MiB of HTTP/2 requests whose answers were left unread took 5 GiB, and no connection was cut. So

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A guest stopped taking frames until the host's queue for it was full, and then sent a bare SYN for a

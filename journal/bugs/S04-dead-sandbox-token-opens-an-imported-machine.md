@@ -2,6 +2,8 @@
 
 **State:** partly fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 After a fleet had been restored from a backup, the access token of a deleted machine was root in

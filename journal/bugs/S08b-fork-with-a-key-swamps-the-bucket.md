@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 With the token of a deleted machine, every fork with an `Idempotency-Key` bought three calls to the

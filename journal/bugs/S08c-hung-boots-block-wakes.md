@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 Root in four guests replaced init with `sleep`. Their host, of two cores, was idle, and refused to wake a

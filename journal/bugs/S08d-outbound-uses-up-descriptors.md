@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 On a host that may have 1,024 descriptors, four guests held them all. The host then accepted no

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 With 128 long polls waiting in a public machine, `roost exec` and every other request got 503.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A host that was cut off uploaded a guest's memory after the machine had been deleted and collected, and

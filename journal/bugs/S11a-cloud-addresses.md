@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 By reading. Azure's platform address, 168.63.129.16, is in public space, so any guest with

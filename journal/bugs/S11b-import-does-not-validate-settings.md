@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A backup whose record had 1,000 `public_ports` was imported, and left replicas unequal for over a

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A host crashed while `cat > file` was fed. The file lacked its middle, and `exec` exited with 0. A non-blocking

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A host crashed between two files of an upload, and half the tree was gone. `cp /dev/stdin` copied nothing and exited

@@ -2,6 +2,8 @@
 
 **State:** partly fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 Lines were missing between an `exec` that a suspend had ended and the `--attach` that it advised. A command that

@@ -2,6 +2,8 @@
 
 **State:** partly fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 - A guest's outbound upload lost its tail and ended cleanly, if the server had shut its sending half and

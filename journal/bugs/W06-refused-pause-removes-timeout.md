@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A pause of a sandbox whose guest was stopped got 503, which says that nothing changed. Its timeout

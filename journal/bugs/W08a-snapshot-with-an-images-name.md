@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A snapshot named `base` was accepted. A sandbox made from its id came from the image `base`, with

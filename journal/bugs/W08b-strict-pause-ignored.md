@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 `pause(strict=True)` asks for a refusal if the guest's agent does not answer. With the agent stopped

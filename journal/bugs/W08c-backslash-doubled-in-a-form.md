@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 Python's `files.write_files` was given `mnt-my\x2ddisk.mount`. The agent answered 200, and had written

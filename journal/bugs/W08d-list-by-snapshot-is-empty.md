@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A sandbox was made from the snapshot `mine`, and `list(template="mine")` did not have it.

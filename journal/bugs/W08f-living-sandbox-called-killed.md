@@ -2,6 +2,8 @@
 
 **State:** partly fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A running machine had no timeout, and its owner was the host that the client talked to. That host crashed.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 When a call breaks, the SDKs ask `/health` why. It said 204 while the delete that had broken the call was being

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 A host had lacked the bucket for 25 s, and so had been shut out of gossip. A status call with the

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 Every host was lost, and clients asked a new one for ten of 40 machines while it started. A second host

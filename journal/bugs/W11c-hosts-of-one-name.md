@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 Three clones of one computer all took its name. The list of hosts showed one, a drain reached one, and one

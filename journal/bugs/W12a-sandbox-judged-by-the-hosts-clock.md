@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the directed faults that were aimed at `8c13f9e`.
+
 ## How it showed
 
 The hosts' clocks were 6 minutes ahead of the bucket's. After its owner crashed, a sandbox with 290 s
