@@ -1,10 +1,10 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 45 more in later builds.
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 46 more in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 143 below, 124 are fixed, 17 are partly fixed and 2 are open. The README's
+Of the 144 below, 124 are fixed, 17 are partly fixed and 3 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -44,9 +44,9 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | L25 | [A call on the volume of a machine whose log was lost took that volume, and hid the loss](L25-lost-logs-volume-is-taken.md) | fixed | by reading |
 | L26 | [While volume writes filled the link to the bucket, no periodic flush and no suspend landed](L26-busy-volumes-starve-flushes.md) | partly fixed | yes |
 | L27 | [On a throttling bucket, the commit that tidied up after a fork blocked every save of its machine](L27-fork-cleanup-blocks-saves.md) | fixed | by reading |
-| L28 | [Over TLS, a failed upload from the JavaScript SDK replaced a file with its fragment](L28-failed-upload-in-http2-replaces-a-file.md) | fixed | not yet |
-| L30 | [A deleted machine's collection deleted a pack before its volume's next writer had let go of it](L30-collection-deletes-a-pack-too-early.md) | fixed | not yet |
-| L31 | [A host made machines from an image whose log was lost, after another had been imported under its name](L31-host-remembers-a-lost-image.md) | fixed | not yet |
+| L28 | [Over TLS, a failed upload from the JavaScript SDK replaced a file with its fragment](L28-failed-upload-in-http2-replaces-a-file.md) | fixed | yes |
+| L30 | [A deleted machine's collection deleted a pack before its volume's next writer had let go of it](L30-collection-deletes-a-pack-too-early.md) | fixed | by reading |
+| L31 | [A host made machines from an image whose log was lost, after another had been imported under its name](L31-host-remembers-a-lost-image.md) | fixed | by reading |
 
 ## Security
 
@@ -82,7 +82,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | W4 | [A stream that was cut looked complete](W04-cut-stream-looks-complete.md) | partly fixed | yes |
 | W5 | [An export and `roost fsck` reported the wrong outcome](W05-export-and-fsck-misreport.md) | fixed | yes |
 | W6 | [E2B's pause and connect were refused, and had changed the timeout](W06-refused-pause-removes-timeout.md) | fixed | yes |
-| W6b | [A paused sandbox was destroyed at the timeout that its pause had removed](W06b-paused-sandbox-killed-at-its-old-timeout.md) | fixed | not yet |
+| W6b | [A paused sandbox was destroyed at the timeout that its pause had removed](W06b-paused-sandbox-killed-at-its-old-timeout.md) | fixed | yes |
 | W7 | [A repeat with its `Idempotency-Key` did not get its first answer](W07-idempotency-key-ignored.md) | fixed | yes |
 | W8a | [A sandbox made from a snapshot with an image's name was blank](W08a-snapshot-with-an-images-name.md) | fixed | yes |
 | W8b | [A strict pause was accepted and ignored](W08b-strict-pause-ignored.md) | fixed | yes |
@@ -109,12 +109,13 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | W18 | [After a change of cluster key, a large fleet that started afresh gave good tokens 401](W18-good-token-refused-after-a-new-key.md) | fixed | yes |
 | W19 | [Output was skipped in silence when the host that an SDK talked to crashed](W19-crashed-entry-host-skips-output.md) | partly fixed | yes |
 | W20 | [An ended command was forgotten while its `roost exec` was on its way back](W20-ended-command-evicted-too-soon.md) | fixed | by reading |
-| W21 | [An upload was cut short, under a 2xx, if its guest answered before it had read all](W21-early-answer-cuts-an-upload.md) | fixed | not yet |
-| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | partly fixed | not yet |
-| W25 | [A repeat of E2B's create or fork woke a sandbox that had been paused since](W25-repeat-wakes-a-paused-sandbox.md) | fixed | not yet |
-| W26 | [After a suspend, `roost exec` advised an attachment that ended a slow pipe's input early](W26-advice-ends-a-slow-pipe.md) | fixed | not yet |
-| W27 | [After a crash, a lost command's or watcher's id named another](W27-ids-are-given-out-twice.md) | fixed | not yet |
-| W28 | [A body crossed a host without its transfer coding](W28-transfer-coding-is-dropped.md) | fixed | not yet |
+| W21 | [An upload was cut short, under a 2xx, if its guest answered before it had read all](W21-early-answer-cuts-an-upload.md) | fixed | yes |
+| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | partly fixed | yes |
+| W25 | [A repeat of E2B's create or fork woke a sandbox that had been paused since](W25-repeat-wakes-a-paused-sandbox.md) | fixed | by reading |
+| W26 | [After a suspend, `roost exec` advised an attachment that ended a slow pipe's input early](W26-advice-ends-a-slow-pipe.md) | fixed | by reading |
+| W27 | [After a crash, a lost command's or watcher's id named another](W27-ids-are-given-out-twice.md) | fixed | by reading |
+| W28 | [A body crossed a host without its transfer coding](W28-transfer-coding-is-dropped.md) | fixed | by reading |
+| W29 | [A sandbox whose host had died was shown as paused, and then destroyed at its timeout](W29-orphan-past-its-timeout-is-shown-as-paused.md) | open |  |
 
 ## Hangs
 
@@ -171,7 +172,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | P15 | [An SDK that read nothing for a minute lost its command's output](P15-paused-sdk-is-dropped.md) | fixed | by reading |
 | P16 | [Kept output filled a guest's memory, and every new command was killed](P16-kept-output-fills-the-guest.md) | partly fixed | by reading |
 | P17 | [After a pause, all of a steady command's output came again](P17-steady-output-comes-again.md) | partly fixed | by reading |
-| P18 | [A damaged pack was reported as a crashing guest, and was not counted](P18-damaged-pack-looks-like-a-crash.md) | fixed | not yet |
+| P18 | [A damaged pack was reported as a crashing guest, and was not counted](P18-damaged-pack-looks-like-a-crash.md) | fixed | yes |
 | P19 | [A chain of forks keeps the memory of every deleted ancestor](P19-chain-of-forks-keeps-its-ancestors.md) | open |  |
-| P20 | [An attached `roost exec` undid a suspend that took over 10 s](P20-exec-undoes-a-slow-suspend.md) | fixed | not yet |
-| P21 | [A guest that was slow to say that it was busy was put to sleep](P21-slow-guest-counts-as-idle.md) | fixed | not yet |
+| P20 | [An attached `roost exec` undid a suspend that took over 10 s](P20-exec-undoes-a-slow-suspend.md) | fixed | by reading |
+| P21 | [A guest that was slow to say that it was busy was put to sleep](P21-slow-guest-counts-as-idle.md) | fixed | by reading |
