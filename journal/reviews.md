@@ -563,3 +563,33 @@ The two changes to the oracle were judged by reading. No bug was planted.
 | --- | --- |
 | The oracle's `answer-in-time`. | Stricter. It takes the longest gap between packs, of which the last is what it took before, and fewer objects count as packs. As before, it excuses any gap ahead of a guest's last progress in syncing, which is milder than I9. |
 | The oracle forgets only a boot that no request has reached. | Stricter. Whatever it forgets now, it forgot before. |
+
+## The corrections to unread bodies, doubts, spent timeouts, damage and starved reboots
+
+A tester who had written none of them read `abbe8c3e`, `ae7b29c1`, `33c36397`, `a62556a1`, `58775501` and `1dd59831`, and attacked a release build
+that has them all, as separate processes. Four bugs were found, and all are open.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| H19, W21 | The two attacks that showed the padding and the kept bodies were run again. | Held, with the host at 650 and 683 MiB. |
+| W21 | Connections with answered and unread uploads are closed, or cut off by the host. | **Broken:** [the host reached 2.1 GiB](bugs/H25-unread-bodies-outlive-their-connection.md). |
+| W19 | A quiet command's entry host crashes. The image is new. | Held, in one run. The header was otherwise only read, and no older image was run. |
+| H21 | The attack that showed the late call was run again. 16 commands were detached and attached, `exec` and `cp` were killed, and 2 MB went through standard input and `cp`, through the owner and a peer. | Held. No output was lost, a killed `cp` left the old file, and no host warned of a reset. |
+| P11 | A machine is woken after its timeout. Its host gets SIGTERM at once, or is killed 2 s after a resume or 1.5 s after a boot. | Held, in one run of each. |
+| P11 | Its host is killed just after a boot, or it has an idle timeout and is moved with a job. | **Broken:** [the next host put it to sleep](bugs/P25-spent-timeout-ends-a-later-run.md). |
+| P18 | One read gets a 404, and the guest is killed later. A bit is flipped at another place in the packs of each of 16 probes. | Held. The first counted as a crash. Each probe ran or was refused as damaged, and all ran once the packs were put back. |
+| P18 | The packs of four Linux machines are damaged. | **Broken,** as before the fix: [they were refused as unavailable](bugs/W35-damaged-linux-machine-says-try-again.md). |
+| L8 | A guest is rebooted beside 50, 100 or 300 busy processes, and beside 50 with four busy loops of its own. | Held. Every file was kept. |
+| L8 | A guest that a real-time loop has hung is rebooted beside 50 busy processes. | Held. It was rebooted at the fifth try, after 43 s. |
+| L8 | A reboot is refused, the guest runs freely, and it is then starved and rebooted again. | **Broken:** [it lost every new file](bugs/L35-refused-reboot-uses-up-the-next-ones-wait.md). |
+
+The two tests that `a62556a1` changed were judged by reading, and against the calls that a real host made. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `a_sandbox_that_is_being_killed_or_paused_is_not_said_to_run` | As strict. Its demands are the same, and the write that it holds is now sure to be the kill's or the pause's. The key that it waits for does not exist before the mark. |
+| `a_sleep_is_one_write_and_a_warm_wake_calls_the_bucket_for_nothing` | As strict for a machine with an idle timeout, but **not for one with none**, which is the machine that it had before. It excuses any write once a second has passed, so a wake that waited a second for a write would pass. It does not show that the write came after the answer, or that it is the mark. |
+
+Each warm wake of a probe with no idle timeout was followed by one write, 1 s after its answer. `warm-wake` therefore holds for such a machine only
+in the sense that the wake waits for no call. The test usually looks before that write, so it would not notice several. A test that is as strict
+would hold the machine's writes, demand that the wake is answered with no read, and then demand exactly one write.

@@ -72,3 +72,4 @@ and before it saves it in order to leave.
 It costs one more small write for each such timeout, and E2B's `endAt` then shows the present, as for any machine with no timeout.
 A machine that has an idle timeout keeps its old timeout. If a job kept it awake through a move, it sleeps as soon as that job has
 ended and it is idle.
+That, and a crash just after a boot, are open as [P25](P25-spent-timeout-ends-a-later-run.md).

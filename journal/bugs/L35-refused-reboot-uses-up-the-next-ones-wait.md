@@ -1,0 +1,25 @@
+# L35. After a reboot had been refused for want of CPU, the next one dropped a healthy guest's files
+
+**State:** open
+
+**Found by:** a tester of the fix for L8, on `9576bf3d`.
+
+## How it showed
+
+A guest shared its core with 300 busy processes, and its reboot got 503. The load ended, and the guest computed for 4 s and wrote 300 files.
+The load returned, and the first try at another reboot went ahead. None of the files was left. Without the first reboot, that try got 503 and
+all were kept. That breaks `linux-reboot`, well within the minute that [L8](L08-saves-lack-files.md) allows a starved guest.
+
+## Cause
+
+`Starvation` counts what the guest has had of a core since the first attempt, for as long as attempts are under a minute apart. It is cleared
+only if a sync ends while the owner is waiting for it, and the sync of a refused reboot ends unseen. So the guest's ordinary work between two
+reboots counts as time in which it failed to sync, and the second finds it hung after 5 s.
+
+## Fix
+
+None was tried. The owner could keep waiting for the refused reboot's sync, and clear the count when that ends.
+
+## Test
+
+`testing/blackbox/known-bugs/L35-refused-reboot-uses-up-the-next-ones-wait.py` is expected to fail.
