@@ -593,3 +593,5 @@ The two tests that `a62556a1` changed were judged by reading, and against the ca
 Each warm wake of a probe with no idle timeout was followed by one write, 1 s after its answer. `warm-wake` therefore holds for such a machine only
 in the sense that the wake waits for no call. The test usually looks before that write, so it would not notice several. A test that is as strict
 would hold the machine's writes, demand that the wake is answered with no read, and then demand exactly one write.
+
+That test now holds the machine's writes during the wake, so a wake that waited for one would fail. It still does not count the writes that follow. Nobody else has checked this change.

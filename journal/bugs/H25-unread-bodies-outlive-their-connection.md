@@ -1,6 +1,6 @@
 # H25. Unread bodies outlived their connection, and a stranger filled a host's memory with them
 
-**State:** open
+**State:** fixed
 
 **Found by:** a tester of the fix for W21, on `9576bf3d`.
 
@@ -19,9 +19,14 @@ connection's account when it returns, so they are no longer charged, and to cut 
 
 ## Fix
 
-None was tried. A cut could end the uploads that the connection has left behind. A connection that ends by itself could stay charged, and
-liable to be cut, until `KeptBodies` counts none. Its uploads must not simply be dropped, since a client may hang up once it has sent a whole body.
+W21's fix is undone for HTTP/2, since this bug is the worse one. There an upload ends with its response again. In HTTP/1 what is unread stays in the socket, which is bounded.
+
+A better fix would keep a connection charged, and liable to be cut, until `KeptBodies` counts none. That has not been tried.
 
 ## Test
 
-`testing/blackbox/known-bugs/H25-unread-bodies-outlive-their-connection.py` is expected to fail.
+`only_an_upload_that_may_go_on_is_kept_after_its_response` failed without the fix. The reproduction on real processes now holds. It is in the history, as the script for H25 of `edffb8ea`.
+
+## Cost
+
+W21 is open again for clients that speak HTTP/2.

@@ -1,10 +1,10 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 46 more in later builds.
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 50 more in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 144 below, 124 are fixed, 17 are partly fixed and 3 are open. The README's
+Of the 148 below, 124 are fixed, 18 are partly fixed and 6 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -47,6 +47,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | L28 | [Over TLS, a failed upload from the JavaScript SDK replaced a file with its fragment](L28-failed-upload-in-http2-replaces-a-file.md) | fixed | yes |
 | L30 | [A deleted machine's collection deleted a pack before its volume's next writer had let go of it](L30-collection-deletes-a-pack-too-early.md) | fixed | by reading |
 | L31 | [A host made machines from an image whose log was lost, after another had been imported under its name](L31-host-remembers-a-lost-image.md) | fixed | by reading |
+| L35 | [After a reboot had been refused for want of CPU, the next one dropped a healthy guest's files](L35-refused-reboot-uses-up-the-next-ones-wait.md) | open |  |
 
 ## Security
 
@@ -109,13 +110,14 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | W18 | [After a change of cluster key, a large fleet that started afresh gave good tokens 401](W18-good-token-refused-after-a-new-key.md) | fixed | yes |
 | W19 | [Output was skipped in silence when the host that an SDK talked to crashed](W19-crashed-entry-host-skips-output.md) | partly fixed | yes |
 | W20 | [An ended command was forgotten while its `roost exec` was on its way back](W20-ended-command-evicted-too-soon.md) | fixed | by reading |
-| W21 | [An upload was cut short, under a 2xx, if its guest answered before it had read all](W21-early-answer-cuts-an-upload.md) | fixed | yes |
+| W21 | [An upload was cut short, under a 2xx, if its guest answered before it had read all](W21-early-answer-cuts-an-upload.md) | partly fixed | yes |
 | W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | partly fixed | yes |
 | W25 | [A repeat of E2B's create or fork woke a sandbox that had been paused since](W25-repeat-wakes-a-paused-sandbox.md) | fixed | by reading |
 | W26 | [After a suspend, `roost exec` advised an attachment that ended a slow pipe's input early](W26-advice-ends-a-slow-pipe.md) | fixed | by reading |
 | W27 | [After a crash, a lost command's or watcher's id named another](W27-ids-are-given-out-twice.md) | fixed | by reading |
 | W28 | [A body crossed a host without its transfer coding](W28-transfer-coding-is-dropped.md) | fixed | by reading |
 | W29 | [A sandbox whose host had died was shown as paused, and then destroyed at its timeout](W29-orphan-past-its-timeout-is-shown-as-paused.md) | open |  |
+| W35 | [A Linux machine with a damaged pack of memory was refused as unavailable, and not as damaged](W35-damaged-linux-machine-says-try-again.md) | open |  |
 
 ## Hangs
 
@@ -145,6 +147,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | H19 | [In HTTP/2, one unread upload stopped every other body on its connection](H19-unread-upload-takes-the-window.md) | fixed | yes |
 | H20 | [In HTTP/2, a body in many small pieces ended its connection](H20-small-frames-end-the-connection.md) | fixed | yes |
 | H21 | [The command line hung when one of its hosts lost power](H21-command-line-hangs-on-a-dead-host.md) | fixed | yes |
+| H25 | [Unread bodies outlived their connection, and a stranger filled a host's memory with them](H25-unread-bodies-outlive-their-connection.md) | fixed | not yet |
 
 ## Other broken promises
 
@@ -176,3 +179,4 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | P19 | [A chain of forks keeps the memory of every deleted ancestor](P19-chain-of-forks-keeps-its-ancestors.md) | open |  |
 | P20 | [An attached `roost exec` undid a suspend that took over 10 s](P20-exec-undoes-a-slow-suspend.md) | fixed | by reading |
 | P21 | [A guest that was slow to say that it was busy was put to sleep](P21-slow-guest-counts-as-idle.md) | fixed | by reading |
+| P25 | [A timeout that came before a wake still ended that run on the next host](P25-spent-timeout-ends-a-later-run.md) | open |  |

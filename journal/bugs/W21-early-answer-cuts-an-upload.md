@@ -1,6 +1,6 @@
 # W21. An upload was cut short, under a 2xx, if its guest answered before it had read all
 
-**State:** fixed
+**State:** partly fixed. It is fixed for HTTP/1. For HTTP/2 the fix was undone, because it caused [H25](H25-unread-bodies-outlive-their-connection.md).
 
 **Found by:** a tester of the clients.
 
@@ -24,6 +24,7 @@ Otherwise a guest that never reads would be kept awake for ever.
 ## Test
 
 `a_guest_that_accepts_an_upload_before_reading_it_gets_all_of_it` failed without the fix. It goes through the owner and through a peer.
+`testing/blackbox/known-bugs/W21-early-answer-cuts-an-upload-in-http-2.py` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -550,3 +550,18 @@ ordinary crashes. It did fail when the bucket was rolled back on purpose.
 
 The seeds on `c8bbf98` were 578808, 965624, 449170, 184834, 412879, 243323, 527778 and 536741 for Linux
 machines, and 883264, 19193, 319049, 819401, 579190 and 447893 for probes.
+
+## Seeds and reproductions after the fixes that followed `6a99c521`
+
+| Build | Fresh seeds | Failed | Why |
+| --- | ---: | ---: | --- |
+| `6a99c521` | 8,000 | 17 | [H13](../bugs/H13-move-keeps-a-stuck-save-waiting.md), and [errors of the oracle](../reviews.md) |
+| `77513f7f` | 8,000 | 1 | The scavenger of [S9](../bugs/S09-deleted-machine-stays-in-the-bucket.md) |
+| just before `9e668415` | 10,000 | 1 | An error of the oracle |
+| `b1316487` | 10,000 | 1 | An error of the oracle |
+| `a3ad8b9a` | 12,000 | 1 | What is left of [L22](../bugs/L22-starved-host-loses-its-lease.md) |
+| `9576bf3d` | 1,000 | 0 | |
+
+The 117 reproductions of the bugs of `8c13f9e` were run once each, on three cores. Those of wrong answers ran on `a3ad8b9a`, and the rest on `9576bf3d`.
+All held but three. Two showed what is left of [P7](../bugs/P07-failover-with-a-boot-is-late.md) and [H2](../bugs/H02-fleet-short-of-cpu-collapses.md).
+That of [H7a](../bugs/H07a-failing-boots-starve-patch-and-drain.md) can no longer be set up, and a test with the same load and limits has replaced it.

@@ -184,13 +184,16 @@ async fn a_sleep_is_one_write_and_a_warm_wake_calls_the_bucket_for_nothing() {
         assert_eq!(calls.iter().filter(|call| call.method == Method::PUT).count(), 1, "{calls:?}");
 
         // The wake of a guest that must stay awake is followed by one write, at least a second later.
-        let began = Instant::now();
+        // No write gets through here, so a wake that waited for one would fail.
+        let (began, writes) = (Instant::now(), lab.tap.hold_writes(&log, Stage::Request));
         assert_eq!(lab.client(1).check_mark(name, 1).await.wake(), Some(Wake::Warm));
         let mut calls = lab.tap.take_calls(&log);
         if is_sleepless && began.elapsed() >= Duration::from_secs(1) {
             calls.pop_if(|call| call.method == Method::PUT);
         }
         assert!(calls.is_empty(), "{calls:?}");
+        lab.tap.stop_catching();
+        writes.release().await;
     }
 }
 

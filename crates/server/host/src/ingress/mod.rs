@@ -29,7 +29,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use http::request::Parts;
-use http::{HeaderValue, Method, Request, Response};
+use http::{HeaderValue, Method, Request, Response, Version};
 use roost_node::{
     Credential, FairLimit, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target,
 };
@@ -44,7 +44,7 @@ pub use self::headers::{TOKEN, machine_addressed};
 use self::in_flight::InFlight;
 use self::owner::call_guest;
 use self::request_body::{Received, Upgrade};
-use self::response::to_client;
+use self::response::{Upload, to_client};
 use crate::auth::{Caller, Tokens, is_public};
 use crate::body::Body;
 use crate::connection::Connection;
@@ -140,6 +140,11 @@ impl Ingress {
             (content, confirming) = (held, Some(future.then(|()| pending::<Infallible>())));
         }
         let is_safe = matches!(request.method, Method::GET | Method::HEAD);
+        let upload = match (framing, request.version) {
+            (Framing::Length(0), _) => Upload::None,
+            (_, Version::HTTP_2) => Upload::EndsWithResponse,
+            _ => Upload::MayGoOn,
+        };
         // The parsed headers keep the 8 KiB buffer that they were read into, and the request may
         // wait long.
         drop(request);
@@ -171,7 +176,7 @@ impl Ingress {
         response.content = limit(response.content);
         let waited = self.env.now() - arrived;
         self.waits.record(response.head.wake, waited);
-        to_client(response, waited, guard, upgrade, framing != Framing::Length(0))
+        to_client(response, waited, guard, upgrade, upload)
     }
 
     /// The credential to present to the machine's owner, if the request is worth sending there. A

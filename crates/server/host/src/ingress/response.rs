@@ -31,7 +31,7 @@ pub fn to_client(
     waited: Duration,
     guard: InFlightGuard,
     upgrade: Option<Upgrade>,
-    has_body: bool,
+    upload: Upload,
 ) -> Result<Response<Body>> {
     let unreadable = || Code::Interrupted.because("the guest's answer cannot be passed on");
     let read = contain(|| headers::read_response_head(&head.bytes)).ok().flatten();
@@ -49,10 +49,10 @@ pub fn to_client(
         (Content::Whole(bytes), _) => whole(bytes),
         (Content::Stream(pieces), _) => {
             let mut pieces = guard.attach_to(pieces);
-            if has_body && status.is_success() {
+            if upload != Upload::None && status.is_success() {
                 let stated = || fields.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
                 let left = if status == StatusCode::NO_CONTENT { Some(0) } else { stated() };
-                pieces = AheadOfUpload { pieces: Some(pieces), left }.boxed();
+                pieces = AheadOfUpload { pieces: Some(pieces), left, upload }.boxed();
             }
             boxed(StreamBody::new(pieces.map(|piece| frame(piece?))))
         }
@@ -62,12 +62,23 @@ pub fn to_client(
     Ok(response)
 }
 
+/// What becomes of a request's body if a 2xx ends before it does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Upload {
+    None,
+    /// In HTTP/2 the unread frames are in this host's memory, and would outlive both their
+    /// connection and its charge for them.
+    EndsWithResponse,
+    MayGoOn,
+}
+
 /// A response that may end before its request's body does. hyper drops a response as soon as it has
 /// all of it, so the stream, with which the upload would end, is then kept by a task.
 struct AheadOfUpload {
     pieces: Option<ContentStream>,
     /// How many bytes of the response are to come, if that is known.
     left: Option<u64>,
+    upload: Upload,
 }
 
 impl Stream for AheadOfUpload {
@@ -93,7 +104,8 @@ impl Stream for AheadOfUpload {
 
 impl Drop for AheadOfUpload {
     fn drop(&mut self) {
-        if let Some(pieces) = self.pieces.take().filter(|_| self.left == Some(0)) {
+        let goes_on = self.upload == Upload::MayGoOn && self.left == Some(0);
+        if let Some(pieces) = self.pieces.take().filter(|_| goes_on) {
             tokio::spawn(pieces.try_for_each(async |_| Ok(())));
         }
     }
@@ -134,4 +146,22 @@ fn timing(head: &ResponseHead, total: Duration) -> HeaderValue {
         text.push_str(&digits.format(1000 + micros % 1000)[1..]);
     }
     text.try_into().expect("it is ASCII")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_an_upload_that_may_go_on_is_kept_after_its_response() {
+        for (upload, is_kept) in [(Upload::MayGoOn, true), (Upload::EndsWithResponse, false)] {
+            let body = Arc::new(());
+            let held = body.clone();
+            let pieces = futures::stream::pending().inspect(move |_| drop(held.clone())).boxed();
+            drop(AheadOfUpload { pieces: Some(pieces), left: Some(0), upload });
+            assert_eq!(Arc::strong_count(&body) > 1, is_kept);
+        }
+    }
 }
