@@ -562,6 +562,6 @@ machines, and 883264, 19193, 319049, 819401, 579190 and 447893 for probes.
 | `a3ad8b9a` | 12,000 | 1 | What is left of [L22](../bugs/L22-starved-host-loses-its-lease.md) |
 | `9576bf3d` | 1,000 | 0 | |
 
-The 117 reproductions of the bugs of `8c13f9e` were run once each, on three cores. Those of wrong answers ran on `a3ad8b9a`, and the rest on `9576bf3d`.
+The 114 reproductions of the bugs of `8c13f9e` were run once each, on three cores. Those of wrong answers ran on `a3ad8b9a`, and the rest on `9576bf3d`.
 All held but three. Two showed what is left of [P7](../bugs/P07-failover-with-a-boot-is-late.md) and [H2](../bugs/H02-fleet-short-of-cpu-collapses.md).
 That of [H7a](../bugs/H07a-failing-boots-starve-patch-and-drain.md) can no longer be set up, and a test with the same load and limits has replaced it.
