@@ -594,4 +594,10 @@ Each warm wake of a probe with no idle timeout was followed by one write, 1 s af
 in the sense that the wake waits for no call. The test usually looks before that write, so it would not notice several. A test that is as strict
 would hold the machine's writes, demand that the wake is answered with no read, and then demand exactly one write.
 
-That test now holds the machine's writes during the wake, so a wake that waited for one would fail. It still does not count the writes that follow. Nobody else has checked this change.
+That test now holds the machine's writes during the wake, so a wake that waited for one would fail. It still does not count the writes that follow.
+
+## The fix for H25
+
+It held on real processes in 24 floods, through the owner and a peer, with and without stated lengths. Responses that never ended took the host to 1,080 MiB at the most. None of 160
+early responses in HTTP/2 hung or was cut. By reading, the warm-wake test now catches a wake that needs a write to finish, but it is not as strict as `warm-wake` for a machine
+with no idle timeout. It would pass a wake that waited a second for a write and then gave up, and it does not count later writes.

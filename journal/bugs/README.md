@@ -147,7 +147,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | H19 | [In HTTP/2, one unread upload stopped every other body on its connection](H19-unread-upload-takes-the-window.md) | fixed | yes |
 | H20 | [In HTTP/2, a body in many small pieces ended its connection](H20-small-frames-end-the-connection.md) | fixed | yes |
 | H21 | [The command line hung when one of its hosts lost power](H21-command-line-hangs-on-a-dead-host.md) | fixed | yes |
-| H25 | [Unread bodies outlived their connection, and a stranger filled a host's memory with them](H25-unread-bodies-outlive-their-connection.md) | fixed | not yet |
+| H25 | [Unread bodies outlived their connection, and a stranger filled a host's memory with them](H25-unread-bodies-outlive-their-connection.md) | fixed | yes |
 
 ## Other broken promises
 
