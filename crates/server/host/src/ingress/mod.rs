@@ -29,7 +29,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use http::request::Parts;
-use http::{HeaderValue, Method, Request, Response, Version};
+use http::{HeaderValue, Method, Request, Response};
 use roost_node::{
     Credential, FairLimit, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target,
 };
@@ -140,11 +140,7 @@ impl Ingress {
             (content, confirming) = (held, Some(future.then(|()| pending::<Infallible>())));
         }
         let is_safe = matches!(request.method, Method::GET | Method::HEAD);
-        let upload = match (framing, request.version) {
-            (Framing::Length(0), _) => Upload::None,
-            (_, Version::HTTP_2) => Upload::EndsWithResponse,
-            _ => Upload::MayGoOn,
-        };
+        let upload = Upload::of(framing, request.version);
         // The parsed headers keep the 8 KiB buffer that they were read into, and the request may
         // wait long.
         drop(request);

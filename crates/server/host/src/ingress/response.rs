@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use http::header::CONTENT_LENGTH;
-use http::{HeaderValue, Response, StatusCode};
+use http::{HeaderValue, Response, StatusCode, Version};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use roost_driver::panics::contain;
@@ -16,7 +16,7 @@ use roost_peer::{Broken, Content, ContentStream, Piece};
 use roost_types::{Code, Result};
 use tokio::io::AsyncWriteExt;
 
-use super::forward::{GuestResponse, ResponseHead};
+use super::forward::{Framing, GuestResponse, ResponseHead};
 use super::headers::{self, EPOCH, OWNER, SERVER_TIMING, WAKE};
 use super::in_flight::InFlightGuard;
 use super::request_body::Upgrade;
@@ -70,6 +70,16 @@ pub enum Upload {
     /// connection and its charge for them.
     EndsWithResponse,
     MayGoOn,
+}
+
+impl Upload {
+    pub fn of(framing: Framing, version: Version) -> Self {
+        match (framing, version) {
+            (Framing::Length(0), _) => Self::None,
+            (_, Version::HTTP_2) => Self::EndsWithResponse,
+            _ => Self::MayGoOn,
+        }
+    }
 }
 
 /// A response that may end before its request's body does. hyper drops a response as soon as it has
