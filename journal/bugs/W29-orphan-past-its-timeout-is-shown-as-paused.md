@@ -1,6 +1,6 @@
 # W29. A sandbox whose host had died was shown as paused, and then destroyed at its timeout
 
-**State:** open
+**State:** fixed
 
 **Found by:** a tester of the fix for W6b, on `a3ad8b9a`.
 
@@ -16,8 +16,13 @@ A client whose pause has got 502 could take that state to mean that the pause ha
 
 ## Fix
 
-None was tried. A sandbox that still has a timeout that kills could count as running until it is gone.
+Info and lists call a sandbox running for as long as it has a timeout that kills and nobody has suspended it. A pause removes that
+timeout, so a paused sandbox is never among these. `is_running` is as it was: it has the orphan taken over, and then says that it is gone.
 
 ## Test
 
-`testing/blackbox/known-bugs/W29-orphan-past-its-timeout-is-shown-as-paused.py` is expected to fail.
+`a_sandbox_that_its_timeout_is_about_to_kill_is_not_called_paused` failed without the fix. The script that showed the bug now holds.
+
+## Cost
+
+An orphan that nobody calls is shown as running, with an `endAt` in the past, until it is taken over. That takes about 20 s.

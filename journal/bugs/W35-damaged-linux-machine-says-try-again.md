@@ -1,6 +1,6 @@
 # W35. A Linux machine with a damaged pack of memory was refused as unavailable, and not as damaged
 
-**State:** open
+**State:** fixed
 
 **Found by:** a tester of the fix for P18, on `9576bf3d`.
 
@@ -17,8 +17,16 @@ fetches the working set. That `ReadError` becomes `GuestError::Unsupported`, and
 
 ## Fix
 
-None was tried. `GuestError` could keep damage apart from its other causes.
+A driver's own read of a damaged or missing pack is now `GuestError::Damaged`. A start could also fail for damage in the device state,
+in the kernel, or in a page that the guest reads before it is up, and a driver sees only that its guest failed. So the owner asks all
+the machine's spaces whether a read failed in that way during this start. In either case the wake gets 503 `damaged`, with the pack's name,
+and the saved memory is kept. A host whose lease has lapsed still says `unavailable`, since the next owner may have collected the pack.
 
 ## Test
 
-`testing/blackbox/known-bugs/W35-damaged-linux-machine-says-try-again.py` is expected to fail.
+`a_start_that_fails_for_a_damaged_pack_is_refused_as_damaged_until_that_is_put_back`, in the simulator, failed without the fix, both for
+memory and for a root disk. The script that showed the bug now holds.
+
+## Cost
+
+A start that fails because the bucket answered wrongly just once gets `damaged` too, which clients do not retry. The next wake tries again.

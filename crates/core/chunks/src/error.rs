@@ -32,6 +32,11 @@ impl ReadError {
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Unavailable(_) | Self::Overloaded(_))
     }
+
+    /// Whether a pack is damaged or missing.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::Missing(_))
+    }
 }
 
 /// Why a commit could not be put together. The spaces still hold every write.

@@ -48,12 +48,8 @@ struct State {
     damage: Option<(ReadError, Vec<PageRun>)>,
 }
 
-fn is_damage(error: &ReadError) -> bool {
-    matches!(error, ReadError::Damaged(_) | ReadError::Missing(_))
-}
-
 fn count_damage(error: &ReadError) {
-    if is_damage(error) {
+    if error.is_damage() {
         metrics::counter!("roost_unreadable_objects_total").increment(1);
     }
 }
@@ -164,12 +160,17 @@ impl Space {
         self.0.state.lock().damage.as_ref().map(|(error, _)| error.clone())
     }
 
+    /// Forgets [`Space::damage`], which the next guest may not meet.
+    pub fn forget_damage(&self) {
+        self.0.state.lock().damage = None;
+    }
+
     fn note_outcome(&self, runs: &[PageRun], outcome: &Result<(), ReadError>) {
         let overlaps = |a: &PageRun| runs.iter().any(|b| a.first < b.end() && b.first < a.end());
         let damage = &mut self.0.state.lock().damage;
         match outcome {
             Ok(()) => drop(damage.take_if(|(_, failed)| failed.iter().any(overlaps))),
-            Err(error) if is_damage(error) => *damage = Some((error.clone(), runs.to_vec())),
+            Err(error) if error.is_damage() => *damage = Some((error.clone(), runs.to_vec())),
             Err(_) => {}
         }
     }

@@ -265,6 +265,10 @@ pub enum GuestError {
     /// device state, or a kernel that lacks something. Nothing was changed.
     #[error("this host cannot run the guest: {0}")]
     Unsupported(String),
+    /// The bucket has lost or spoilt a pack that the guest needs, so no host can run it. Nothing was
+    /// changed.
+    #[error("{0}")]
+    Damaged(String),
     /// The saved memory is of no use on this host, but the guest could boot. Nothing was changed.
     #[error("its memory cannot be resumed here: {0}")]
     CannotResume(String),
@@ -294,6 +298,7 @@ impl From<ReadError> for GuestError {
         match error {
             ReadError::Overloaded(_) => Self::Overloaded(error.to_string()),
             _ if error.is_retryable() => Self::Unavailable(error.to_string()),
+            _ if error.is_damage() => Self::Damaged(error.to_string()),
             _ => Self::Unsupported(error.to_string()),
         }
     }

@@ -1,8 +1,8 @@
 //! One object that cannot be read, in a store that serves all else.
 
-use roost_sim::{Ask, Symptom, name};
+use roost_sim::{Ask, Symptom, Work, name};
 use roost_store::{Backend, Condition};
-use roost_types::LogName;
+use roost_types::{Code, LogName};
 
 use crate::script::*;
 
@@ -52,4 +52,39 @@ fn a_delete_that_reads_a_damaged_log_after_its_deadline_deletes_nothing() {
         world.pass_ms(60_000).await;
         assert!(log() == damaged, "the delete went on after its deadline");
     });
+}
+
+/// The driver meets a pack of memory when it reads ahead, and the guest meets one of its root disk.
+#[test]
+fn a_start_that_fails_for_a_damaged_pack_is_refused_as_damaged_until_that_is_put_back() {
+    for (work, save) in [(Work::Count, Ask::Suspend), (Work::Disk, Ask::Reboot)] {
+        scenario_times(2, hosts(1), async |world| {
+            let machine = &name("m");
+            world.call(create(0).of(machine)).await.expect("all is well");
+            for ask in [Ask::Request(work), save.clone(), Ask::Request(work), save.clone()] {
+                world.call(ask.of(machine)).await.expect("all is well");
+            }
+            let (old, saved_in) = (&world.hosts()[0], epoch(world, machine));
+            world.kill(old);
+            old.medium.wipe();
+            world.restart(old);
+            assert!(world.until(seconds(60), || epoch(world, machine) > saved_in).await);
+
+            let log = LogName::machine(machine);
+            let packs = world.oracle().tail(&log).expect("it was created").packs(&log);
+            let mut sound = world.store.contents();
+            sound.retain(|(key, _)| packs.iter().any(|pack| pack.key() == *key));
+            for (key, bytes) in &sound {
+                let junk = vec![vec![0; bytes.len()].into()];
+                world.store.put(key, junk, Condition::None).await.expect("it is there");
+            }
+            let refused = world.call(Ask::Wake.of(machine)).await;
+            assert_eq!(code(&refused), Some(Code::Damaged), "{work:?}: {refused:?}");
+
+            for (key, bytes) in sound {
+                world.store.put(&key, vec![bytes], Condition::None).await.expect("it is there");
+            }
+            world.call(Ask::Wake.of(machine)).await.expect("the packs are back");
+        });
+    }
 }

@@ -8,7 +8,7 @@ mod volume;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_chunks::{Manifest, PageRun, Space};
+use roost_chunks::{Manifest, PageRun, ReadError, Space};
 use roost_driver::DiskError;
 use roost_fence::record::{DeviceState, Snapshot};
 use roost_types::{Name, PAGE_BYTES, PAGES_PER_MIB, Settings, Shape};
@@ -101,6 +101,15 @@ impl Spaces {
         futures::join!(devices, self.memory.prefetch(), self.prefetch_disks()).0?;
         pages.truncate(length);
         Ok(pages.into())
+    }
+
+    /// See [`Space::damage`].
+    pub fn damage(&self) -> Option<ReadError> {
+        self.all().find_map(Space::damage)
+    }
+
+    pub fn forget_damage(&self) {
+        self.all().for_each(Space::forget_damage);
     }
 
     /// How many bucket reads have been made for the guest so far.

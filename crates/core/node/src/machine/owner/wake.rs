@@ -1,5 +1,6 @@
 //! Starting a machine's guest, from its saved memory if that goes with its disks.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -228,7 +229,8 @@ impl Owner<'_> {
     ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
         let machines = &self.context.machines;
         let (env, deadline) = (&machines.env, machines.env.now() + START_TIMEOUT);
-        let too_late = |late| RouteError::Later(self.cannot_start(late));
+        let too_late = |late| self.cannot_start(late, RouteError::Later);
+        self.spaces.forget_damage();
         let resume = match resume {
             Some(resume) => {
                 let loading = self.spaces.load_devices(&resume.devices);
@@ -237,7 +239,7 @@ impl Owner<'_> {
             None => None,
         };
         let resume =
-            resume.transpose().map_err(|error| RouteError::Failed(self.cannot_start(error)))?;
+            resume.transpose().map_err(|error| self.cannot_start(error, RouteError::Failed))?;
         let (console, is_resuming) = (&self.context.status.console, resume.is_some());
         if resume.is_none() {
             console.note(format_args!("booting, in epoch {}", self.ownership.epoch()));
@@ -287,14 +289,27 @@ impl Owner<'_> {
         tracing::warn!(machine = %self.context.name, %error, "cannot start a guest");
         console.note(&error);
         match error {
-            GuestError::CannotResume(_) => Ok(None),
-            error if error.is_retryable() => Err(RouteError::Later(self.cannot_start(error))),
-            error => Err(RouteError::Failed(self.cannot_start(error))),
+            GuestError::CannotResume(_) if self.spaces.damage().is_none() => Ok(None),
+            GuestError::Damaged(damage) => Err(self.refuse_as_damaged(damage)),
+            error if error.is_retryable() => Err(self.cannot_start(error, RouteError::Later)),
+            error => Err(self.cannot_start(error, RouteError::Failed)),
         }
     }
 
-    fn cannot_start(&self, why: impl std::fmt::Display) -> Error {
-        Code::Unavailable.because(format!("machine {} cannot start: {why}", self.context.name))
+    /// A driver sees only that its guest failed, so the spaces are asked whether a pack was why.
+    fn cannot_start(&self, why: impl Display, refusal: fn(Error) -> RouteError) -> RouteError {
+        let why = format!("machine {} cannot start: {why}", self.context.name);
+        match self.spaces.damage() {
+            Some(damage) => self.refuse_as_damaged(damage),
+            None => refusal(Code::Unavailable.because(why)),
+        }
+    }
+
+    fn refuse_as_damaged(&self, damage: impl Display) -> RouteError {
+        // A host without its lease may have lost the machine to one that has collected the pack.
+        let code = if self.context.lease.is_live() { Code::Damaged } else { Code::Unavailable };
+        let why = format!("machine {} cannot start: {damage}", self.context.name);
+        RouteError::Failed(code.because(why))
     }
 
     /// Fences the volume, unless that is done. Only then is it known whether memory can be resumed.

@@ -199,7 +199,12 @@ impl Api {
 
 /// E2B has no word for a state that is not known, so a call that needs one is refused.
 fn state_name(machine: &MachineInfo, now_unix_ms: u64) -> Result<&'static str> {
-    if counts_as_running(machine, now_unix_ms) {
+    // A client counts on a paused sandbox's being kept, and a pause removes the timeout. So one that
+    // nobody has suspended runs until its timeout has killed it, however late its next owner is.
+    let kills = |it: &Profile| it.on_timeout == OnTimeout::Delete && it.timeout_unix_ms.is_some();
+    let awaits_its_kill =
+        machine.was_suspended == Some(false) && machine.profile.as_deref().is_some_and(kills);
+    if awaits_its_kill || counts_as_running(machine, now_unix_ms) {
         Ok("running")
     } else if machine.state == MachineState::Unknown {
         Err(Code::Unavailable.because(format!("the host of {} cannot be reached", machine.name)))
@@ -377,6 +382,35 @@ mod tests {
         assert_eq!(state_with(Some(2000), Some(false)), Ok("running"));
         assert_eq!(state_with(None, Some(false)), Err(Code::Unavailable));
         assert_eq!(state_with(Some(2000), None), Err(Code::Unavailable));
+    }
+
+    #[test]
+    fn a_sandbox_that_its_timeout_is_about_to_kill_is_not_called_paused() {
+        use OnTimeout::{Delete, Sleep};
+
+        for state in [MachineState::Orphaned, MachineState::Asleep] {
+            for (on_timeout, timeout_unix_ms, was_suspended, expected) in [
+                (Delete, Some(500), false, "running"),
+                (Delete, None, false, "paused"),
+                (Delete, Some(2000), true, "paused"),
+                (Sleep, Some(500), false, "paused"),
+            ] {
+                let profile = Profile { timeout_unix_ms, on_timeout, ..Profile::default() };
+                let machine = MachineInfo {
+                    name: "vole".parse().unwrap(),
+                    settings: Settings::default(),
+                    state,
+                    was_suspended: Some(was_suspended),
+                    transition: None,
+                    keeps_running: false,
+                    host: None,
+                    epoch: Epoch(1),
+                    life: None,
+                    profile: Some(profile.into()),
+                };
+                assert_eq!(state_name(&machine, 1000), Ok(expected), "{machine:?}");
+            }
+        }
     }
 
     #[test]
