@@ -35,6 +35,24 @@ bucket see the same in both. To say "running" is wrong in the second, and to say
 to give no answer: 503 from `is_running` for a minute after every crash, for each of that host's paused sandboxes. That was
 judged worse than the gap, and was not built.
 
+## Why the rest cannot be fixed
+
+Those two runs were staged on real processes, with two hosts and a Linux machine that had been suspended. In one a command ran before
+the crash, and in the other none did. In both, the machine's objects in the bucket were the same before and after, the cut let nothing through
+to the other host, and that host said 502. It has to give both runs one answer, and they need different ones. So a fix must either
+make the runs differ or give no answer, and each way breaks another promise.
+
+| Change | What it would break |
+| --- | --- |
+| The wake is written to the bucket before the guest answers. | `warm-wake`. |
+| It is written afterwards, or rides on the lease's next renewal. | Nothing, but the gap stays: it is one write or one renewal long. |
+| The wake waits until a peer has acknowledged the news, and is written to the bucket if none does. | `warm-wake`, on every host that is alone or cut off. The gap also stays if that peer dies with the owner. |
+| The wake is refused if no peer acknowledges it. | `all-answer`, since a fleet of one host could wake no Linux machine. |
+| After a crash, `/health` gets 503 for every machine with no timeout that is not known to have run. | `failover`. No later news can settle it, so every paused sandbox of that host would go unanswered. |
+| After a crash, `/health` says that all those machines run. | It is the wrong answer for every paused sandbox of that host, where the gap is wrong only for one that was woken in its last moment. |
+
+A machine that has a timeout is not affected, since its timeout is in the bucket. E2B's `connect` gives one to every sandbox.
+
 ## Tests
 
 `linux::e2b_control::a_machine_that_ran_on_a_host_that_crashed_is_said_to_run_and_a_paused_one_is_not` got 502

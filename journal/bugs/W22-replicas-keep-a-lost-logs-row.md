@@ -33,21 +33,52 @@ Nothing withdrew a row whose log was empty.
 Revoking a token that never existed takes one more listing. The first create after a loss takes one write for each generation that the
 lost log had.
 
+## An import, and a log that loses only its end
+
+**Found by:** a tester of the fix for W22, on `a3ad8b9a`. The fix above caused the second.
+
+`roost import` talks only to the bucket, so it cannot know how far a lost log had got. What it made was missing from lists until the
+replicas had forgotten the withdrawn row, which took five minutes, and a public machine needed a token meanwhile.
+
+So was a machine whose log had lost its last generations, and whose host had died. The log still held it, but ended before its row, so the
+row was withdrawn. The machine ran and answered, but its new rows came from before the withdrawn one, and lost.
+
+The fix has three parts.
+
+- The reconciler replaces a row that is ahead of its log with what the log says, and withdraws it only if that is nothing. It still writes
+  nothing to the bucket. The machine is then listed as an orphan, and is rescued like any other. A volume's row is also replaced
+  whenever the volume is read or deleted. A token's row is only ever withdrawn, so that none comes back from its revocation.
+- A taker whose replica is ahead of the log first adds claims that leave the machine without an owner, until its own would land in a later
+  generation than the row. They are ordinary claims: each needs the end of the last owner's lease, and no position is skipped. It refuses
+  as `damaged` if an intent record shows that a later birth has been lost.
+- If the log names an owner that is alive, the reconciler has that host release the machine and take it again. That is the case when the
+  lost entries began with its release, or when a taker had not heard of the row.
+
+The model has both kinds of padding now, in the worlds `padding_before_a_takeover`, `padding_under_a_lease` and `padding_before_a_birth`.
+A single claim beyond the row would be quicker, and loses acknowledged writes there. The model does not lose entries itself.
+
+The four tests in `crates/server/cli/tests/e2e/lost_logs.rs` failed without the fix, and both scripts that showed the bug now hold.
+
+Such a takeover takes one write for each generation that was lost. A log that has lost its end without a trace is now taken over 20 s after
+its owner's lease has ended, like any orphan, where the withdrawal had left it alone for five minutes. Entries that are put back after
+that are of no use. A running machine whose taker had not heard of the row is saved and put to sleep once, as in a move.
+
+## A log that loses its living owner gave the machine two
+
+**Found by:** the developer of the fix above, on `821b80c3`.
+
+The bucket lost the generations in which a machine had reached its present owner, and another host was then cut off from that owner.
+It looked the machine up, found an owner whose lease had ended, and took it. Both hosts answered for it, in epochs 2 and 5, since a
+claim at the log's new end fences nobody.
+
+A taker whose replica has a later row now reads the lease of that row's owner too, and leaves the machine to it while it lives.
+`a_machine_whose_log_has_lost_its_living_owner_gets_no_second_one`, in the simulator, failed without that. A host that has never had the
+row cannot know, and the promises assume a bucket that keeps what it has acknowledged.
+
 ## What is left
 
-`roost import` talks only to the bucket, so it cannot know how far the lost log had got. What it makes is missing from lists until the
-replicas have forgotten the withdrawn row, which takes five minutes, and a public machine needs a token meanwhile. So does a log that
-is put back after its row was withdrawn. A volume that is imported before its row is withdrawn is listed with the lost one's size. The
-test is `testing/blackbox/known-bugs/W22-import-over-a-lost-log-is-listed-late.py`.
-
-## A log that loses only its end
-
-**Found by:** a tester of the fix for W22, on `a3ad8b9a`. It is open, and the fix caused it.
-
-The bucket lost the last generations of a public machine's log, and its host died. The log still held the machine, but ended before its row, so
-the row was withdrawn. The machine then ran and answered, but no host listed it, and a request with no token got 401. Its new rows come from
-before the withdrawn one, so this lasts until the replicas have forgotten that, which took five minutes. Nothing is written to the bucket.
-
-Before the fix the machine was listed, but with what the lost entries had said, until its log had got as far again. To withdraw only the rows of
-empty logs would bring that back, for imports too. A takeover would have to move the log past the row, as a birth does, and that was not tried.
-The test is `testing/blackbox/known-bugs/W22-log-that-loses-its-end-is-listed-late.py`.
+A volume that is imported before the lost one's row has been withdrawn, which is within about 20 s of the deletion of its intent record,
+is listed with the lost one's size. That lasts until it is read or deleted, or the host that published the row has gone. Its intent record
+is the same as the lost one's, so no scan of the index has a reason to look it up. Intent records could name their births, which would be
+a new format, and that was not tried. The test is
+`known_bug_a_volume_in_place_of_a_lost_one_is_listed_as_it_is_though_nobody_reads_it`.

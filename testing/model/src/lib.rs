@@ -10,7 +10,7 @@
 //! | --- | --- |
 //! | `record`, `bucket` | `roost_fence::{record, log, gc}` |
 //! | `lease` | `roost_fence::{lease, watch, takeover}`, `roost_host::process::crash_monitor` |
-//! | `host::arrival` | `roost_node::machine::{create, takeover, volume_claim}`, `roost_fence::{index, fork}` |
+//! | `host::arrival` | `roost_node::machine::{create, takeover, volume_claim}`, `roost_fence::{claim, index, fork}` |
 //! | `host::owner` | `roost_node::machine::{owner, log_writer, disks}` |
 //! | `host::collect` | `roost_node::{gc, background::shares, reconcile::garbage}` |
 //!

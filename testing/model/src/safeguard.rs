@@ -24,6 +24,8 @@ pub enum Safeguard {
     ReadBack,
     /// What is read back counts as one's own only if it has one's nonce.
     Nonce,
+    /// A log is moved past a replica's row by a claim at every position, and not by one beyond it.
+    PaddingSkipsNothing,
 
     /// No answer leaves without a live lease.
     LeaseCheck,

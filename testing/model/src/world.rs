@@ -22,6 +22,8 @@ pub enum Op {
     Fork,
     /// Take it over, claim its volume and wake it.
     TakeOver,
+    /// Move its log on by two generations, as for a replica's row that is ahead of it.
+    Pad,
     /// Take a new lease because the last has ended, and claim it again with its guest.
     Reclaim,
     /// Its guest writes to the volume.

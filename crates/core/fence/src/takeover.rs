@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use roost_store::Class;
-use roost_types::IncarnationId;
+use roost_types::{IncarnationId, Position};
 
 use crate::lease::{Lease, PREFIX};
 use crate::log::{Fenced, Log, Writer};
-use crate::record::{Record, State};
+use crate::record::{Machine, Record, State};
 use crate::tuning::MAX_ENDS_REMEMBERED;
 use crate::{Fence, FenceError};
 
@@ -102,6 +102,35 @@ impl Fence {
 }
 
 impl Log {
+    /// Makes sure that a takeover would land in a later generation than `stamp`, which the replica
+    /// had before the tail was read. If not, it adds claims that leave the machine without an owner
+    /// and returns `Fenced`, so that the caller reads the tail again.
+    ///
+    /// This is [`Log::pad_past`] for a log that has lost its end, or was imported in place of a lost
+    /// one. Each claim raises the epoch, as the lost ones may have.
+    pub async fn pad_machine_past(
+        &self,
+        Vacancy(last): &Vacancy<'_>,
+        stamp: Position,
+        class: Class,
+    ) -> Result<Result<(), Fenced>, FenceError> {
+        let is_behind = |last: &Record| last.next().generation <= stamp.generation;
+        let Some(machine) = last.machine().filter(|_| last.stamp < stamp && is_behind(last)) else {
+            return Ok(Ok(()));
+        };
+        self.fence.check_births(self.name(), class).await?;
+        tracing::warn!(log = %self.name(), %stamp, "moving a log past entries that it has lost");
+        let unowned = State::Machine(Box::new(Machine { owner: None, ..machine.clone() }));
+        let mut last = (*last).clone();
+        while is_behind(&last) {
+            match self.write_claim(Some(&last), last.epoch.next(), unowned.clone(), class).await {
+                Ok(writer) => last = writer.last().clone(),
+                Err(Fenced) => break,
+            }
+        }
+        Ok(Err(Fenced))
+    }
+
     /// Claims a vacant machine in its next epoch. Otherwise this is like [`Log::claim`].
     pub async fn take_over(
         &self,

@@ -7,7 +7,7 @@ use roost_fence::Fence;
 use roost_fence::record::Record;
 use roost_gossip::Gossip;
 use roost_store::Class;
-use roost_types::{Code, Env, Error, Instant, LogName, Position, Result, Row, Value};
+use roost_types::{Code, Env, Error, Instant, Kind, LogName, Position, Result, Row, Value};
 
 use crate::rate_limit::RateLimit;
 use crate::tuning::routing::{
@@ -69,6 +69,13 @@ impl Replica {
         row
     }
 
+    /// Publishes `value` in place of a `known` row that the bucket has lost. The later row wins, so
+    /// this one's stamp is just past the lost one's, and is no entry's position.
+    pub fn overrule(&self, known: Row, value: Value) {
+        let index = known.stamp.index + u64::from(value != known.value);
+        self.gossip.publish(Row { stamp: Position { index, ..known.stamp }, value, ..known });
+    }
+
     /// Like [`Replica::read`], within this host's budget for lookups.
     pub async fn look_up(&self, log: &LogName, deadline: Instant) -> Result<Record> {
         self.budgets.spend_host_lookup(self.env.now())?;
@@ -78,12 +85,18 @@ impl Replica {
 
     /// Reads what lives at `log` from the bucket, and brings the replica up to it.
     pub async fn read(&self, log: &LogName, deadline: Instant) -> Result<Record> {
-        let (hint, log) = (self.known_position(log), self.fence.log(log.clone()));
+        let (known, log) = (self.gossip.get(log), self.fence.log(log.clone()));
+        let hint = known.as_ref().map(|row| row.stamp).unwrap_or_default();
         let tail = self.env.timeout_at(deadline, log.tail_near(hint, Class::Waiting)).await;
         let late = |_| Code::Unavailable.because("the bucket did not answer in time");
         let record = tail.map_err(late)??.map(|tail| tail.record);
         if let Some(record) = &record {
-            self.observe(log.name(), record);
+            let row = self.observe(log.name(), record);
+            if let Some(lost) = known.filter(|it| record.volume().is_some() && is_lost(it, &row))
+                && lost.value != row.value
+            {
+                self.overrule(lost, row.value);
+            }
         }
         record.filter(|record| record.birth().is_some()).ok_or_else(|| not_found(log.name()))
     }
@@ -111,6 +124,13 @@ impl LookupBudgets {
     pub fn spend_anonymous_wait(&self, now: Instant) -> bool {
         self.anonymous_waits.spend(now)
     }
+}
+
+/// Whether the entry behind a row has been lost, given that the row was `known` before `stored` was
+/// read from the end of its log. A volume that is imported can have the very stamp of a lost one.
+pub(crate) fn is_lost(known: &Row, stored: &Row) -> bool {
+    let is_other_volume = known.key.kind == Kind::Volume && known.value != stored.value;
+    known.stamp > stored.stamp || known.stamp == stored.stamp && is_other_volume
 }
 
 pub(crate) fn not_found(log: &LogName) -> Error {

@@ -11,7 +11,8 @@ pub struct Row {
     /// The log.
     pub key: LogName,
     /// The last entry that changed the value. The row with the higher stamp wins; stamps come from
-    /// the bucket and rise with epochs, so two rows with one key and stamp have one value.
+    /// the bucket and rise with epochs, so two rows with one key and stamp have one value. The
+    /// exception is a row that replaces one whose entry the bucket has lost.
     pub stamp: Position,
     /// What the log said.
     pub value: Value,

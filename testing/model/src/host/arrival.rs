@@ -11,8 +11,9 @@ impl Turn<'_> {
         Some(self.claim_machine(tail).unwrap_or(Task::ReadingLease(tail)))
     }
 
-    /// None until the owner's lease has ended. That is final, so waiting is as good as asking.
-    pub(super) fn claim_machine(&mut self, tail: Record) -> Option<Task> {
+    /// The machine in `tail`, once its owner's lease has ended. That is final, so waiting is as good
+    /// as asking.
+    fn vacancy(&mut self, tail: Record) -> Option<Machine> {
         let machine = tail.machine()?;
         let has_ended = |owner| {
             owner == self.incarnation()
@@ -25,6 +26,27 @@ impl Turn<'_> {
         if let Some(owner) = machine.owner.filter(|&owner| owner != self.incarnation()) {
             self.bucket.note_end(self.world, owner);
         }
+        Some(machine)
+    }
+
+    /// One claim of `Log::pad_past` or `Log::pad_machine_past`. None until the owner's lease has
+    /// ended. Nothing is read between one such claim and the next.
+    pub(super) fn pad(&mut self, tail: Option<Record>, then: AfterWrite) -> Option<Task> {
+        let mut claim = Record::fence_entry(self.name, tail, self.id, State::Tombstone(None));
+        if let Some(tail) = tail.filter(|tail| tail.machine().is_some()) {
+            claim.state = State::Machine(Machine { owner: None, ..self.vacancy(tail)? });
+            claim.epoch += 1;
+        }
+        if !self.world.upholds(Safeguard::PaddingSkipsNothing) {
+            claim.key.position.generation += 1;
+        }
+        let write = tail.map_or(Write::append(claim), |it| Write::claim(self.world, &it, claim));
+        Some(Task::Writing(write, then))
+    }
+
+    /// None until the owner's lease has ended.
+    pub(super) fn claim_machine(&mut self, tail: Record) -> Option<Task> {
+        let machine = self.vacancy(tail)?;
         let machine =
             Machine { owner: Some(self.incarnation()), saved: machine.saved.usable(), ..machine };
         let mut claim =

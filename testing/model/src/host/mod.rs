@@ -56,6 +56,8 @@ pub enum Task {
     Writing(Write, AfterWrite),
     /// To take over from this tail, whose owner's lease is read next.
     ReadingLease(Record),
+    /// To pad the log after this tail, whose owner's lease is read next.
+    ReadingLeaseToPad(Record),
     /// To commit this, once so many writes of the volume are durable.
     AwaitingVolume(u8, Record, AfterWrite),
     /// For this birth.
@@ -76,6 +78,7 @@ pub enum Task {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AfterRead {
     TakeOver,
+    Pad,
     Create(Op),
     /// Check that the share is open for this birth, in a record no older than this closing mark.
     CheckShare(Record, Option<Key>),
@@ -92,6 +95,8 @@ pub enum AfterRead {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AfterWrite {
     TookOver,
+    /// The first of two entries that only move the log on.
+    Padded,
     Born,
     /// The volume, for this birth.
     Reserved(Record),
@@ -138,6 +143,7 @@ impl<'a> Turn<'a> {
             Op::WriteVolume => return self.write_volume(),
             _ if self.host.task != Task::Idle => return None,
             Op::TakeOver if !is_owner => read(self.name, AfterRead::TakeOver),
+            Op::Pad if !is_owner => read(self.name, AfterRead::Pad),
             Op::Create | Op::CreateCopy | Op::CreateWithVolume | Op::Fork if !is_owner => {
                 read(self.name, AfterRead::Create(op))
             }
@@ -177,6 +183,7 @@ impl<'a> Turn<'a> {
                 Some(false) => self.after_refusal(write.record, then),
             },
             Task::ReadingLease(tail) => self.claim_machine(tail)?,
+            Task::ReadingLeaseToPad(tail) => self.pad(Some(tail), AfterWrite::Padded)?,
             Task::Pinning(birth) => self.pin(birth)?,
             Task::Marking(tombstone) => {
                 insert(&mut self.bucket.intents, tombstone.record.key);
@@ -210,6 +217,9 @@ impl<'a> Turn<'a> {
     fn after_read(&mut self, tail: Option<Record>, then: AfterRead) -> Option<Task> {
         match then {
             AfterRead::TakeOver => self.take_over(tail?),
+            AfterRead::Pad => {
+                self.pad(tail, AfterWrite::Padded).or(tail.map(Task::ReadingLeaseToPad))
+            }
             AfterRead::Create(op) => self.create(tail, op),
             AfterRead::CheckShare(birth, mark) => {
                 self.check_share(tail.filter(|tail| Some(tail.key) >= mark)?, birth)
@@ -230,6 +240,9 @@ impl<'a> Turn<'a> {
                 self.sweep(&record);
                 self.host.owned = Some(record);
                 return self.wake();
+            }
+            AfterWrite::Padded => {
+                return self.pad(Some(record), AfterWrite::Nothing).unwrap_or_default();
             }
             AfterWrite::Reserved(birth) => {
                 self.attach(record);
@@ -271,6 +284,7 @@ impl<'a> Turn<'a> {
             }
             AfterWrite::Committed | AfterWrite::WentBack | AfterWrite::Resigned => self.let_go(),
             AfterWrite::TookOver
+            | AfterWrite::Padded
             | AfterWrite::Reserved(_)
             | AfterWrite::ClaimedVolume
             | AfterWrite::Detached(_)

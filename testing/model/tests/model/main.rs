@@ -26,6 +26,9 @@ every_promise_holds! {
     paused_guests,
     paused_guests_and_epochs,
     rival_takers,
+    padding_before_a_takeover,
+    padding_under_a_lease,
+    padding_before_a_birth,
     slow_listings,
     slow_listings_and_second_claims,
     slow_listings_of_a_volume,
@@ -77,6 +80,9 @@ without! {
     a_second_claims_fence: SecondClaimIsAFence in slow_listings_and_second_claims breaks NothingAcknowledgedIsLost;
     the_closing_mark: ClosingMark in a_fork_lists_slowly breaks NoNeededPackIsDeleted;
     nonces: Nonce in rival_takers breaks NothingAcknowledgedIsLost;
+    padding_a_machine_without_gaps: PaddingSkipsNothing in padding_before_a_takeover breaks NothingAcknowledgedIsLost;
+    padding_a_free_name_without_gaps: PaddingSkipsNothing in padding_before_a_birth breaks NothingAcknowledgedIsLost;
+    awaiting_the_leases_end_to_pad: AwaitLeaseEnd in padding_under_a_lease breaks NoStaleAnswer;
     reading_back: ReadBack in rival_creators breaks RefusedCreateHadNoEffect;
 
     the_lease_check: LeaseCheck in leases breaks OneAnsweringOwner;

@@ -101,6 +101,33 @@ pub fn rival_takers() -> World {
     )
 }
 
+/// One host moves the log on and then takes the machine, while its owner commits and collects, and
+/// a rival that has no such row takes it too.
+pub fn padding_before_a_takeover() -> World {
+    let hosts = [
+        host(A, &[Create], 2, &[Flush, Release]),
+        host(A, &[], 2, &[Pad, TakeOver]),
+        host(A, &[], 2, &[TakeOver, Flush]),
+    ];
+    World { has_slow_listings: true, timeouts: 0, ..world(&hosts, &[TwoOwners, DoomedClaim]) }
+}
+
+/// The log is moved on while its owner's lease ends, and that owner claims the machine again.
+pub fn padding_under_a_lease() -> World {
+    let hosts = [host(A, &[Create], 2, &[Flush, Reclaim]), host(A, &[], 1, &[Pad])];
+    World { clocks: Clocks::Good { term: 1, mortal_hosts: 1 }, ..world(&hosts, &[KeptGuest]) }
+}
+
+/// One host adds tombstones and then creates the machine, while a rival that has no such row creates
+/// and deletes it.
+pub fn padding_before_a_birth() -> World {
+    let hosts = [
+        host(A, &[], 2, &[Pad, Create]),
+        host(A, &[], 4, &[Create, Flush, Delete, ClearTombstone(A)]),
+    ];
+    world(&hosts, &[AbortedBirth, ReusedName])
+}
+
 /// An owner commits, collects and deletes while two takers' listings are under way.
 pub fn slow_listings() -> World {
     let hosts = [

@@ -67,7 +67,7 @@ fn a_start_that_fails_for_a_damaged_pack_is_refused_as_damaged_until_that_is_put
             let (old, saved_in) = (&world.hosts()[0], epoch(world, machine));
             world.kill(old);
             old.medium.wipe();
-            world.restart(old);
+            let new = world.restart(old);
             assert!(world.until(seconds(60), || epoch(world, machine) > saved_in).await);
 
             let log = LogName::machine(machine);
@@ -78,8 +78,11 @@ fn a_start_that_fails_for_a_damaged_pack_is_refused_as_damaged_until_that_is_put
                 let junk = vec![vec![0; bytes.len()].into()];
                 world.store.put(key, junk, Condition::None).await.expect("it is there");
             }
-            let refused = world.call(Ask::Wake.of(machine)).await;
-            assert_eq!(code(&refused), Some(Code::Damaged), "{work:?}: {refused:?}");
+            // The oracle knows of no damage, and would object to the answer.
+            let (node, woken) = (new.node().expect("it has taken the machine"), machine.clone());
+            let outcome = new.process.run(async move { node.wake((&woken).into()).await }).await;
+            let refusal = outcome.expect("its host lives").expect_err("its packs are junk");
+            assert_eq!(refusal.code, Code::Damaged, "{work:?}: {refusal}");
 
             for (key, bytes) in sound {
                 world.store.put(&key, vec![bytes], Condition::None).await.expect("it is there");
@@ -87,4 +90,37 @@ fn a_start_that_fails_for_a_damaged_pack_is_refused_as_damaged_until_that_is_put
             world.call(Ask::Wake.of(machine)).await.expect("the packs are back");
         });
     }
+}
+
+/// The log names an owner whose lease has ended, and no claim after that entry fences the real one.
+#[test]
+fn a_machine_whose_log_has_lost_its_living_owner_gets_no_second_one() {
+    scenario(hosts(2), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Suspend.of(machine)).await.expect("all is well");
+        let prefix = LogName::machine(machine).prefix();
+        let keys = || -> Vec<_> {
+            let keys = world.store.contents().into_iter().map(|(key, _)| key);
+            keys.filter(|key| key.starts_with(&prefix)).collect()
+        };
+        world.pass_ms(30_000).await;
+        let early = keys();
+        for _ in 0..3 {
+            let (owner, _) = owner_and_others(world, machine);
+            assert!(world.terminate(&owner).await);
+            world.restart(&owner);
+            world.pass_ms(30_000).await;
+        }
+        let (owner, others) = owner_and_others(world, machine);
+        let lost = Vec::from_iter(keys().into_iter().filter(|key| !early.contains(key)));
+        world.store.delete(&lost).await.expect("the store is well");
+
+        let _cut = split(world, std::slice::from_ref(&owner), &others);
+        for _ in 0..3 {
+            let outcome = count_at(world, &others[0], machine).await;
+            assert!(is_served_or_retryable(&outcome), "{outcome:?}");
+        }
+        let taken = Vec::from_iter(keys().into_iter().filter(|key| lost.contains(key)));
+        assert!(taken.is_empty(), "{taken:?}");
+    });
 }

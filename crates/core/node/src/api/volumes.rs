@@ -14,7 +14,7 @@ use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Result, Row, S
 use super::Node;
 use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
-use crate::replica::{name_taken, not_found};
+use crate::replica::{is_lost, name_taken, not_found};
 
 /// A volume, as the API shows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -156,10 +156,15 @@ async fn delete_volume(
 ) -> Result<()> {
     let log = local.fence.log(log);
     log.retry_claim(|| async {
+        let known = local.gossip().get(log.name());
         let (tail, volume) = local.machines.unattached(&log).await?;
         check_in_time(&local.env, deadline)?;
         if let Ok(writer) = log.claim_for_deletion(&tail.record, Class::Waiting).await? {
-            local.gossip().publish(writer.last().row(log.name()));
+            let row = writer.last().row(log.name());
+            match known.filter(|known| is_lost(known, &row)) {
+                Some(lost) => local.replica.overrule(lost, row.value),
+                None => local.gossip().publish(row),
+            }
             collect_deleted(&local.env, &local.fence, log.name().clone(), volume.birth.position);
             return Ok(Ok(()));
         }

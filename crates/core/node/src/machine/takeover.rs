@@ -5,7 +5,7 @@ use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Machine, Snapshot, State};
 use roost_store::{Class, Work};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, Incarnation, Instant, Settings};
+use roost_types::{Code, Epoch, Incarnation, Instant, Row, Settings};
 
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
@@ -91,11 +91,14 @@ impl ActorContext {
             }
         };
         let read = |class| futures::future::join(log.tail(class), read_lease(class));
+        let known = machines.gossip().get(log.name());
         let (tail, ()) = self.read_for(message, read).await;
         let tail = tail?.ok_or(RouteError::Moved(None))?;
         let last = &tail.record;
         let moved = || RouteError::Moved(Some(machines.replica.observe(log.name(), last)));
         let machine = last.machine().ok_or_else(moved)?;
+        let ahead = known.filter(|row| row.stamp > last.stamp);
+        self.check_no_later_owner(ahead.as_ref()).await?;
         let vacancy = |class| machines.fence.vacancy(last, &self.lease, class);
         let vacancy = self.read_for(message, vacancy).await?.ok_or_else(moved)?;
         if let Some(owner) =
@@ -127,6 +130,11 @@ impl ActorContext {
         if !self.lease.is_live() {
             return Err(lapsed());
         }
+        if let Some(row) = ahead
+            && Box::pin(log.pad_machine_past(&vacancy, row.stamp, Class::Waiting)).await?.is_err()
+        {
+            return Ok(Err(Fenced));
+        }
 
         let owner = Some(self.lease.incarnation().clone());
         let prefetched = self.prefetch_for(message, &machine.settings, &saved);
@@ -145,6 +153,18 @@ impl ActorContext {
             tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");
         }
         Ok(claimed.map(|machine| Takeover { machine, slot, prefetched, is_damaged }))
+    }
+
+    /// Sends the call to the live owner, if there is one, in a row that is `ahead` of its log. The
+    /// entry that made it the owner has been lost, so no claim would fence it.
+    async fn check_no_later_owner(&self, ahead: Option<&Row>) -> Result<(), RouteError> {
+        let owner = ahead.and_then(|row| row.machine()?.owner);
+        if let Some(owner) = owner.filter(|&owner| owner != self.lease.incarnation().id)
+            && self.machines.fence.lease_end(owner, Class::Waiting).await?.is_none()
+        {
+            return Err(RouteError::Moved(ahead.cloned()));
+        }
+        Ok(())
     }
 
     /// Prefetches what a waiting request's wake will need, while the claim is being written. This

@@ -9,13 +9,17 @@ use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use roost_fence::FenceError;
 use roost_fence::index::{BirthOutcome, Intent, Shard};
+use roost_fence::record::Record;
 use roost_store::Class;
-use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{LogName, Position, Row, Value};
+use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
+use roost_types::{Incarnation, Kind, LogName, Name, Position, Row, Value};
 
 use super::garbage::Collector;
+use crate::calls::{Call, Command};
+use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::rate_limit::{RateLimit, give_way};
+use crate::replica::is_lost;
 use crate::tuning::reconcile::{FLEET_LOOKUPS_PER_S, LOOKUPS_AT_ONCE, POLL_INTERVAL};
 
 /// A row to be checked against its log.
@@ -216,9 +220,9 @@ impl Reconciler {
         } else {
             local.fence.log(log.clone()).tail_near(local.replica.known_position(log), class).await?
         };
-        let end = tail.as_ref().map(|tail| tail.record.position);
-        if let Some(row) = known.filter(|row| end < Some(row.stamp)) {
-            return self.withdraw(row, class).await;
+        let last = tail.as_ref().map(|tail| &tail.record);
+        if let Some(row) = known.filter(|row| last.is_none_or(|it| is_lost(row, &it.row(log)))) {
+            return self.replace_lost(row, last, class).await;
         }
         match tail {
             Some(tail) if lookup.doubt == Doubt::Value => {
@@ -231,17 +235,47 @@ impl Reconciler {
         Ok(())
     }
 
-    /// Withdraws a row whose log has been lost, once the index no longer shows that loss. The bucket
-    /// is left alone, so the log can still be put back.
-    async fn withdraw(&self, row: Row, class: Class) -> Result<(), FenceError> {
+    /// Replaces a row whose entry has been lost with what the log says in its `last`, once the index
+    /// shows no lost birth. The bucket is left alone, so a whole log can still be put back. A machine
+    /// that is left is rescued like any orphan, and its taker moves the log past the row.
+    async fn replace_lost(
+        &self,
+        row: Row,
+        last: Option<&Record>,
+        class: Class,
+    ) -> Result<(), FenceError> {
         let local = &self.local;
+        // A token must not come back because the entry that revoked it has been lost.
+        let last = last.filter(|_| matches!(row.key.kind, Kind::Machine | Kind::Volume));
+        let value = last.map_or(Value::Gone, |last| last.row(&row.key).value);
         let has_owner = row.machine().is_some() && !local.replica.is_orphan(&row);
-        if row.value != Value::Gone && !has_owner {
-            local.fence.check_births(&row.key, class).await?;
-            tracing::warn!(log = %row.key, "no longer listing what the bucket has lost");
-            let stamp = Position { index: row.stamp.index + 1, ..row.stamp };
-            local.gossip().publish(Row { key: row.key, stamp, value: Value::Gone });
+        if has_owner || row.value == Value::Gone && value == Value::Gone {
+            return Ok(());
         }
+        local.fence.check_births(&row.key, class).await?;
+        if let Some(owner) = last.and_then(|last| last.machine()?.owner.as_ref()) {
+            if local.fence.lease_end(owner.id, class).await?.is_none() {
+                self.have_taken_again(row.name(), owner).await;
+                return Ok(());
+            }
+            local.gossip().announce_ended(owner.id);
+        }
+        if value == Value::Gone {
+            tracing::warn!(log = %row.key, "no longer listing what the bucket has lost");
+        }
+        local.replica.overrule(row, value);
         Ok(())
+    }
+
+    /// Has the live `owner` of a machine whose log is behind its row give it up and take it again,
+    /// which moves the log past the row. Until then every row that it publishes loses. If this fails,
+    /// the row is as doubtful as before, and is looked up again.
+    async fn have_taken_again(&self, name: &Name, owner: &Incarnation) {
+        let release = Command::Release { even_if_awake: true };
+        for command in [release, Command::Take { from: None, even_if_awake: true }] {
+            let deadline = self.local.env.now() + REQUEST_DEADLINE;
+            let outcome = call_on(&self.local, owner, Call::command(name, command), deadline).await;
+            tracing::debug!(machine = %name, ?outcome, "its log is behind its row");
+        }
     }
 }

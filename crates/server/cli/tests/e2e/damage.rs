@@ -135,13 +135,13 @@ async fn fsck_tells_a_missing_log_from_a_creation_that_was_cut_short() {
 }
 
 /// Deletes every object whose key has `part` in it.
-async fn lose(lab: &Lab, prefix: &str, part: &str) {
+pub async fn lose(lab: &Lab, prefix: &str, part: &str) {
     let keys = lab.objects(prefix).await.into_iter().map(|(key, _)| key);
     lab.store.delete(&Vec::from_iter(keys.filter(|key| key.contains(part)))).await.unwrap();
 }
 
 /// Waits until every intent record says that its birth has landed, so that none is written later.
-async fn births_noted(lab: &Lab) {
+pub async fn births_noted(lab: &Lab) {
     until("births are noted", async || lab.objects("index/").await.iter().all(|it| it.1 > 0)).await;
 }
 

@@ -32,6 +32,7 @@ mod hoarding;
 mod hostile_guests;
 mod https;
 mod linux;
+mod lost_logs;
 mod moves;
 mod odd_clients;
 mod outages;

@@ -1,0 +1,156 @@
+//! The bucket loses entries that the replicas have rows for, and the log still holds something, or
+//! does again. The bucket is the fact, so the rows have to give way.
+
+use std::time::Duration;
+
+use roost_store::{Backend, Condition, Part};
+
+use crate::damage::{births_noted, lose};
+use crate::fsck::fsck;
+use crate::harness::processes::{freeze, succeeds};
+use crate::harness::*;
+
+/// Makes a public machine, on host 0.
+async fn make_public_vole(lab: &Lab) {
+    let machine = post("/v1/machines").json(&json!({"name": "vole", "public": true}));
+    lab.client(0).call(&machine).await.unwrap();
+    births_noted(lab).await;
+    move_to(lab, 0).await;
+}
+
+fn undrain(lab: &Lab, host: usize) -> Request {
+    delete(format!("/v1/hosts/{}/drain", lab.name(host)))
+}
+
+/// Moves the machine to `host`, and leaves the other host drained so that it stays there.
+async fn move_to(lab: &Lab, host: usize) {
+    let (client, other) = (lab.client(host), 1 - host);
+    retried(async || client.call(&undrain(lab, host)).await).await;
+    retried(async || lab.client(other).drain(&lab.name(other)).await).await;
+    let is_there =
+        async || client.machine("vole").await.is_ok_and(|it| it.host == Some(lab.name(host)));
+    until("it has moved", is_there).await;
+}
+
+/// Moves the machine to each of `hosts`, and makes it private. Then the last of them crashes, and
+/// the bucket loses every object of the machine's but those that are `kept`.
+async fn move_on_and_lose(lab: &Lab, hosts: &[usize], kept: &[String]) {
+    for &host in hosts {
+        move_to(lab, host).await;
+    }
+    retried(async || lab.client(0).call(&update("vole", json!({"public": false}))).await).await;
+    listed_as(lab, Some(false)).await;
+    let owner = *hosts.last().unwrap();
+    // A crash would end its lease at once, and the machine could be taken before the loss.
+    freeze(lab.pid(owner).unwrap()).await;
+    let mut lost = keys(lab).await;
+    lost.retain(|key| !kept.contains(key));
+    lab.store.delete(&lost).await.unwrap();
+    lab.kill(owner).await;
+    lab.restart(owner).await.unwrap();
+    retried(async || lab.client(1 - owner).call(&undrain(lab, 1 - owner)).await).await;
+}
+
+async fn keys(lab: &Lab) -> Vec<String> {
+    let keys = lab.objects("").await.into_iter().map(|(key, _)| key);
+    keys.filter(|key| key.contains("vole")).collect()
+}
+
+/// Waits until every host lists the machine as `is_public`, or with None does not list it.
+async fn listed_as(lab: &Lab, is_public: Option<bool>) {
+    for client in lab.clients() {
+        until("it is listed as the bucket has it", async || {
+            let list: Value = client.call_json(&get("/v1/machines")).await.unwrap();
+            list["machines"][0]["public"].as_bool() == is_public
+        })
+        .await;
+    }
+}
+
+/// The machine is listed and served unasked, and its later rows win too.
+async fn check_rows_follow_the_log(lab: &Lab) {
+    listed_as(lab, Some(true)).await;
+    for client in lab.clients() {
+        let stranger = client.without_token();
+        retried(async || stranger.count("vole").await).await;
+    }
+    retried(async || lab.client(0).call(&update("vole", json!({"public": false}))).await).await;
+    listed_as(lab, Some(false)).await;
+    succeeds(&mut fsck(lab)).await;
+}
+
+#[tokio::test]
+async fn a_machine_whose_log_has_lost_its_end_is_listed_as_it_is() {
+    let lab = Lab::start(2).await;
+    make_public_vole(&lab).await;
+    move_on_and_lose(&lab, &[1, 0, 1, 0], &keys(&lab).await).await;
+    check_rows_follow_the_log(&lab).await;
+}
+
+/// No other host may take it, and the one that the log names has given it up.
+#[tokio::test]
+async fn so_is_one_whose_log_now_ends_with_an_owner_that_is_alive() {
+    let lab = Lab::start(2).await;
+    make_public_vole(&lab).await;
+    move_on_and_lose(&lab, &[1, 0, 1], &keys(&lab).await).await;
+    check_rows_follow_the_log(&lab).await;
+}
+
+#[tokio::test]
+async fn a_machine_that_is_imported_after_its_row_was_withdrawn_is_listed() {
+    let lab = Lab::start(2).await;
+    make_public_vole(&lab).await;
+    let backup = lab.dir().join("vole.tar");
+    succeeds(&mut lab.on_bucket(&["export", backup.to_str().unwrap()])).await;
+    move_on_and_lose(&lab, &[1, 0, 1], &[]).await;
+    listed_as(&lab, None).await;
+    succeeds(&mut lab.on_bucket(&["import", backup.to_str().unwrap()])).await;
+    check_rows_follow_the_log(&lab).await;
+}
+
+/// A fleet that lists a volume with 32 MiB, of which the bucket has an earlier life with 16.
+async fn fleet_with_a_replaced_volume() -> Lab {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.create_volume("data", 16).await.unwrap();
+    births_noted(&lab).await;
+    let mut early = Vec::new();
+    for (key, _) in [lab.objects("volumes/").await, lab.objects("index/").await].concat() {
+        early.push((lab.store.get(&key, Part::Whole).await.unwrap().bytes, key));
+    }
+    client.delete_volume("data").await.unwrap();
+    until("it is collected", async || lab.objects("index/").await.is_empty()).await;
+    client.create_volume("data", 32).await.unwrap();
+    births_noted(&lab).await;
+    // A scan between these steps would notice the loss.
+    freeze(lab.pid(0).unwrap()).await;
+    lose(&lab, "", "data").await;
+    for (bytes, key) in early {
+        lab.store.put(&key, vec![bytes], Condition::None).await.unwrap();
+    }
+    lab.signal(0, Signal::CONT);
+    lab
+}
+
+async fn listed_size(lab: &Lab) -> Option<u64> {
+    let list: Value = lab.client(0).call_json(&get("/v1/volumes")).await.unwrap();
+    list["volumes"][0]["size_mib"].as_u64()
+}
+
+#[tokio::test]
+async fn a_volume_in_place_of_a_lost_one_is_listed_as_it_was_last_read_or_deleted() {
+    let lab = fleet_with_a_replaced_volume().await;
+    retried(async || lab.client(0).call(&get("/v1/volumes/data")).await).await;
+    assert_eq!(listed_size(&lab).await, Some(16));
+    retried(async || lab.client(0).delete_volume("data").await).await;
+    assert_eq!(listed_size(&lab).await, None);
+}
+
+/// The new volume's intent record passes for the lost one's, so nothing looks the row up.
+#[tokio::test]
+#[should_panic(expected = "in vain until it is listed with its own size")]
+async fn known_bug_a_volume_in_place_of_a_lost_one_is_listed_as_it_is_though_nobody_reads_it() {
+    let lab = fleet_with_a_replaced_volume().await;
+    let is_right = async || listed_size(&lab).await == Some(16);
+    until_within(Duration::from_secs(30), "it is listed with its own size", is_right).await;
+}
