@@ -51,7 +51,7 @@ make the runs differ or give no answer, and each way breaks another promise.
 | After a crash, `/health` gets 503 for every machine with no timeout that is not known to have run. | `failover`. No later news can settle it, so every paused sandbox of that host would go unanswered. |
 | After a crash, `/health` says that all those machines run. | It is the wrong answer for every paused sandbox of that host, where the gap is wrong only for one that was woken in its last moment. |
 
-A machine that has a timeout is not affected, since its timeout is in the bucket. E2B's `connect` gives one to every sandbox.
+A machine that has time left is not affected, since its timeout is in the bucket. E2B's `connect` gives one to every sandbox.
 
 ## Tests
 
