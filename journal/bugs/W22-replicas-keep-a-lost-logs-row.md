@@ -1,6 +1,6 @@
 # W22. Replicas kept the row of a lost log, and a token whose log was lost could not be revoked
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the operator's tools.
 
@@ -57,7 +57,7 @@ The fix has three parts.
 The model has both kinds of padding now, in the worlds `padding_before_a_takeover`, `padding_under_a_lease` and `padding_before_a_birth`.
 A single claim beyond the row would be quicker, and loses acknowledged writes there. The model does not lose entries itself.
 
-The four tests in `crates/server/cli/tests/e2e/lost_logs.rs` failed without the fix, and both scripts that showed the bug now hold.
+The first four tests in `crates/server/cli/tests/e2e/lost_logs.rs` failed without the fix, and both scripts that showed the bug now hold.
 
 Such a takeover takes one write for each generation that was lost. A log that has lost its end without a trace is now taken over 20 s after
 its owner's lease has ended, like any orphan, where the withdrawal had left it alone for five minutes. Entries that are put back after
@@ -75,10 +75,14 @@ A taker whose replica has a later row now reads the lease of that row's owner to
 `a_machine_whose_log_has_lost_its_living_owner_gets_no_second_one`, in the simulator, failed without that. A host that has never had the
 row cannot know, and the promises assume a bucket that keeps what it has acknowledged.
 
-## What is left
+## A volume that is imported before its row is withdrawn
 
-A volume that is imported before the lost one's row has been withdrawn, which is within about 20 s of the deletion of its intent record,
-is listed with the lost one's size. That lasts until it is read or deleted, or the host that published the row has gone. Its intent record
-is the same as the lost one's, so no scan of the index has a reason to look it up. Intent records could name their births, which would be
-a new format, and that was not tried. The test is
-`known_bug_a_volume_in_place_of_a_lost_one_is_listed_as_it_is_though_nobody_reads_it`.
+Such a volume was listed with the lost one's size until it was read by name. Its intent record passed for the lost one's, and a volume has
+no owner whose death puts its row in doubt, so nothing looked the row up.
+
+An imported volume is now born after a tombstone, which gets an intent record too. A row explains only one of the two, so the next scan of the
+index looks it up, and then collects the tombstone's record.
+`a_volume_in_place_of_a_lost_one_is_listed_as_it_is_though_nobody_reads_it` failed without that.
+
+Each imported volume takes up to two more writes, and one lookup. The import of a volume is refused while any intent record shows
+that its log has been lost.

@@ -155,9 +155,14 @@ impl Importer<'_> {
     async fn import(&self, item: &Item) -> anyhow::Result<()> {
         let log = self.fence.log(item.log.clone());
         // Each claim is followed by another look at the log, which shows who won.
-        for _ in 0..CLAIM_ATTEMPTS + 2 {
+        for _ in 0..CLAIM_ATTEMPTS + 3 {
             match self.stage(item).await? {
                 Stage::Done => return Ok(()),
+                // `write_birth` needs a tombstone to lead the hosts to a volume.
+                Stage::Unborn(None) if item.log.kind == Kind::Volume => {
+                    let (Ok(()) | Err(Fenced)) =
+                        log.pad_past(None, Some(Position::default()), CLASS).await?;
+                }
                 Stage::Unborn(tail) => {
                     let moved = self.upload(&log, item, tail.as_ref()).await?;
                     let last = tail.as_ref().map(|tail| &tail.record);
@@ -236,6 +241,12 @@ impl Importer<'_> {
         let position = last.map(Record::next).unwrap_or_default();
         let (birth, request) = (self.birth(item, position), self.request(item));
         self.fence.write_intent(&Intent { log: item.log.clone(), position }, CLASS).await?;
+        // The replicas may have the row of a lost volume of this name, and no host's death would put
+        // that in doubt. A row explains only one intent record, so a second has it looked up.
+        if let Some(tombstone) = last.filter(|_| item.log.kind == Kind::Volume) {
+            let intent = Intent { log: item.log.clone(), position: tombstone.position };
+            self.fence.write_intent(&intent, CLASS).await?;
+        }
         let (mut state, mut epoch) = (moved.record.state, Epoch::default());
         match &mut state {
             State::Machine(machine) => {

@@ -213,7 +213,10 @@ impl Reconciler {
                 BirthOutcome::Pending => return self.collector.on_pending(&intent, class).await,
                 BirthOutcome::Over(tail) => {
                     // This publishes a deletion only if the replica still has what was deleted.
-                    local.replica.observe(log, &tail.record);
+                    let stored = local.replica.observe(log, &tail.record);
+                    if let Some(row) = known.filter(|row| is_lost(row, &stored)) {
+                        self.replace_lost(row, Some(&tail.record), class).await?;
+                    }
                     return self.collector.on_over(&intent, tail).await;
                 }
             }

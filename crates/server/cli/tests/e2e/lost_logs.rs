@@ -1,9 +1,7 @@
 //! The bucket loses entries that the replicas have rows for, and the log still holds something, or
 //! does again. The bucket is the fact, so the rows have to give way.
 
-use std::time::Duration;
-
-use roost_store::{Backend, Condition, Part};
+use roost_store::Backend;
 
 use crate::damage::{births_noted, lose};
 use crate::fsck::fsck;
@@ -108,16 +106,12 @@ async fn a_machine_that_is_imported_after_its_row_was_withdrawn_is_listed() {
     check_rows_follow_the_log(&lab).await;
 }
 
-/// A fleet that lists a volume with 32 MiB, of which the bucket has an earlier life with 16.
+/// A fleet that has the row of a lost volume of 32 MiB, in whose place one of 16 has been imported.
 async fn fleet_with_a_replaced_volume() -> Lab {
     let lab = Lab::start(1).await;
-    let client = lab.client(0);
+    let (client, backup) = (lab.client(0), lab.dir().join("data.tar"));
     client.create_volume("data", 16).await.unwrap();
-    births_noted(&lab).await;
-    let mut early = Vec::new();
-    for (key, _) in [lab.objects("volumes/").await, lab.objects("index/").await].concat() {
-        early.push((lab.store.get(&key, Part::Whole).await.unwrap().bytes, key));
-    }
+    succeeds(&mut lab.on_bucket(&["export", backup.to_str().unwrap()])).await;
     client.delete_volume("data").await.unwrap();
     until("it is collected", async || lab.objects("index/").await.is_empty()).await;
     client.create_volume("data", 32).await.unwrap();
@@ -125,9 +119,7 @@ async fn fleet_with_a_replaced_volume() -> Lab {
     // A scan between these steps would notice the loss.
     freeze(lab.pid(0).unwrap()).await;
     lose(&lab, "", "data").await;
-    for (bytes, key) in early {
-        lab.store.put(&key, vec![bytes], Condition::None).await.unwrap();
-    }
+    succeeds(&mut lab.on_bucket(&["import", backup.to_str().unwrap()])).await;
     lab.signal(0, Signal::CONT);
     lab
 }
@@ -146,11 +138,9 @@ async fn a_volume_in_place_of_a_lost_one_is_listed_as_it_was_last_read_or_delete
     assert_eq!(listed_size(&lab).await, None);
 }
 
-/// The new volume's intent record passes for the lost one's, so nothing looks the row up.
 #[tokio::test]
-#[should_panic(expected = "in vain until it is listed with its own size")]
-async fn known_bug_a_volume_in_place_of_a_lost_one_is_listed_as_it_is_though_nobody_reads_it() {
+async fn a_volume_in_place_of_a_lost_one_is_listed_as_it_is_though_nobody_reads_it() {
     let lab = fleet_with_a_replaced_volume().await;
-    let is_right = async || listed_size(&lab).await == Some(16);
-    until_within(Duration::from_secs(30), "it is listed with its own size", is_right).await;
+    until("it is listed with its own size", async || listed_size(&lab).await == Some(16)).await;
+    succeeds(&mut fsck(&lab)).await;
 }
