@@ -6,10 +6,13 @@ import contextlib, os, random, shutil, signal, subprocess, time
 from pathlib import Path
 from clock import Clock
 from link import Link
-from rig import descendants, given, now, send_signal
+from rig import SECRETS, descendants, given, now, send_signal
 
 UNPRIVILEGED = ["setpriv", "--bounding-set=-sys_nice", "--inh-caps=-sys_nice"]
 NEED_LINKS = {"slow_link", "narrow_link", "slow_split", "slow_listings", "bad_listings"}
+OLD_KEY, NEW_KEY = SECRETS["ROOST_CLUSTER_KEY"], "rig-second-cluster-key-0123456789abcdef012345"
+PASSES = ({}, {"ROOST_CLUSTER_KEY_ALSO": NEW_KEY}, {"ROOST_CLUSTER_KEY": NEW_KEY, "ROOST_CLUSTER_KEY_ALSO": OLD_KEY}, {"ROOST_CLUSTER_KEY": NEW_KEY})
+FORMATS = {"ROOST_MAX_FORMAT": "1"}, {"ROOST_MAX_FORMAT": "2"}, {}, {}  # The passes of a rotation of the key are upgrades too.
 
 
 def threads_of(root):
@@ -26,6 +29,7 @@ class Faults:
         self.fleet, self.write_down, self.random, self.hosts, self.kinds = fleet, write_down, random.Random(seed), range(hosts), set(kinds)
         self.proxied = proxied or bool(self.kinds & NEED_LINKS)
         self.links, self.decks = [Link(host) for host in self.hosts], {}
+        self.passes, self.secrets = [0 for _ in self.hosts], {}
         self.clocks = [Clock(fleet.dir, host) for host in self.hosts] if "wrong_clock" in self.kinds else None
 
     @contextlib.contextmanager
@@ -50,7 +54,10 @@ class Faults:
         if self.kinds & {"cache_full", "cache_full_at_start"} and not os.path.ismount(folder := self.cache_folder(host)):
             folder.mkdir(exist_ok=True)
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g", "none", folder], check=True)
-        return self.fleet.start_host(host, endpoint=self.proxied and self.links[host].endpoint, env=self.clocks[host].env if self.clocks else (),
+        env = dict(self.clocks[host].env if self.clocks else (), **self.secrets)
+        if "roll" in self.kinds:  # A host that crashes in an upgrade comes back upgraded, since the format may rise while it is away.
+            env.update(**PASSES[self.passes[host]], **FORMATS[max(self.passes)])
+        return self.fleet.start_host(host, endpoint=self.proxied and self.links[host].endpoint, env=env,
                                      prefix=UNPRIVILEGED if self.kinds & {"starve_hard", "starve_all"} else ())
 
     def start(self, host):
@@ -85,6 +92,13 @@ class Faults:
                 with self.fault("kill", [host]):
                     self.fleet.kill(host)
         self.wait(0, 2), self.start(host)
+
+    def roll(self, _):
+        """One step of a rolling restart, which gives a host the settings of the next pass. It must be the only fault at that time."""
+        host = self.deal(*self.hosts)
+        self.passes[host] = min(self.passes[host] + 1, len(PASSES) - 1)
+        self.term(host)
+        self.write_down(note="rolled", passes=self.passes, at=now(), fleet=self.fleet.cli("fleet", "show", *self.fleet.store).stdout)
 
     def drain(self, host):
         with self.fault("drain", [host]):

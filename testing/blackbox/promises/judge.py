@@ -522,7 +522,8 @@ class Judge:
         for save in self.notes["ballast"]:  # It was given four times as long as its data needs.
             self.expect("I9", save.status == 200, "a save over a narrow link did not end", save)
         for promise, note, field, good in (("host-survives", "exit", "at", None), ("guests-die", "guests", "gone", True),
-                                           ("converge", "replicas", "agreed", True), ("fsck", "fsck", "status", 0), ("collected", "garbage", "none", True)):
+                                           ("converge", "replicas", "agreed", True), ("fsck", "fsck", "status", 0), ("collected", "garbage", "none", True),
+                                           ("F4", "signalled", "right", True), ("S12", "rekeyed", "right", True)):
             [self.expect(promise, getattr(line, field) == good, line) for line in self.notes[note]]
 
     def report(self, examples=3):

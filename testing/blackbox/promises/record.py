@@ -4,7 +4,7 @@
 The history has one JSON object on each line: a client's `op` with its answer, a `fault`, or a `note`.
 Every write has a seed of its own, so a page that is read back names the write that it came from (0: none, -1: junk).
 """
-import argparse, functools, itertools, multiprocessing, re, socket, struct
+import argparse, functools, importlib, itertools, multiprocessing, re, socket, struct
 from faults import Faults
 from rig import *
 
@@ -26,6 +26,9 @@ MIXES = {  # name: (faults at once, pause between them in seconds, faults)
     "slow-link": (1, 3, "slow_link slow_link slow_split"), "narrow-link": (1, 3, "narrow_link"),
     "listings": (3, 2, "slow_listings slow_listings bad_listings bad_listings zombie stop_long term"),
     "sick-cache": (1, 3, "cache_stall cache_stall cache_full cache_full_at_start"), "clocks": (2, 3, "wrong_clock wrong_clock wrong_clock kill term"),
+    "tight": (1, 3, "kill power term drain minority guest_kill"),  # One host at a time, since two have room for all machines.
+    "last-resorts": (1, 6, "term_twice set_key"),
+    "rolling": (1, 3, "roll"), "rolling-crashes": (1, 2, "roll roll roll kill power minority"),
     "short-of-cpu": (1, 4, "starve_hard"), "all-short-of-cpu": (1, 8, "starve_all")}
 
 
@@ -77,6 +80,10 @@ def send(op, name, method, path, body=None, via=None, token=TOKEN, **facts):
     write_down(op=op, name=name, via=reply.via, sent=round(reply.sent, 6), done=round(reply.done, 6), status=reply.status,
                epoch=reply.epoch, **{key: value for key, value in facts.items() if value is not None})
     return reply
+
+
+def connect(via, timeout):
+    return FLEET.connect(via, timeout) if ARGS.http2 else socket.create_connection((FLEET.ip(via), PORT), timeout)
 
 
 def insist(*arguments, **facts):
@@ -145,7 +152,7 @@ class Family:
     def stream(self):
         """A WebSocket. Each message is written down as a request of its own, with the epoch that accepted the socket."""
         name, via = self.name, random.randrange(ARGS.hosts)
-        with contextlib.suppress(OSError), socket.create_connection((FLEET.ip(via), PORT), 40) as wire, wire.makefile("rb") as reader:
+        with contextlib.suppress(OSError), connect(via, 40) as wire, wire.makefile("rb") as reader:
             wire.sendall(f"GET /echo HTTP/1.1\r\nHost: {name}.localhost\r\nRoost-Token: {TOKEN}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
                          "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n".encode())
             opened, accepted, headers = now(), b" 101 " in reader.readline(), http.client.parse_headers(reader)
@@ -309,6 +316,36 @@ class Nemesis(Faults):
 
     def term_all(self, _):
         in_parallel(self.term, range(ARGS.hosts))
+
+    def term_twice(self, host):
+        """The host's guests hang, so that it cannot leave until it says so and is signalled again. That counts as a crash."""
+        process, logged = FLEET.processes[host], len(FLEET.log(host))
+        guests = [pid for pid in descendants(process.pid) if self.is_guest(pid)]
+        with self.fault("guest_stop", [host]), self.fault("kill", [host]):
+            send_signal(guests, signal.SIGSTOP), process.terminate()
+            until(lambda: process.poll() is not None or "waiting for guests" in FLEET.log(host)[logged:], 90, 1)
+            waited = process.poll() is None
+            process.terminate(), until(lambda: process.poll() is not None, 55)
+            write_down(note="signalled", host=host, at=now(), waited=waited, status=process.poll(), right=process.poll() == int(waited))
+            FLEET.kill(host)
+        self.start(host)
+
+    def set_key(self, host):
+        """The cluster key is replaced while one host is frozen and the others have left. That one must exit when it continues."""
+        others, process = [other for other in self.hosts if other != host], FLEET.processes[host]
+        self.secrets = {"ROOST_CLUSTER_KEY": f"{self.random.getrandbits(160):040x}"}
+        replace = lambda: subprocess.run([ROOST, "fleet", "set-key", *FLEET.store], env={**os.environ, **SECRETS, **self.secrets}, capture_output=True).returncode
+        too_soon = replace()
+        with self.fault("term", others) as facts:
+            facts["status"] = max(map(FLEET.terminate, others), key=abs)
+        with self.fault("stop", [host]), self.fault("kill", [host]):
+            with FLEET.frozen(host):
+                replaced = replace()
+                in_parallel(self.start, others), self.wait(0, 5)
+            until(lambda: process.poll() is not None, 30)
+            write_down(note="rekeyed", at=now(), statuses=(statuses := [too_soon, replaced, process.poll()]), right=statuses == [1, 0, 1])
+            FLEET.kill(host)
+        self.start(host)
 
     def zombie(self, host):
         """The host's last calls land in the bucket after it has died, or while it is stopped."""
@@ -474,7 +511,7 @@ def replicas():
 def record(arguments, path):
     global ARGS, FLEET, HISTORY
     ARGS, (lanes, _, kinds) = arguments, MIXES[arguments.mix]
-    with Fleet(host_flags=ARGS.host_flags.split()) as FLEET:
+    with (importlib.import_module("http2").Http2Fleet if ARGS.http2 else Fleet)(host_flags=ARGS.host_flags.split()) as FLEET:
         HISTORY = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644)
         write_down(note="run", clock=time.time() - now(), **vars(ARGS))
         steps, stop = multiprocessing.Barrier(ARGS.workers + 1, timeout=300), multiprocessing.Event()
@@ -509,6 +546,7 @@ def options():
             ("linger", 0, "seconds to wait for the garbage to go; 0 for no check"), ("faults", "", "these faults, in place of the mix's"),
             ("host-flags", "", "for `roost host`"), ("out", "", "where the history goes")):
         parser.add_argument("--" + name, type=type(default), default=default, help=meaning)
+    parser.add_argument("--http2", action="store_true", help="hosts have a certificate, and clients share connections in HTTP/2")
     parser.add_argument("--mix", choices=MIXES, default="storm")
     return parser.parse_args()
 
