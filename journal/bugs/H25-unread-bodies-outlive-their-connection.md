@@ -19,14 +19,25 @@ connection's account when it returns, so they are no longer charged, and to cut 
 
 ## Fix
 
-W21's fix is undone for HTTP/2, since this bug is the worse one. There an upload ends with its response again. In HTTP/1 what is unread stays in the socket, which is bounded.
+At first W21's fix was undone for HTTP/2, since this bug was the worse one. It is now back.
 
-A better fix would keep a connection charged, and liable to be cut, until `KeptBodies` counts none. That has not been tried.
+A connection's task lasts until the last of its bodies is gone (`crates/server/host/src/listener/kept_bodies.rs`). Until then the connection keeps
+the charge that it had when it ended, and its place among the open connections. If it is cut off, before its end or after, its uploads end.
+They are not simply dropped with the connection, since a client may hang up once it has sent a whole body. In HTTP/1 what is unread stays in
+the socket, which is bounded.
 
-## Test
+A body now counts from its request on, and not from its response. Otherwise a stream that was reset just as its guest answered could lose its
+charge and still be kept. That was found by reading.
 
-`only_an_upload_that_may_go_on_is_kept_after_its_response` failed without the fix. The reproduction on real processes now holds. It is in the history, as the script for H25 of `edffb8ea`.
+## Tests
+
+- `bodies_that_outlive_their_connections_stay_charged_and_are_cut_off`
+- `only_an_upload_that_may_go_on_is_kept_after_its_response`
+
+The reproduction on real processes holds, with the host at up to 707 MiB. Through a host that is not the owner, with clients that hang up, reset their
+streams or stay, that host reached 880 MiB. The reproduction is in the history, as the script for H25 of `edffb8ea`.
 
 ## Cost
 
-W21 is open again for clients that speak HTTP/2.
+A connection that has ended keeps its descriptor and its whole charge for as long as one of its uploads goes on. A host that exits waits for it
+as for any other. For each upload in progress, a connection may also be charged for what one stream that has ended had unread.

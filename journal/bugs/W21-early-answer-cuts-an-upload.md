@@ -1,6 +1,6 @@
 # W21. An upload was cut short, under a 2xx, if its guest answered before it had read all
 
-**State:** partly fixed. It is fixed for HTTP/1. For HTTP/2 the fix was undone, because it caused [H25](H25-unread-bodies-outlive-their-connection.md).
+**State:** fixed
 
 **Found by:** a tester of the clients.
 
@@ -24,7 +24,7 @@ Otherwise a guest that never reads would be kept awake for ever.
 ## Test
 
 `a_guest_that_accepts_an_upload_before_reading_it_gets_all_of_it` failed without the fix. It goes through the owner and through a peer.
-`testing/blackbox/known-bugs/W21-early-answer-cuts-an-upload-in-http-2.py` shows what is left, and is expected to fail.
+`an_upload_in_http_2_that_is_accepted_early_reaches_its_guest_whole` does the same in HTTP/2, with a client that hangs up once it has sent all.
 
 ## Cost
 
@@ -46,3 +46,5 @@ streams that had the most unread stays charged.
 The cost is that such a connection may be charged for more than it holds, until it next reads or writes after those bodies are
 gone. `a_body_that_outlives_its_response_is_charged_for_as_long_as_it_is_kept` failed without the fix. The same attack is
 now cut off, with the host at under 700 MiB.
+
+That fix still let bodies outlive their connections. [H25](H25-unread-bodies-outlive-their-connection.md) has its correction.

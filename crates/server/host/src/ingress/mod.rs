@@ -125,6 +125,7 @@ impl Ingress {
         }
         let within = GATHER_TIMEOUT.min((deadline - self.env.now()) / 2);
         let has_token = credential != Credential::None;
+        let upload = (framing != Framing::Length(0)).then(|| Upload { cut: incoming.cut() });
         let received = request_body::receive(incoming, &self.tokens, within, has_token).await;
         let Received { mut content, room: _room, failure } =
             received.map_err(|broken| Code::BadRequest.because(broken))?;
@@ -140,7 +141,6 @@ impl Ingress {
             (content, confirming) = (held, Some(future.then(|()| pending::<Infallible>())));
         }
         let is_safe = matches!(request.method, Method::GET | Method::HEAD);
-        let upload = Upload::of(framing, request.version);
         // The parsed headers keep the 8 KiB buffer that they were read into, and the request may
         // wait long.
         drop(request);

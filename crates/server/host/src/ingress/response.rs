@@ -8,15 +8,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use http::header::CONTENT_LENGTH;
-use http::{HeaderValue, Response, StatusCode, Version};
+use http::{HeaderValue, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use roost_driver::panics::contain;
 use roost_peer::{Broken, Content, ContentStream, Piece};
 use roost_types::{Code, Result};
 use tokio::io::AsyncWriteExt;
+use tokio_util::sync::CancellationToken;
 
-use super::forward::{Framing, GuestResponse, ResponseHead};
+use super::forward::{GuestResponse, ResponseHead};
 use super::headers::{self, EPOCH, OWNER, SERVER_TIMING, WAKE};
 use super::in_flight::InFlightGuard;
 use super::request_body::Upgrade;
@@ -25,13 +26,13 @@ use crate::connection::SEND_BUFFERS;
 use crate::tuning::UPSTREAM_BYTES;
 
 /// Builds the client's response, with Roost's own headers in place of any that the guest forged.
-/// The request keeps its `guard` until the response has ended, and its body too if it `has_body`.
+/// The request keeps its `guard` until the response has ended, and its `upload` too.
 pub fn to_client(
     GuestResponse { head, content }: GuestResponse,
     waited: Duration,
     guard: InFlightGuard,
     upgrade: Option<Upgrade>,
-    upload: Upload,
+    upload: Option<Upload>,
 ) -> Result<Response<Body>> {
     let unreadable = || Code::Interrupted.because("the guest's answer cannot be passed on");
     let read = contain(|| headers::read_response_head(&head.bytes)).ok().flatten();
@@ -49,7 +50,7 @@ pub fn to_client(
         (Content::Whole(bytes), _) => whole(bytes),
         (Content::Stream(pieces), _) => {
             let mut pieces = guard.attach_to(pieces);
-            if upload != Upload::None && status.is_success() {
+            if let Some(upload) = upload.filter(|_| status.is_success()) {
                 let stated = || fields.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
                 let left = if status == StatusCode::NO_CONTENT { Some(0) } else { stated() };
                 pieces = AheadOfUpload { pieces: Some(pieces), left, upload }.boxed();
@@ -62,24 +63,10 @@ pub fn to_client(
     Ok(response)
 }
 
-/// What becomes of a request's body if a 2xx ends before it does.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Upload {
-    None,
-    /// In HTTP/2 the unread frames are in this host's memory, and would outlive both their
-    /// connection and its charge for them.
-    EndsWithResponse,
-    MayGoOn,
-}
-
-impl Upload {
-    pub fn of(framing: Framing, version: Version) -> Self {
-        match (framing, version) {
-            (Framing::Length(0), _) => Self::None,
-            (_, Version::HTTP_2) => Self::EndsWithResponse,
-            _ => Self::MayGoOn,
-        }
-    }
+/// A request's body, which goes on if a 2xx ends before it does.
+pub struct Upload {
+    /// Ends it. In HTTP/2 its unread frames are in this host's memory, and count as its connection's.
+    pub cut: Option<CancellationToken>,
 }
 
 /// A response that may end before its request's body does. hyper drops a response as soon as it has
@@ -114,9 +101,9 @@ impl Stream for AheadOfUpload {
 
 impl Drop for AheadOfUpload {
     fn drop(&mut self) {
-        let goes_on = self.upload == Upload::MayGoOn && self.left == Some(0);
-        if let Some(pieces) = self.pieces.take().filter(|_| goes_on) {
-            tokio::spawn(pieces.try_for_each(async |_| Ok(())));
+        if let Some(pieces) = self.pieces.take().filter(|_| self.left == Some(0)) {
+            let cut = self.upload.cut.take().unwrap_or_default();
+            tokio::spawn(cut.run_until_cancelled_owned(pieces.try_for_each(async |_| Ok(()))));
         }
     }
 }
@@ -164,14 +151,19 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn only_an_upload_that_may_go_on_is_kept_after_its_response() {
-        for (upload, is_kept) in [(Upload::MayGoOn, true), (Upload::EndsWithResponse, false)] {
-            let body = Arc::new(());
-            let held = body.clone();
+        for (has_cut, is_cut) in [(false, false), (true, false), (true, true)] {
+            let (body, cut) = (Arc::new(()), CancellationToken::new());
+            let (held, upload) = (body.clone(), Upload { cut: has_cut.then(|| cut.clone()) });
             let pieces = futures::stream::pending().inspect(move |_| drop(held.clone())).boxed();
             drop(AheadOfUpload { pieces: Some(pieces), left: Some(0), upload });
-            assert_eq!(Arc::strong_count(&body) > 1, is_kept);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            if is_cut {
+                cut.cancel();
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            assert_eq!(Arc::strong_count(&body) > 1, !is_cut);
         }
     }
 }

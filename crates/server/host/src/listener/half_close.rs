@@ -17,6 +17,7 @@ use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
+use tokio_util::sync::CancellationToken;
 
 use super::kept_bodies::{BodyGuard, KeptBodies};
 use crate::body::{Body, is_open_ended, keep_until_end};
@@ -93,7 +94,7 @@ impl Drop for Owed {
 pub struct ClientBody {
     incoming: Incoming,
     exchange: Option<Arc<Exchange>>,
-    guard: Option<Arc<BodyGuard>>,
+    guard: Option<BodyGuard>,
 }
 
 impl ClientBody {
@@ -102,11 +103,15 @@ impl ClientBody {
         request.map(|incoming| Self { incoming, exchange, guard: None })
     }
 
-    /// Has it counted in `bodies` if it is still kept when the returned function is called.
-    pub fn count_in(&mut self, bodies: &Arc<KeptBodies>) -> Option<impl FnOnce() + use<>> {
-        let (guard, note_response) = (!self.incoming.is_end_stream()).then(|| bodies.watch())?;
-        self.guard = Some(guard);
-        Some(note_response)
+    /// Has it counted in `bodies` for as long as it is kept.
+    pub fn count_in(&mut self, bodies: &KeptBodies) {
+        self.guard = (!self.incoming.is_end_stream()).then(|| bodies.watch());
+    }
+
+    /// Tells whoever keeps it after its response when to drop it. There is none in HTTP/1, where
+    /// what is unread stays in the socket.
+    pub fn cut(&self) -> Option<CancellationToken> {
+        self.guard.as_ref().map(|guard| guard.cut.clone())
     }
 }
 

@@ -28,7 +28,7 @@ const KEPT: Duration = Duration::from_secs(1);
 
 /// `/late` reads its body after a long time and `/never` not at all. The answer is the body's
 /// length, and that of `/quiet` takes a long time from its head to its end. `/early` is answered
-/// at once, and its body is kept unread for a while.
+/// at once, and its body is kept unread for a while. That of `/kept` is kept for long, unless it is cut.
 async fn answer(request: Request<ClientBody>) -> Body {
     match request.uri().path() {
         "/late" => sleep(LONG).await,
@@ -36,6 +36,11 @@ async fn answer(request: Request<ClientBody>) -> Body {
         "/quiet" => return in_pieces(stream::once(sleep(LONG)).map(|()| "0".into())),
         "/early" => {
             tokio::spawn(sleep(KEPT).map(|()| drop(request)));
+            return whole("0");
+        }
+        "/kept" => {
+            let cut = request.body().cut().unwrap();
+            tokio::spawn(cut.run_until_cancelled_owned(sleep(LONG).map(|()| drop(request))));
             return whole("0");
         }
         _ => {}
@@ -53,16 +58,10 @@ async fn serve(io: DuplexStream, meter: Meter) {
     let respond = |request| {
         activity.note_request();
         let mut request = ClientBody::wrap(request, None);
-        let note_response = request.body_mut().count_in(&kept_bodies);
-        async {
-            let response = Response::new(answer(request).await);
-            if let Some(note_response) = note_response {
-                note_response();
-            }
-            Ok(SEND_BUFFERS.open_account().track(response))
-        }
+        request.body_mut().count_in(&kept_bodies);
+        async { Ok(SEND_BUFFERS.open_account().track(Response::new(answer(request).await))) }
     };
-    protocols::serve(io, meter, respond, activity.idle()).await;
+    kept_bodies.outlast(protocols::serve(io, meter, respond, activity.idle())).await;
 }
 
 /// Connects to a host that has so much room. Tests that shared it could get each other cut off.
@@ -177,4 +176,30 @@ async fn a_body_that_outlives_its_response_is_charged_for_as_long_as_it_is_kept(
             assert_eq!(sent.is_ok(), fits, "{pause:?} {last:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_outlive_their_connections_stay_charged_and_are_cut_off() {
+    let budget = Box::leak(Box::new(BufferBudget::by_size_alone(4 << 20)));
+    let mut connections = Vec::new();
+    for _ in 0..20 {
+        let ((mut client, server), account) = (duplex(64 << 10), budget.open_account());
+        let meter = Meter::new(&account, SEND_BUFFERS.open_account());
+        connections.push((meter.kept_bodies(), account.clone()));
+        tokio::spawn(async move { account.unless_cut(serve(server, meter)).await });
+        let head = frame(1, 4, 1, b"\x83\x86\x04\x05/kept\x01\x01x");
+        for bytes in [[PREFACE, &head].concat(), frame(0, 0, 1, b"x").repeat(1000)] {
+            client.write_all(&bytes).await.unwrap();
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+    sleep(KEPT).await;
+    let (bodies, accounts): (Vec<_>, Vec<_>) = connections.into_iter().unzip();
+    let kept = || bodies.iter().map(|it| it.count()).sum::<usize>();
+    assert!((5..=7).contains(&kept()), "{} are kept", kept());
+    assert_eq!(accounts.iter().filter(|it| it.bytes() > 500_000).count(), kept());
+    sleep(LONG).await;
+    assert_eq!(kept(), 0);
+    drop(bodies);
+    assert!(accounts.iter().all(|it| it.bytes() == 0));
 }

@@ -1,42 +1,56 @@
-//! Counts the requests' bodies on a connection in HTTP/2 that are kept after their responses began.
+//! Counts the requests' bodies that are kept on a connection in HTTP/2.
 //!
-//! hyper keeps what is unread of such a body even once its stream has ended.
+//! hyper keeps what is unread of a body even once its stream, or its whole connection, has ended.
+//! So the connection stays charged, and can be cut off, until the last of them is gone.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::OnceLock;
+
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use crate::connection::Charge;
 
 #[derive(Default)]
-pub struct KeptBodies(AtomicUsize);
+pub struct KeptBodies {
+    guards: TaskTracker,
+    /// What the connection was charged when it ended. Any body keeps all of hyper's tables.
+    last_charge: OnceLock<Charge>,
+    cut: CancellationToken,
+}
 
 /// This lives as long as one body does.
 pub struct BodyGuard {
-    bodies: Arc<KeptBodies>,
-    is_counted: AtomicBool,
+    _counted: TaskTrackerToken,
+    /// Whoever keeps the body after its response must drop it once this is cancelled.
+    pub cut: CancellationToken,
 }
 
 impl KeptBodies {
-    /// Returns a guard for a body, and what to call before its response is handed to hyper.
-    pub fn watch(self: &Arc<Self>) -> (Arc<BodyGuard>, impl FnOnce() + use<>) {
-        let guard = Arc::new(BodyGuard { bodies: self.clone(), is_counted: false.into() });
-        let watched = Arc::downgrade(&guard);
-        let note_response = move || {
-            if let Some(guard) = watched.upgrade() {
-                guard.is_counted.store(true, SeqCst);
-                guard.bodies.0.fetch_add(1, SeqCst);
-            }
-        };
-        (guard, note_response)
+    /// A body counts from its request on, since its stream may be reset just as it is answered.
+    pub fn watch(&self) -> BodyGuard {
+        BodyGuard { _counted: self.guards.token(), cut: self.cut.clone() }
     }
 
     pub fn count(&self) -> usize {
-        self.0.load(SeqCst)
+        self.guards.len()
     }
-}
 
-impl Drop for BodyGuard {
-    fn drop(&mut self) {
-        if *self.is_counted.get_mut() {
-            self.bodies.0.fetch_sub(1, SeqCst);
+    /// The connection has ended, and this is what it was charged.
+    pub fn inherit(&self, charge: Charge) {
+        if self.count() > 0 {
+            drop(self.last_charge.set(charge));
         }
+    }
+
+    /// Runs `serving` and then waits for the bodies, since a client may hang up once it has sent a
+    /// whole one. If this is dropped, the bodies are cut off.
+    pub async fn outlast(&self, serving: impl Future<Output = ()>) {
+        let cut = self.cut.drop_guard_ref();
+        serving.await;
+        self.guards.close();
+        self.guards.wait().await;
+        // What has been read of the bodies may still be on its way to their guests.
+        cut.disarm();
     }
 }

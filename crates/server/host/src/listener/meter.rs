@@ -136,6 +136,12 @@ impl Meter {
     }
 }
 
+impl Drop for Meter {
+    fn drop(&mut self) {
+        self.kept_bodies.inherit(std::mem::replace(&mut self.charge, self.received.charge(0)));
+    }
+}
+
 #[derive(Default)]
 struct Http2 {
     input: Splitter,

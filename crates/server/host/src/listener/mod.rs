@@ -122,14 +122,13 @@ async fn serve_http(
         let charge = received.charge(request_bytes(&request));
         let owed = (!is_http2).then(|| exchange.begin());
         let mut request = ClientBody::wrap(request, owed.as_ref());
-        let note_response = is_http2.then(|| request.body_mut().count_in(&kept_bodies)).flatten();
+        if is_http2 {
+            request.body_mut().count_in(&kept_bodies);
+        }
         // In a box, this is freed once the response begins, however long that then waits.
         Box::pin(async move {
             let mut response = dispatcher.respond(request, arrived).await;
             drop(charge);
-            if let Some(note_response) = note_response {
-                note_response();
-            }
             if let Some(socket) = unframed.filter(|_| is_open_ended(&response)) {
                 response = response.map(|body| socket.reset_unless_complete(body));
             }
@@ -158,7 +157,7 @@ async fn serve_http(
         }
         stop.run_until_cancelled(reader.finish()).await;
     };
-    received.unless_cut(account.unless_cut(serving)).await;
+    received.unless_cut(account.unless_cut(kept_bodies.outlast(serving))).await;
     // A WebSocket outlives this task, which alone could cut it. It counts as a request in flight.
     received.close();
 }

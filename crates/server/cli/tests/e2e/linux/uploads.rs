@@ -20,13 +20,19 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
+/// The next frame's header and payload.
+async fn next_frame(socket: &mut TcpStream) -> ([u8; 9], Vec<u8>) {
+    let mut header = [0; 9];
+    socket.read_exact(&mut header).await.unwrap();
+    let mut payload = vec![0; usize::from(header[1]) << 8 | usize::from(header[2])];
+    socket.read_exact(&mut payload).await.unwrap();
+    (header, payload)
+}
+
 /// Reads up to the next PING or response, and returns the acknowledgement if it is a PING.
 async fn next_ping(socket: &mut TcpStream) -> Option<Vec<u8>> {
     loop {
-        let mut header = [0; 9];
-        socket.read_exact(&mut header).await.unwrap();
-        let mut payload = vec![0; usize::from(header[1]) << 8 | usize::from(header[2])];
-        socket.read_exact(&mut payload).await.unwrap();
+        let (header, payload) = next_frame(socket).await;
         match header[3] {
             PING => return Some(frame(PING, ACK, 0, &payload)),
             HEADERS => return None,
@@ -35,27 +41,32 @@ async fn next_ping(socket: &mut TcpStream) -> Option<Vec<u8>> {
     }
 }
 
-/// Sends all of an upload of no stated length in HTTP/2.
-async fn upload(client: &Client, text: &str) -> TcpStream {
-    let fields = [
-        (":method", "POST"),
-        (":path", "/files?path=/tmp/keep"),
-        (":scheme", "http"),
-        (":authority", "49983-vole.localhost"),
-        ("roost-token", client.token().unwrap()),
-        ("content-type", "application/octet-stream"),
-    ];
+/// Sends the head of a POST in HTTP/2, with more `fields`, and then `rest`.
+async fn post(client: &Client, fields: &[(&str, &str)], rest: Vec<u8>) -> TcpStream {
+    let (first, last) =
+        ([(":method", "POST"), (":scheme", "http")], [("roost-token", client.token().unwrap())]);
     let literal = |text: &str| [&[u8::try_from(text.len()).unwrap()], text.as_bytes()].concat();
-    let block = fields.map(|(name, value)| [vec![0], literal(name), literal(value)].concat());
+    let fields = first.iter().chain(fields).chain(&last);
+    let block = fields.flat_map(|(name, value)| [vec![0], literal(name), literal(value)].concat());
     let frames = [
         b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
         frame(SETTINGS, 0, 0, &[]),
-        frame(HEADERS, END_HEADERS, 1, &block.concat()),
-        frame(DATA, END_STREAM, 1, text.as_bytes()),
+        frame(HEADERS, END_HEADERS, 1, &Vec::from_iter(block)),
+        rest,
     ];
     let mut socket = TcpStream::connect(client.addr()).await.unwrap();
     socket.write_all(&frames.concat()).await.unwrap();
     socket
+}
+
+/// Sends all of an upload of no stated length in HTTP/2.
+async fn upload(client: &Client, text: &str) -> TcpStream {
+    let fields = [
+        (":path", "/files?path=/tmp/keep"),
+        (":authority", "49983-vole.localhost"),
+        ("content-type", "application/octet-stream"),
+    ];
+    post(client, &fields, frame(DATA, END_STREAM, 1, text.as_bytes())).await
 }
 
 /// Node does this when a body's source fails. Here the reset comes as late as it can.
@@ -144,4 +155,31 @@ async fn a_guest_that_accepts_an_upload_before_reading_it_gets_all_of_it() {
     let stored = async || lab.sh("vole", "cat /tmp/stored").await;
     until("every body has ended", async || stored().await.lines().count() == sockets.len()).await;
     assert_eq!(Vec::from_iter(stored().await.lines()), ["1000000"; 8]);
+}
+
+/// The client hangs up as soon as it has sent all of it.
+#[tokio::test]
+async fn an_upload_in_http_2_that_is_accepted_early_reaches_its_guest_whole() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "--idle-timeout-ms 0").await;
+    succeeds(lab.cli("exec vole -d -- python3 -c").arg(EARLY_SERVER)).await;
+    retried(async || lab.client(0).call(&Request::machine("vole", Method::GET, "/")).await).await;
+    let paths = ["/empty", "/none", "/length", "/chunks"];
+    for (client, path) in lab.clients().iter().flat_map(|it| paths.map(|path| (it, path))) {
+        let fields =
+            [(":path", path), (":authority", "vole.localhost"), ("content-length", "240001")];
+        let fields = if path == "/none" { &fields[..2] } else { &fields };
+        let mut socket = post(client, fields, frame(DATA, 0, 1, b"x")).await;
+        while !matches!(next_frame(&mut socket).await.0[3..5], [DATA | HEADERS, flags] if flags & END_STREAM != 0)
+        {
+        }
+        let body = frame(DATA, 0, 1, &[0; 16_000]).repeat(15);
+        let rest = [frame(SETTINGS, ACK, 0, &[]), body, frame(DATA, END_STREAM, 1, &[])];
+        socket.write_all(&rest.concat()).await.unwrap();
+        socket.write_all(&frame(PING, 0, 0, &[0; 8])).await.unwrap();
+        next_ping(&mut socket).await;
+    }
+    let stored = async || lab.sh("vole", "cat /tmp/stored").await;
+    until("every body has ended", async || stored().await.lines().count() == 8).await;
+    assert_eq!(Vec::from_iter(stored().await.lines()), ["240001"; 8]);
 }
