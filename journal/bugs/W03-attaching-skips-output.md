@@ -22,10 +22,7 @@ E2B's SDKs acknowledge nothing, so the agent judges (`crates/guest/agent/src/com
 agent's connections when it cuts them. Output and an exit code that were sent in the 2 s before a reset are sent again. So
 is all of a stream beyond 32 KiB, which can wait in hosts for as long as the client does not read.
 
-What is left: an SDK that disconnects, or loses its network, loses what of a stream's first 32 KiB was on its way. The agent
-sees the same in that case as when the output has arrived. The guest's TCP acknowledgements do not help, since they come
-from the host. To send everything again at each attachment would, but programs for E2B expect not to get again what they
-had read before they disconnected. `testing/blackbox/known-bugs/W03-sdk-that-leaves-loses-output-on-its-way.py` shows it.
+The last two sections say what was done later for a client that loses its network, and what is left.
 
 ## Tests
 
@@ -48,3 +45,33 @@ seemed to have failed, whatever it had done. That broke the promise that `roost 
 and the limit of 1 MiB is no fault. `--attach` now says at its start how much is missing, and passes the exit code
 on. The cost is that a script which needs all of the output must give `--offset 0`, which fails if any is gone.
 `linux::interruptions::a_detached_command_keeps_its_output_and_a_gap_in_that_is_told` checks both.
+
+## A client that lost its network lost output, and a command's end
+
+**Found by:** reading, when the first fix was made
+
+Output was taken for received 2 s after the client's host had it, although the client's computer might not have. A command that ended
+meanwhile could not be attached to.
+
+The question of [W19](W19-crashed-entry-host-skips-output.md) now goes one hop further. The client's host confirms output only when the client's
+TCP has acknowledged all that was written to it (`crates/server/host/src/connection/watched_client.rs`), also when that host is the owner. The client's
+response ends at once, and the agent's connection stays out of the pool until that end has been confirmed. A client that closes its socket with
+something unread resets the connection, and that is a doubt too, so its last 2 s come again.
+
+The tests are `linux::silent_clients::output_and_an_end_that_a_clients_network_lost_are_sent_again` and those in `connection::watched_client`.
+
+The cost is that a command's request counts as in flight, and keeps its connection to the agent, for 50 ms or more after its end. While output flows, its
+client's socket is looked at 20 times a second. A client whose acknowledgement takes over 0.7 s once may get again all that its stream has carried since.
+
+## What is left, and why it cannot be fixed
+
+An SDK that disconnects loses what of a stream's first 32 KiB had reached its computer, or a proxy, and had not been given to its program.
+`testing/blackbox/known-bugs/W03-sdk-that-leaves-loses-output-on-its-way.py` shows it.
+
+Take two programs that are each sent two lines in one packet, and then disconnect and attach again. One has taken both lines from its SDK, and the other
+only the first. Both SDKs have read the packet, so the same bytes have crossed the network at the same times, and E2B's `Connect` has no field for an offset.
+The first program must not get the second line again, and the other must. No server can do both.
+
+A reset tells a little more: that some of the stream was unread, but not how much. To send the whole stream again after every reset would lose nothing
+in the script's case. It was not done, because it repeats all that a program has read whenever a keepalive was unread, or a proxy ends its connections
+with resets. `roost exec` acknowledges what it has written, and loses nothing.

@@ -30,9 +30,12 @@ pub const EXIT_GRACE: Duration = Duration::from_millis(500);
 /// How long a drain waits for an answer that has begun and has no stated length, and so may be
 /// endless.
 pub const FINISH_STREAMS_FOR: Duration = Duration::from_secs(15);
-/// How long another host has to confirm a command's output. A piece may wait for two such answers,
-/// and the agent must hear of a doubt before it takes that piece for received.
+/// How long a command's output may take to be confirmed, by the client's TCP and back through any
+/// hosts between. A piece may wait for two such answers, and the agent must hear of a doubt before
+/// it takes that piece for received.
 pub const CONFIRM_TIMEOUT: Duration = fraction(roost_agent::protocol::DELIVERY_TIME, 3, 8);
+/// How often a client's socket is looked at meanwhile.
+pub const ACK_CHECK_INTERVAL: Duration = fraction(CONFIRM_TIMEOUT, 1, 15);
 /// How long the crash monitor tries to end a lease. Later, peers have little left to wait out.
 pub const CRASH_MONITOR_TIMEOUT: Duration = fraction(LEASE_TERM, 2, 5);
 

@@ -18,7 +18,7 @@ use crate::datagram::{Channel, DatagramCipher, Received};
 use crate::frame::{Envelope, Purpose};
 use crate::peer::Peer;
 use crate::tuning::{DIAL_AHEAD_PAUSE, MAX_CALL_BYTES};
-use crate::{Keys, Message, Receipt, RequestBody, count_dropped};
+use crate::{Keys, Message, Receipt, Recipient, RequestBody, count_dropped};
 
 /// Sends datagrams, calls and forwarded requests to other hosts. [`PeerPort`](crate::PeerPort)
 /// makes it.
@@ -63,8 +63,21 @@ impl PeerClient {
         body: &RequestBody,
         deadline: Instant,
     ) -> Result<Message, CallError> {
+        self.forward_for(None, to, via, head, body, deadline).await
+    }
+
+    /// Like [`Self::forward`], but a `recipient` is asked before any of the response is confirmed.
+    pub async fn forward_for(
+        &self,
+        recipient: Option<Arc<dyn Recipient>>,
+        to: SocketAddr,
+        via: Option<SocketAddr>,
+        head: &Bytes,
+        body: &RequestBody,
+        deadline: Instant,
+    ) -> Result<Message, CallError> {
         let envelope = Envelope { purpose: Purpose::Forward, deadline, onward: via.map(|_| to) };
-        self.exchange(via.unwrap_or(to), envelope, head, body, None).await
+        self.exchange(via.unwrap_or(to), envelope, head, body, None, recipient).await
     }
 
     pub(crate) async fn exchange(
@@ -74,11 +87,14 @@ impl PeerClient {
         head: &Bytes,
         body: &RequestBody,
         relayed: Option<Receipt<'_>>,
+        recipient: Option<Arc<dyn Recipient>>,
     ) -> Result<Message, CallError> {
-        self.peer(to).exchange(envelope, head, body, relayed).await.inspect_err(|error| {
-            let kind = if *error == NotDelivered { "not_delivered" } else { "unanswered" };
-            metrics::counter!("roost_peer_failures_total", "kind" => kind).increment(1);
-        })
+        self.peer(to).exchange(envelope, head, body, relayed, recipient).await.inspect_err(
+            |error| {
+                let kind = if *error == NotDelivered { "not_delivered" } else { "unanswered" };
+                metrics::counter!("roost_peer_failures_total", "kind" => kind).increment(1);
+            },
+        )
     }
 
     /// Keeps a connection to each of the `live` peers ready, so that no request waits for a
@@ -166,7 +182,7 @@ impl Network for PeerClient {
         }
         let envelope = Envelope { purpose: Purpose::Call(service), deadline, onward: None };
         let body = RequestBody::Buffered(request);
-        let response = self.exchange(to, envelope, &Bytes::new(), &body, None).await?;
+        let response = self.exchange(to, envelope, &Bytes::new(), &body, None, None).await?;
         match self.env.timeout_at(deadline, response.content.collect(MAX_CALL_BYTES)).await {
             Ok(Ok(response)) => Ok(response),
             _ => Err(Unanswered),

@@ -79,6 +79,13 @@ pub struct ExchangeState {
     pub is_confirmed: bool,
     /// Whether the request is known to have reached its guest. Only the requester's end sets this.
     pub has_receipt: bool,
+    /// Whether the requester has said that it has lost whoever it passed the response on to.
+    pub is_recipient_lost: bool,
+    /// Whether the response has a `Recipient`, who must be asked before any of it is confirmed.
+    pub is_passed_on: bool,
+    pub has_response_begun: bool,
+    /// How many queued pieces came before a request for confirmation that is yet to be passed on.
+    pub pieces_before_question: Option<usize>,
     /// The other end has given up, or the connection has ended.
     pub is_broken: bool,
     /// The waiting tasks, one for each [`Role`].
@@ -121,6 +128,18 @@ impl State {
         self.writer.take().into_iter().for_each(Waker::wake);
     }
 
+    /// Confirms at once, unless the response is passed on. Its reader then asks the recipient first.
+    fn confirm(&mut self, id: Id) {
+        match self.exchanges.get_mut(&id).filter(|exchange| !exchange.is_broken) {
+            Some(exchange) if exchange.is_passed_on && exchange.has_response_begun => {
+                exchange.pieces_before_question = Some(exchange.pieces.len());
+                exchange.wake(Role::Reader);
+            }
+            Some(_) => self.send(&Frame::Wanted(id)),
+            None => {}
+        }
+    }
+
     /// Acts on a frame, and returns the request that it begins, if any. Frames for an exchange that
     /// this end has finished are dropped, because the peer sent them before it knew.
     fn handle_frame(
@@ -150,7 +169,9 @@ impl State {
             Frame::Response(id, reading, response) => {
                 self.clock.as_mut().ok_or(Malformed)?.observe(reading, now);
                 let mut response = Some(response);
-                tell(id, Role::Reader, &mut |exchange| exchange.response = response.take());
+                tell(id, Role::Reader, &mut |exchange| {
+                    (exchange.response, exchange.has_response_begun) = (response.take(), true);
+                });
             }
             Frame::Piece(id, piece) => {
                 let Some(exchange) = self.exchanges.get_mut(&id) else { return Ok(None) };
@@ -168,6 +189,9 @@ impl State {
                 exchange.credit = exchange.credit.saturating_add(bytes.into());
             }),
             Frame::Reset(id) => tell(id, Role::Watcher, &mut ExchangeState::break_off),
+            Frame::Receipt(id) if self.clock.is_none() => {
+                tell(id, Role::Watcher, &mut |exchange| exchange.is_recipient_lost = true)
+            }
             Frame::Receipt(id) => {
                 tell(id, Role::Watcher, &mut |exchange| exchange.has_receipt = true)
             }
@@ -175,9 +199,7 @@ impl State {
             // give up just after it had confirmed.
             Frame::StillWanted(id) => {
                 tell(id, Role::Watcher, &mut |exchange| exchange.has_receipt = true);
-                if self.exchanges.get(&id).is_some_and(|exchange| !exchange.is_broken) {
-                    self.send(&Frame::Wanted(id));
-                }
+                self.confirm(id);
             }
             // The confirmation counts from when it was asked for, since it too may have been
             // delayed.

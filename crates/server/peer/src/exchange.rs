@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::future::BoxFuture;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::Task;
 
 use crate::connection::{Connection, ExchangeState, Role, State, cost};
 use crate::frame::{Envelope, Frame, Id, Opening};
 use crate::tuning::{MAX_OUTBOX_BYTES, MAX_PIECE_BYTES, WINDOW_BYTES};
-use crate::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piece};
+use crate::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piece, Recipient};
 
 /// Finds an exchange's [`ExchangeState`] in its connection.
 #[derive(Clone)]
@@ -31,6 +32,8 @@ pub struct Exchange {
     has_stream: bool,
     is_complete: bool,
     upload: Option<Task>,
+    /// Whoever this end passes the response on to.
+    recipient: Option<Arc<dyn Recipient>>,
 }
 
 /// Lets a request's receiver tell the requester that the request has reached its guest. Without a
@@ -45,29 +48,26 @@ impl Receipt<'_> {
     }
 
     /// The host that has sent the request, for as long as the response is being sent.
-    pub fn requester(self) -> Requester {
-        Requester(self.0.clone())
+    pub fn requester(self) -> Arc<dyn Recipient> {
+        Arc::new(Requester(self.0.clone()))
     }
 }
 
-/// Lets the sender of a streamed response find out whether that reaches the requester.
-pub struct Requester(Handle);
+struct Requester(Handle);
 
-impl Requester {
-    /// Completes when the requester has all that was sent before this call. The request's body must
-    /// have been read, and only one such call may be waited for at a time.
-    pub fn confirm(&self) -> impl Future<Output = Result<(), Broken>> + use<> {
+impl Recipient for Requester {
+    fn confirm(&self) -> BoxFuture<'static, Result<(), Broken>> {
         let (handle, mut state) = (self.0.clone(), self.0.connection.state.lock());
         state.exchanges.entry(handle.id).and_modify(|it| it.is_confirmed = false);
         state.send(&Frame::StillWanted(handle.id));
-        poll_fn(move |context| {
+        Box::pin(poll_fn(move |context| {
             handle.poll(Role::Reader, context, |it| it.is_confirmed.then_some(()))
-        })
+        }))
     }
 
-    /// Whether the connection to it has ended. One that merely gives a request up keeps that.
-    pub fn is_lost(&self) -> bool {
-        self.0.connection.state.lock().has_ended
+    fn is_lost(&self) -> bool {
+        let state = self.0.connection.state.lock();
+        state.has_ended || state.exchanges.get(&self.0.id).is_some_and(|it| it.is_recipient_lost)
     }
 }
 
@@ -148,6 +148,7 @@ impl Exchange {
             has_stream: false,
             is_complete: false,
             upload: None,
+            recipient: None,
         }
     }
 
@@ -156,6 +157,7 @@ impl Exchange {
         connection: &Arc<Connection>,
         envelope: Envelope,
         request: Message,
+        recipient: Option<Arc<dyn Recipient>>,
     ) -> Result<Self, CallError> {
         let (opening, pieces) = split_opening(request).ok_or(NotDelivered)?;
         let mut state = connection.state.lock();
@@ -164,11 +166,13 @@ impl Exchange {
             state.clock.filter(|_| is_open).ok_or(NotDelivered)?.translate(envelope.deadline);
         let id = state.next_id;
         state.next_id += 1;
-        state.exchanges.insert(id, ExchangeState::default());
+        let is_passed_on = recipient.is_some();
+        state.exchanges.insert(id, ExchangeState { is_passed_on, ..ExchangeState::default() });
         state.silent_since.get_or_insert_with(|| connection.env.now());
         state.send(&Frame::Request(id, Envelope { deadline, ..envelope }, opening));
         let mut exchange = Self::new(connection.clone(), id, state.batches);
         drop(state);
+        exchange.recipient = recipient;
         if let Some(pieces) = pieces {
             exchange.count_stream();
             let handle = exchange.handle.clone();
@@ -195,7 +199,12 @@ impl Exchange {
         let content = whole.map(Content::Whole).unwrap_or_else(|| {
             self.count_stream();
             let handle = self.handle.clone();
-            let body = IncomingStream { handle, unreported_credit: 0, requester: Some(self) };
+            let body = IncomingStream {
+                handle,
+                unreported_credit: 0,
+                requester: Some(self),
+                question: None,
+            };
             Content::Stream(body.boxed())
         });
         Ok(Message { head, content })
@@ -219,7 +228,12 @@ impl Exchange {
         let content = opening.whole.map(Content::Whole).unwrap_or_else(|| {
             // The sender starts with no credit, so it keeps the body until this is first read.
             let handle = exchange.handle.clone();
-            let body = IncomingStream { handle, unreported_credit: WINDOW_BYTES, requester: None };
+            let body = IncomingStream {
+                handle,
+                unreported_credit: WINDOW_BYTES,
+                requester: None,
+                question: None,
+            };
             Content::Stream(body.boxed())
         });
         (exchange, Message { head: opening.head, content })
@@ -271,7 +285,11 @@ impl Exchange {
 
 impl Drop for Exchange {
     fn drop(&mut self) {
+        let is_lost = !self.is_complete && self.recipient.as_ref().is_some_and(|it| it.is_lost());
         let mut state = self.handle.connection.state.lock();
+        if is_lost {
+            state.send(&Frame::Receipt(self.handle.id));
+        }
         if !self.is_complete {
             self.handle.reset(&mut state);
         }
@@ -292,6 +310,27 @@ struct IncomingStream {
     unreported_credit: u32,
     /// The exchange lasts for as long as its response is being read.
     requester: Option<Exchange>,
+    /// The confirmation that its recipient has been asked for.
+    question: Option<BoxFuture<'static, Result<(), Broken>>>,
+}
+
+impl IncomingStream {
+    /// Passes a request for confirmation on, and its answer back. The reader has sent on every piece
+    /// that it has taken.
+    fn consult_recipient(&mut self, context: &mut Context<'_>) {
+        let Some(Exchange { recipient: Some(recipient), .. }) = &self.requester else { return };
+        let Handle { connection, id } = &self.handle;
+        let is_due = |it: &mut ExchangeState| it.pieces_before_question.take_if(|left| *left == 0);
+        if connection.state.lock().exchanges.get_mut(id).and_then(is_due).is_some() {
+            self.question = Some(recipient.confirm());
+        }
+        if let Some(Poll::Ready(answer)) = self.question.as_mut().map(|it| it.poll_unpin(context)) {
+            self.question = None;
+            if answer.is_ok() {
+                connection.state.lock().send(&Frame::Wanted(*id));
+            }
+        }
+    }
 }
 
 impl Drop for IncomingStream {
@@ -312,6 +351,7 @@ impl Stream for IncomingStream {
             let credit = Frame::Credit(self.handle.id, std::mem::take(&mut self.unreported_credit));
             self.handle.connection.state.lock().send(&credit);
         }
+        self.consult_recipient(context);
         let (mut is_last, mut must_ask, now) = (false, false, self.handle.connection.env.now());
         let next = self.handle.poll(Role::Reader, context, |exchange| {
             let has_more = !exchange.pieces.is_empty() || exchange.has_all_pieces;
@@ -319,6 +359,15 @@ impl Stream for IncomingStream {
                 must_ask = exchange.queried_at.is_none();
                 exchange.queried_at.get_or_insert(now);
                 return None;
+            }
+            match &mut exchange.pieces_before_question {
+                // The question has come since the recipient was consulted.
+                Some(0) => {
+                    context.waker().wake_by_ref();
+                    return None;
+                }
+                Some(left) => *left -= 1,
+                None => {}
             }
             let piece = exchange.pieces.pop_front();
             exchange.queued_bytes -= piece.as_ref().map_or(0, cost);

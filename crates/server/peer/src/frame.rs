@@ -68,6 +68,8 @@ pub enum Frame {
     /// Confirms that the requester is still waiting.
     Wanted(Id),
     /// The request has reached its guest, so the response is worth waiting for past the deadline.
+    /// From the requester, just before a reset, it is a negative receipt: some of the response was
+    /// lost on its way. An earlier build ignores that.
     Receipt(Id),
 }
 

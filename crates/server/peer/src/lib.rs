@@ -10,6 +10,7 @@
 //! | `client`, `server` | the two ends, as a host sees them |
 //! | `peer` | the choice of a connection to one peer, and of when to dial another |
 //! | `exchange` | one request and its response, whole or streamed |
+//! | `recipient` | the confirmation of a streamed response, from hop to hop |
 //! | `connection` | one peer connection, and the state of the exchanges on it |
 //! | `frame`, `message` | what is written on a connection |
 //! | `datagram` | encryption of datagrams, and protection against their replay |
@@ -26,14 +27,16 @@ mod frame;
 mod keys;
 mod message;
 mod peer;
+mod recipient;
 mod server;
 pub mod socket;
 mod tuning;
 
 pub use client::PeerClient;
-pub use exchange::{Receipt, Requester};
+pub use exchange::Receipt;
 pub use keys::{KeyError, Keys};
 pub use message::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piece, RequestBody};
+pub use recipient::Recipient;
 pub use server::{Handler, PeerPort, PeerSockets};
 pub use tuning::{
     ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, DIAL_AHEAD_PAUSE, FAIL_FAST_PERIOD,

@@ -28,7 +28,7 @@ use crate::tuning::{
     MAX_IDLE_DRIFT, MAX_SEND_ATTEMPTS, OVERDUE_PING_INTERVAL, PING_DEAD_PEER_AFTER, PING_TIMEOUT,
     RECEIPT_GRACE, REDIAL_AFTER,
 };
-use crate::{Message, Receipt, RequestBody};
+use crate::{Message, Receipt, Recipient, RequestBody};
 
 #[derive(Default)]
 struct State {
@@ -75,11 +75,15 @@ impl Peer {
         head: &Bytes,
         body: &RequestBody,
         relayed: Option<Receipt<'_>>,
+        recipient: Option<Arc<dyn Recipient>>,
     ) -> Result<Message, CallError> {
         for _ in 0..MAX_SEND_ATTEMPTS {
             let connection = self.connection(envelope).await.ok_or(NotDelivered)?;
             let request = Message { head: head.clone(), content: body.offer() };
-            let Ok(exchange) = Exchange::start(&connection, envelope, request) else { continue };
+            let Ok(exchange) = Exchange::start(&connection, envelope, request, recipient.clone())
+            else {
+                continue;
+            };
             let receipted =
                 exchange.receipted().map(|()| relayed.into_iter().for_each(Receipt::send));
             let outcome = tokio::select! {
@@ -376,7 +380,8 @@ mod tests {
         let (envelope, body) = (forward(env.now() + 9 * PING_TIMEOUT), vec![0; MAX_WHOLE_BYTES]);
         let request =
             || Message { head: Bytes::new(), content: Content::Whole(body.clone().into()) };
-        let _asked = [(); 200].map(|()| Exchange::start(&requester, envelope, request()).unwrap());
+        let _asked =
+            [(); 200].map(|()| Exchange::start(&requester, envelope, request(), None).unwrap());
         tokio::select! {
             () = requester.run(near, None, drop) => panic!("the connection ended"),
             () = owner.run(far, None, drop) => panic!("the connection ended"),

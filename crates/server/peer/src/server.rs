@@ -310,11 +310,11 @@ impl<H: Handler> Server<H> {
             return exchange.respond(Err(NotDelivered)).await;
         };
         let (envelope, body) = (Envelope { onward: None, ..envelope }, request.content.into());
-        let receipt = Some(exchange.receipt());
+        let (receipt, requester) = (Some(exchange.receipt()), Some(exchange.receipt().requester()));
         let response = tokio::select! {
             biased;
             () = exchange.broken() => return,
-            response = self.peer_client.exchange(to, envelope, &request.head, &body, receipt) => response,
+            response = self.peer_client.exchange(to, envelope, &request.head, &body, receipt, requester) => response,
         };
         exchange.respond(response).await;
     }

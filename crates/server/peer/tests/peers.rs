@@ -11,7 +11,8 @@ use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_peer::{
-    Content, Handler, Keys, Message, PeerClient, PeerPort, Piece, Receipt, RequestBody, Requester,
+    Broken, Content, Handler, Keys, Message, PeerClient, PeerPort, Piece, Receipt, Recipient,
+    RequestBody,
 };
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::{Env, Instant, Network, Runtime, Service, SystemRuntime};
@@ -55,7 +56,17 @@ struct Echo {
     /// Counts the bytes of endless answers. Each of those, and each request that hangs, has a
     /// clone.
     poured: Arc<AtomicUsize>,
-    requester: Mutex<Option<Requester>>,
+    requester: Mutex<Option<Arc<dyn Recipient>>>,
+    was_lost: Arc<Mutex<Option<bool>>>,
+}
+
+/// Notes whether the recipient of an answer was lost, when that answer is dropped.
+struct Report(Arc<dyn Recipient>, Arc<Mutex<Option<bool>>>);
+
+impl Drop for Report {
+    fn drop(&mut self) {
+        *self.1.lock() = Some(self.0.is_lost());
+    }
 }
 
 impl Handler for Echo {
@@ -97,6 +108,11 @@ impl Handler for Echo {
                 tokio::time::sleep(2 * BRIEF).await;
                 request
             }
+            b"report" => {
+                let report = Report(receipt.requester(), self.was_lost.clone());
+                let quiet = stream::pending().inspect(move |_| _ = &report);
+                Message { content: Content::Stream(quiet.boxed()), ..request }
+            }
             b"pour" => {
                 let endless = stream::repeat_with(move || {
                     poured.fetch_add(4096, SeqCst);
@@ -134,6 +150,7 @@ impl Host {
             datagrams: sender,
             calls: Mutex::default(),
             poured: Arc::default(),
+            was_lost: Arc::default(),
             requester: None.into(),
         });
         let (address, peer_client) = (port.address(), port.peer_client());
@@ -366,8 +383,7 @@ async fn a_requester_confirms_an_answer_until_it_falls_silent() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a silent requester has confirmed")]
-async fn known_bug_a_relay_confirms_only_what_the_requester_has() {
+async fn a_relay_confirms_only_what_the_requester_has() {
     assert_silent_requester_confirms_nothing(true).await;
 }
 
@@ -530,5 +546,41 @@ async fn a_backlog_of_datagrams_does_not_hold_up_the_other_tasks_of_a_starved_th
             assert_eq!(b.datagrams.recv().await.unwrap(), b"liveness: starve");
             assert_eq!(b.datagrams.recv().await.unwrap(), b"another task");
         }
+    }
+}
+
+/// A client that confirms nothing, and may be lost.
+struct Mute(bool);
+
+impl Recipient for Mute {
+    fn confirm(&self) -> BoxFuture<'static, Result<(), Broken>> {
+        std::future::pending().boxed()
+    }
+
+    fn is_lost(&self) -> bool {
+        self.0
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_is_lost_is_told_from_one_that_has_left_through_a_relay_too() {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    for (via, is_lost) in
+        [None, Some(relay.address)].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (client, head) = (Arc::new(Mute(is_lost)), Bytes::from("report"));
+        let (body, deadline) = (Content::Whole(Bytes::new()).into(), a.env.now() + AMPLE);
+        let answer =
+            a.peer_client.forward_for(Some(client), b.address, via, &head, &body, deadline);
+        let mut pieces = answer.await.unwrap().content.into_stream();
+        let confirmed = b.echo.requester.lock().take().unwrap().confirm();
+        tokio::select! {
+            _ = pieces.next() => panic!("it is quiet"),
+            _ = confirmed => panic!("the client has confirmed nothing"),
+            () = tokio::time::sleep(BRIEF / 10) => {}
+        }
+        drop(pieces);
+        until(|| b.echo.was_lost.lock().is_some()).await;
+        assert_eq!(b.echo.was_lost.lock().take(), Some(is_lost), "{via:?}");
     }
 }

@@ -129,6 +129,9 @@ pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {
     fn is_unread(&self) -> bool {
         false
     }
+
+    /// Makes it end in a reset, if its guest can tell that from a close.
+    fn reset(&self) {}
 }
 
 impl Io for tokio::net::UnixStream {}

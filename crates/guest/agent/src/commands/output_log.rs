@@ -168,8 +168,12 @@ impl State {
         self.received = self.received.max(offset);
         // A steady command never leaves such a pause, so its output is judged by its age.
         let Some(sent) = &mut self.sent else { return };
-        let until = sent.reset.get().copied().unwrap_or_else(Instant::now);
-        while let Some((_, end)) = sent.recent.pop_front_if(|it| it.0 + UNNOTICED_TIME <= until) {
+        // A client that comes back before any reset may have lost its network unseen, behind a proxy.
+        let (until, margin) = match sent.reset.get() {
+            Some(reset) => (*reset, DELIVERY_TIME),
+            None => (Instant::now(), UNNOTICED_TIME),
+        };
+        while let Some((_, end)) = sent.recent.pop_front_if(|it| it.0 + margin <= until) {
             self.received = self.received.max(end);
         }
     }

@@ -5,6 +5,7 @@ mod limit;
 mod paused_reader;
 mod socket_age;
 mod stream;
+mod watched_client;
 
 #[cfg(test)]
 pub use self::buffers::BufferBudget;
@@ -15,3 +16,4 @@ pub use self::limit::{Connection, Connections};
 pub use self::paused_reader::PausedReader;
 pub use self::socket_age::{PollClock, SocketAge};
 pub use self::stream::ClientStream;
+pub use self::watched_client::WatchedClient;

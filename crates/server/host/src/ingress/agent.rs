@@ -11,17 +11,19 @@ use futures::{StreamExt, TryStreamExt};
 use http::header::{
     AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, COOKIE, X_CONTENT_TYPE_OPTIONS,
 };
+use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use roost_agent::protocol::{BASE64, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER};
 use roost_node::{INTERRUPTION_TTL, MachineInfo, MachineState, Node, Target, Transition};
-use roost_peer::Content;
+use roost_peer::{Content, Recipient};
 use roost_types::{Code, Env, Instant, Name, Pairs, Result, Settings};
 
 use super::forward::{GuestResponse, RequestHead};
 use super::headers::TOKEN;
 use super::http1::{Head, Parsed, Rest, header_room};
 use crate::body::{Body, whole};
+use crate::connection::WatchedClient;
 use crate::error::{Reason, add_e2b_error_fields};
 use crate::tuning::{HEALTH_POLL_INTERVAL, MAX_IN_FLIGHT};
 
@@ -52,6 +54,22 @@ pub fn hears_doubt(port: Option<u16>, head: &Head) -> bool {
             Parsed::from(&head.bytes, &mut header_room()),
             Ok(Some(parsed)) if parsed.items(HEARS_DOUBT_HEADER).next().is_some()
         )
+}
+
+/// Whether a call on an agent is one that is answered with a command's output.
+pub fn is_for_output(path: &str) -> bool {
+    matches!(path, "/process.Process/Start" | "/process.Process/Connect")
+}
+
+/// Whether a forwarded request is such a call.
+pub fn asks_for_output(request: &RequestHead) -> bool {
+    let target = request.bytes.split(|byte| b" ?".contains(byte)).nth(1).unwrap_or_default();
+    request.port == PORT && str::from_utf8(target).is_ok_and(is_for_output)
+}
+
+/// The client of a request, if that is such a call.
+pub fn take_client(request: &mut Parts, port: Option<u16>) -> Option<Arc<dyn Recipient>> {
+    Some(request.extensions.remove::<Arc<WatchedClient>>().filter(|_| port == PORT)?)
 }
 
 fn is_agents(path: &str) -> bool {

@@ -57,6 +57,12 @@ impl GuestConnection {
         move || socket.0.lock().is_unread()
     }
 
+    /// Returns a function that resets it.
+    pub fn resetter(&self) -> impl Fn() + use<> {
+        let socket = self.socket.clone();
+        move || socket.0.lock().reset()
+    }
+
     /// Writes a request, to reach the guest `within` that time, and reads the head of its response.
     pub async fn send(
         &mut self,

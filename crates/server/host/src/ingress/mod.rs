@@ -20,20 +20,20 @@ mod pool;
 mod request_body;
 mod response;
 
-use std::convert::Infallible;
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use roost_node::{
     Credential, FairLimit, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target,
 };
-use roost_peer::{Broken, Content, ContentStream, Message, PeerClient, Receipt, RequestBody};
+use roost_peer::{
+    Broken, Content, ContentStream, Message, PeerClient, Receipt, Recipient, RequestBody,
+};
 use roost_types::codec::Format;
 use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, TraceId};
 
@@ -135,12 +135,9 @@ impl Ingress {
                 (upgrade, content) = Upgrade::new(it);
                 upgrade
             });
-        let mut confirming = None;
-        if let Some(pings) = pings {
-            let (held, future) = request_body::confirm_end(content, pings);
-            (content, confirming) = (held, Some(future.then(|()| pending::<Infallible>())));
-        }
+        let (content, confirming) = request_body::confirm_end(content, pings);
         let is_safe = matches!(request.method, Method::GET | Method::HEAD);
+        let client = agent::take_client(&mut request, port);
         // The parsed headers keep the 8 KiB buffer that they were read into, and the request may
         // wait long.
         drop(request);
@@ -152,6 +149,7 @@ impl Ingress {
             ingress: self,
             head: RequestHead { id, machine: machine.clone(), port, credential, bytes, framing },
             body: limit(content).into(),
+            client,
             is_safe,
             deadline,
         };
@@ -251,8 +249,10 @@ impl Ingress {
                 )
             },
         )?;
+        let (body, requester) =
+            (content.into(), agent::asks_for_output(head).then(|| receipt.requester()));
         let mut response =
-            call_guest(&self.env, &self.node, head, &content.into(), deadline, Some(receipt))
+            call_guest(&self.env, &self.node, head, &body, deadline, Some(receipt), requester)
                 .await?;
         if let Content::Stream(pieces) = response.content {
             response.content = Content::Stream(guard.attach_to(pieces));
@@ -272,6 +272,8 @@ struct RoutedRequest<'a> {
     ingress: &'a Ingress,
     head: RequestHead,
     body: RequestBody,
+    /// The client, if it may be sent a command's output.
+    client: Option<Arc<dyn Recipient>>,
     /// Whether it is a GET or a HEAD.
     is_safe: bool,
     deadline: Instant,
@@ -314,15 +316,25 @@ impl RoutedCall for RoutedRequest<'_> {
 
     async fn here(&mut self) -> Result<GuestResponse, RouteError> {
         let Ingress { env, node, .. } = self.ingress;
-        let outcome = call_guest(env, node, &self.head, &self.body, self.deadline, None).await;
+        let outcome =
+            call_guest(env, node, &self.head, &self.body, self.deadline, None, self.client.clone())
+                .await;
         let outcome = outcome.map(|response| self.within_lease(response, node.incarnation_id()));
         outcome.map_err(|route_error| self.classify(route_error))
     }
 
     async fn there(&mut self, route: Route) -> Result<GuestResponse, RouteError> {
         let (peer_client, encoded) = (&self.ingress.peer_client, Bytes::from(self.head.encode()));
-        let outcome =
-            peer_client.forward(route.owner, route.via, &encoded, &self.body, self.deadline).await;
+        let outcome = peer_client
+            .forward_for(
+                self.client.clone(),
+                route.owner,
+                route.via,
+                &encoded,
+                &self.body,
+                self.deadline,
+            )
+            .await;
         let outcome = outcome.map_err(|error| match error {
             CallError::NotDelivered => RouteError::Unreachable,
             CallError::Unanswered => RouteError::Unanswered,

@@ -7,26 +7,30 @@
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::future::pending;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use roost_node::{Access, Credential, Node, Permit, RouteError, Wake};
-use roost_peer::{Broken, Content, Piece, RECEIPT_AHEAD, Receipt, RequestBody};
+use roost_peer::{Broken, Content, Piece, RECEIPT_AHEAD, Receipt, Recipient, RequestBody};
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Env, Instant};
 
-use super::delivery::Delivery;
+use super::delivery::{Delivery, Unanswered};
 use super::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use super::guest_connection::{Failure, GuestConnection};
 use super::http1::{Head, Rest};
 use super::pool::GuestPool;
 use super::{agent, grant};
-use crate::tuning::{FINISH_STREAMS_FOR, MAX_CONNECT_BACKOFF, MIN_CONNECT_BACKOFF};
+use crate::tuning::{
+    CONFIRM_TIMEOUT, FINISH_STREAMS_FOR, MAX_CONNECT_BACKOFF, MIN_CONNECT_BACKOFF,
+};
 
 /// Gets the guest's response to a request, if this host owns the machine. A request that a peer has
-/// forwarded comes with a `receipt`.
+/// forwarded comes with a `receipt`. One that may be for a command's output comes with its `recipient`.
 pub async fn call_guest(
     env: &Env,
     node: &Node,
@@ -34,6 +38,7 @@ pub async fn call_guest(
     body: &RequestBody,
     deadline: Instant,
     receipt: Option<Receipt<'_>>,
+    recipient: Option<Arc<dyn Recipient>>,
 ) -> Result<GuestResponse, RouteError> {
     let (port, credential, wakes) =
         (request.port, request.credential, super::agent::wakes(request));
@@ -42,7 +47,9 @@ pub async fn call_guest(
     let (mut admitted, mut wake_time, mut first_wake) = (env.now(), permit.wake_time(), None);
     let mut pause = MIN_CONNECT_BACKOFF;
     let (mut connection, head) = loop {
-        let why = match send_request(env, &permit, request, body, deadline, receipt).await? {
+        let sent =
+            send_request(env, &permit, request, body, deadline, receipt, recipient.as_deref());
+        let why = match sent.await? {
             Ok(sent) => break sent,
             Err(NotListening(why)) => why,
         };
@@ -69,9 +76,7 @@ pub async fn call_guest(
         None => permit.hold_moves_up_for(FINISH_STREAMS_FOR),
     }
     tracing::debug!(request = %request.id, machine = %request.machine, "the guest answered");
-    let delivery = receipt
-        .filter(|_| agent::hears_doubt(request.port, &head))
-        .map(|receipt| Delivery::new(receipt.requester()));
+    let delivery = recipient.filter(|_| agent::hears_doubt(request.port, &head)).map(Delivery::new);
     let head = ResponseHead {
         bytes: head.bytes,
         host: permit.host().clone(),
@@ -113,6 +118,7 @@ async fn send_request(
     body: &RequestBody,
     deadline: Instant,
     receipt: Option<Receipt<'_>>,
+    recipient: Option<&dyn Recipient>,
 ) -> Result<Result<(GuestConnection, Head), NotListening>, RouteError> {
     let pool = permit.attachment::<GuestPool>();
     let lane = pool.lane(request);
@@ -141,6 +147,7 @@ async fn send_request(
             return Err(too_late());
         }
         let is_unread = connection.is_unread();
+        let _unanswered = Unanswered { recipient, reset: connection.resetter() };
         let answered = async {
             let head = connection.send(head, request.framing, body.offer(), within).await?;
             permit.cleared().await.map(|()| head).map_err(|_| Failure::Unanswered)
@@ -196,7 +203,7 @@ struct ResponseStream {
     permit: Permit,
     port: Option<u16>,
     connection: Option<GuestConnection>,
-    /// Whether the response has ended ahead of the request's body.
+    /// Whether the response has ended ahead of the request's body, or of its own confirmation.
     has_ended: bool,
     delivery: Option<Delivery>,
 }
@@ -212,6 +219,10 @@ impl Drop for ResponseStream {
 impl ResponseStream {
     async fn next(mut self) -> Result<Option<(Piece, Self)>, Broken> {
         let Some(connection) = &mut self.connection else { return Ok(None) };
+        if self.has_ended && self.delivery.is_some() {
+            self.finish_delivery().await;
+            return Ok(None);
+        }
         if self.has_ended {
             tokio::select! {
                 biased;
@@ -232,16 +243,9 @@ impl ResponseStream {
                 () = self.permit.closed() => return Err(Broken),
             }
         };
-        if let Some(delivery) = &mut self.delivery {
-            // Once the connection is in the pool, nothing more can be said about this stream.
-            if connection.is_done() && !delivery.is_confirmed(&self.env).await {
-                connection.send_doubt();
-            }
-            delivery.note_piece();
-        }
-        // An agent that sends a command's output has read all that it wants.
-        let may_go_on = !self.has_ended && self.delivery.is_none();
-        let goes_on = may_go_on && connection.is_done() && connection.is_owed_body();
+        self.delivery.iter_mut().for_each(Delivery::note_piece);
+        let has_more_to_do = self.delivery.is_some() || connection.is_owed_body();
+        let goes_on = !self.has_ended && connection.is_done() && has_more_to_do;
         if goes_on && piece.is_none() {
             (piece, self.has_ended) = (Some(Piece::Data(Bytes::new())), true);
         }
@@ -255,7 +259,35 @@ impl ResponseStream {
                 connection,
             );
         }
-        self.permit.cleared().await.map_err(|_| Broken)?;
+        self.cleared().await?;
         Ok(piece.map(|piece| (piece, self)))
+    }
+
+    /// Keeps the connection until the end of a command's output has been confirmed, since nothing
+    /// more can be said about that once it is in the pool. The client does not wait for this.
+    async fn finish_delivery(mut self) {
+        let Some(delivery) = &mut self.delivery else { return };
+        let is_confirmed = tokio::select! {
+            biased;
+            is_confirmed = delivery.is_confirmed(&self.env) => is_confirmed,
+            () = self.permit.closed() => false,
+        };
+        let Some(mut connection) = self.connection.take() else { return };
+        if !is_confirmed {
+            connection.send_doubt();
+        }
+        self.permit.attachment::<GuestPool>().put(&self.env, &self.permit, self.port, connection);
+    }
+
+    /// Waits until a piece may leave. A command goes on writing meanwhile, and is told if that lasts.
+    async fn cleared(&mut self) -> Result<(), Broken> {
+        let mut cleared = pin!(self.permit.cleared().map_err(|_| Broken));
+        if let Some(connection) = self.connection.as_mut().filter(|_| self.delivery.is_some()) {
+            match self.env.timeout(CONFIRM_TIMEOUT, &mut cleared).await {
+                Ok(outcome) => return outcome,
+                Err(_) => connection.send_doubt(),
+            }
+        }
+        cleared.await
     }
 }

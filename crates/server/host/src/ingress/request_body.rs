@@ -1,5 +1,7 @@
 //! A request's body, as a client sends it.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -109,20 +111,25 @@ fn stream_of<B: Body<Data = Bytes> + Send + Unpin + 'static>(
 ///
 /// The future that is returned must be polled by the request's own. If it is dropped, the body
 /// breaks.
-pub fn confirm_end(content: Content, pings: Arc<Pings>) -> (Content, BoxFuture<'static, ()>) {
+pub fn confirm_end(
+    content: Content,
+    pings: Option<Arc<Pings>>,
+) -> (Content, Option<BoxFuture<'static, Infallible>>) {
+    let Some(pings) = pings else { return (content, None) };
     let ((reach, reached), (confirm, confirmed)) = (oneshot::channel(), oneshot::channel());
     let confirming = async move {
         if reached.await.is_ok() {
             pings.hear_out().await;
             let _ = confirm.send(());
         }
+        pending().await
     };
     let end = async move {
         let _ = reach.send(());
         confirmed.await.map(|()| stream::empty()).map_err(|_| Broken)
     };
     let pieces = content.into_stream().chain(end.try_flatten_stream());
-    (Content::Stream(pieces.boxed()), Box::pin(confirming))
+    (Content::Stream(pieces.boxed()), Some(Box::pin(confirming)))
 }
 
 /// A client's connection, which becomes a WebSocket if its guest agrees.

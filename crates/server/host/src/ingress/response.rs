@@ -69,7 +69,7 @@ pub struct Upload {
     pub cut: Option<CancellationToken>,
 }
 
-/// A response that may end before its request's body does. hyper drops a response as soon as it has
+/// A response that may end before its request's body does, or before it is confirmed. hyper drops a response as soon as it has
 /// all of it, so the stream, with which the upload would end, is then kept by a task.
 struct AheadOfUpload {
     pieces: Option<ContentStream>,

@@ -42,8 +42,9 @@ use self::shutdown::ShutdownQueue;
 use crate::body::is_open_ended;
 use crate::connection::{
     BufferAccount, ClientStream, Connection, Connections, PausedReader, RECEIVE_BUFFERS,
-    SEND_BUFFERS, SocketAge, request_bytes,
+    SEND_BUFFERS, SocketAge, WatchedClient, request_bytes,
 };
+use crate::ingress::agent;
 use crate::tuning::{OPENING_TIMEOUT, READER_CHECK_INTERVAL};
 
 /// Serves clients until `stop`, and then until their requests are answered.
@@ -114,6 +115,10 @@ async fn serve_http(
     let stream = HalfClosable::new(stream, socket.clone(), account.clone(), exchange.clone());
     let respond = |mut request: Request<_>| {
         socket.attach(request.extensions_mut());
+        let is_for_output = agent::is_for_output(request.uri().path());
+        if is_for_output {
+            request.extensions_mut().insert(Arc::new(WatchedClient(socket.clone())));
+        }
         activity.note_request();
         let (dispatcher, account) = (dispatcher.clone(), account.clone());
         let arrived = age.arrived_at();

@@ -99,6 +99,10 @@ impl Io for Connection {
         let is_kept = std::mem::replace(&mut self.has_carried_a_request, true);
         self.shared.change(|stack| stack.deliver_within(self.handle, within, is_kept));
     }
+
+    fn reset(&self) {
+        self.abort();
+    }
 }
 
 impl AsyncRead for Connection {

@@ -113,8 +113,8 @@ async fn output_is_kept_until_it_is_acknowledged_or_its_client_is_long_gone() {
     assert!((0..20).all(|_| write(&output_log, &BLOCK)));
 }
 
-/// How many of the bytes that a command wrote, one a second, come again after a reset.
-async fn repeated_after_steady_output(seconds: usize) -> usize {
+/// How many of the bytes that a command wrote, one a second, come again at a second attachment.
+async fn repeated_after_steady_output(seconds: usize, is_reset: bool) -> usize {
     let (output_log, reset) = (OutputLog::new(), Reset::default());
     let mut reader = output_log.read(None, Reading::Silent, &reset).unwrap();
     for _ in 0..seconds {
@@ -122,19 +122,22 @@ async fn repeated_after_steady_output(seconds: usize) -> usize {
         write(&output_log, b".");
         drain(&mut reader);
     }
-    reset.set(Instant::now()).unwrap();
-    drop(reader);
-    tokio::time::sleep(2 * UNNOTICED_TIME).await;
+    if is_reset {
+        reset.set(Instant::now()).unwrap();
+        drop(reader);
+        tokio::time::sleep(2 * UNNOTICED_TIME).await;
+    }
     drain(&mut read(&output_log, None).unwrap()).len()
 }
 
 #[tokio::test(start_paused = true)]
 async fn steady_output_comes_again_for_as_long_as_its_loss_could_have_gone_unnoticed() {
-    assert_eq!(repeated_after_steady_output(400).await as u64, UNNOTICED_TIME.as_secs());
+    assert_eq!(repeated_after_steady_output(400, false).await as u64, UNNOTICED_TIME.as_secs());
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "older output came again")]
-async fn known_bug_steady_output_comes_again_only_from_just_before_a_reset() {
-    assert!(repeated_after_steady_output(8).await <= 2, "older output came again");
+async fn steady_output_comes_again_only_from_just_before_a_reset() {
+    for seconds in [8, 400] {
+        assert_eq!(repeated_after_steady_output(seconds, true).await, 2);
+    }
 }

@@ -12,6 +12,9 @@ use tokio::time::{sleep, timeout};
 use crate::harness::processes::{freeze, signal};
 use crate::harness::*;
 
+/// A socket filter of this one instruction drops every packet.
+const BPF_RET: u16 = 6;
+
 async fn call(lab: &Lab, host: usize, name: &str, message: Value) -> TcpStream {
     let (body, token) = (envelope(&message), &lab.spec().token);
     let head = format!(
@@ -52,21 +55,51 @@ async fn output_and_an_end_that_a_crashed_host_held_are_sent_again() {
     lab.create_linux("vole", "").await;
     let owner = lab.owner("vole").await;
     let entry = (owner + 1) % 3;
-    let wait = |file| format!("until [ -e {file} ]; do sleep 0.1; done");
-    let ends = format!("{}; echo held; touch ends", wait("go"));
-    let runs = format!("{}; echo held; touch runs; {}", wait("go"), wait("stop"));
+    let ends = format!("{}; echo held; touch ends", wait_for("go"));
+    let runs = format!("{}; echo held; touch runs; {}", wait_for("go"), wait_for("stop"));
     let _streams =
         (start(&lab, entry, "ends", &ends).await, start(&lab, entry, "runs", &runs).await);
     let sh = async |words: &str| output(start(&lab, owner, "sh", words).await).await;
     sh("true").await;
     freeze(lab.pid(entry).unwrap()).await;
     // The silence is longer than the agent allows for output to arrive.
-    sh(&format!("touch go; {}; {}; sleep 3", wait("ends"), wait("runs"))).await;
+    sh(&format!("touch go; {}; {}; sleep 3", wait_for("ends"), wait_for("runs"))).await;
     signal(lab.pid(entry).unwrap(), Signal::KILL);
     sh("touch stop").await;
     for tag in ["runs", "ends"] {
         let again = call(&lab, owner, "Connect", json!({"process": {"tag": tag}})).await;
         assert_eq!(output(again).await, b"held\n", "{tag}");
+    }
+}
+
+fn wait_for(file: &str) -> String {
+    format!("until [ -e {file} ]; do sleep 0.1; done")
+}
+
+async fn attach(lab: &Lab, tag: &str) -> TcpStream {
+    call(lab, 0, "Connect", json!({"process": {"tag": tag}})).await
+}
+
+/// One of the two hosts is the owner. The commands that end do so before anybody could notice.
+#[tokio::test]
+async fn output_and_an_end_that_a_clients_network_lost_are_sent_again() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "").await;
+    let (mut streams, mut tags) = (Vec::new(), Vec::new());
+    for (host, last) in (0..2).flat_map(|host| [(host, "true".into()), (host, wait_for("stop"))]) {
+        let tag = format!("tag{}", tags.len());
+        let words = format!("{}; echo lost; touch {tag}; {last}", wait_for("go"));
+        let stream = start(&lab, host, &tag, &words).await;
+        let drop_all = [socket2::SockFilter::new(BPF_RET, 0, 0, 0)];
+        socket2::SockRef::from(&stream).attach_filter(&drop_all).unwrap();
+        streams.push(stream);
+        tags.push(tag);
+    }
+    // The silence is longer than the agent allows for output to arrive.
+    let have_spoken = Vec::from_iter(tags.iter().map(|tag| wait_for(tag))).join("; ");
+    lab.sh("vole", &format!("touch go; {have_spoken}; sleep 3; touch stop")).await;
+    for tag in tags {
+        assert_eq!(output(attach(&lab, &tag).await).await, b"lost\n", "{tag}");
     }
 }
 
