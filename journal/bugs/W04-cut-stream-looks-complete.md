@@ -32,10 +32,7 @@ A connection ends cleanly only if its data ended.
   is sent something. So one that may have given up is sent the first byte of its answer early, which is
   always `H`, and one that has gone resets the connection.
 
-A client that shuts down its sending half only after an answer of no stated length has begun is still taken
-to have hung up, since that is how streams are ended. Its answer is visibly broken off
-(`testing/blackbox/known-bugs/W04-late-half-close-cuts-a-stream.py`). A quiet stream has no byte to send ahead, so
-the other choice would keep every abandoned stream, and its machine awake, for a minute.
+The last section has the fix for a client that does so after an answer of no stated length has begun, and what is left.
 
 ## Tests
 
@@ -65,3 +62,25 @@ Turning `outbound` off is promised to end a machine's connections. One on which 
 over two minutes later, though no byte could have passed. The setting was looked at only when there were bytes to
 carry. It is now also looked at every second, which costs a timer for each connection.
 `a_server_sees_an_orderly_end_only_if_the_guest_ended_its_data` has the case.
+
+## A late half-close cut a stream
+
+**Found by:** reading, when the first fix was made
+
+A client that shut down its sending half only after an answer of no stated length had begun was taken to have hung up, and its answer was visibly
+broken off. A quiet stream seemed to have no byte to send ahead.
+
+In HTTP/1.1 it has one, since a chunk's size may begin with a zero. The host sends that zero at once, and a client that has gone answers with a reset.
+Some clients take a zero and then an orderly close for the last chunk, so until more has been written, any close is a reset. In HTTP/1.0 there is no
+such byte, and the client is kept until the next write or TCP's keepalive finds it gone.
+
+The tests are `a_client_that_shuts_down_during_a_quiet_stream_gets_the_rest_or_a_reset`, in `roost-host`,
+`odd_clients::a_stream_that_is_cut_short_after_a_zero_was_sent_ahead_ends_in_a_reset`, and `odd_clients::a_quiet_stream_ends_soon_after_its_client_hangs_up`,
+which guards against the fix's own danger.
+
+The cost is that a guest hears of a hang-up a round trip or two later. In HTTP/1.0, or if the client leaves well after its half-close, a quiet stream keeps its machine
+awake for a minute or so. A proxy that turns a reset into an orderly close could make a stream that is cut just after the zero look complete to such a client.
+
+What is left: the stream of a command's output still ends at a half-close, visibly, and the command runs on
+(`testing/blackbox/known-bugs/W04-late-half-close-cuts-a-stream.py`). That is how E2B's SDKs disconnect. The reset that a zero provokes would be taken for
+unread output ([W3](W03-attaching-skips-output.md)), so every disconnect would repeat some. To tell the two resets apart has not been tried.

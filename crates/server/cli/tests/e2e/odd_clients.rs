@@ -125,9 +125,14 @@ async fn a_client_that_has_shut_down_its_sending_half_waits_for_a_slow_answer() 
 
 /// Sends a request in HTTP/1.0, to which the guest says so much and then nothing more.
 async fn answered_in_part(lab: &Lab, part: &str) -> TcpStream {
+    answered_in_part_in(lab, "1.0", part).await
+}
+
+async fn answered_in_part_in(lab: &Lab, version: &str, part: &str) -> TcpStream {
     let (client, token) = (lab.client(0), &lab.spec().token);
-    let head =
-        format!("POST /forge HTTP/1.0\r\nhost: vole.localhost\r\nroost-token: {token}\r\n\r\n");
+    let head = format!(
+        "POST /forge HTTP/{version}\r\nhost: vole.localhost\r\nroost-token: {token}\r\n\r\n"
+    );
     forge_answer(&client, write(&client, &head), part).await.1
 }
 
@@ -144,17 +149,49 @@ async fn a_request_that_is_never_answered_ends_soon_after_its_client_gives_up() 
 
 #[tokio::test]
 async fn an_answer_in_http_1_0_that_is_cut_short_ends_in_a_reset() {
-    let lab = two_ways_in().await;
     for is_host_killed in [false, true] {
-        let mut stream = answered_in_part(&lab, "HTTP/1.0 200 OK\r\n\r\nhalf").await;
+        let lab = two_ways_in().await;
+        // A probe that is killed closes its socket, which would be the end of an answer without chunks.
+        let part = "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n4\r\nhalf\r\n";
+        let mut stream = answered_in_part(&lab, part).await;
         read_head(&mut stream).await;
         match is_host_killed {
             true => lab.signal(0, Signal::KILL),
-            false => stream.shutdown().await.unwrap(),
+            false => {
+                processes::signal(lab.client(0).status("vole").await.unwrap().0.pid, Signal::KILL)
+            }
         }
         let end = timeout(TEST_TIMEOUT, stream.read_to_end(&mut Vec::new())).await.unwrap();
         assert!(end.is_err(), "it looked complete; killed: {is_host_killed}");
     }
+}
+
+/// A stream in HTTP/1.1 that has fallen quiet, and of which everything has been read.
+async fn quiet_stream(lab: &Lab) -> TcpStream {
+    let mut stream = answered_in_part_in(lab, "1.1", "HTTP/1.0 200 OK\r\n\r\nhalf").await;
+    read_head(&mut stream).await;
+    stream.read_exact(&mut [0; b"4\r\nhalf\r\n".len()]).await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn a_quiet_stream_ends_soon_after_its_client_hangs_up() {
+    let lab = two_ways_in().await;
+    drop(quiet_stream(&lab).await);
+    let has_ended = async || lab.total("roost_requests_held").await == 0.0;
+    // TCP's own keepalive would take over a minute.
+    until_within(Duration::from_secs(45), "it has ended", has_ended).await;
+}
+
+/// Python takes a zero and an orderly close for the last chunk.
+#[tokio::test]
+async fn a_stream_that_is_cut_short_after_a_zero_was_sent_ahead_ends_in_a_reset() {
+    let lab = two_ways_in().await;
+    let mut stream = quiet_stream(&lab).await;
+    stream.shutdown().await.unwrap();
+    assert_eq!(timeout(TEST_TIMEOUT, stream.read_u8()).await.unwrap().unwrap(), b'0');
+    lab.signal(0, Signal::KILL);
+    timeout(TEST_TIMEOUT, stream.read_to_end(&mut Vec::new())).await.unwrap().unwrap_err();
 }
 
 #[tokio::test]

@@ -8,10 +8,11 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
-use http::{Request, Response};
+use http::{Method, Request, Response, Version};
 use http_body::{Body as _, Frame, SizeHint};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
@@ -22,7 +23,10 @@ use tokio_util::sync::CancellationToken;
 use super::kept_bodies::{BodyGuard, KeptBodies};
 use crate::body::{Body, is_open_ended, keep_until_end};
 use crate::connection::{BufferAccount, Connection};
-use crate::tuning::{HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT};
+use crate::ingress::agent;
+use crate::tuning::{
+    FIRST_RESET_CHECK_AFTER, HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT,
+};
 
 /// How far a connection's current request in HTTP/1 has got.
 #[derive(Default)]
@@ -54,14 +58,31 @@ enum Reading {
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Stage {
+pub enum Stage {
     #[default]
     Idle,
     Unanswered,
     Answering,
-    /// The response has no stated length. Hanging up is how a client ends such a one, and its guest
-    /// must hear of that at once.
+    /// The response is a command's output. Hanging up is how a client ends that, and the agent must
+    /// hear of it at once, or it takes more output for received. So the end of the input is taken
+    /// for a hang-up.
     Streaming,
+    /// The response is in chunks. A chunk's size may begin with a zero, so there is always a byte
+    /// with which to find out whether the client is there.
+    Chunked,
+}
+
+impl Stage {
+    /// The stage of a response to `request` that has no stated length.
+    pub fn of_stream<B>(request: &Request<B>) -> Self {
+        if agent::is_for_output(request.uri().path()) {
+            Self::Streaming
+        } else if request.version() == Version::HTTP_11 && request.method() != Method::HEAD {
+            Self::Chunked
+        } else {
+            Self::Answering
+        }
+    }
 }
 
 /// The response that a client is owed, until this is dropped.
@@ -75,9 +96,10 @@ impl Exchange {
 }
 
 impl Owed {
-    /// Keeps this until all of `response` has been taken.
-    pub fn until_end_of(self, response: Response<Body>) -> Response<Body> {
-        let stage = if is_open_ended(&response) { Stage::Streaming } else { Stage::Answering };
+    /// Keeps this until all of `response` has been taken. If that has no stated length, it is at the
+    /// stage `if_open_ended` meanwhile.
+    pub fn until_end_of(self, response: Response<Body>, if_open_ended: Stage) -> Response<Body> {
+        let stage = if is_open_ended(&response) { if_open_ended } else { Stage::Answering };
         *self.0.stage.lock() = stage;
         keep_until_end(response, self)
     }
@@ -167,11 +189,26 @@ pub struct HalfClosable<I> {
     ended: Option<Ended>,
     /// Whether the first byte of the next response has been sent ahead of the rest.
     is_a_byte_ahead: bool,
+    zero: Zero,
+}
+
+/// The zero that is sent ahead of the next chunk's size.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Zero {
+    #[default]
+    None,
+    /// It waits until hyper has written all that it has.
+    Due,
+    /// It is the last that was sent, and some clients would take it for the last chunk if the
+    /// connection were now closed in an orderly way.
+    Sent,
 }
 
 struct Ended {
     /// When to look next whether the end should be reported.
     timer: Pin<Box<Sleep>>,
+    /// How long the wait after that is to be.
+    pause: Duration,
     /// When to find out whether a client that still has no response is there.
     probe_at: Instant,
 }
@@ -183,8 +220,18 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         account: Arc<BufferAccount>,
         exchange: Arc<Exchange>,
     ) -> Self {
-        let (spoke_at, is_backed_up, ended, is_a_byte_ahead) = Default::default();
-        Self { io, connection, account, exchange, spoke_at, is_backed_up, ended, is_a_byte_ahead }
+        let (spoke_at, is_backed_up, ended, is_a_byte_ahead, zero) = Default::default();
+        Self {
+            io,
+            connection,
+            account,
+            exchange,
+            spoke_at,
+            is_backed_up,
+            ended,
+            is_a_byte_ahead,
+            zero,
+        }
     }
 
     /// Completes when the end of the input is to be reported.
@@ -192,12 +239,17 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         let (stage, now) = (*self.exchange.stage.lock(), Instant::now());
         let may_be_waiting = matches!(stage, Stage::Unanswered | Stage::Answering)
             || self.spoke_at.is_some()
+            || (stage == Stage::Idle && self.is_backed_up)
             || self.account.is_responding();
-        if self.ended.is_none() && !may_be_waiting {
-            return Poll::Ready(Ok(()));
-        }
         self.exchange.input_reader.register(cx.waker());
         let is_cut_short = *self.exchange.reading.lock() == Reading::Waiting;
+        let mut pause = HALF_CLOSE_TIMEOUT;
+        if self.ended.is_none() && !may_be_waiting {
+            if stage != Stage::Chunked || is_cut_short {
+                return Poll::Ready(Ok(()));
+            }
+            (self.zero, pause) = (Zero::Due, FIRST_RESET_CHECK_AFTER);
+        }
         // A client that has stopped sending because its answer has begun is given time to read it.
         if is_cut_short && stage == Stage::Unanswered && !self.is_backed_up {
             return Poll::Ready(Ok(()));
@@ -205,7 +257,8 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         // An end that comes well after the request is most often that of a client that gives up.
         let is_prompt = self.spoke_at.is_some_and(|at| now - at < HALF_CLOSE_FOLLOWS_WITHIN);
         let ended = self.ended.get_or_insert_with(|| Ended {
-            timer: Box::pin(tokio::time::sleep(HALF_CLOSE_TIMEOUT)),
+            timer: Box::pin(tokio::time::sleep(pause)),
+            pause,
             probe_at: if is_prompt { now + HALF_CLOSE_PROBE_AFTER } else { now },
         });
         while ended.timer.as_mut().poll(cx).is_ready() {
@@ -218,9 +271,21 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
                 // Every response in HTTP/1 begins with this.
                 self.is_a_byte_ahead = Pin::new(&mut self.io).poll_write(cx, b"H")?.is_ready();
             }
-            ended.timer.as_mut().reset(now + HALF_CLOSE_TIMEOUT);
+            ended.pause = HALF_CLOSE_TIMEOUT.min(2 * ended.pause);
+            ended.timer.as_mut().reset(now + ended.pause);
         }
         Poll::Pending
+    }
+
+    /// Sends the zero if it is due. hyper flushes whenever it is polled, and only between chunks.
+    fn send_zero(&mut self, cx: &mut Context) -> io::Result<()> {
+        if self.zero == Zero::Due && *self.exchange.stage.lock() == Stage::Chunked {
+            self.connection.reset_unless_finished();
+            self.zero = Zero::Sent;
+            // If there is no room, what is waiting to be sent does as well.
+            let _ = Pin::new(&mut self.io).poll_write(cx, b"0")?;
+        }
+        Ok(())
     }
 }
 
@@ -258,6 +323,9 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
             return Poll::Ready(Ok(1));
         }
         let written = Pin::new(&mut self.io).poll_write_vectored(cx, slices);
+        if matches!(written, Poll::Ready(Ok(1..))) && std::mem::take(&mut self.zero) == Zero::Sent {
+            self.connection.finish()?;
+        }
         (self.spoke_at, self.is_backed_up) = (None, written.is_pending());
         if let Some(Ended { timer, .. }) = &mut self.ended {
             timer.as_mut().reset(Instant::now() + HALF_CLOSE_TIMEOUT);
@@ -270,6 +338,7 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.send_zero(cx)?;
         let flushed = Pin::new(&mut self.io).poll_flush(cx);
         self.is_backed_up = flushed.is_pending();
         flushed
@@ -283,15 +352,15 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
 #[cfg(test)]
 mod tests {
     use std::future::pending;
-    use std::time::Duration;
 
-    use http_body_util::BodyExt;
+    use futures::{StreamExt, TryStreamExt, stream};
+    use http_body_util::{BodyExt, StreamBody};
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
     use tokio::net::{TcpListener, TcpStream};
     use tokio::time::sleep;
 
     use super::*;
-    use crate::body::whole;
+    use crate::body::{boxed, whole};
     use crate::connection::{Connections, RECEIVE_BUFFERS, SEND_BUFFERS};
     use crate::listener::{Meter, protocols};
 
@@ -310,7 +379,7 @@ mod tests {
             async move {
                 let text = body.await.unwrap().map_or("broken", |_| "whole");
                 sleep(Duration::from_secs(1)).await;
-                Ok(account.track(owed.until_end_of(Response::new(whole(text)))))
+                Ok(account.track(owed.until_end_of(Response::new(whole(text)), Stage::Chunked)))
             }
         };
         tokio::spawn(protocols::serve(server, meter, respond, pending()));
@@ -340,6 +409,40 @@ mod tests {
                 assert_eq!(was_whole, is_whole, "{rest:?}");
                 assert!(took < HALF_CLOSE_TIMEOUT, "{rest:?} took {took:?}");
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_shuts_down_during_a_quiet_stream_gets_the_rest_or_a_reset() {
+        for (version, last, expected) in [
+            ("1.1", Ok("rest"), "\r\n04\r\nrest\r\n0\r\n\r\n"),
+            ("1.1", Err("broken"), "\r\n0"),
+            ("1.0", Ok("rest"), "rest"),
+        ] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (mut far, _) = listener.accept().await.unwrap();
+            let ((mut client, server), account) = (duplex(4096), SEND_BUFFERS.open_account());
+            let (socket, exchange) =
+                (Connections::new(1).admit(socket), Arc::<Exchange>::default());
+            let server = HalfClosable::new(server, socket, account.clone(), exchange.clone());
+            let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), account.clone());
+            let respond = move |request| {
+                let late = stream::once(sleep(100 * HALF_CLOSE_TIMEOUT)).map(move |()| last);
+                let pieces = stream::iter([Ok("half")]).chain(late);
+                let body = boxed(StreamBody::new(pieces.map_ok(|it| Frame::data(Bytes::from(it)))));
+                let response =
+                    exchange.begin().until_end_of(Response::new(body), Stage::of_stream(&request));
+                std::future::ready(Ok(account.track(response)))
+            };
+            tokio::spawn(protocols::serve(server, meter, respond, pending()));
+            client.write_all(format!("GET / HTTP/{version}\r\n\r\n").as_bytes()).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            client.shutdown().await.unwrap();
+            let mut answer = String::new();
+            client.read_to_string(&mut answer).await.unwrap();
+            assert_eq!(answer.split_once("half").unwrap().1, expected);
+            assert_eq!(far.read(&mut [0]).await.is_ok(), last.is_ok());
         }
     }
 }

@@ -32,7 +32,7 @@ use tokio_util::task::TaskTracker;
 
 pub use self::dispatch::Dispatcher;
 pub use self::half_close::ClientBody;
-use self::half_close::{Exchange, HalfClosable};
+use self::half_close::{Exchange, HalfClosable, Stage};
 use self::meter::Meter;
 pub use self::pings::Pings;
 use self::records::RecordByRecord;
@@ -115,8 +115,7 @@ async fn serve_http(
     let stream = HalfClosable::new(stream, socket.clone(), account.clone(), exchange.clone());
     let respond = |mut request: Request<_>| {
         socket.attach(request.extensions_mut());
-        let is_for_output = agent::is_for_output(request.uri().path());
-        if is_for_output {
+        if agent::is_for_output(request.uri().path()) {
             request.extensions_mut().insert(Arc::new(WatchedClient(socket.clone())));
         }
         activity.note_request();
@@ -126,6 +125,7 @@ async fn serve_http(
         let is_http2 = request.version() == Version::HTTP_2;
         let charge = received.charge(request_bytes(&request));
         let owed = (!is_http2).then(|| exchange.begin());
+        let stage = Stage::of_stream(&request);
         let mut request = ClientBody::wrap(request, owed.as_ref());
         if is_http2 {
             request.body_mut().count_in(&kept_bodies);
@@ -138,7 +138,7 @@ async fn serve_http(
                 response = response.map(|body| socket.reset_unless_complete(body));
             }
             match owed {
-                Some(owed) => response = owed.until_end_of(response),
+                Some(owed) => response = owed.until_end_of(response, stage),
                 None => account.track_headers(response.headers_mut()),
             }
             Ok::<_, Infallible>(account.track(response))
