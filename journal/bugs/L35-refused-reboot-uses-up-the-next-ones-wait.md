@@ -1,6 +1,6 @@
 # L35. After a reboot had been refused for want of CPU, the next one dropped a healthy guest's files
 
-**State:** open
+**State:** fixed
 
 **Found by:** a tester of the fix for L8, on `9576bf3d`.
 
@@ -18,8 +18,13 @@ reboots counts as time in which it failed to sync, and the second finds it hung 
 
 ## Fix
 
-None was tried. The owner could keep waiting for the refused reboot's sync, and clear the count when that ends.
+The owner goes on waiting for a sync that it has given up, and the count begins again if that sync has ended before the next attempt.
 
 ## Test
 
-`testing/blackbox/known-bugs/L35-refused-reboot-uses-up-the-next-ones-wait.py` is expected to fail.
+`a_refused_reboot_does_not_use_up_the_wait_of_the_next` failed without the fix. The reproduction on real processes holds.
+
+## Cost
+
+The minute for which reboots may be refused also begins again, since the guest has shown that it is not hung. So a host that stays so short of
+CPU that every sync outlasts a call can refuse reboots for longer, if the caller leaves time between them for each sync to end.

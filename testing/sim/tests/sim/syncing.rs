@@ -376,6 +376,22 @@ fn a_reboot_is_refused_while_the_guest_gets_next_to_no_core_but_not_for_ever() {
     }
 }
 
+/// The first sync ends while nobody waits for it, and the guest then runs for over a second.
+#[test]
+fn a_refused_reboot_does_not_use_up_the_wait_of_the_next() {
+    scenario_times(2, hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (guest, _slow) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+        guest.starve(20);
+        for _ in 0..2 {
+            guest.cache(Work::Disk, 1, seconds(12));
+            assert_eq!(code(&world.call(Ask::Reboot.of(name)).await), Some(Code::Unavailable));
+            world.pass_ms(30_000).await;
+        }
+        assert_eq!(guest.syncs_done(), 2);
+    });
+}
+
 #[test]
 #[should_panic(expected = "the volume lacks some of its files")]
 fn known_bug_a_delete_waits_for_a_long_sync_of_the_volume_that_is_making_progress() {

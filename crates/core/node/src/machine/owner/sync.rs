@@ -78,10 +78,13 @@ impl Owner<'_> {
     ) -> Result<Synced, Uncaptured> {
         let began = self.context.machines.env.now();
         let mut synced = Synced::new(purpose, began, by);
+        self.starvation.lock().take_if(|it| it.stop_watching());
+        let guest = gate.guest.clone();
+        let mut flushing = Box::pin(async move { guest.flush_caches().await });
         let syncing = async {
             tokio::select! {
                 biased;
-                done = gate.guest.flush_caches() => {
+                done = &mut flushing => {
                     *self.starvation.lock() = None;
                     done.map_err(|error| self.uncaptured(error))
                 }
@@ -91,6 +94,9 @@ impl Owner<'_> {
         let priority =
             if purpose == SyncFor::Reboot { Priority::Reboot } else { Priority::Ordinary };
         let outcome = self.unless_preempted(priority, self.while_flushing(syncing)).await;
+        if let Some(starvation) = &mut *self.starvation.lock() {
+            starvation.watch(&self.context.machines.env, flushing);
+        }
         outcome.map_err(Uncaptured::Refused)?.map(|()| synced)
     }
 
