@@ -70,6 +70,5 @@ and before it saves it in order to leave.
 `a_timeout_that_came_before_a_wake_does_not_end_that_run_on_the_next_host` failed without this. The reproduction on real processes holds.
 
 It costs one more small write for each such timeout, and E2B's `endAt` then shows the present, as for any machine with no timeout.
-A machine that has an idle timeout keeps its old timeout. If a job kept it awake through a move, it sleeps as soon as that job has
-ended and it is idle.
-That, and a crash just after a boot, are open as [P25](P25-spent-timeout-ends-a-later-run.md).
+That missed a machine that a job kept awake, and a crash just after a boot. The fix for [P25](P25-spent-timeout-ends-a-later-run.md) has
+replaced it.

@@ -1,6 +1,6 @@
 # P25. A timeout that came before a wake still ended that run on the next host
 
-**State:** open
+**State:** fixed
 
 **Found by:** a tester of the fix for P11, on `9576bf3d`.
 
@@ -15,17 +15,22 @@ In both cases a Linux machine had slept at its timeout, and was woken again.
 
 ## Cause
 
-A new owner takes any timeout in the past for one that came during the run which it carries on. The fix in
-[P11](P11-left-asleep-after-a-crash.md#a-timeout-that-had-come-before-the-wake) removes such a timeout in a tick and before a move. But `mark_boot`
-writes its mark a second before that tick, and `drop_spent_timeout` passes over every machine that has an idle timeout.
+A new owner took any timeout in the past for one that came during the run which it carries on. The fix in
+[P11](P11-left-asleep-after-a-crash.md#a-timeout-that-had-come-before-the-wake) removed such a timeout in a tick and before a move. But `mark_boot`
+wrote its mark a second before that tick, and the removal passed over every machine that had an idle timeout.
 
 ## Fix
 
-None was tried. Whatever writes the mark could first remove a timeout that came before the wake, whatever the idle timeout is.
+An owner forgets a timeout that has already come when it begins a run, unless it is carrying on an earlier one. Each entry that sets the mark
+also removes the record's timeout if the run has none. So a marked record never has a timeout from before its run, and a new owner has nothing
+to tell apart. The two separate removals are gone, and so is the comparison of the timeout with the time of the wake.
 
 ## Tests
 
-These two, in `testing/blackbox/known-bugs`, are expected to fail:
+`nor_does_it_after_a_crash_just_after_a_boot` and `nor_does_it_if_a_job_kept_the_machine_awake_through_a_move_or_a_crash` failed without the
+fix. Both reproductions on real processes hold.
 
-- `P25-crash-after-a-boot-revives-a-spent-timeout.py`
-- `P25-move-with-a-job-revives-a-spent-timeout.py`
+## Cost
+
+There is one write fewer than before. E2B's `endAt` shows the present once such a machine has been marked, as for any machine with no timeout.
+That now holds for one that a job keeps awake too.

@@ -1,8 +1,10 @@
 //! A machine that must stay awake runs on, unasked, after its host has had to save it, or
 //! has crashed.
 
+use std::sync::Arc;
+
 use roost_node::Timeout;
-use roost_sim::{Ask, Trouble, World, name};
+use roost_sim::{Ask, Host, Trouble, World, name};
 use roost_types::Name;
 
 use crate::script::*;
@@ -136,6 +138,49 @@ fn a_timeout_that_came_before_a_wake_does_not_end_that_run_on_the_next_host() {
             count(world, &names[0]).await.expect("all is well");
             if is_crash {
                 world.pass_ms(3000).await;
+                world.kill(&owner);
+            } else {
+                assert!(world.terminate(&owner).await);
+            }
+            world.pass_ms(60_000).await;
+            assert_eq!(running(world, &names).await, [true]);
+        });
+    }
+}
+
+/// A machine that has slept at its timeout, and its host. The fleet has one other.
+async fn past_its_timeout(world: &World, idle_timeout_ms: u64) -> (Vec<Name>, Arc<Host>) {
+    let (names, owner) = (populate(world, "m", 1, idle_timeout_ms).await, world.hosts().remove(0));
+    let node = owner.node().expect("it has started");
+    node.set_timeout((&names[0]).into(), Timeout::In(1)).await.expect("all is well");
+    world.add_host();
+    world.pass_ms(10_000).await;
+    assert_eq!(running(world, &names).await, [false]);
+    (names, owner)
+}
+
+#[test]
+fn nor_does_it_after_a_crash_just_after_a_boot() {
+    scenario_times(2, hosts(1), async |world| {
+        let (names, owner) = past_its_timeout(world, 0).await;
+        world.call(Ask::Reboot.of(&names[0])).await.expect("all is well");
+        world.call(Ask::Wake.of(&names[0])).await.expect("all is well");
+        world.kill(&owner);
+        world.pass_ms(60_000).await;
+        assert_eq!(running(world, &names).await, [true]);
+    });
+}
+
+/// The next host's guest has no job, as if that had just ended.
+#[test]
+fn nor_does_it_if_a_job_kept_the_machine_awake_through_a_move_or_a_crash() {
+    for is_crash in [false, true] {
+        scenario_times(2, hosts(1), async |world| {
+            let (names, owner) = past_its_timeout(world, 600_000).await;
+            count(world, &names[0]).await.expect("all is well");
+            world.guests()[0].start_job();
+            if is_crash {
+                world.call(Ask::Checkpoint.of(&names[0])).await.expect("all is well");
                 world.kill(&owner);
             } else {
                 assert!(world.terminate(&owner).await);

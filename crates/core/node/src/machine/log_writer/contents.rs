@@ -32,8 +32,8 @@ pub struct Capture {
     pub is_sleep: bool,
     /// Whether it is a sleep that only the host wanted, of a guest that has to stay awake.
     pub keeps_running: bool,
-    /// Whether it is for a pause. The timeout then goes in the same entry, since a machine that is
-    /// shown as paused must not be destroyed.
+    /// Whether the timeout goes in the same entry. A machine that is shown as paused must not be
+    /// destroyed, and one that keeps running must not sleep at a timeout that came before its run.
     pub drops_timeout: bool,
 }
 

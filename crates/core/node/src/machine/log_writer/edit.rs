@@ -22,7 +22,9 @@ pub enum Edit {
     Update(Box<Update>),
     Service(Option<String>),
     /// Have the next owner wake the machine, should this host crash.
-    KeepRunning,
+    KeepRunning {
+        drops_timeout: bool,
+    },
     /// Let the machine sleep until it is asked for.
     StayAsleep {
         drops_timeout: bool,
@@ -91,7 +93,10 @@ impl Edit {
                     machine.receipt.settings.get_or_insert_with(|| Box::new(old));
                 }
             }
-            Self::KeepRunning => machine.keeps_running = true,
+            Self::KeepRunning { drops_timeout } => {
+                machine.keeps_running = true;
+                Arc::make_mut(&mut machine.profile).timeout_unix_ms.take_if(|_| *drops_timeout);
+            }
             Self::ExpireMemory => machine.saved.resume = None,
             Self::RollBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
             Self::RollBack(None) => machine.saved = machine.saved.usable(),

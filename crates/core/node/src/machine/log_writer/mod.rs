@@ -296,7 +296,7 @@ impl WriterTask {
             }
             metrics::counter!("roost_commits_total", "of" => contents.label()).increment(1);
             // The next sleep drops this entry, and must still be one write.
-            if matches!(edit, Edit::KeepRunning) {
+            if matches!(edit, Edit::KeepRunning { .. }) {
                 let marking = writer.mark_progress_early();
                 let _ = self.machines.env.timeout(MARK_TIMEOUT, marking).await;
             }

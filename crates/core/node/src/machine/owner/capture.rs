@@ -76,6 +76,7 @@ impl Owner<'_> {
         }
         // A hung guest must not be left asleep, since its disks may lack some of its files.
         capture.keeps_running |= synced.is_hung;
+        capture.drops_timeout |= capture.keeps_running && self.timer.is_unset();
         self.wake_at = capture.keeps_running.then(|| machines.env.now());
         self.history.note_sleep(machines.env.now());
         if !(is_kept && self.freeze(&gate, &capture.resume).await) {
@@ -104,9 +105,6 @@ impl Owner<'_> {
         // This is asked only now, since the last request may have started a job.
         let is_hosts_wish = matches!(synced.purpose, SyncFor::Move | SyncFor::Departure);
         let must_run = is_hosts_wish && !synced.is_hung && self.must_stay_awake(gate).await;
-        if must_run {
-            self.drop_spent_timeout();
-        }
         // Only a resume undoes a hang-up, and only the holder of the pause makes one.
         let pause = self.begin_pause(gate, synced.by).await?;
         let has_cut_clients_off = gate.is_in_use() & gate.guest.hang_up();

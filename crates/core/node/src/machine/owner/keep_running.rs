@@ -4,11 +4,13 @@
 //! may be the same host. A host that saves such a guest sets the mark in the same entry. One that
 //! crashes cannot, so the mark is also written ahead, once in each run of a guest that has to stay
 //! awake. It stays until the machine next sleeps or goes back.
+//!
+//! The entry that sets the mark also removes a timeout that came before the run. So the timeout of a
+//! marked machine is always that of the run which the next owner carries on.
 
 use roost_types::FleetFormat;
 
 use super::{Guest, Owner};
-use crate::calls::Timeout;
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
 use crate::tuning::machine::{
@@ -20,19 +22,7 @@ impl Owner<'_> {
     /// Whether the running guest would stay awake however long nobody called it.
     pub(super) async fn must_stay_awake(&self, gate: &RequestGate) -> bool {
         let (usual, now) = (self.settings().idle_timeout(), self.context.machines.env.now());
-        self.timer.idle_timeout(usual, gate.opened, now).is_none() || gate.guest.is_busy().await
-    }
-
-    /// Removes a timeout that came before the wake of a guest that is never idle. The next owner
-    /// would take it for one that came during this run, and put the guest to sleep.
-    pub(super) fn drop_spent_timeout(&mut self) {
-        let Guest::Running { gate, .. } = &self.guest else { return };
-        let (machines, usual) = (&self.context.machines, self.settings().idle_timeout());
-        let now = machines.env.now();
-        if self.timer.is_spent(now) && self.timer.idle_timeout(usual, gate.opened, now).is_none() {
-            self.timer.change(machines, Timeout::Never);
-            self.log_writer.submit(Contents::None, Edit::Timeout(None), None);
-        }
+        self.timer.idle_timeout(usual, now).is_none() || gate.guest.is_busy().await
     }
 
     /// The running guest's gate, unless this run has been marked or the fleet's format has no mark.
@@ -51,7 +41,8 @@ impl Owner<'_> {
             && let Guest::Running { is_marked, .. } = &mut self.guest
         {
             *is_marked = true;
-            self.log_writer.submit(Contents::None, Edit::KeepRunning, None);
+            let drops_timeout = self.timer.is_unset();
+            self.log_writer.submit(Contents::None, Edit::KeepRunning { drops_timeout }, None);
         }
     }
 
@@ -60,7 +51,7 @@ impl Owner<'_> {
     pub(super) fn mark_if_due(&mut self) {
         let Some(gate) = self.unmarked_gate() else { return };
         let (opened, now) = (gate.opened, self.context.machines.env.now());
-        if self.timer.idle_timeout(self.settings().idle_timeout(), opened, now).is_some() {
+        if self.timer.idle_timeout(self.settings().idle_timeout(), now).is_some() {
             return;
         }
         let due = gate.check_idle(MARK_WHEN_QUIET_FOR).err().unwrap_or(now);
@@ -76,7 +67,7 @@ impl Owner<'_> {
     /// A boot does not depend on the bucket, so this gives up waiting soon.
     pub(super) async fn mark_boot(&mut self) {
         let Some(opened) = self.unmarked_gate().map(|gate| gate.opened) else { return };
-        if self.timer.idle_timeout(self.settings().idle_timeout(), opened, opened).is_none() {
+        if self.timer.idle_timeout(self.settings().idle_timeout(), opened).is_none() {
             self.mark();
             let marked = self.log_writer.commit(Edit::None);
             let _ = self.context.machines.env.timeout(MARK_TIMEOUT, marked).await;
@@ -96,11 +87,10 @@ impl Owner<'_> {
 
     /// Wakes the machine, or else sets a time to try again, since no client will.
     pub async fn wake_unasked(&mut self) {
-        if self.context.lease.is_live()
-            && self.check_may_wake().is_ok()
-            && let Ok(gate) = self.wake().await
-        {
-            self.timer.carried_on_at = Some(gate.opened);
+        self.is_carrying_on = true;
+        let has_woken = self.context.lease.is_live() && self.check_may_wake().is_ok() && self.wake().await.is_ok();
+        self.is_carrying_on = false;
+        if has_woken {
             self.wake_at = None;
             return;
         }

@@ -83,6 +83,8 @@ pub(super) struct Owner<'a> {
     guest: Guest,
     /// When to wake a machine that is to keep running, if it has no running guest.
     wake_at: Option<Instant>,
+    /// Whether the wake that is under way carries on an earlier run, and so keeps its timeout.
+    is_carrying_on: bool,
     history: WakeHistory,
     /// When the guest was last saved because the lease was at risk.
     saved_ahead_at: Instant,
@@ -149,6 +151,7 @@ impl<'a> Owner<'a> {
             owed_sync: OwedSync::default(),
             starvation: Mutex::default(),
             volume_task: None,
+            is_carrying_on: false,
             history: WakeHistory::default(),
             saved_ahead_at: Instant::default(),
             context,

@@ -31,7 +31,7 @@ impl Owner<'_> {
         let can_sleep = self.context.lease.is_live()
             && self.context.status.commits.admits_idle_sleep(now)
             && !self.spaces.is_volume_stalled();
-        match self.timer.idle_timeout(idle_timeout, gate.opened, now) {
+        match self.timer.idle_timeout(idle_timeout, now) {
             Some(timeout) if can_sleep => match admit_sleep(machines, gate, timeout, needs).await {
                 Ok(_permit) => {
                     let gate = gate.clone();
@@ -46,10 +46,7 @@ impl Owner<'_> {
                 }
             },
             Some(_) => *tick_at = now + MAX_TICK_INTERVAL / 16,
-            None => {
-                self.drop_spent_timeout();
-                self.mark_if_due();
-            }
+            None => self.mark_if_due(),
         }
         self.flush_if_due().await
     }

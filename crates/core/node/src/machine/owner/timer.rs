@@ -15,14 +15,11 @@ pub(super) struct Timer {
     pub unix_ms: Option<u64>,
     at: Option<Instant>,
     action: OnTimeout,
-    /// When a guest last started unasked, to carry on a run that may have begun before the timeout.
-    pub carried_on_at: Option<Instant>,
 }
 
 impl Timer {
     pub fn new(machines: &Machines, profile: &Profile) -> Self {
-        let mut timer =
-            Self { unix_ms: None, at: None, action: profile.on_timeout, carried_on_at: None };
+        let mut timer = Self { unix_ms: None, at: None, action: profile.on_timeout };
         timer.set(
             &machines.env,
             profile.timeout_unix_ms,
@@ -46,25 +43,25 @@ impl Timer {
         self.at.filter(|at| now < *at).map_or(now + interval, |at| at.min(now + interval))
     }
 
-    /// How long a guest that started at `woken` may be idle just now, unless that is for ever.
-    pub fn idle_timeout(
-        &self,
-        usual: Option<Duration>,
-        woken: Instant,
-        now: Instant,
-    ) -> Option<Duration> {
+    /// How long a running guest may be idle just now, unless that is for ever.
+    pub fn idle_timeout(&self, usual: Option<Duration>, now: Instant) -> Option<Duration> {
         match self.at {
             Some(at) if now < at => None,
-            Some(at) if woken < at || self.carried_on_at == Some(woken) => {
-                Some(IDLE_BEFORE_TIMEOUT)
-            }
-            _ => usual,
+            Some(_) => Some(IDLE_BEFORE_TIMEOUT),
+            None => usual,
         }
     }
 
-    /// Whether the timeout has come, and only had the machine sleep.
-    pub fn is_spent(&self, now: Instant) -> bool {
-        self.action != OnTimeout::Delete && self.at.is_some_and(|at| at <= now)
+    /// A new run has no timeout if that has come already, and only had the machine sleep.
+    pub fn begin_run(&mut self, now: Instant) {
+        if self.action != OnTimeout::Delete && self.at.is_some_and(|at| at <= now) {
+            (self.unix_ms, self.at) = (None, None);
+        }
+    }
+
+    /// Whether there is no timeout. The record may still have one that came before this run.
+    pub fn is_unset(&self) -> bool {
+        self.at.is_none()
     }
 
     /// Completes when the machine is to be deleted.

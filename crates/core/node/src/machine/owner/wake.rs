@@ -162,6 +162,9 @@ impl Owner<'_> {
         self.context.status.is_starting.store(false, SeqCst);
         self.history.note_wake(gate.opened);
         (self.wake_at, *self.starvation.get_mut()) = (None, None);
+        if !self.is_carrying_on {
+            self.timer.begin_run(gate.opened);
+        }
         let first_tick =
             self.settings().idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
         let (tick_at, has_new_memory) =
