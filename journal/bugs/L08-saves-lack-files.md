@@ -144,6 +144,38 @@ tried, and broke `answer-in-time`.
 and was rebooted after 14 to 16 s beside 50 processes, and after 34 s beside 100.
 
 The cost is that a hung guest with less than a fifth of a core takes longer to reboot, and may need several calls. A guest that cannot
-sync in a minute still loses its cache. So does one that was saved unsynced and is starved while it resumes, and one on a kernel that
-keeps no `schedstat`. A restore and a delete still wait for only 5 s, which
-`known_bug_a_delete_waits_for_a_long_sync_of_the_volume_that_is_making_progress` shows.
+sync in a minute still loses its cache. So does one on a kernel that keeps no `schedstat`.
+
+## A restore or a delete during a long sync, and a guest that is starved while it resumes
+
+**Found by:** a tester of the fix
+
+A restore, a delete and a kill at a timeout gave up on a sync after 5 s even while it made progress, so the volume lacked files. A guest that
+was saved unsynced also counted as hung after 5 s of its resume, however little of a core it had had.
+
+All three now make the same sync as a reboot, with the same bounds (`crates/core/node/src/machine/owner/last_sync.rs`). That replaces the 5 s
+that the sections above give them.
+
+| The sync | A restore or a delete |
+| --- | --- |
+| Moves data. | It waits, and is carried out once, for a caller who is still waiting. Pages earn time only up to twice the guest's memory. |
+| Is hung. | It goes ahead after 5 s. |
+| Is kept from a core, or waits for the bucket. | It gets 503, and goes ahead once the attempts have lasted a minute. |
+
+A kill at a timeout makes those attempts by itself. A resume is judged like a sync, by what its process has had of a core, and the time before
+it has a process does not count against it. The minute runs over all the attempts to resume it.
+
+The tests are the six of `last_sync` in the simulator. All failed without the fix, except
+`a_guest_that_writes_and_never_ends_its_sync_cannot_put_them_off_for_ever`, which guards against a fault that the fix could bring. The oracle's
+`answer-in-time` now counts a restore's or a delete's 10 s from the last write of its guest's sync, as it does a reboot's.
+
+The cost falls only on machines with a volume. Their restore or delete can take over 10 s, or get 503 for a minute, and a kill can come that
+much after its timeout. A guest that holds its init and writes 2 MiB a second puts them off by a second for each MiB of its memory, as it does
+a reboot. No request reaches it meanwhile. A delete that waits for a slow resume can get 502.
+
+## What is left
+
+A guest that cannot sync within a minute, for want of a core or of the bucket, loses its cache to a restore or a delete, and in the first
+case to a reboot too. The host cannot tell a starved guest from one that is hung, and to wait for ever would leave no way out. `known_bug_a_guest_that_is_starved_for_over_a_minute_keeps_its_files`
+shows it, and is expected to fail. A restore and a delete also go ahead if a guest that was saved unsynced cannot be resumed, and a
+delete does not get 503 from a host that has no slot for the machine.

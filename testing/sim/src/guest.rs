@@ -98,6 +98,8 @@ impl Driver for SimDriver {
             self.env.sleep(delay).await;
         }
         launch.memory.prefetch().await?;
+        let (env, parts) = (self.env.clone(), *world.starts_core_share.lock());
+        launch.cpu.connect_core_time(move || parts.map(|parts| core_time(&env, parts)));
         let io =
             GuestIo { world: world.clone(), env: self.env.clone(), address: self.address, launch };
         spend(costs::WAKE).await;
@@ -159,6 +161,12 @@ impl Driver for SimDriver {
         world.guests.lock().insert(id, Arc::downgrade(&guest));
         Ok(guest)
     }
+}
+
+/// What a guest has had that always gets one part in so many of a core.
+fn core_time(env: &Env, parts: u32) -> CoreTime {
+    let all = env.now() - roost_types::Instant::default();
+    CoreTime { used: all / parts, awaited: all - all / parts }
 }
 
 /// Tells the oracle if the machine's guest has been dropped without being killed.
@@ -532,10 +540,7 @@ impl Guest for SimGuest {
     }
 
     fn core_time(&self) -> Option<CoreTime> {
-        let all = self.io.env.now() - roost_types::Instant::default();
-        self.core_share
-            .lock()
-            .map(|parts| CoreTime { used: all / parts, awaited: all - all / parts })
+        self.core_share.lock().map(|parts| core_time(&self.io.env, parts))
     }
 
     async fn flush_caches(&self) -> Result<(), GuestError> {

@@ -41,7 +41,7 @@ pub use chance::Chance;
 pub use client::{Ask, Call, Failure, Reply};
 pub use cpu::Computer;
 pub use executor::ProcessId;
-pub use guest::Work;
+pub use guest::{SimGuest, Work};
 pub use hardware::Hardware;
 pub use network::NetworkFault;
 pub use oracle::{Trouble, Violation};

@@ -41,7 +41,12 @@ impl Oracle {
             attempt.call.ask,
             Ask::Suspend | Ask::Flush | Ask::Checkpoint | Ask::Fork { .. } | Ask::Reboot
         );
-        let idle = if moves_data { self.time_without_progress(attempt) } else { waited };
+        let idle = match (&attempt.call.ask, self.ledger.synced_at.get(&attempt.call.name)) {
+            _ if moves_data => self.time_without_progress(attempt),
+            // These move no data but that of their guest's sync.
+            (Ask::Restore(_) | Ask::Delete, Some(at)) => waited.min(self.now() - *at),
+            _ => waited,
+        };
         let is_in_time = idle <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
         demand!(
             self,

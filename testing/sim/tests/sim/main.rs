@@ -10,6 +10,7 @@ mod itself;
 mod keeping_awake;
 mod lagging;
 mod large_fleets;
+mod last_sync;
 mod lease_hints;
 mod lists;
 mod long_requests;

@@ -393,14 +393,14 @@ fn a_refused_reboot_does_not_use_up_the_wait_of_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "the volume lacks some of its files")]
-fn known_bug_a_delete_waits_for_a_long_sync_of_the_volume_that_is_making_progress() {
+#[should_panic(expected = "its disks lack some of its files")]
+fn known_bug_a_guest_that_is_starved_for_over_a_minute_keeps_its_files() {
     scenario_times(1, hosts(2), async |world| {
-        let (name, _slow) = (&create_with_volume(world).await, world.trouble(Trouble::Guest));
-        count(world, name).await.expect("all is well");
-        let guest = world.guests().remove(0);
-        guest.cache(Work::Volume, 100, Duration::from_millis(100));
-        world.call(Ask::Delete.of(name)).await.expect("no guest can refuse that");
-        assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (guest, _slow) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+        guest.starve(1000);
+        guest.cache(Work::Disk, 1, seconds(100));
+        while world.call(Ask::Reboot.of(name)).await.is_err() {}
+        assert_eq!(guest.syncs_done(), 1, "its disks lack some of its files");
     });
 }

@@ -67,7 +67,9 @@ impl Machines {
         let lease = self.live_lease()?;
         let _unanswered =
             (command.priority() > Priority::Ordinary).then(|| self.unanswered.clone());
-        let (may_repeat, is_reboot) = (command.may_repeat(), matches!(command, Command::Reboot));
+        let may_repeat = command.may_repeat();
+        let ends_guest =
+            matches!(command, Command::Reboot | Command::Restore { .. } | Command::Delete);
         let (moves_data, arrived) = (command.moves_data(), self.env.now());
         // Only a move or the host's exit waits for requests. To a client's save that is no progress.
         let vacates = matches!(command, Command::Release { .. }) || preconditions.call.is_none();
@@ -103,10 +105,10 @@ impl Machines {
             }
         };
         let has_begun = *posted.decided.get_or_init(|| false);
-        let is_moving = || match may_repeat || !has_begun {
-            true => moves_data && moved_at() > arrived,
-            // A reboot does nothing until the sync is done, and then only for a caller who waits.
-            false => is_reboot && is_syncing(),
+        // What ends a guest does nothing until the sync is done, and then only for a caller who waits.
+        let is_moving = || {
+            ends_guest && is_syncing()
+                || (may_repeat || !has_begun) && moves_data && moved_at() > arrived
         };
         let late = || format!("machine {name} is waiting for the bucket or for its guest");
         let is_live = async || self.env.timeout_at(deadline, lease.until_live()).await == Ok(true);

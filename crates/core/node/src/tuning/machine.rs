@@ -74,14 +74,15 @@ pub const HOLD_FOR_MOVE: Range<Duration> =
 /// A guest counts as hung once its sync has written next to nothing for this long. Time in which
 /// its host holds it back does not count.
 pub const SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 1, 3);
-/// The same for a reboot, which then drops those caches.
+/// The same for a reboot, a restore or a delete, which then drops those caches.
 pub const REBOOT_SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 5, 9);
-/// A guest that mostly waits for a core is not hung for a reboot until it has run for this long,
+/// A guest that mostly waits for a core is not hung for those until it has run for this long,
 /// which is several times what a usual sync needs under emulation.
 pub const STARVED_SYNC_CPU_TIME: Duration = Duration::from_secs(1);
-/// However little it gets, reboots are refused for no longer than this.
+/// However little it gets, they are refused for no longer than this. Nor is a restore or a delete
+/// while the sync is stalled.
 pub const MAX_STARVED_SYNC: Duration = Duration::from_secs(60);
-/// How much of its time a restore or a delete keeps for its commit, however the sync is going.
+/// How much of its time a restore or a delete keeps for its commit, once it may not be refused.
 pub const TIME_AFTER_LAST_SYNC: Duration = fraction(REQUEST_DEADLINE, 4, 9);
 /// Fewer pages than this in a second are next to nothing. A program that logs writes fewer.
 pub const MIN_SYNCED_PAGES_PER_S: u32 = 2 * PAGES_PER_MIB as u32;

@@ -193,8 +193,7 @@ impl Qemu {
     }
 
     pub fn core_time(&self) -> Option<roost_driver::CoreTime> {
-        let (used, awaited) = (priority::time_used(self.pid)?, priority::time_awaited(self.pid)?);
-        Some(roost_driver::CoreTime { used, awaited })
+        priority::core_time(self.pid)
     }
 
     /// Connects the process to a machine's memory, disks and console.
@@ -203,6 +202,7 @@ impl Qemu {
         *self.files.source.lock() = Some(launch.memory.clone());
         let pid = self.pid;
         launch.cpu.connect(move || priority::time_used(pid));
+        launch.cpu.connect_core_time(move || priority::core_time(pid));
         for (slot, disk) in self.disks.iter().zip([&launch.disk].into_iter().chain(&launch.volume))
         {
             let _ = slot.set(disk.clone());

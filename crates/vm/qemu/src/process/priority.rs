@@ -45,8 +45,12 @@ pub fn time_used(pid: u32) -> Option<Duration> {
     user_and_system.map(|ticks| Some(TICK * ticks.parse::<u32>().ok()?)).sum()
 }
 
+pub fn core_time(pid: u32) -> Option<roost_driver::CoreTime> {
+    Some(roost_driver::CoreTime { used: time_used(pid)?, awaited: time_awaited(pid)? })
+}
+
 /// For how long its threads have waited for a core. One that has just exited is left out.
-pub fn time_awaited(pid: u32) -> Option<Duration> {
+fn time_awaited(pid: u32) -> Option<Duration> {
     let awaited = |thread: std::fs::DirEntry| {
         let stat = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
         stat.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)

@@ -72,7 +72,7 @@ impl Owner<'_> {
         (capture.is_sleep, capture.drops_timeout) = (true, synced.purpose == SyncFor::Pause);
         if synced.is_hung && machines.env.formats().current() >= FleetFormat::UNSYNCED_MEMORY {
             capture.resume.devices = capture.resume.devices.unsynced();
-            self.owed_sync = OwedSync::default();
+            (self.owed_sync, *self.starvation.get_mut()) = (OwedSync::default(), None);
         }
         // A hung guest must not be left asleep, since its disks may lack some of its files.
         capture.keeps_running |= synced.is_hung;

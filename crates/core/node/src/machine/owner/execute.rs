@@ -2,7 +2,6 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Instant};
@@ -46,16 +45,10 @@ impl Owner<'_> {
                 let woken = self.wake().await.map(|gate| gate.touch());
                 return answer(reply, woken.map(|()| self.report()));
             }
-            Command::Restore { id } => {
-                self.sync_volume_briefly(by).await;
-                let restored = self.roll_back(Contents::None, Edit::RollBack(Some(id))).await;
-                let step = if restored.is_ok() { Continue(()) } else { Break(()) };
-                drop(reply.send(restored));
-                return step;
-            }
             Command::Release { .. } => return self.release(by, reply).await,
-            Command::Delete => return self.delete(by, reply).await,
-            Command::Reboot => return self.reboot(by, reply).await,
+            Command::Restore { .. } | Command::Delete | Command::Reboot => {
+                return self.end_guest(command, by, reply).await;
+            }
             Command::Kill => {
                 if matches!(self.guest, Guest::Running { .. }) {
                     self.recover(Loss::Killed).await?;
@@ -174,23 +167,26 @@ impl Owner<'_> {
         Edit::Timeout(self.timer.unix_ms)
     }
 
-    async fn reboot(&mut self, by: Instant, mut reply: Reply<Report>) -> Step {
-        if let Guest::Running { gate, .. } = &self.guest {
-            // The sync could miss what a later request wrote.
-            gate.close(Duration::ZERO).await;
-            if let Err(Uncaptured::Refused(refusal)) = self.sync(gate, SyncFor::Reboot, by).await {
-                gate.reopen();
-                return answer(reply, Err(refusal));
+    /// Carries out a restore, a delete or a reboot.
+    async fn end_guest(&mut self, command: Command, by: Instant, reply: Reply<Report>) -> Step {
+        let status = self.context.status.clone();
+        let _stopping = matches!(command, Command::Delete).then(|| status.begin_stopping());
+        let Some(reply) = self.prepare_to_end(&command, by, reply).await else {
+            return Continue(());
+        };
+        match command {
+            Command::Restore { id } => {
+                let restored = self.roll_back(Contents::None, Edit::RollBack(Some(id))).await;
+                let step = if restored.is_ok() { Continue(()) } else { Break(()) };
+                drop(reply.send(restored));
+                step
             }
-            // The caller of a long sync has been told to ask again, and must not get two reboots.
-            while reply.is_closed() {
-                let Some(repeat) = self.take_waiting_reboot() else {
-                    gate.reopen();
-                    return Continue(());
-                };
-                reply = repeat;
-            }
+            Command::Delete => self.delete(reply).await,
+            _ => self.reboot(reply).await,
         }
+    }
+
+    async fn reboot(&mut self, reply: Reply<Report>) -> Step {
         self.stop_answering().await;
         // The reboot's own commit has every page of the root disk that the queued ones would have
         // saved.
@@ -200,22 +196,6 @@ impl Owner<'_> {
         let has_failed = rebooted.is_err();
         drop(reply.send(rebooted));
         if has_failed { self.recover(Loss::Unsaved).await } else { Continue(()) }
-    }
-
-    /// Begins the first reboot in the mailbox that can be carried out.
-    fn take_waiting_reboot(&self) -> Option<Reply<Report>> {
-        let is_reboot =
-            |it: &Message| matches!(it, Message::Command { command: Command::Reboot, .. });
-        loop {
-            let message = self.context.mailbox.take_if(is_reboot)?;
-            let Message::Command { command, envelope, reply } = *message else {
-                unreachable!("it is a command")
-            };
-            match self.validate(&command, &envelope).and_then(|()| self.begin(&envelope)) {
-                Ok(()) => return Some(reply),
-                Err(refusal) => drop(reply.send(Err(refusal))),
-            }
-        }
     }
 
     async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
@@ -246,16 +226,19 @@ impl Owner<'_> {
         Break(())
     }
 
-    /// Deletes the machine at its timeout.
+    /// Deletes the machine at its timeout. If that has to be put off, the timer fires again at once.
     pub(super) async fn time_out(&mut self) -> Step {
         let by = self.context.machines.env.now() + REQUEST_DEADLINE;
-        self.delete(by, tokio::sync::oneshot::channel().0).await
-    }
-
-    async fn delete(&mut self, by: Instant, reply: Reply<Report>) -> Step {
         let status = self.context.status.clone();
         let _stopping = status.begin_stopping();
-        self.sync_volume_briefly(by).await;
+        match self.last_sync(SyncFor::Delete, by).await {
+            Ok(_) => self.delete(tokio::sync::oneshot::channel().0).await,
+            Err(_) => Continue(()),
+        }
+    }
+
+    async fn delete(&mut self, reply: Reply<Report>) -> Step {
+        let status = self.context.status.clone();
         status.is_deleting_unsaved.store(status.is_awake(), SeqCst);
         self.stop_answering().await;
         let birth = machine_of(&self.record()).birth;

@@ -88,7 +88,9 @@ impl Owner<'_> {
     /// Wakes the machine, or else sets a time to try again, since no client will.
     pub async fn wake_unasked(&mut self) {
         self.is_carrying_on = true;
-        let has_woken = self.context.lease.is_live() && self.check_may_wake().is_ok() && self.wake().await.is_ok();
+        let has_woken = self.context.lease.is_live()
+            && self.check_may_wake().is_ok()
+            && self.wake().await.is_ok();
         self.is_carrying_on = false;
         if has_woken {
             self.wake_at = None;

@@ -6,6 +6,7 @@ mod finish_requests;
 mod flush;
 mod flush_schedule;
 mod keep_running;
+mod last_sync;
 mod make_room;
 mod offer;
 mod owed_sync;

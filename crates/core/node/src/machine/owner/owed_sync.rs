@@ -2,8 +2,12 @@
 //!
 //! Its memory may hold the only copy of some files. So it is resumed before any command for which a
 //! running guest would sync, and a reboot gives it as long to come back as it would give it to sync.
-//! A restore and a delete wait no longer for both than they would for a running guest's sync.
+//! So do a restore and a delete if it has a volume, but they go ahead if it cannot be resumed.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use roost_driver::CpuMeter;
 use roost_types::{Code, Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -12,7 +16,9 @@ use super::{Guest, Owner};
 use crate::calls::{Command, Priority, RouteError};
 use crate::machine::log_writer;
 use crate::machine::message::{Envelope, Message};
-use crate::tuning::machine::{REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL, TIME_AFTER_LAST_SYNC};
+use crate::tuning::machine::{
+    MAX_STARVED_SYNC, REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL, TIME_AFTER_LAST_SYNC,
+};
 use crate::tuning::routing::NETWORK_DELAY;
 
 /// What a start comes to. There is no guest if the saved memory cannot be resumed on this host.
@@ -24,8 +30,10 @@ pub(super) struct OwedSync {
     hung: CancellationToken,
     /// Whether the wake that is under way is for a reboot.
     is_for_reboot: bool,
-    /// When that wake is given up, if it is for a restore or a delete.
+    /// From when that wake may be given up, if it is for a restore or a delete.
     give_up_at: Option<Instant>,
+    /// Whether the last start would have counted as hung, had it not been kept from a core.
+    was_starved: AtomicBool,
 }
 
 impl Owner<'_> {
@@ -37,9 +45,10 @@ impl Owner<'_> {
         self.owes_a_sync() && self.settings().volume.is_some()
     }
 
-    /// Resumes a guest that is about to be ended and owes its volume a sync, if that can be done
-    /// `until` then. The command has been accepted in this epoch, so this begins no other.
-    pub(super) async fn wake_for_last_sync(&mut self, until: Instant) {
+    /// Resumes a guest that is about to be ended and owes its volume a sync. The command has been
+    /// accepted in this epoch, so this begins no other. Returns whether to try again later.
+    pub(super) async fn wake_for_last_sync(&mut self, by: Instant) -> bool {
+        let until = by - TIME_AFTER_LAST_SYNC;
         let may_run = self.context.lease.is_live()
             && self.damaged_in != Some(self.ownership.epoch())
             && !self.must_go_back();
@@ -48,6 +57,10 @@ impl Owner<'_> {
             let _ = Box::pin(self.wake()).await;
             self.owed_sync.give_up_at = None;
         }
+        may_run
+            && self.owes_its_volume_a_sync()
+            && self.owed_sync.was_starved.load(SeqCst)
+            && self.may_refuse_for_longer()
     }
 
     /// Resumes a guest that owes a sync, if `command` would have a running one make it.
@@ -83,6 +96,7 @@ impl Owner<'_> {
         starting: impl Future<Output = Started<T>>,
     ) -> Result<Started<T>, RouteError> {
         let mut starting = std::pin::pin!(starting);
+        self.owed_sync.was_starved.store(false, SeqCst);
         if let Some(until) = self.owed_sync.give_up_at {
             return self.await_start_for_last_sync(starting, until).await;
         }
@@ -109,15 +123,24 @@ impl Owner<'_> {
         starting: impl Future<Output = Started<T>>,
         until: Instant,
     ) -> Result<Started<T>, RouteError> {
-        if self.owes_its_volume_a_sync()
-            && let Ok(Ok(Some(guest))) = self.context.machines.env.timeout_at(until, starting).await
-        {
-            return Ok(Ok(Some(guest)));
+        let env = &self.context.machines.env;
+        let is_hung = async {
+            env.sleep_until(until).await;
+            let _ = env.timeout(MAX_STARVED_SYNC, self.owed_sync.hung.cancelled()).await;
+        };
+        if self.owes_its_volume_a_sync() {
+            tokio::select! {
+                biased;
+                started = starting => if let Ok(Some(guest)) = started {
+                    return Ok(Ok(Some(guest)));
+                },
+                () = is_hung => {}
+            }
         }
         Err(log_writer::preempted(&self.context.name))
     }
 
-    /// Until when the delete that is in the mailbox would let a guest sync.
+    /// From when the delete that is in the mailbox would give up on a guest.
     fn waiting_deletes_last_sync_ends(&self) -> Option<Instant> {
         let delete = self.context.mailbox.take_if(|it| it.priority() == Priority::Delete)?;
         let Message::Command { envelope, .. } = &*delete else { unreachable!("it is a command") };
@@ -127,7 +150,11 @@ impl Owner<'_> {
     }
 
     /// Waits for the driver to start a guest, and notes if one that owes a sync is hung.
-    pub(super) async fn watch_start<T>(&self, starting: impl Future<Output = T>) -> T {
+    pub(super) async fn watch_start<T>(
+        &self,
+        starting: impl Future<Output = T>,
+        cpu: &CpuMeter,
+    ) -> T {
         if !self.owes_a_sync() {
             return starting.await;
         }
@@ -137,8 +164,21 @@ impl Owner<'_> {
         }
         let watching = async {
             let mut progress = SyncProgress::new(self.sample(), REBOOT_SYNC_HUNG_AFTER, 0);
-            while progress.note(self.sample()) != Progress::Hung {
-                self.context.machines.env.sleep(SYNC_CHECK_INTERVAL).await;
+            let env = &self.context.machines.env;
+            self.starvation.lock().get_or_insert_default().begin_with_new_process(env.now());
+            loop {
+                // A guest that has no process yet is waiting for its host.
+                let is_starved = match cpu.has_process() {
+                    true => self.is_starved(cpu.core_time()),
+                    false => self.may_refuse_for_longer(),
+                };
+                if progress.note(self.sample()) == Progress::Hung {
+                    self.owed_sync.was_starved.store(is_starved, SeqCst);
+                    if !is_starved {
+                        break;
+                    }
+                }
+                env.sleep(SYNC_CHECK_INTERVAL).await;
             }
             self.owed_sync.hung.cancel();
             std::future::pending().await

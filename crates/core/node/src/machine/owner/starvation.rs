@@ -1,8 +1,8 @@
-//! Whether a guest that seems hung to a reboot has only been kept from the computer's cores.
+//! Whether a guest that seems hung has only been kept from the computer's cores.
 //!
-//! Such a reboot is refused, and the guest's sync goes on. What the guest has had is counted over all
-//! the attempts, so that one which really is hung is rebooted in the end. A sync that ends shows that
-//! the guest is not, so one that nobody waits for any more is still watched.
+//! A reboot, a restore or a delete is then refused, and the guest's sync goes on. What the guest has
+//! had is counted over all the attempts, so that one which really is hung cannot hold out. A sync that
+//! ends shows that the guest is not, so one that nobody waits for any more is still watched.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -15,9 +15,11 @@ use roost_types::{Env, Instant, Task};
 use super::sync_progress::Sample;
 use crate::tuning::machine::{MAX_STARVED_SYNC, MIN_SYNCED_PAGES_PER_S, STARVED_SYNC_CPU_TIME};
 
-/// The attempts at a reboot since the guest started, or last synced.
+/// The attempts to end a guest since it started or last synced, or else the attempts to resume it.
 #[derive(Default)]
 pub(super) struct Starvation {
+    first_attempt: Option<Instant>,
+    /// The first reading of the guest's process.
     first: Option<(Sample, CoreTime)>,
     last_attempt: Instant,
     /// The task that waits for a sync which was given up, and whether that sync has ended.
@@ -26,10 +28,28 @@ pub(super) struct Starvation {
 
 impl Starvation {
     /// Notes that an attempt begins. Those of long ago are forgotten.
-    pub fn begin(&mut self, now: Sample, had: CoreTime) {
-        self.first.take_if(|_| now.at - self.last_attempt > MAX_STARVED_SYNC);
+    pub fn begin(&mut self, now: Instant) {
+        if now - self.last_attempt > MAX_STARVED_SYNC {
+            (self.first_attempt, self.first) = (None, None);
+        }
+        self.first_attempt.get_or_insert(now);
+        self.last_attempt = now;
+    }
+
+    /// Notes that an attempt begins, with a new process for the guest.
+    pub fn begin_with_new_process(&mut self, now: Instant) {
+        self.begin(now);
+        self.first = None;
+    }
+
+    /// Notes what the guest has had so far.
+    pub fn note(&mut self, now: Sample, had: CoreTime) {
         self.first.get_or_insert((now, had));
-        self.last_attempt = now.at;
+    }
+
+    /// Whether the attempts may still be refused for what is not the guest's fault.
+    pub fn has_time_left(&self, now: Instant) -> bool {
+        self.first_attempt.is_some_and(|first| now - first < MAX_STARVED_SYNC)
     }
 
     /// Goes on waiting for a `sync` that has been given up.
@@ -53,7 +73,7 @@ impl Starvation {
         let Some((first, had_first)) = self.first else { return false };
         let (elapsed, pages) = (now.at - first.at, now.written_pages - first.written_pages);
         let due = STARVED_SYNC_CPU_TIME + Duration::from_secs(pages) / MIN_SYNCED_PAGES_PER_S;
-        elapsed < MAX_STARVED_SYNC
+        self.has_time_left(now.at)
             && had.used.saturating_sub(had_first.used) < due
             && had.awaited.saturating_sub(had_first.awaited) > elapsed / 2
     }

@@ -1,4 +1,4 @@
-//! Having a guest write its caches to its disks, before it is saved or rebooted.
+//! Having a guest write its caches to its disks, before it is saved or ended.
 //!
 //! Saved memory is no place for a file: a reboot, a write to the volume and a fork of a machine
 //! with a volume all drop that memory. So a save waits for the sync while data is moving, even past
@@ -7,12 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_driver::CoreTime;
 use roost_types::Instant;
 
+use super::Owner;
 use super::capture::Uncaptured;
 use super::sync_progress::{Progress, Sample, SyncProgress};
-use super::{Guest, Owner};
-use crate::calls::Priority;
+use crate::calls::{Priority, RouteError};
 use crate::machine::gate::RequestGate;
 use crate::tuning::machine::{
     IDLE_PAUSE_TIMEOUT, MAX_SYNCED_CALLS, REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL,
@@ -35,6 +36,26 @@ pub(super) enum SyncFor {
     Departure,
     /// A reboot. It goes ahead without a hung guest's caches.
     Reboot,
+    /// A restore or a delete of a machine with a volume. These are the ways out of any trouble, so
+    /// in the end they also go ahead if the bucket takes none of the guest's writes.
+    Restore,
+    Delete,
+}
+
+impl SyncFor {
+    fn priority(self) -> Priority {
+        match self {
+            Self::Reboot => Priority::Reboot,
+            Self::Restore => Priority::Restore,
+            Self::Delete => Priority::Delete,
+            _ => Priority::Ordinary,
+        }
+    }
+
+    /// Whether the guest's caches are lost if it is wrongly taken for hung.
+    fn drops_caches(self) -> bool {
+        matches!(self, Self::Reboot | Self::Restore | Self::Delete)
+    }
 }
 
 /// A sync that is over. Keep it until the guest has been captured.
@@ -91,9 +112,7 @@ impl Owner<'_> {
                 outcome = self.watch_sync(gate, &mut synced) => outcome,
             }
         };
-        let priority =
-            if purpose == SyncFor::Reboot { Priority::Reboot } else { Priority::Ordinary };
-        let outcome = self.unless_preempted(priority, self.while_flushing(syncing)).await;
+        let outcome = self.unless_preempted(purpose.priority(), self.while_flushing(syncing)).await;
         if let Some(starvation) = &mut *self.starvation.lock() {
             starvation.watch(&self.context.machines.env, flushing);
         }
@@ -120,32 +139,18 @@ impl Owner<'_> {
         Ok(synced)
     }
 
-    /// Lets a guest that is about to be ended write out its cache of its volume, which outlives it.
-    /// A restore and a delete are the ways out of any trouble, so no guest can put them off for long.
-    pub(super) async fn sync_volume_briefly(&mut self, by: Instant) {
-        let until = by - TIME_AFTER_LAST_SYNC;
-        self.wake_for_last_sync(until).await;
-        if let (Guest::Running { gate, .. }, Some(_)) = (&self.guest, &self.spaces.volume) {
-            // The sync could miss what a later request wrote.
-            gate.close(Duration::ZERO).await;
-            let synced = self.while_flushing(gate.guest.flush_caches());
-            let _ = self.context.machines.env.timeout_at(until, synced).await;
-        }
-    }
-
     /// Completes when a sync is no longer worth waiting for, and says whether to go on without it.
     async fn watch_sync(&self, gate: &RequestGate, synced: &mut Synced) -> Result<(), Uncaptured> {
         let (env, purpose, by) = (&self.context.machines.env, synced.purpose, synced.by);
-        let hung_after = match purpose {
-            SyncFor::Departure | SyncFor::Reboot => REBOOT_SYNC_HUNG_AFTER,
-            _ => SYNC_HUNG_AFTER,
-        };
+        let is_patient = purpose == SyncFor::Departure || purpose.drops_caches();
+        let hung_after = if is_patient { REBOOT_SYNC_HUNG_AFTER } else { SYNC_HUNG_AFTER };
         let mut progress = SyncProgress::new(self.sample(), hung_after, self.spaces.memory.pages());
-        // Only a reboot drops the cache of a guest that it has wrongly taken for hung.
-        if purpose == SyncFor::Reboot
-            && let Some(had) = gate.guest.core_time()
-        {
-            self.starvation.lock().get_or_insert_default().begin(self.sample(), had);
+        if purpose.drops_caches() {
+            let (first, had) = (self.sample(), gate.guest.core_time());
+            let mut starvation = self.starvation.lock();
+            let starvation = starvation.get_or_insert_default();
+            starvation.begin(first.at);
+            had.into_iter().for_each(|had| starvation.note(first, had));
         }
         loop {
             env.sleep(SYNC_CHECK_INTERVAL).await;
@@ -154,15 +159,21 @@ impl Owner<'_> {
             match (progress.note(self.sample()), purpose) {
                 (_, SyncFor::Idleness) if is_late || !self.context.mailbox.is_empty() => break,
                 (_, SyncFor::Idleness) => {}
-                (Progress::Hung, SyncFor::Reboot) if self.is_starved(gate) => {
+                (Progress::Hung, _)
+                    if purpose.drops_caches() && self.is_starved(gate.guest.core_time()) =>
+                {
                     if !is_late {
                         continue;
                     }
-                    let why = "its host is short of CPU, and its guest has yet to sync";
-                    return Err(Uncaptured::Refused(self.not_saved(why)));
+                    return Err(Uncaptured::Refused(self.short_of_cpu()));
                 }
-                (Progress::Hung, SyncFor::Move | SyncFor::Departure | SyncFor::Reboot) => {
+                (Progress::Hung, _) if is_patient || purpose == SyncFor::Move => {
                     synced.is_hung = true;
+                    return Ok(());
+                }
+                (Progress::Stalled, SyncFor::Restore | SyncFor::Delete)
+                    if now + TIME_AFTER_LAST_SYNC > by && !self.may_refuse_for_longer() =>
+                {
                     return Ok(());
                 }
                 (Progress::Moving, _) if now + IDLE_PAUSE_TIMEOUT / 2 > by => {
@@ -181,9 +192,21 @@ impl Owner<'_> {
         }))
     }
 
-    fn is_starved(&self, gate: &RequestGate) -> bool {
-        let Some(had) = gate.guest.core_time() else { return false };
-        self.starvation.lock().as_ref().is_some_and(|it| it.excuses(self.sample(), had))
+    /// Whether a guest that has `had` so much of the cores has been kept from them.
+    pub(super) fn is_starved(&self, had: Option<CoreTime>) -> bool {
+        let (now, mut starvation) = (self.sample(), self.starvation.lock());
+        let (Some(starvation), Some(had)) = (starvation.as_mut(), had) else { return false };
+        starvation.note(now, had);
+        starvation.excuses(now, had)
+    }
+
+    pub(super) fn may_refuse_for_longer(&self) -> bool {
+        let now = self.context.machines.env.now();
+        self.starvation.lock().as_ref().is_some_and(|it| it.has_time_left(now))
+    }
+
+    pub(super) fn short_of_cpu(&self) -> RouteError {
+        self.not_saved("its host is short of CPU, and its guest has yet to sync")
     }
 
     pub(super) fn sample(&self) -> Sample {

@@ -266,7 +266,7 @@ impl Owner<'_> {
             // A boot may write more than the root disk holds unflushed. A flush would void the
             // memory of a guest that is resuming, which has only to be refreshed.
             let mut starting = match is_resuming {
-                true => Box::pin(self.watch_start(starting)) as BoxFuture<_>,
+                true => Box::pin(self.watch_start(starting, cpu)) as BoxFuture<_>,
                 false => Box::pin(self.while_flushing(starting)),
             };
             match env.timeout_at(deadline, &mut starting).await {
