@@ -34,13 +34,39 @@ A fork now looks in the bucket before it asks the parent, if the replica has the
 `nor_does_a_fork_under_a_name_that_is_taken` and `nor_does_one_checkpoint_too_many` failed without that. A fork with no `Idempotency-Key`
 now costs a lookup if its name seems to be taken.
 
+## A call that names the orphan's last epoch
+
+Such a call passed the check. The claim then began a new epoch, and the call got 409.
+
+It cannot be carried out, since that epoch's only host has lost its lease. Nor can it get 409 without a claim, since a status still shows that
+epoch as the current one. So it now gets 503, with no claim, until the machine's host has returned, a call or a request with no such condition has
+taken it, or it has been rescued. From then on it gets 409. It still claims a machine that no host can be keeping a guest for: one that was released,
+one whose host resigned, and one whose last owner had the claiming host's own address.
+
+`nor_does_one_that_names_the_orphans_last_epoch` failed without that. `a_call_for_a_dead_hosts_epoch_gets_409_once_the_machine_has_been_rescued`
+bounds the cost, which is that a client who makes only such calls learns of a dead host's new epoch up to 20 s later. The simulator's oracle now
+accepts a 503 for a call that names the epoch of an owner whose lease has ended. It used to demand the 409, and so the claim.
+
+## Requests and forks that the record rules out
+
+These are now refused before a claim too:
+
+- a request for a port of a probe, which has only its default one;
+- a request that may not wake its machine, such as the acknowledgement of a command's output, unless the machine is marked as running;
+- a fork of a parent whose forks already come from too many moments, which is checked by the code that the owner uses and has no test of its own;
+- a fork whose labels or environment are not valid;
+- a fork under a name that the replica lacks, or whose environment is too large only together with its parent's. For these the host that is
+  called looks in the bucket, if the parent's owner is silent or its lease has ended. That costs such a fork two lookups.
+
+`a_request_that_cannot_reach_the_guest_does_not_take_a_stopped_hosts_machine`, `nor_does_a_fork_whose_environment_is_too_large` and
+`nor_does_a_fork_under_a_name_that_the_replica_lacks` failed without that.
+
 ## What is left
 
-Some refusals can come only after the claim. They are a 503 for a port on which the guest does not listen, and a fork's, if the name was
-taken too lately for the replica to have it or the parent's forks come from too many moments.
+Some refusals cannot be told from any record, and come only after the claim.
 
-A call that names the orphan's *last* epoch passes that check. The claim then begins a new epoch, and the call gets 409.
-`known_bug_nor_does_one_that_names_the_orphans_last_epoch` shows it, and is expected to fail.
-
-Neither way out has been built. Refusing without a claim would leave a status that shows an epoch in which no call is accepted, for 20 s or,
-in a full fleet, for ever. Carrying the call out in the new epoch would break `if-epoch`.
+- Only a running Linux guest can say that it does not listen on a port. To run it takes the claim, and a request that waited for the stopped host
+  instead would break `failover`, since that host may be dead.
+- A fork's child is placed after its parent has been asked, so it may then find no slot, or find that its name has just been taken. A fork that began
+  before the parent's owner fell silent has also made neither lookup. `known_bug_nor_does_a_fork_that_finds_no_slot_for_its_child` shows the first,
+  and is expected to fail.

@@ -288,6 +288,16 @@ impl Oracle {
         times.any(|at| *at >= since)
     }
 
+    /// Whether the attempt is only for the epoch that its machine was in, and that epoch's lease has
+    /// ended. It can then neither be carried out nor get 409.
+    fn names_an_orphans_epoch(&self, attempt: &Attempt, log: &LogName) -> bool {
+        self.ever(attempt, log, |record| {
+            let record = record.filter(|it| Some(it.epoch) == attempt.call.if_epoch);
+            let owner = record.and_then(|it| it.machine()?.owner.as_ref());
+            owner.is_some_and(|owner| self.holder(owner.id).is_none())
+        })
+    }
+
     /// Whether a fault, a lack of slots, overload or a rival call accounts for a retryable error.
     fn is_excused(&self, attempt: &Attempt, log: &LogName, code: Code) -> bool {
         let is_rival = |other: &Attempt| {
@@ -300,6 +310,7 @@ impl Oracle {
         };
         let since = attempt.began.saturating_sub(AFTERMATH);
         self.is_crowded
+            || code == Code::Unavailable && self.names_an_orphans_epoch(attempt, log)
             || self
                 .troubles
                 .any_since(since.saturating_sub(self.extra_wait_for_the_dead()), |_| true)

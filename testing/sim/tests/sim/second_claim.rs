@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use roost_node::{Access, Credential, Extras, RouteError};
 use roost_sim::{Ask, BucketFault, Call, Host, Setup, Symptom, Work, World, name};
 use roost_types::{Code, Epoch, LogName, Name, Update};
 
@@ -396,8 +397,114 @@ fn nor_does_one_checkpoint_too_many() {
     });
 }
 
+/// Demands that `call` gets `expected` from another host while the owner of `name` is stopped, and
+/// that the owner keeps its guest.
+async fn is_kept_through(
+    world: &World,
+    name: &Name,
+    expected: Code,
+    call: impl AsyncFnOnce(&Arc<Host>) -> Option<Code>,
+) {
+    let (host, others) = owner_and_others(world, name);
+    let stopped = world.pause(&host);
+    await_lease_end(world, &host).await;
+    world.pass_ms(1000).await;
+    let refusal = call(&others[0]).await;
+    drop(stopped);
+    world.pass_ms(3000).await;
+    assert_eq!(world.oracle().counted("guests kept"), 1, "a refused call took the machine");
+    assert_eq!(refusal, Some(expected));
+}
+
+#[test]
+fn nor_does_one_that_names_the_orphans_last_epoch() {
+    let fork = Ask::Fork { child: name("child"), checkpoint: None };
+    for ask in [Ask::Flush, Ask::Wake, Ask::Reboot, Ask::Delete, fork] {
+        scenario_times(2, hosts(3), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let call = Call { if_epoch: Some(Epoch(1)), ..ask.clone().of(name) };
+            let refused = async |at: &Arc<Host>| code(&world.call_at(at, call.clone()).await);
+            is_kept_through(world, name, Code::Unavailable, refused).await;
+            assert_eq!(code(&world.call(call).await), Some(Code::EpochMismatch));
+        });
+    }
+}
+
+#[test]
+fn a_call_for_a_dead_hosts_epoch_gets_409_once_the_machine_has_been_rescued() {
+    scenario_times(2, hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (began, call) = (world.now(), Call { if_epoch: Some(Epoch(1)), ..Ask::Flush.of(name) });
+        world.kill(&owner_and_others(world, name).0);
+        while code(&world.call(call.clone()).await) != Some(Code::EpochMismatch) {
+            assert!(world.now() - began < seconds(30));
+            world.pass_ms(500).await;
+        }
+    });
+}
+
+/// One is for a port that no probe has, and the other may not wake its machine.
+#[test]
+fn a_request_that_cannot_reach_the_guest_does_not_take_a_stopped_hosts_machine() {
+    for (port, wakes) in [(Some(22), true), (None, false)] {
+        scenario_times(2, hosts(3), async |world| {
+            let name = &populate(world, "m", 1, 600_000).await[0];
+            let refused = async |at: &Arc<Host>| {
+                let node = at.node().expect("it has started");
+                let (deadline, credential) = (node.deadline(), Credential::Operator);
+                match node.admit(name, Access { deadline, port, credential, wakes }).await {
+                    Err(RouteError::Failed(error)) => Some(error.code),
+                    _ => None,
+                }
+            };
+            is_kept_through(world, name, Code::Unavailable, refused).await;
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_fork_whose_environment_is_too_large() {
+    scenario_times(2, hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let environment = [("KEY".to_owned(), "x".repeat(1 << 20))].into();
+        let extras = Extras { environment, ..Extras::default() };
+        let refused = async |at: &Arc<Host>| {
+            let node = at.node().expect("it has started");
+            node.fork_with(name.into(), None, None, &extras, None).await.err().map(|it| it.code)
+        };
+        is_kept_through(world, name, Code::TooLarge, refused).await;
+    });
+}
+
+#[test]
+fn nor_does_a_fork_under_a_name_that_the_replica_lacks() {
+    scenario_times(2, Setup { hiccup_percent: 0, ..hosts(4) }, async |world| {
+        let (child, name) = (name("child"), &populate(world, "m", 1, 0).await[0]);
+        let others = owner_and_others(world, name).1;
+        let refused = async |at: &Arc<Host>| {
+            // The child must not be placed on the host that is to know nothing of it.
+            world.drain(at, true).await;
+            world.pass_ms(1000).await;
+            let cut = split(world, &others[..1], &others[1..]);
+            world.call_at(&others[1], create(0).of(&child)).await.expect("it is free");
+            drop(cut);
+            assert!(!at.node().expect("it has started").has_heard_of(&child));
+            let fork = Ask::Fork { child: child.clone(), checkpoint: None };
+            code(&world.call_at(at, fork.of(name)).await)
+        };
+        is_kept_through(world, name, Code::NameTaken, refused).await;
+    });
+}
+
 #[test]
 #[should_panic(expected = "a refused call took the machine")]
-fn known_bug_nor_does_one_that_names_the_orphans_last_epoch() {
-    keeps_its_machine_through(|it, epoch| Call { if_epoch: Some(epoch), ..Ask::Flush.of(it) });
+fn known_bug_nor_does_a_fork_that_finds_no_slot_for_its_child() {
+    scenario_times(1, Setup { slots: 1, ..hosts(2) }, async |world| {
+        let fork = Ask::Fork { child: name("child"), checkpoint: None };
+        let name = &populate(world, "m", 1, 0).await[0];
+        let refused = async |at: &Arc<Host>| {
+            code(&Err(world.call_at(at, fork.of(name)).await.expect_err("there is one slot")))
+        };
+        is_kept_through(world, name, Code::FleetFull, refused).await;
+    });
 }

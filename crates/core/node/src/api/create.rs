@@ -1,5 +1,7 @@
 //! Creating and forking: choosing a name, and answering a repeated request as before.
 
+use std::sync::Arc;
+
 use roost_fence::record::{Machine, Receipt, RequestId};
 use roost_types::{
     Code, Epoch, FleetFormat, Instant, Life, LogName, Name, Profile, Purpose, Result, Settings,
@@ -141,12 +143,16 @@ impl Node {
         // Most names are new, and must not use up the budget for lookups. If the replica lacks
         // what a repeat made, the host that it is offered to gives the first answer.
         let is_known = self.has_heard_of(&naming.name);
-        // A taken name is refused before the parent is asked, since that may take the parent over.
-        if is_known && let Some(holder) = self.holder_of(naming).await? {
+        // What can be refused is refused before the parent is asked, since that may take it over.
+        let may_take_over = self.may_be_orphan(parent.name);
+        if (is_known || may_take_over)
+            && let Some(holder) = self.holder_of(naming).await?
+        {
             holder.life().check(naming.life)?;
             let taken = || name_taken(&LogName::machine(&naming.name));
             return naming.first_answer_from(&holder).ok_or_else(taken);
         }
+        self.check_extras(parent, extras, may_take_over).await?;
         match self.share_and_place(naming, parent, checkpoint, extras).await {
             Err(refusal) if !is_known && refusal.code != Code::Interrupted => {
                 match self.already_made(naming).await {
@@ -156,6 +162,32 @@ impl Node {
             }
             outcome => outcome,
         }
+    }
+
+    /// Whether this host has reason to doubt that the machine's owner is alive.
+    fn may_be_orphan(&self, name: &Name) -> bool {
+        let local = self.local();
+        let owner = local.gossip().get(&LogName::machine(name)).and_then(|it| it.machine()?.owner);
+        owner.is_some_and(|it| local.gossip().has_ended(it) || local.detector.is_silent(it))
+    }
+
+    /// Refuses `extras` that no fork could have, or if it `looks_up` the parent, no fork of that.
+    async fn check_extras(
+        &self,
+        parent: Target<'_>,
+        extras: &Extras,
+        looks_up: bool,
+    ) -> Result<()> {
+        let mut inherited = Arc::default();
+        if looks_up
+            && let Ok(record) =
+                self.local().replica.look_up(&LogName::machine(parent.name), self.deadline()).await
+            && let Some(machine) = record.machine()
+        {
+            machine.life().check(parent.life)?;
+            inherited = machine.profile.clone();
+        }
+        extras.apply(&inherited, &mut Settings::default(), self.unix_time_ms()).map(drop)
     }
 
     async fn share_and_place(

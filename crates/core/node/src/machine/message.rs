@@ -3,11 +3,11 @@
 use std::sync::{Arc, OnceLock};
 
 use roost_fence::record::Machine;
-use roost_types::{Code, Epoch, IncarnationId, Instant, Life, Name};
+use roost_types::{Code, Epoch, IncarnationId, Instant, Life, Name, Settings};
 use tokio::sync::oneshot;
 
 use super::gate::Permit;
-use super::log_writer::{check_room_for_checkpoint, checkpoint};
+use super::log_writer::{check_room_for_checkpoint, check_share, checkpoint};
 use crate::admission::Access;
 use crate::calls::{Command, Priority, Report, RouteError};
 
@@ -72,24 +72,34 @@ impl Message {
         }
     }
 
+    /// The only epoch in which it may be carried out on `machine`, if there is one. A repeated
+    /// checkpoint gets its first answer in any.
+    pub fn only_epoch(&self, machine: &Machine) -> Option<Epoch> {
+        let Self::Command { command, envelope, .. } = self else { return None };
+        let is_repeat =
+            matches!(command, Command::Checkpoint { id } if checkpoint(machine, id).is_ok());
+        envelope.preconditions.only.filter(|_| !is_repeat)
+    }
+
     /// Refuses what the owner of `machine`, whose record is in `epoch`, would be sure to refuse.
     pub fn check(&self, name: &Name, machine: &Machine, epoch: Epoch) -> Result<(), RouteError> {
         let (command, preconditions) = match self {
-            Self::Request { access, .. } => return access.check(&machine.settings, machine.life()),
+            Self::Request { access, .. } => return check_request(*access, machine),
             Self::Command { command, envelope, .. } => (command, envelope.preconditions),
         };
         machine.life().check(preconditions.life)?;
-        let is_repeat =
-            matches!(command, Command::Checkpoint { id } if checkpoint(machine, id).is_ok());
-        if !is_repeat && preconditions.only.is_some_and(|expected| expected != epoch) {
+        if self.only_epoch(machine).is_some_and(|expected| expected != epoch) {
             let why = format!("machine {name} is in epoch {epoch}");
             return Err(RouteError::Failed(Code::EpochMismatch.because(why)));
         }
         let checked = match command {
-            Command::Restore { id }
-            | Command::DropCheckpoint { id }
-            | Command::Share { checkpoint: Some(id) } => checkpoint(machine, id).map(drop),
-            Command::Checkpoint { .. } if !is_repeat => check_room_for_checkpoint(machine),
+            Command::Restore { id } | Command::DropCheckpoint { id } => {
+                checkpoint(machine, id).map(drop)
+            }
+            Command::Share { checkpoint } => check_share(machine, checkpoint.as_deref(), name),
+            Command::Checkpoint { id } if checkpoint(machine, id).is_err() => {
+                check_room_for_checkpoint(machine)
+            }
             Command::Update(update) => update.apply(&machine.settings).map(drop),
             _ => Ok(()),
         };
@@ -102,4 +112,17 @@ impl Message {
             Self::Command { reply, .. } => drop(reply.send(Err(error))),
         }
     }
+}
+
+/// Refuses a request that could not reach the guest of `machine`, which has no owner.
+fn check_request(access: Access, machine: &Machine) -> Result<(), RouteError> {
+    access.check(&machine.settings, machine.life())?;
+    let why = match access.port {
+        Some(port) if machine.settings.image.as_str() == Settings::PROBE_IMAGE => {
+            format!("the guest takes no connection: a probe has no port {port}")
+        }
+        _ if !access.wakes && !machine.keeps_running => "the machine is asleep".to_owned(),
+        _ => return Ok(()),
+    };
+    Err(RouteError::Failed(Code::Unavailable.because(why)))
 }

@@ -109,6 +109,15 @@ impl ActorContext {
         // The owner checks too, but a refused caller must not make the machine move. Its last host
         // may only have been stopped, and would lose the guest.
         message.check(&self.name, machine, last.epoch).inspect_err(|_| drop(moved()))?;
+        // The claim would begin a new epoch, in which this could only be refused.
+        if message.only_epoch(machine).is_some() && self.may_be_reclaimed(machine).await? {
+            drop(moved());
+            let why = format!(
+                "machine {} has lost its host, so no call can be made in epoch {}",
+                self.name, last.epoch
+            );
+            return Err(RouteError::Failed(Code::Unavailable.because(why)));
+        }
         // A restore and a delete have no use for the saved state, and are the ways out if it is
         // damaged.
         let replaces_state = matches!(
@@ -165,6 +174,16 @@ impl ActorContext {
             return Err(RouteError::Moved(ahead.cloned()));
         }
         Ok(())
+    }
+
+    /// Whether the last owner of a vacant `machine` may still have its guest, and claim it again.
+    async fn may_be_reclaimed(&self, machine: &Machine) -> Result<bool, RouteError> {
+        let here = self.lease.incarnation().address;
+        let Some(owner) = machine.owner.as_ref().filter(|it| it.address != here) else {
+            return Ok(false);
+        };
+        let end = self.machines.fence.lease_end(owner.id, Class::Waiting).await?;
+        Ok(end.is_none_or(|end| !end.is_handed_over()))
     }
 
     /// Prefetches what a waiting request's wake will need, while the claim is being written. This

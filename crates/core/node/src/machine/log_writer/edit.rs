@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use roost_fence::fork::share_of;
 use roost_fence::log::Writer;
-use roost_fence::record::{Checkpoint, Machine, Origin};
-use roost_types::{Code, Error, Incarnation, Update};
+use roost_fence::record::{Checkpoint, Machine, Origin, Share, Snapshot};
+use roost_types::{Code, Error, Incarnation, LogName, Name, Position, Update};
 
 use crate::calls::{CheckpointInfo, Detail, ForkCleanup, Forked};
 use crate::tuning::machine::{MAX_CHECKPOINTS, MAX_SHARES};
@@ -108,34 +108,50 @@ impl Edit {
     }
 
     fn share(machine: &mut Machine, id: Option<&str>, writer: &Writer) -> Result<Detail, Error> {
-        let snapshot = match id {
-            Some(id) => &checkpoint(machine, id)?.snapshot,
-            None => &machine.saved,
-        };
-        // A fork has no volume, so memory that was saved with one is of no use to it.
-        let has_volume = machine.settings.volume.is_some();
-        let snapshot = if has_volume { snapshot.without_memory() } else { snapshot.usable() };
-        let new = share_of(&snapshot, machine.birth, writer.log().name(), writer.last().next());
-        let same = machine
-            .shares
-            .iter()
-            .find(|old| old.open && old.packs == new.packs && old.inherits == new.inherits);
-        let share = same.unwrap_or(&new).id;
-        if same.is_none() {
-            if machine.shares.len() >= MAX_SHARES {
-                let why = format!("a machine's forks may come from {MAX_SHARES} different moments");
-                return Err(Code::Unprocessable.because(why));
-            }
-            machine.shares.push(new);
-        }
+        let (snapshot, share) = share_for(machine, id, writer.log().name(), writer.last().next())?;
         let origin = Origin {
             parent: writer.log().name().clone(),
             parent_birth: machine.birth.position,
-            share,
+            share: share.id,
         };
+        if !machine.shares.contains(&share) {
+            machine.shares.push(share);
+        }
         let forked = Forked { snapshot, origin, parent_epoch: writer.last().epoch };
         Ok(Detail::Shared(Box::new(forked), machine.profile.clone()))
     }
+}
+
+/// What a fork of the checkpoint `id`, or of the saved state, starts from. With it comes the open
+/// share that keeps those packs, or else a new one for the entry at `position`.
+fn share_for(
+    machine: &Machine,
+    id: Option<&str>,
+    log: &LogName,
+    position: Position,
+) -> Result<(Snapshot, Share), Error> {
+    let snapshot = match id {
+        Some(id) => &checkpoint(machine, id)?.snapshot,
+        None => &machine.saved,
+    };
+    // A fork has no volume, so memory that was saved with one is of no use to it.
+    let has_volume = machine.settings.volume.is_some();
+    let snapshot = if has_volume { snapshot.without_memory() } else { snapshot.usable() };
+    let new = share_of(&snapshot, machine.birth, log, position);
+    let is_same = |old: &&Share| old.open && old.packs == new.packs && old.inherits == new.inherits;
+    match machine.shares.iter().find(is_same) {
+        Some(same) => Ok((snapshot, same.clone())),
+        None if machine.shares.len() < MAX_SHARES => Ok((snapshot, new)),
+        None => {
+            let why = format!("a machine's forks may come from {MAX_SHARES} different moments");
+            Err(Code::Unprocessable.because(why))
+        }
+    }
+}
+
+/// Refuses a fork of the checkpoint `id`, or of the saved state, if the record rules that out.
+pub fn check_share(machine: &Machine, id: Option<&str>, name: &Name) -> Result<(), Error> {
+    share_for(machine, id, &LogName::machine(name), Position::default()).map(drop)
 }
 
 pub fn checkpoint<'a>(machine: &'a Machine, id: &str) -> Result<&'a Checkpoint, Error> {

@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 pub use self::contents::{Capture, Contents};
-pub use self::edit::{Edit, check_room_for_checkpoint, checkpoint, list_checkpoints};
+pub use self::edit::{Edit, check_room_for_checkpoint, check_share, checkpoint, list_checkpoints};
 use self::jobs::Jobs;
 use super::disks::{self, CommitError};
 use super::message::Reply;
