@@ -167,7 +167,8 @@ it has a process does not count against it. The minute runs over all the attempt
 
 The tests are the six of `last_sync` in the simulator. All failed without the fix, except
 `a_guest_that_writes_and_never_ends_its_sync_cannot_put_them_off_for_ever`, which guards against a fault that the fix could bring. The oracle's
-`answer-in-time` now counts a restore's or a delete's 10 s from the last write of its guest's sync, as it does a reboot's.
+`answer-in-time` now counts a restore's or a delete's 10 s from the last write of its guest's sync, as it does a reboot's. A real guest
+with 140 MiB in its cache, on a bucket that took 10 MiB a second, lost its files to a delete before the fix and keeps them now.
 
 The cost falls only on machines with a volume. Their restore or delete can take over 10 s, or get 503 for a minute, and a kill can come that
 much after its timeout. A guest that holds its init and writes 2 MiB a second puts them off by a second for each MiB of its memory, as it does

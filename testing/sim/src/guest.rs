@@ -76,6 +76,20 @@ pub struct SimDriver {
     pub address: SocketAddr,
 }
 
+impl SimDriver {
+    /// The part of a start that comes before the guest runs.
+    async fn prepare_process(&self, launch: &Launch) -> Result<(), GuestError> {
+        let takes = *self.world.starts_take.lock();
+        if let Some(delay) = takes {
+            self.env.sleep(delay).await;
+        }
+        launch.memory.prefetch().await?;
+        let (env, parts) = (self.env.clone(), *self.world.starts_core_share.lock());
+        launch.cpu.connect_core_time(move || parts.map(|parts| core_time(&env, parts)));
+        Ok(())
+    }
+}
+
 #[async_trait]
 impl Driver for SimDriver {
     fn platform(&self) -> Option<Platform> {
@@ -93,13 +107,7 @@ impl Driver for SimDriver {
             self.env.sleep(delay).await;
             return Err(GuestError::Unavailable("it did not boot".into()));
         }
-        let takes = *world.starts_take.lock();
-        if let Some(delay) = takes {
-            self.env.sleep(delay).await;
-        }
-        launch.memory.prefetch().await?;
-        let (env, parts) = (self.env.clone(), *world.starts_core_share.lock());
-        launch.cpu.connect_core_time(move || parts.map(|parts| core_time(&env, parts)));
+        self.prepare_process(&launch).await?;
         let io =
             GuestIo { world: world.clone(), env: self.env.clone(), address: self.address, launch };
         spend(costs::WAKE).await;

@@ -288,8 +288,8 @@ impl Oracle {
         times.any(|at| *at >= since)
     }
 
-    /// Whether the attempt is only for the epoch that its machine was in, and that epoch's lease has
-    /// ended. It can then neither be carried out nor get 409.
+    /// Whether the attempt is only for the epoch that its machine was in, and that epoch's lease
+    /// has ended. It can then neither be carried out nor get 409.
     fn names_an_orphans_epoch(&self, attempt: &Attempt, log: &LogName) -> bool {
         self.ever(attempt, log, |record| {
             let record = record.filter(|it| Some(it.epoch) == attempt.call.if_epoch);

@@ -1,5 +1,5 @@
-//! A restore, a delete and a kill at a timeout keep the volume, so they wait for the guest's sync as
-//! a reboot does. No guest and no fault can put them off for ever.
+//! A restore, a delete and a kill at a timeout keep the volume, so they wait for the guest's sync
+//! as a reboot does. No guest and no fault can put them off for ever.
 
 use std::sync::Arc;
 use std::time::Duration;

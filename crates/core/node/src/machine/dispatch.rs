@@ -105,7 +105,8 @@ impl Machines {
             }
         };
         let has_begun = *posted.decided.get_or_init(|| false);
-        // What ends a guest does nothing until the sync is done, and then only for a caller who waits.
+        // What ends a guest does nothing until the sync is done, and then only for a caller who
+        // waits.
         let is_moving = || {
             ends_guest && is_syncing()
                 || (may_repeat || !has_begun) && moves_data && moved_at() > arrived

@@ -226,7 +226,8 @@ impl Owner<'_> {
         Break(())
     }
 
-    /// Deletes the machine at its timeout. If that has to be put off, the timer fires again at once.
+    /// Deletes the machine at its timeout. If that has to be put off, the timer fires again at
+    /// once.
     pub(super) async fn time_out(&mut self) -> Step {
         let by = self.context.machines.env.now() + REQUEST_DEADLINE;
         let status = self.context.status.clone();

@@ -5,8 +5,8 @@
 //! crashes cannot, so the mark is also written ahead, once in each run of a guest that has to stay
 //! awake. It stays until the machine next sleeps or goes back.
 //!
-//! The entry that sets the mark also removes a timeout that came before the run. So the timeout of a
-//! marked machine is always that of the run which the next owner carries on.
+//! The entry that sets the mark also removes a timeout that came before the run. So the timeout of
+//! a marked machine is always that of the run which the next owner carries on.
 
 use roost_types::FleetFormat;
 

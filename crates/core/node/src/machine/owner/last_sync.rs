@@ -46,7 +46,8 @@ impl Owner<'_> {
         Some(reply)
     }
 
-    /// Leaves the gate closed unless it fails. Returns whether there is a guest that could carry on.
+    /// Leaves the gate closed unless it fails. Returns whether there is a guest that could carry
+    /// on.
     pub(super) async fn last_sync(
         &mut self,
         purpose: SyncFor,
@@ -83,8 +84,8 @@ impl Owner<'_> {
         }
     }
 
-    /// Begins the first command in the mailbox that asks for the same as `first`, and can be carried
-    /// out.
+    /// Begins the first command in the mailbox that asks for the same as `first`, and can be
+    /// carried out.
     fn take_waiting_repeat(&self, first: &Command) -> Option<Reply<Report>> {
         let is_repeat = |message: &Message| match (message, first) {
             (

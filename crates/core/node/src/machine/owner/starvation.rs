@@ -1,8 +1,9 @@
 //! Whether a guest that seems hung has only been kept from the computer's cores.
 //!
-//! A reboot, a restore or a delete is then refused, and the guest's sync goes on. What the guest has
-//! had is counted over all the attempts, so that one which really is hung cannot hold out. A sync that
-//! ends shows that the guest is not, so one that nobody waits for any more is still watched.
+//! A reboot, a restore or a delete is then refused, and the guest's sync goes on. What the guest
+//! has had is counted over all the attempts, so that one which really is hung cannot hold out. A
+//! sync that ends shows that the guest is not, so one that nobody waits for any more is still
+//! watched.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
