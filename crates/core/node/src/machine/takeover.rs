@@ -106,18 +106,9 @@ impl ActorContext {
         {
             machines.gossip().announce_ended(owner.id);
         }
-        // The owner checks too, but a refused caller must not make the machine move. Its last host
-        // may only have been stopped, and would lose the guest.
-        message.check(&self.name, machine, last.epoch).inspect_err(|_| drop(moved()))?;
-        // The claim would begin a new epoch, in which this could only be refused.
-        if message.only_epoch(machine).is_some() && self.may_be_reclaimed(machine).await? {
-            drop(moved());
-            let why = format!(
-                "machine {} has lost its host, so no call can be made in epoch {}",
-                self.name, last.epoch
-            );
-            return Err(RouteError::Failed(Code::Unavailable.because(why)));
-        }
+        self.check_before_claim(message, machine, last.epoch)
+            .await
+            .inspect_err(|_| drop(moved()))?;
         // A restore and a delete have no use for the saved state, and are the ways out if it is
         // damaged.
         let replaces_state = matches!(
@@ -172,6 +163,24 @@ impl ActorContext {
             && self.machines.fence.lease_end(owner, Class::Waiting).await?.is_none()
         {
             return Err(RouteError::Moved(ahead.cloned()));
+        }
+        Ok(())
+    }
+
+    /// The owner checks too, but a refused caller must not make the machine move. Its last host may
+    /// only have been stopped, and would lose the guest.
+    async fn check_before_claim(
+        &self,
+        message: &Message,
+        machine: &Machine,
+        epoch: Epoch,
+    ) -> Result<(), RouteError> {
+        let name = &self.name;
+        message.check(name, machine, epoch)?;
+        // The claim would begin a new epoch, in which this could only be refused.
+        if message.only_epoch(machine).is_some() && self.may_be_reclaimed(machine).await? {
+            let why = format!("machine {name} lost its host, so nothing can act in epoch {epoch}");
+            return Err(RouteError::Failed(Code::Unavailable.because(why)));
         }
         Ok(())
     }
