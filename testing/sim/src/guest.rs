@@ -397,6 +397,10 @@ impl GuestIo {
 }
 
 impl SimGuest {
+    pub(crate) fn id(&self) -> GuestId {
+        self.id
+    }
+
     /// Whether it still runs.
     pub fn is_alive(&self) -> bool {
         futures::FutureExt::now_or_never(self.scope.cancelled()).is_none()

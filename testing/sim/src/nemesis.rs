@@ -147,7 +147,7 @@ impl Injector<'_> {
             FaultKind::Cache => self.spoil_cache(&host).await,
             FaultKind::CrashGuest | FaultKind::HangGuest => {
                 let guest = chance.pick(world.guests())?;
-                let _trouble = world.trouble(Trouble::Guest);
+                let _trouble = world.trouble(Trouble::OneGuest(guest.id()));
                 if matches!(kind, FaultKind::HangGuest) {
                     guest.hang();
                     world.executor.within(chance.millis(0..30_000), guest.exited()).await;
@@ -156,9 +156,11 @@ impl Injector<'_> {
             }
             FaultKind::BusyGuest => {
                 let length = chance.millis(0..30_000);
-                chance.pick(world.guests())?.keep_busy(length);
+                let guest = chance.pick(world.guests())?;
+                guest.keep_busy(length);
                 // It excuses refusals, and no loss of state.
-                let _trouble = world.trouble(Trouble::Guest);
+                let _trouble = world.trouble(Trouble::OneGuest(guest.id()));
+                drop(guest);
                 world.executor.sleep(length).await;
             }
             FaultKind::Descriptors => chance.pick(world.guests())?.run_short(chance.within(1..10)),

@@ -27,7 +27,8 @@ impl World {
             Some((host.name.clone(), node, began + oracle.promised_ride_out(id)))
         };
         let promises: Vec<_> = hosts.iter().filter_map(promised).collect();
-        let is_other_fault = |it| !matches!(it, Trouble::Bucket(_) | Trouble::Guest);
+        let is_other_fault =
+            |it| !matches!(it, Trouble::Bucket(_) | Trouble::Guest | Trouble::OneGuest(_));
         while !self.oracle().troubles.any_since(began, is_other_fault)
             && !hosts.iter().any(|host| host.leaving.is_cancelled())
         {

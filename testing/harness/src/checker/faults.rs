@@ -1,6 +1,6 @@
 //! What the faults in a history excuse. Every allowance that the checks make is in this file.
 
-use crate::checker::call::Op;
+use crate::checker::call::{Call, Op};
 use crate::checker::report::Rollback;
 use crate::history::{Exchange, Fault, FaultKind, SECOND_US};
 
@@ -50,6 +50,33 @@ impl<'r> Faults<'r> {
         arrival_us.saturating_add(BOUND_US + TRANSIT_US)
     }
 
+    /// The latest that `op` may be answered. A request to a guest has its 10 s from when a live
+    /// owner exists. An API call has no such excuse, unless its own host is stopped or it is moving
+    /// data through a throttled bucket. No fault excuses a wait that begins after it is over.
+    pub fn answer_due_us(&self, op: &Op<'_>) -> u64 {
+        use Call::{Checkpoint, Flush, Fork, Restore, Suspend, Wake};
+        let moves_data =
+            matches!(op.call, Suspend | Wake | Flush | Checkpoint | Restore { .. } | Fork { .. });
+        let is_over_us = |fault: &Fault| match fault.kind {
+            FaultKind::Unknown => Some(u64::MAX),
+            // A computer that has lost power answers nothing, and may not end its connections.
+            FaultKind::Kill if fault.hits(&op.exchange.via) => Some(u64::MAX),
+            FaultKind::Kill if op.is_to_guest() => Some(fault.end_us.saturating_add(BOUND_US)),
+            FaultKind::Pause if fault.hits(&op.exchange.via) => Some(fault.end_us),
+            FaultKind::BucketSlow if moves_data => Some(fault.end_us),
+            _ => {
+                (op.is_to_guest() && fault.may_block(op.machine.as_deref())).then_some(fault.end_us)
+            }
+        };
+        let mut faults = Vec::from_iter(self.during(op.sent_us(), op.done_us()));
+        faults.sort_by_key(|fault| fault.start_us);
+        let after = |from_us: u64| from_us.saturating_add(BOUND_US + TRANSIT_US);
+        faults.into_iter().fold(after(op.sent_us()), |due_us, fault| match is_over_us(fault) {
+            Some(over_us) if fault.start_us <= due_us => due_us.max(after(over_us)),
+            _ => due_us,
+        })
+    }
+
     /// Whether the guest that was lost in `rollback` can have crashed, or another host can have
     /// claimed its machine.
     pub fn may_lose(&self, rollback: &Rollback) -> bool {
@@ -67,11 +94,8 @@ impl<'r> Faults<'r> {
                 FaultKind::KillGuest => {
                     fault.machine.as_ref().map_or(hit(fault), |it| it == machine)
                 }
-                // A host that must exit and has nowhere to save is as good as crashed.
-                FaultKind::Terminate => {
-                    let mut meanwhile = self.during(fault.start_us, fault.end_us);
-                    hit(fault) && meanwhile.any(|other| other.kind == FaultKind::BucketDown)
-                }
+                // A host that must exit waits for the bucket.
+                FaultKind::Terminate => false,
                 FaultKind::Unknown => true,
                 // A host that is cut off from its peers saves its machines before it resigns.
                 FaultKind::Partition => false,
@@ -103,9 +127,12 @@ impl<'r> Faults<'r> {
 
     /// The time from which, until `to_us`, no fault can have kept a Linux machine's memory from
     /// being flushed, nor have ended its guest alone, which leaves the disks newer than the memory.
-    pub fn memory_flushed_from_us(&self, to_us: u64) -> u64 {
+    pub fn memory_flushed_from_us(&self, machine: &str, to_us: u64) -> u64 {
         use FaultKind::{Drain, Kill, Partition, Terminate};
-        let hinders = |fault: &&Fault| !matches!(fault.kind, Kill | Terminate | Drain | Partition);
+        let hinders = |fault: &&Fault| {
+            !matches!(fault.kind, Kill | Terminate | Drain | Partition)
+                && fault.machine.as_deref().is_none_or(|it| it == machine)
+        };
         let ends = self.during(0, to_us).filter(hinders).map(|fault| fault.end_us);
         ends.max().map_or(0, |end_us| end_us.saturating_add(AFTERMATH_US))
     }

@@ -30,7 +30,15 @@ macro_rules! promises {
 impl Promise {
     /// Whether a computer that is too slow for its emulated guests can break it.
     pub fn rests_on_speed(self) -> bool {
-        matches!(self, Self::AnswerInTime | Self::Failover | Self::AllAnswer | Self::LinuxCrash)
+        matches!(self, Self::AnswerInTime | Self::Failover)
+    }
+
+    /// Whether it must hold even in a build that has no fence, no check of the lease before an
+    /// answer, or no wait for the bucket before an acknowledgement.
+    pub fn needs_no_safeguard(self) -> bool {
+        use Promise::{Address, AnswerInTime, AnswerShape, Delivery, GuestsDie};
+        matches!(self, Address | AnswerInTime | AnswerShape | Delivery | GuestsDie)
+            || matches!(self, Self::Private | Self::StreamIntact | Self::TokenScope)
     }
 }
 

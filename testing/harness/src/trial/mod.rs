@@ -63,7 +63,8 @@ pub struct Args {
     /// Start nothing: check this saved history, and draw its timeline beside it
     #[arg(long, env = "ROOST_CHECK", value_name = "HISTORY", conflicts_with = "addresses")]
     check: Option<PathBuf>,
-    /// Succeed only if one of these promises is found broken; for builds with a safeguard taken out
+    /// For builds with a safeguard taken out: succeed only if one of these promises is found
+    /// broken, and none that has nothing to do with safeguards
     #[arg(long, env = "ROOST_EXPECT", value_delimiter = ',', value_parser = promise_by_id)]
     expect: Vec<Promise>,
 }
@@ -125,7 +126,10 @@ fn judge(history: &History, path: &Path, args: &Args) -> anyhow::Result<()> {
         report.broken().into_iter().partition(|it| args.however_slow && it.rests_on_speed());
     let ids =
         |promises: &[Promise]| promises.iter().map(|it| it.id()).collect::<Vec<_>>().join(", ");
-    if broken.iter().any(|promise| expected.contains(promise)) {
+    let is_explained = |it: &Promise| expected.contains(it) || !it.needs_no_safeguard();
+    if !broken.iter().all(is_explained) {
+        bail!("broken: {}", ids(&broken));
+    } else if broken.iter().any(|promise| expected.contains(promise)) {
         println!("broken, as expected: {}", ids(&broken));
     } else if !expected.is_empty() {
         bail!("expected one of these to be broken: {}", ids(expected));

@@ -200,6 +200,36 @@ fn a_partition_excuses_a_slow_request_but_not_a_slow_call() {
 }
 
 #[test]
+fn a_fault_excuses_a_wait_only_until_ten_seconds_after_it_is_over() {
+    for (kind, is_save) in
+        [(FaultKind::Partition, false), (FaultKind::Pause, false), (FaultKind::BucketSlow, true)]
+    {
+        tells_apart(Promise::AnswerInTime, |bad| {
+            let mut s = machine();
+            s.fault(kind, "a", 5);
+            let slow = if is_save { s.call("suspend") } else { s.work(&[]) };
+            slow.done_us += if bad { 17 } else { 13 } * SECOND_US;
+            slow.outcome = Outcome::Lost("timed out".into());
+            s
+        });
+    }
+}
+
+#[test]
+fn a_sigterm_in_an_outage_does_not_excuse_going_back() {
+    tells_apart(Promise::BackOnlyOnCrash, |bad| {
+        let mut s = machine();
+        let saved = s.guest.clone();
+        s.work(MEMORY);
+        s.fault(FaultKind::BucketDown, "a", 0);
+        s.fault(if bad { FaultKind::Terminate } else { FaultKind::Kill }, "a", 0);
+        s.moves(saved);
+        s.work(&[]);
+        s
+    });
+}
+
+#[test]
 fn a_stopped_guest_excuses_only_its_own_slow_requests() {
     tells_apart(Promise::AnswerInTime, |bad| {
         let mut s = machine();

@@ -102,6 +102,10 @@ impl Oracle {
         if PackId::parse(key).and_then(has_unsaved) == Some(true) { COMMIT_BYTES } else { 0 }
     }
 
+    pub(super) fn name_of(&self, guest: GuestId) -> &Name {
+        &self.guests[guest.0].name
+    }
+
     /// The epoch of a guest, unless that is over.
     pub(super) fn epoch_state_of(&mut self, guest: GuestId) -> Option<&mut EpochState> {
         let Birthplace { name, epoch, .. } = &self.guests[guest.0];

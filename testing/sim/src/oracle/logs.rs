@@ -1,6 +1,7 @@
 //! Each log is one chain of entries, and nothing that a living thing needs is ever deleted.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_chunks::PackId;
@@ -18,6 +19,7 @@ use crate::versions::Version;
 pub struct Commit {
     /// Counts the commits of all logs.
     pub number: u64,
+    pub at: Duration,
     pub record: Record,
     /// What a living thing in it needs.
     packs: BTreeSet<PackId>,
@@ -158,7 +160,7 @@ impl Oracle {
         }
         self.commits += 1;
         self.count("commits");
-        let commit = Commit { number: self.commits, record, packs, volume };
+        let commit = Commit { number: self.commits, at: self.now(), record, packs, volume };
         self.logs.entry(log).or_default().push(commit);
         if is_fence && !self.is_measured {
             self.check_attachments();

@@ -298,6 +298,20 @@ impl Oracle {
         })
     }
 
+    /// The host that has owned the machine ever `since`, under a lease that it still holds, if the
+    /// attempt needs no host but that one and its own.
+    fn steady_owner(&self, attempt: &Attempt, log: &LogName, since: Duration) -> Option<ProcessId> {
+        if matches!(attempt.call.ask, Ask::Create { .. } | Ask::Fork { .. }) {
+            return None;
+        }
+        let commits = self.logs.get(log)?;
+        let first = commits.partition_point(|it| it.at < since).checked_sub(1)?;
+        let mut owners =
+            commits[first..].iter().map(|it| Some(it.record.machine()?.owner.as_ref()?.id));
+        let owner = owners.next()??;
+        owners.all(|it| it == Some(owner)).then(|| self.holder(owner))?
+    }
+
     /// Whether a fault, a lack of slots, overload or a rival call accounts for a retryable error.
     fn is_excused(&self, attempt: &Attempt, log: &LogName, code: Code) -> bool {
         let is_rival = |other: &Attempt| {
@@ -309,11 +323,17 @@ impl Oracle {
                 && (other.outcome.is_none() || other.began + PROMISED_WAIT >= attempt.began)
         };
         let since = attempt.began.saturating_sub(AFTERMATH);
-        self.is_crowded
+        let earliest = since.saturating_sub(self.extra_wait_for_the_dead());
+        let owner = self.steady_owner(attempt, log, earliest);
+        let matters = |trouble| match (trouble, owner) {
+            (Trouble::OneGuest(guest), Some(_)) => *self.name_of(guest) == attempt.call.name,
+            (Trouble::Shortage, Some(_)) => false,
+            (_, Some(owner)) => trouble.host().is_none_or(|it| it == owner || it == attempt.entry),
+            (_, None) => true,
+        };
+        self.is_crowded && owner.is_none()
+            || self.troubles.any_since(earliest, matters)
             || code == Code::Unavailable && self.names_an_orphans_epoch(attempt, log)
-            || self
-                .troubles
-                .any_since(since.saturating_sub(self.extra_wait_for_the_dead()), |_| true)
             || self.was_overloaded(attempt, log, since)
             || code == Code::Interrupted && self.ledger.attempts.iter().any(is_rival)
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::GuestId;
 use crate::executor::ProcessId;
 
 /// Something that is wrong.
@@ -20,20 +21,32 @@ pub enum Trouble {
     Bucket(Option<ProcessId>),
     /// The network is unwell.
     Network,
-    /// A guest has crashed or hung.
+    /// Some guest has crashed or hung.
     Guest,
+    /// This one has.
+    OneGuest(GuestId),
     /// There may be no host that takes machines, or too many that want one at once.
     Shortage,
 }
 
 impl Trouble {
+    /// The host that it befell, if only one.
+    pub fn host(self) -> Option<ProcessId> {
+        match self {
+            Self::Killed(it) | Self::Paused(it) | Self::Starved(it) => Some(it),
+            Self::SlowerThanATerm(it) => Some(it),
+            Self::Bucket(host) => host,
+            Self::Network | Self::Guest | Self::OneGuest(_) | Self::Shortage => None,
+        }
+    }
+
     /// Whether it can keep `process` from writing to the bucket.
     pub fn hinders(self, process: ProcessId) -> bool {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Bucket(Some(it)) => it == process,
             Self::Bucket(None) => true,
             Self::Starved(_) | Self::SlowerThanATerm(_) => false,
-            Self::Network | Self::Guest | Self::Shortage => false,
+            Self::Network | Self::Guest | Self::OneGuest(_) | Self::Shortage => false,
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::checker::call::{Call, Op};
 use crate::checker::faults::{BOUND_US, Faults, TRANSIT_US};
 use crate::checker::index::Index;
 use crate::checker::{Promise, Report, Violation};
-use crate::history::{Answer, FaultKind, Outcome};
+use crate::history::{Answer, Outcome};
 
 pub(super) fn check(index: &Index<'_>, report: &mut Report) {
     let mut addresses = BTreeMap::new();
@@ -121,26 +121,9 @@ fn check_time(op: &Op<'_>, faults: &Faults<'_>, report: &mut Report) {
         Outcome::Lost(_) if !in_time => {}
         Outcome::Lost(_) | Outcome::NotSent(_) => return,
     }
-    if in_time || !may_be_slow(op, faults) {
+    if in_time || op.done_us() > faults.answer_due_us(op) {
         report.judge(Promise::AnswerInTime, in_time, || {
             Violation::shown_by("no answer within 10 s", &[op])
         });
     }
-}
-
-/// A request to a guest has its 10 s from when a live owner exists. An API call has no such
-/// excuse, unless its own host is stopped or it is moving data through a throttled bucket.
-fn may_be_slow(op: &Op<'_>, faults: &Faults<'_>) -> bool {
-    use Call::{Checkpoint, Flush, Fork, Restore, Suspend, Wake};
-    let moves_data =
-        matches!(op.call, Suspend | Wake | Flush | Checkpoint | Restore { .. } | Fork { .. });
-    faults.during(op.sent_us(), op.done_us()).any(|fault| match fault.kind {
-        FaultKind::Unknown => true,
-        FaultKind::Pause | FaultKind::Kill if fault.hits(&op.exchange.via) => true,
-        FaultKind::BucketSlow if moves_data => true,
-        _ => {
-            op.is_to_guest()
-                && (fault.may_block(op.machine.as_deref()) || fault.kind == FaultKind::Kill)
-        }
-    })
 }

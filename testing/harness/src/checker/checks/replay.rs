@@ -226,7 +226,9 @@ impl<'a, 'h> Replay<'a, 'h> {
         let risen = self.epoch.map_or(u64::MAX, |last| epoch.saturating_sub(last));
         let testing = self.epoch.is_some() && self.at_stake.is_empty();
         let keeps_disk = faults.hit_only_guests(since_us, op.done_us());
-        let calm_us = self.life.is_linux().then(|| faults.memory_flushed_from_us(op.done_us()));
+        let machine = op.machine.as_deref().unwrap_or_default();
+        let calm_us =
+            self.life.is_linux().then(|| faults.memory_flushed_from_us(machine, op.done_us()));
         for _ in 0..risen.min(1 + self.pending.len() as u64) {
             let mut next = Vec::new();
             for restore in self.pending.clone() {
