@@ -1,6 +1,6 @@
 # P19. A chain of forks keeps the memory of every deleted ancestor
 
-**State:** open
+**State:** partly fixed
 
 **Found by:** a tester of the core, on `6a99c521`.
 
@@ -16,9 +16,26 @@ So one inherited chunk holds every snapshot of the chain.
 
 ## Fix
 
-None has been tried. A pin could list the packs that its fork still refers to, or a fork could copy what is left once it uses under half of a dead parent's share.
-Either changes what the collector may delete, so the model comes first.
+All that a fork and its descendants will ever inherit is in its first entry, which never changes while it lives. So the collector of a
+deleted machine reads the first entries of its forks, and keeps only the packs that they name (`crates/core/fence/src/inheritance.rs`).
+It writes the ancestors' packs among those into its own pin, for its parent's collector to read, and then collects that parent. A fork that may
+yet be born, a pin with no sound list, and a share with over 32 pins keep the whole share, as before.
 
-## Test
+To walk down the chain from each ancestor would have needed nothing stored, but each pass over a chain would take the square of its length in calls.
+To have a fork copy what it inherits would not help Linux machines, which inherit their image for ever.
 
-`testing/blackbox/known-bugs/P19-chain-of-forks-keeps-its-ancestors.py` is expected to fail.
+## Tests
+
+In the simulator, `a_chain_of_forks_keeps_of_its_deleted_ancestors_only_what_the_living_were_born_with` failed without the fix. The model has the
+rule, in the world `a_chain_of_forks`, and loses a pack without either of its two new safeguards. RERUN
+
+## Cost
+
+A deleted machine that forks still pin takes one more listing and up to 33 more reads for each share, at its delete and every two minutes after it.
+A delete in a chain may take a write for each ancestor. A pin may now have a body. An earlier build never reads that, so the format did not rise.
+
+## What is left
+
+A living fork keeps all of the snapshot that it was born with, for as long as it reads any of it. That is one snapshot for each living fork, however long the
+chain. Its latest record would say more, but its guest may still be paging from the record before, and a fork of its own that is not yet born may have been
+given any earlier one. `testing/blackbox/known-bugs/P19-fork-keeps-all-that-it-was-born-with.py` is expected to fail.

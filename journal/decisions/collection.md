@@ -33,6 +33,7 @@ that may still land.
 
 A fork of a fork pins only its own parent, which keeps its pin for as long as any share of its needs
 the grandparent. The cost is that a share is kept whole while a fork reads any of it.
+That once held for every ancestor of a chain, which was [a bug](../bugs/P19-chain-of-forks-keeps-its-ancestors.md).
 
 ## The index
 

@@ -1,6 +1,6 @@
 //! The bucket, and `roost_fence::log` as steps of one bucket call each.
 
-use crate::record::{Birth, HostId, Key, Name, Record, State};
+use crate::record::{Birth, HostId, Key, Name, Record, Snapshot, State};
 use crate::{Safeguard, World};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -27,6 +27,8 @@ pub struct Bucket {
 pub struct Pin {
     pub share: Key,
     pub child: Birth,
+    /// What the forks of a deleted child inherit through it.
+    pub inherited: Option<Snapshot>,
 }
 
 /// Keeps a set in order, so that equal sets hash alike.

@@ -107,7 +107,11 @@ pub enum Safeguard {
     UnpinLast,
     /// A deleted machine's pinned shares are kept.
     TombstoneKeepsShares,
-    /// And so is its own pin, while one of those needs an ancestor's pack.
+    /// All of a share is kept for a fork that may yet be born, whatever the other forks read.
+    UnbornForksReadAll,
+    /// A deleted machine lists in its pin all that its forks inherit through it.
+    PinListsAllThatIsInherited,
+    /// It keeps that pin while one of its pinned shares needs an ancestor's pack.
     TombstoneKeepsItsPin,
     /// A redacted entry is never taken for the end of its log.
     RedactedIsNoTail,

@@ -44,7 +44,7 @@ fn closing_key(parent: &LogName, birth: Position) -> String {
     PackId { log: parent.clone(), position: birth, side: Some(CLOSING_TAG) }.key()
 }
 
-fn pins_prefix(parent: &LogName, share: Position) -> String {
+pub(crate) fn pins_prefix(parent: &LogName, share: Position) -> String {
     format!("{}{share}/", shares_prefix(parent))
 }
 

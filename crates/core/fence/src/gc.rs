@@ -77,7 +77,7 @@ pub(crate) fn unneeded(
 pub struct Collected {
     /// Whether it is finished. If not, forks still read some of its packs.
     pub done: bool,
-    /// The parent that it let go of, whose tombstone may now be clearable too.
+    /// The parent that it let go of, wholly or in part, of which more may now be collected too.
     pub parent: Option<Intent>,
 }
 
@@ -122,14 +122,17 @@ impl Fence {
                     pinned.push(share);
                 }
             }
-            let kept = pinned.iter().flat_map(|share| share.packs(&intent.log)).collect();
+            let origin = tombstone.origin.as_ref();
+            let (kept, needs_less) =
+                self.keep_for_forks(&intent.log, birth, &pinned, origin).await?;
             self.delete_fenced(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
-            if let Some(origin) = &tombstone.origin
-                && !pinned.iter().any(|share| share.inherits)
-            {
-                self.unpin(origin, name, birth).await?;
-                let log = origin.parent.clone();
-                collected.parent = Some(Intent { log, position: origin.parent_birth });
+            if let Some(origin) = origin {
+                let needs_nothing = !pinned.iter().any(|share| share.inherits);
+                if needs_nothing {
+                    self.unpin(origin, name, birth).await?;
+                }
+                let parent = Intent { log: origin.parent.clone(), position: origin.parent_birth };
+                collected.parent = (needs_nothing || needs_less).then_some(parent);
             }
             self.end_life(&intent.log, birth, position, &tail.objects, &kept).await?;
             collected.done = pinned.is_empty();

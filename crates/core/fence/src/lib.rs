@@ -21,6 +21,7 @@ pub mod fork;
 pub mod gc;
 mod image;
 pub mod index;
+mod inheritance;
 pub mod lease;
 pub mod listing;
 pub mod log;

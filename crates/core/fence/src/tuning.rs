@@ -150,6 +150,9 @@ pub const FIRST_PACK_READ_BYTES: u64 = 5 << 20;
 /// How many fence entries a create reads to find a machine that its own call has made before. Each
 /// life has at least two, so this covers up to 32 lives of a name.
 pub const MAX_FENCE_ENTRIES_RECALLED: usize = 64;
+/// A deleted machine's share with more pins than this is kept whole, and they are not read. Its
+/// living forks then far outweigh it.
+pub const MAX_PINS_READ: usize = 32;
 /// How many objects are read or rewritten at once, where each may be some megabytes long.
 pub const OBJECTS_AT_ONCE: usize = 4;
 

@@ -103,7 +103,7 @@ impl Turn<'_> {
     pub(super) fn pin(&mut self, birth: Record) -> Option<Task> {
         let child = birth.machine()?;
         let share = child.origin?;
-        insert(&mut self.bucket.pins, Pin { share, child: child.birth });
+        insert(&mut self.bucket.pins, Pin { share, child: child.birth, inherited: None });
         Some(match self.world.upholds(Safeguard::PinThenCheck) {
             true if self.marks_closings() => Task::ReadingClosingMark(birth),
             true => read(share.log, AfterRead::CheckShare(birth, None)),

@@ -4,7 +4,7 @@
 use super::{AfterRead, AfterWrite, Task, Turn, read};
 use crate::Safeguard;
 use crate::bucket::{Pin, Write};
-use crate::record::{Birth, Key, Machine, Name, Record, Share, State, Volume};
+use crate::record::{Birth, Key, Machine, Name, Record, Share, Snapshot, State, Volume};
 
 impl Turn<'_> {
     pub(super) fn drop_share(&mut self, last: Record) -> Option<Task> {
@@ -68,8 +68,14 @@ impl Turn<'_> {
         let share = machine.share.filter(|_| is_pinned);
         let shared: Vec<_> =
             share.iter().flat_map(|Share { snapshot, .. }| snapshot.packs()).collect();
+        let inherited = share.and_then(|share| self.read_through(share));
+        let mut kept = shared.clone();
+        kept.retain(|&pack| inherited.is_none_or(|it| it.packs().any(|it| it == pack)));
         let kept =
-            if self.world.upholds(Safeguard::TombstoneKeepsShares) { &shared[..] } else { &[] };
+            if self.world.upholds(Safeguard::TombstoneKeepsShares) { &kept[..] } else { &[] };
+        if let Some(inherited) = inherited {
+            self.narrow_pin(&record, machine.birth, inherited);
+        }
         self.bucket.sweep(self.world, &record, kept);
         self.bucket.closed_at.take_if(|mark| mark.log == record.key.log);
         if shared.iter().all(|&pack| record.owns(pack))
@@ -83,6 +89,34 @@ impl Turn<'_> {
         }
         self.redact_life(machine.birth);
         None
+    }
+
+    /// `Fence::read_through`. Each thing that it reads stays true, so it needs no steps of its own.
+    fn read_through(&self, share: Share) -> Option<Snapshot> {
+        let mut read = Snapshot::default();
+        for pin in self.bucket.pins.iter().filter(|pin| pin.share == share.id) {
+            let its = match self.bucket.get(pin.child.key) {
+                None if self.world.upholds(Safeguard::UnbornForksReadAll) => return None,
+                Some(born) if born.birth() == Some(pin.child) => {
+                    born.machine().map(|it| it.saved).or(pin.inherited)?
+                }
+                _ => continue,
+            };
+            (read.memory, read.disk) = (read.memory.or(its.memory), read.disk.or(its.disk));
+        }
+        Some(read)
+    }
+
+    /// `Fence::narrow_pin`.
+    fn narrow_pin(&mut self, tombstone: &Record, birth: Birth, read: Snapshot) {
+        let is_listed = |pack: &Key| {
+            !tombstone.owns(*pack) && self.world.upholds(Safeguard::PinListsAllThatIsInherited)
+        };
+        let (memory, disk) = (read.memory.filter(is_listed), read.disk.filter(is_listed));
+        for pin in self.bucket.pins.iter_mut().filter(|pin| pin.child == birth) {
+            pin.inherited = Some(Snapshot { memory, disk, resume: None });
+        }
+        self.bucket.pins.dedup();
     }
 
     fn redact_life(&mut self, birth: Birth) {

@@ -45,6 +45,7 @@ every_promise_holds! {
     a_fork_races_its_parent,
     a_fork_grows_up,
     three_generations,
+    a_chain_of_forks,
     everything,
 }
 
@@ -132,5 +133,7 @@ without! {
     a_tombstones_shares: TombstoneKeepsShares in three_generations breaks NoNeededPackIsDeleted;
     passing_over_a_redacted_entry: RedactedIsNoTail in tombstones breaks NothingAcknowledgedIsLost;
     a_redacted_entrys_birth: RedactionKeepsTheBirth in tombstones_of_ancestors breaks NoNeededPackIsDeleted;
+    keeping_all_for_an_unborn_fork: UnbornForksReadAll in a_fork_races_its_parent breaks NoNeededPackIsDeleted;
+    a_pins_list: PinListsAllThatIsInherited in a_chain_of_forks breaks NoNeededPackIsDeleted;
     a_tombstones_pin: TombstoneKeepsItsPin in three_generations breaks NoNeededPackIsDeleted;
 }

@@ -300,6 +300,17 @@ pub fn three_generations() -> World {
     world(&hosts, &[OrphanedFork, CollectedShare, ReusedName, AbortedBirth])
 }
 
+/// A fork replaces half of what it inherited, and passes the rest on. Its parent's collector then
+/// lets go of that half.
+pub fn a_chain_of_forks() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Sleep, Share], 2, &[Delete, ClearTombstone(A)]),
+        host(B, &[Fork], 4, &[Sleep, Share, Delete, ClearTombstone(B)]),
+        host(C, &[], 2, &[Fork, ClearTombstone(A)]),
+    ];
+    World { redacts: true, ..world(&hosts, &[Redaction, OrphanedFork, CollectedShare]) }
+}
+
 /// Every operation, a few at a time.
 pub fn everything() -> World {
     const ALL: &[Op] = &[

@@ -1,6 +1,8 @@
 //! What is left in the bucket of things that were deleted, and what a sleep adds to it.
 
 use futures::future::join_all;
+use roost_chunks::PackId;
+use roost_fence::listing::is_mark;
 use roost_fence::record::State;
 use roost_node::TokenInfo;
 use roost_sim::{Ask, BucketFault, Reply, Setup, Symptom, Work, World, name};
@@ -41,6 +43,52 @@ async fn change_owner(world: &World, name: &Name, is_killed: bool) {
     ask(world, Ask::Request(Work::Disk), name).await;
     world.restart(&owner);
     world.gather().await;
+}
+
+/// Forks `parent`, and returns the keys of all that the child was born with.
+async fn fork(world: &World, parent: &Name, child: &Name) -> Vec<String> {
+    ask(world, Ask::Fork { child: child.clone(), checkpoint: None }, parent).await;
+    let log = LogName::machine(child);
+    let packs = world.oracle().tail(&log).expect("it was born").packs(&log);
+    packs.iter().map(PackId::key).collect()
+}
+
+/// Waits until every side pack in the bucket is among `needed`.
+async fn demand_no_side_packs_but(world: &World, needed: &[String]) {
+    let others = || -> Vec<String> {
+        let is_side =
+            |key: &String| PackId::parse(key).is_some_and(|it| it.side.is_some() && !is_mark(&it));
+        let keys = world.store.contents().into_iter().map(|(key, _)| key);
+        keys.filter(|key| is_side(key) && !needed.contains(key)).collect()
+    };
+    world.until(seconds(300), || others().is_empty()).await;
+    assert!(others().is_empty(), "packs that no fork reads are kept: {:?}", others());
+}
+
+#[test]
+fn a_chain_of_forks_keeps_of_its_deleted_ancestors_only_what_the_living_were_born_with() {
+    scenario_times(4, hosts(3), async |world| {
+        let mut last = populate(world, "m", 1, 0).await.remove(0);
+        let (branch, mut of_branch, mut of_last) = (name("branch"), Vec::new(), Vec::new());
+        for generation in 0..12 {
+            ask(world, Ask::Request(Work::Bulk), &last).await;
+            if generation == 4 {
+                of_branch = fork(world, &last, &branch).await;
+                ask(world, Ask::Request(Work::Bulk), &last).await;
+            }
+            let child = name(format!("fork{generation}"));
+            of_last = fork(world, &last, &child).await;
+            ask(world, Ask::Delete, &std::mem::replace(&mut last, child)).await;
+        }
+        demand_no_side_packs_but(world, &[&of_branch[..], &of_last].concat()).await;
+        world.demand_answers().await;
+
+        ask(world, Ask::Delete, &branch).await;
+        demand_no_side_packs_but(world, &of_last).await;
+        change_owner(world, &last, true).await;
+        world.demand_answers().await;
+        world.oracle().check_bucket();
+    });
 }
 
 #[test]

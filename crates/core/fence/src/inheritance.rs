@@ -1,0 +1,174 @@
+//! Which packs of a deleted machine its forks, and their forks, may still read.
+//!
+//! A record refers to no older pack that the record before it did not, and a fork begins with a
+//! snapshot of its parent. So all that a machine and its descendants will ever inherit is in that
+//! machine's first entry. Once the machine has been deleted that entry is redacted, and its
+//! collector writes into its pin what its own forks inherit through it.
+//!
+//! Each such list stays true for ever, so it may be written by anyone, in any order, however late.
+//! Where there is none to be had, the whole share is kept.
+
+use std::collections::BTreeSet;
+
+use roost_chunks::PackId;
+use roost_store::{Class, Condition, ETag, Part, StoreError};
+use roost_types::codec::Format;
+use roost_types::{Kind, LogName};
+use serde::{Deserialize, Serialize};
+
+use crate::fork::{parse_pin, pin_key, pins_prefix};
+use crate::record::{Birth, Origin, Share, State};
+use crate::tuning::MAX_PINS_READ;
+use crate::{Fence, FenceError};
+
+/// The packs of machines that are read through one pin, at most. Images are kept whole.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Inherited(BTreeSet<PackId>);
+
+impl Format for Inherited {
+    const NAME: &'static str = "a pin's list of packs";
+    const VERSION: u8 = 1;
+}
+
+impl Inherited {
+    /// The hash covers the key too, so that one pin's list never passes for another's.
+    fn digest(key: &str, body: &[u8]) -> [u8; blake3::OUT_LEN] {
+        blake3::Hasher::new().update(key.as_bytes()).update(body).finalize().into()
+    }
+
+    fn stored(&self, key: &str) -> Vec<u8> {
+        let body = self.encode();
+        [&body[..], &Self::digest(key, &body)].concat()
+    }
+
+    fn parse(key: &str, bytes: &[u8]) -> Option<Self> {
+        let (body, digest) = bytes.split_last_chunk()?;
+        (Self::digest(key, body) == *digest).then(|| Self::decode(body).ok())?
+    }
+}
+
+impl Fence {
+    /// What must stay for the `pinned` shares of the deleted life that had its `birth` in `log`.
+    /// Also returns whether its own pin on `origin` now asks for less than it did.
+    pub(crate) async fn keep_for_forks(
+        &self,
+        log: &LogName,
+        birth: Birth,
+        pinned: &[&Share],
+        origin: Option<&Origin>,
+    ) -> Result<(BTreeSet<PackId>, bool), FenceError> {
+        let origin = origin.filter(|origin| origin.parent.kind == Kind::Machine);
+        let (mut kept, mut inherited) = (BTreeSet::new(), Some(BTreeSet::new()));
+        for share in pinned {
+            let passes_on = share.inherits && origin.is_some();
+            let read = match log.kind {
+                Kind::Machine => self.read_through(log, share, passes_on).await?,
+                _ => None,
+            };
+            let is_read = |pack: &PackId| read.as_ref().is_none_or(|read| read.contains(pack));
+            kept.extend(share.packs(log).filter(is_read));
+            if passes_on {
+                inherited = inherited.zip(read).map(|(all, more)| &all | &more);
+            }
+        }
+        let passes_on = pinned.iter().any(|share| share.inherits);
+        let Some((origin, mut inherited)) = origin.zip(inherited).filter(|_| passes_on) else {
+            return Ok((kept, false));
+        };
+        inherited.retain(|pack| pack.log.kind == Kind::Machine && !birth.owns(log, pack));
+        let key = pin_key(origin, &log.name, birth);
+        Ok((kept, self.narrow_pin(&key, Inherited(inherited)).await?))
+    }
+
+    /// All that the forks of a closed share may read. None if that is not known, or, unless
+    /// `passes_on`, if it includes all of the share's own packs anyway.
+    async fn read_through(
+        &self,
+        parent: &LogName,
+        share: &Share,
+        passes_on: bool,
+    ) -> Result<Option<BTreeSet<PackId>>, FenceError> {
+        let class = Class::Background;
+        let page = self.bucket.list(&pins_prefix(parent, share.id), None, class).await?;
+        if page.more || page.objects.len() > MAX_PINS_READ {
+            return Ok(None);
+        }
+        let mut packs = BTreeSet::new();
+        for pin in page.objects {
+            let Some((child, birth)) = parse_pin(&pin.key) else { return Ok(None) };
+            let log = self.log(LogName::machine(&child));
+            let born = match log.read(birth.position, class).await {
+                Ok(Some(born)) => born,
+                Err(error) if !error.is_damage() => return Err(error),
+                // It may yet be born, or nobody can tell with what.
+                Ok(None) | Err(_) => return Ok(None),
+            };
+            match &born.state {
+                _ if born.birth() != Some(birth) => {}
+                State::Redacted(_) => match self.read_pin(&pin.key).await? {
+                    Some((Some(Inherited(listed)), _)) => packs.extend(listed),
+                    Some((None, _)) => return Ok(None),
+                    None => {}
+                },
+                _ if passes_on => packs.extend(born.packs(log.name())),
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(packs))
+    }
+
+    /// None if the pin has gone. One that is empty, damaged or of a later version has no list.
+    async fn read_pin(&self, key: &str) -> Result<Option<(Option<Inherited>, ETag)>, FenceError> {
+        match self.bucket.get(key, Part::Whole, Class::Background).await {
+            Ok(pin) => Ok(Some((Inherited::parse(key, &pin.bytes), pin.etag))),
+            Err(StoreError::NotFound) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Writes `inherited` into a pin, unless that already asks for no more.
+    async fn narrow_pin(&self, key: &str, inherited: Inherited) -> Result<bool, FenceError> {
+        let Some((before, etag)) = self.read_pin(key).await? else { return Ok(false) };
+        if before.is_some_and(|before| before.0.is_subset(&inherited.0)) {
+            return Ok(false);
+        }
+        // The condition keeps a late write from bringing back a pin that has been removed.
+        let body = vec![inherited.stored(key).into()];
+        match self.bucket.put(key, body, Condition::Matches(etag), Class::Background).await {
+            Ok(_) => Ok(true),
+            Err(StoreError::Refused) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use roost_types::Position;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn junk_and_damage_are_never_taken_for_a_list_of_packs(
+            junk: Vec<u8>,
+            at: prop::sample::Index,
+            flip in 1..=u8::MAX,
+        ) {
+            let log = LogName::machine(&"vole".parse().unwrap());
+            let list = Inherited([PackId { log, position: Position::default(), side: None }].into());
+            let mut bytes = list.stored("pin");
+            prop_assert_eq!(Inherited::parse("pin", &bytes), Some(list));
+            prop_assert_eq!(Inherited::parse("another", &bytes), None);
+            *at.get_mut(&mut bytes) ^= flip;
+            prop_assert_eq!(Inherited::parse("pin", &bytes), None);
+            prop_assert_eq!(Inherited::parse("pin", &junk), None);
+        }
+    }
+
+    #[test]
+    fn fixtures() {
+        roost_fixtures::check_format::<Inherited>("pin", roost_fixtures::Kept::Stored);
+    }
+}
