@@ -23,3 +23,11 @@ It does, and checks the fleet's record by it.
 ## Cost
 
 None.
+
+## Other settings that stop a host
+
+**Found by:** a tester of the operator's tools, on `821b80c3`.
+
+The doctor also passed a wildcard in `ROOST_DOMAIN`, a ride-out of 60 s, an outbound range with no length, one address for both ports, and a cache that was a link
+to nowhere. It now gives the environment to the host's own parser, holds the first port while it tries the second, and does not look past a broken link.
+`it_fails_whatever_else_in_the_environment_would_stop_a_host` failed without that.

@@ -68,7 +68,7 @@ its directory was down to 108 KiB within 2 s.
   leaves little for the compactor's copies. The runs above had almost nothing to copy.
 - The tests kill the process and tear files by hand. None cuts the power, or fills the disk.
 - Reads do not check a body's checksum; hosts check their own hashes. Rot in a segment's last batch
-  looks like a torn write, and is cut off.
+  [once looked like a torn write](../bugs/L37-rot-taken-for-a-torn-write.md). It still does if the power was also cut within seconds of that batch.
 - An object is held in memory until it is written, and may have 1 GiB at most. There is no copying, no
   versioning and no conditional delete.
 - `s3s` is at 0.14 because later versions need Rust 1.96.

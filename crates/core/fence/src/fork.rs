@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 
 use roost_chunks::PackId;
 use roost_store::{Class, Condition, ETag, Part, StoreError};
+use roost_types::codec::DecodeError;
 use roost_types::{Kind, LogName, Name, Position};
 
 use crate::index::Intent;
@@ -96,9 +97,61 @@ impl Fence {
         }
         let mark = self.closing_mark(&origin.parent, origin.parent_birth, class).await?;
         let from = mark.map_or(origin.share, |(closed, _)| closed.max(origin.share));
-        let parent = self.log(origin.parent.clone()).tail_from(from, class).await?;
-        let shares = parent.as_ref().and_then(|tail| tail.record.machine()).map(|m| &m.shares);
-        Ok(shares.into_iter().flatten().any(|share| share.id == origin.share && share.open))
+        let Some(tail) = self.log(origin.parent.clone()).tail_from(from, class).await? else {
+            self.check_closing_mark(&origin.parent, origin.parent_birth, class).await?;
+            return Ok(false);
+        };
+        let Some(parent) = tail.record.machine() else { return Ok(false) };
+        let share = parent.shares.iter().find(|share| share.id == origin.share && share.open);
+        if let Some(grandparent) = &parent.origin
+            && share.is_some_and(|share| share.inherits)
+        {
+            self.note_forks_in(pin_key(grandparent, &origin.parent.name, parent.birth));
+        }
+        Ok(share.is_some())
+    }
+
+    /// Gives a body to the pin of a machine that is being forked in its turn. Should that machine's
+    /// log be lost, its pin would otherwise look like that of a birth which never landed.
+    fn note_forks_in(&self, pin: String) {
+        self.leave_evidence(move |fence| {
+            let (key, class) = (pin.clone(), Class::Suspend);
+            async move {
+                let found = fence.bucket.get(&key, Part::Whole, class).await?;
+                if found.size == 0 {
+                    let only = Condition::Matches(found.etag);
+                    fence.bucket.put(&key, vec!["forked".into()], only, class).await?;
+                }
+                Ok(())
+            }
+        });
+    }
+
+    /// Whether the forks of a `child` whose log has been lost may still rely on its pin.
+    async fn has_forks_since(&self, child: &LogName, birth: Birth) -> Result<bool, FenceError> {
+        let shares = self.pinned_shares(child, Class::Background).await?;
+        Ok(shares.range(birth.position..).next().is_some())
+    }
+
+    /// Fails if the closing mark of what was born at `birth` names a record that `parent` has not
+    /// reached. A mark is written only after its record.
+    pub async fn check_closing_mark(
+        &self,
+        parent: &LogName,
+        birth: Position,
+        class: Class,
+    ) -> Result<(), FenceError> {
+        let Some((closed, _)) = self.closing_mark(parent, birth, class).await? else {
+            return Ok(());
+        };
+        let log = self.log(parent.clone());
+        match log.tail(class).await?.map(|tail| tail.record.position) {
+            Some(end) if end < closed && log.ends_at(end, class).await? => {
+                let cause = DecodeError::Malformed("a closing mark");
+                Err(self.unreadable(closing_key(parent, birth), cause))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Shows every later fork of `parent` that shares have closed as in its committed `record`. Only
@@ -186,6 +239,10 @@ impl Fence {
                 };
                 match born {
                     Some(record) if record.birth() == Some(birth) => return Ok(true),
+                    // It was born, so its log has been lost.
+                    _ if pin.size > 0 && self.has_forks_since(log.name(), birth).await? => {
+                        return Ok(true);
+                    }
                     Some(_) => self.bucket.delete(&[pin.key], class).await?,
                     None => {
                         // Its creator may have died before writing the intent record.

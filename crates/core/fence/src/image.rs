@@ -96,7 +96,7 @@ impl Fence {
     }
 
     /// Whether the image that was ready at this `birth` has no tombstone yet.
-    pub(crate) async fn image_lives(
+    pub async fn image_lives(
         &self,
         log: &LogName,
         birth: Position,

@@ -98,15 +98,27 @@ impl Fence {
     pub(crate) fn note_birth(&self, log: LogName, position: Position) {
         let intent = Intent { log, position };
         self.leave_evidence(move |fence| {
-            let (key, class) = (intent.key(), Class::Suspend);
-            async move {
-                // The condition keeps a late write from bringing back an intent record that was
-                // collected.
-                let only =
-                    Condition::Matches(fence.bucket.get(&key, Part::Whole, class).await?.etag);
-                fence.bucket.put(&key, vec!["born".into()], only, class).await.map(drop)
-            }
+            let intent = intent.clone();
+            async move { fence.write_birth_note(&intent, Class::Suspend).await }
         });
+    }
+
+    /// Notes in `intent` that its birth has landed, unless it says so already or has been collected.
+    pub async fn write_birth_note(&self, intent: &Intent, class: Class) -> Result<(), StoreError> {
+        let key = intent.key();
+        let noted = async {
+            let found = self.bucket.get(&key, Part::Whole, class).await?;
+            if found.size == 0 {
+                // The condition keeps a late write from bringing back one that was collected.
+                let only = Condition::Matches(found.etag);
+                self.bucket.put(&key, vec!["born".into()], only, class).await?;
+            }
+            Ok(())
+        };
+        match noted.await {
+            Err(StoreError::NotFound | StoreError::Refused) => Ok(()),
+            noted => noted,
+        }
     }
 
     /// Fails if `intent` says that its birth landed, and the log has no such entry.

@@ -104,6 +104,8 @@ impl Fence {
                 Ok(None) | Err(_) => return Ok(None),
             };
             match &born.state {
+                // A pin with a body is of a machine that was born, so its log has been lost.
+                _ if born.birth() != Some(birth) && pin.size > 0 => return Ok(None),
                 _ if born.birth() != Some(birth) => {}
                 State::Redacted(_) => match self.read_pin(&pin.key).await? {
                     Some((Some(Inherited(listed)), _)) => packs.extend(listed),

@@ -158,6 +158,24 @@ fn add_accounts() -> io::Result<()> {
     fs::write("/etc/sudoers.d/roost", format!("{USER} ALL=(ALL) NOPASSWD: ALL\n"))
 }
 
+/// Adds `line` to a file, whose last line may lack its newline.
 fn append(path: &str, line: &str) -> io::Result<()> {
-    File::options().append(true).create(true).open(path)?.write_all(line.as_bytes())
+    let mut file = File::options().append(true).create(true).open(path)?;
+    let is_unended = fs::read(path)?.last().is_some_and(|last| *last != b'\n');
+    write!(file, "{}{line}", if is_unended { "\n" } else { "" })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_account_gets_a_line_of_its_own() {
+        for before in ["app:x", "app:x\n"] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, before).unwrap();
+            append(file.path().to_str().unwrap(), "user:x\n").unwrap();
+            assert_eq!(fs::read_to_string(&file).unwrap(), "app:x\nuser:x\n");
+        }
+    }
 }

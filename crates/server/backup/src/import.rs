@@ -69,6 +69,10 @@ pub async fn run(
             "the import is not finished. Run it again once these are put right",
         )?;
     }
+    // A host does this in the background, which would not outlast this process.
+    let note = async |item: &Item| importer.note_birth(item).await;
+    let problems = each(&importer.progress, "Noting the births", items, note).await;
+    crate::ensure_none(&problems, "the import is not finished. Run it again")?;
     let (count, copied) = (item::count(&due), importer.progress.copied());
     println!("imported from export {}: {count}; {copied} copied", catalog.number);
     if due.len() < items.len() {
@@ -181,6 +185,16 @@ impl Importer<'_> {
             }
         }
         bail!("something else keeps using that name")
+    }
+
+    /// Makes the index say that the item was born, so that the loss of its log would be noticed.
+    async fn note_birth(&self, item: &Item) -> anyhow::Result<()> {
+        let tail = self.fence.log(item.log.clone()).tail(CLASS).await?;
+        if let Some(birth) = tail.and_then(|tail| tail.record.birth()) {
+            let intent = Intent { log: item.log.clone(), position: birth.position };
+            self.fence.write_birth_note(&intent, CLASS).await?;
+        }
+        Ok(())
     }
 
     /// Puts the item's packs where the next birth in `log` can name them, and verifies them there.

@@ -227,3 +227,13 @@ async fn an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_rea
         assert_eq!(resume.devices, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_import_has_noted_every_birth_in_the_index_when_it_returns() {
+    let [fleet, backup, empty] = stores();
+    fleet.found(Settings::default(), Profile::default()).await;
+    fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
+    empty.import(&backup).await.unwrap();
+    let index = empty.objects.list("index/", None).await.unwrap().objects;
+    assert!(index.len() == 2 && index.iter().all(|intent| intent.size > 0), "{index:?}");
+}

@@ -24,6 +24,8 @@ pub enum Problem {
     NoFence(u32),
     /// Why one of its earlier fence entries cannot be read.
     UnreadableFence(String),
+    /// Why its closing mark cannot be right.
+    ClosingMark(String),
     /// The key that its pin should have, if that is known.
     NoPin(Option<String>),
     /// Its volume, and what shows that the volume lacks entries.
@@ -47,20 +49,38 @@ impl Problem {
     }
 }
 
+/// The checkpoint that `space` is of, if any.
+fn checkpoint_of(space: &str) -> Option<&str> {
+    space.strip_prefix("checkpoint ")?.split(' ').next()
+}
+
 /// The findings for the `problems` of `log`, whose last entry is `record`.
 pub fn explain(log: &LogName, record: Option<&Record>, problems: Vec<Problem>) -> Vec<String> {
-    let last_checkpoint = record.and_then(|record| record.machine()?.checkpoints.last());
-    let or_restore = last_checkpoint.map_or_else(String::new, |checkpoint| {
+    let checkpoints = record.and_then(Record::machine).map_or(&[][..], |it| &it.checkpoints);
+    let is_damaged = |id: &str| {
+        let is_in_it = |space: &str| checkpoint_of(space) == Some(id);
+        problems.iter().any(|it| matches!(it, Problem::Chunks(space, _) if is_in_it(space)))
+    };
+    let last_sound = checkpoints.iter().rfind(|checkpoint| !is_damaged(&checkpoint.id));
+    let or_restore = last_sound.map_or_else(String::new, |checkpoint| {
         format!(", or restore a checkpoint that has no problem (the last is {})", checkpoint.id)
     });
     let explain = |problem| match problem {
+        Problem::Chunks(space, found) if checkpoint_of(&space).is_some() => format!(
+            "{log}, {space}: {found}. Those pages are lost. Do not restore or fork that checkpoint. \
+             {PUT_BACK}, or delete the checkpoint."
+        ),
+        Problem::ClosingMark(why) => format!(
+            "{log}: {why}. It names an entry that the log has not reached, so the machine cannot be \
+             forked. If the log has lost its end, put that back. Otherwise delete the mark."
+        ),
         Problem::Chunks(space, found) => format!(
             "{log}, {space}: {found}. Those pages are lost, and no guest is given wrong ones in \
              their place. {PUT_BACK}{or_restore}, or delete it."
         ),
         Problem::NoIntent(key) => format!(
             "{log} is not in the index, so a new fleet may not list it, and its space may never be \
-             collected. Write an empty object at {key}."
+             collected. Write an object that holds the word `born` at {key}."
         ),
         Problem::NoFence(generation) => format!(
             "{log} has lost the entry that ended generation {generation:08x}, so an old owner that \

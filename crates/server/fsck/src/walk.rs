@@ -256,6 +256,14 @@ impl Walker {
                 problems.push(Problem::NoPin(pin));
             }
         }
+        if let Some(machine) = record.machine().filter(|_| tail.objects.iter().any(is_mark)) {
+            match self.fence.check_closing_mark(log, machine.birth.position, CLASS).await {
+                Err(error) if error.is_damage() => {
+                    problems.push(Problem::ClosingMark(error.to_string()));
+                }
+                checked => checked?,
+            }
+        }
         problems.extend(self.check_volume(record).await?);
         let mut needed = if record.birth().is_some() { record.packs(log) } else { BTreeSet::new() };
         needed.extend(self.kept_for_forks(log, &tail).await?);

@@ -309,7 +309,9 @@ impl Oracle {
         let mut owners =
             commits[first..].iter().map(|it| Some(it.record.machine()?.owner.as_ref()?.id));
         let owner = owners.next()??;
-        owners.all(|it| it == Some(owner)).then(|| self.holder(owner))?
+        let holder = self.holder(owner).filter(|_| owners.all(|it| it == Some(owner)))?;
+        // A dead host's lease stays held until others have ended it.
+        (!self.troubles.was_killed(holder) && !self.ended_hosts.contains(&holder)).then_some(holder)
     }
 
     /// Whether a fault, a lack of slots, overload or a rival call accounts for a retryable error.

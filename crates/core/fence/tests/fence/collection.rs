@@ -103,6 +103,31 @@ async fn the_pin_of_a_machine_whose_birth_has_been_redacted_still_counts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_does_that_of_one_whose_log_has_been_lost_for_as_long_as_it_has_forks() {
+    let [host] = hosts();
+    let (parent, position) = (LogName::machine(&"parent".parse().unwrap()), Position::default());
+    let origin = Origin { parent, parent_birth: position, share: position };
+    host.link.put(&pin_key(&origin, &name(), BIRTH), Vec::new(), Condition::None).await.unwrap();
+    let log = host.fence.log(LogName::machine(&name()));
+    let State::Machine(mut middle) = machine(0, 0) else { unreachable!() };
+    middle.origin = Some(origin.clone());
+    middle.shares.push(Share { id: position, open: true, packs: Vec::new(), inherits: true });
+    log.claim(None, Epoch(1), State::Machine(middle), CLASS).await.unwrap();
+    let (of_middle, child) =
+        (Origin { parent: log.name().clone(), ..origin }, "child".parse().unwrap());
+    assert!(host.fence.pin(&of_middle, &child, BIRTH, CLASS).await.unwrap());
+    sleep(Duration::from_secs(1)).await;
+
+    // As the guide advises for a lost log, something else is put in its place.
+    host.link.delete(&[log.entry(position).key()]).await.unwrap();
+    log.claim(None, Epoch(1), State::Tombstone(Tombstone::default()), CLASS).await.unwrap();
+    let is_pinned = async || host.fence.is_pinned(&origin.parent, position).await.unwrap();
+    assert!(is_pinned().await, "a living fork's packs would be deleted");
+    host.fence.unpin(&of_middle, &child, BIRTH).await.unwrap();
+    assert!(!is_pinned().await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_base_stays_while_it_is_named_and_a_seal_that_was_one_stays_for_ever() {
     let [host] = hosts();
     let mut owner = host.log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();

@@ -28,8 +28,7 @@ pub struct ImageInfo {
     pub is_ready: bool,
 }
 
-/// The ready images that this host has read. A stale entry is safe, because an image that has been
-/// deleted cannot be pinned, and one whose log was lost is no longer found at its position.
+/// The ready images that this host has read. An entry may be stale, so it is checked before each use.
 #[derive(Default)]
 pub(crate) struct KnownImages(Mutex<BTreeMap<Name, Arc<Record>>>);
 
@@ -143,18 +142,21 @@ impl Node {
         Ok(Some(Forked { snapshot, origin, parent_epoch: Default::default() }))
     }
 
-    /// If an image's log is lost, the next image of its name has the same positions and keys.
+    /// Whether `record` is still that of the image. If an image's log is lost, the next image of its
+    /// name has the same positions and keys. If it is deleted, the replica may not know, or forget.
     async fn is_still_stored(
         &self,
         log: &LogName,
         record: &Record,
         deadline: Instant,
     ) -> Result<bool> {
-        let log = self.local().fence.log(log.clone());
-        let read = log.read_if_sound(record.position, Class::Waiting);
+        let Some(birth) = record.birth() else { return Ok(false) };
+        let (fence, class) = (self.local().fence.clone(), Class::Waiting);
+        let (lives, log) = (fence.image_lives(log, birth.position, class), fence.log(log.clone()));
+        let read = futures::future::try_join(log.read_if_sound(record.position, class), lives);
         let late = |_| Code::Unavailable.because("the bucket did not answer in time");
-        let stored = self.env().timeout_at(deadline, read).await.map_err(late)??;
-        Ok(stored.is_some_and(|stored| stored.nonce == record.nonce))
+        let (stored, lives) = self.env().timeout_at(deadline, read).await.map_err(late)??;
+        Ok(lives && stored.is_some_and(|stored| stored.nonce == record.nonce))
     }
 
     async fn ready_image(&self, name: &Name, deadline: Instant) -> Result<Image> {

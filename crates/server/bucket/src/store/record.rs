@@ -36,6 +36,18 @@ pub(super) struct Record {
     pub meta: Option<Arc<Meta>>,
 }
 
+impl Record {
+    /// A record that is there only for its head. No other is shorter, and to an earlier build it is
+    /// the tombstone of a key that no object can have.
+    pub fn mark() -> Self {
+        Self { key: String::new(), sequence: 0, meta: None }
+    }
+
+    pub fn is_mark(&self) -> bool {
+        self.sequence == 0
+    }
+}
+
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Head {
     /// The segment was durable up to here before this record was written. Recovery checks bodies

@@ -137,6 +137,9 @@ impl Directory {
         }
         // After a kill, whole records may be only in the page cache, and are about to be visible.
         segment.file.sync_data()?;
+        if records.pop_if(|last| last.record.is_mark()).is_none() && !records.is_empty() {
+            segment.mark_durable(end_of(&records));
+        }
         Ok((Arc::new(segment), records))
     }
 }
@@ -167,7 +170,20 @@ impl Segment {
             tracing::error!(%error, "cannot take back a failed write, so cannot go on");
             std::process::abort();
         }
-        outcome.map(|()| placed)
+        outcome?;
+        self.mark_durable(offset);
+        Ok(placed)
+    }
+
+    /// Says that all before `end` has been synced, so that rot in the last batch is not taken for a
+    /// torn write. The next batch overwrites this mark, and says the same. It is not itself synced,
+    /// and nothing is lost with it.
+    fn mark_durable(&self, end: u64) {
+        let head = Head { durable_before: end, record: Record::mark() };
+        let frame = head.frame(Place { segment: self.id, offset: end });
+        if self.file.write_all_at(&frame, end).is_err() {
+            let _ = self.file.set_len(end);
+        }
     }
 
     fn write_all(&self, mut offset: u64, pieces: &[Bytes]) -> io::Result<()> {

@@ -101,6 +101,39 @@ fn rot_before_durable_records_stops_the_start_and_cuts_nothing() {
 }
 
 #[test]
+fn rot_in_the_last_batch_of_a_segment_costs_no_other_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path()).unwrap();
+    for key in ["a", "b", "c"] {
+        put(&store, key, &key.repeat(100).into_bytes());
+    }
+    let [first] = &segments(dir.path())[..] else { panic!("expected one segment") };
+    // The compactor copies the three in one batch.
+    (0..100).for_each(|_| put(&store, "churn", &[2; 1000]));
+    wait_until("the segment is compacted", || !first.exists());
+    drop(store);
+    for path in segments(dir.path()) {
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = memchr::memmem::find(&bytes, &[b'a'; 100]) {
+            bytes[at] ^= 1;
+            fs::write(&path, &bytes).unwrap();
+        }
+    }
+    let found = contents(&Store::open(dir.path()).unwrap());
+    assert_eq!(Vec::from_iter(found.keys()), ["a", "b", "c", "churn"]);
+}
+
+#[test]
+fn rot_in_the_head_of_the_last_write_stops_the_start() {
+    let (dir, path, mut bytes) = three_records();
+    let body = memchr::memmem::find(&bytes, &[b'c'; 100]).unwrap();
+    bytes[body - 3] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    let error = Store::open(dir.path()).err().expect("an acknowledged write was cut off");
+    assert!(error.to_string().contains("not by a crash"), "{error}");
+}
+
+#[test]
 fn a_listing_folds_keys_at_the_delimiter_and_resumes_after_a_fold() {
     let dir = tempfile::tempdir().unwrap();
     let store = Store::open(dir.path()).unwrap();
@@ -164,6 +197,8 @@ proptest! {
     #[test]
     fn a_torn_last_write_is_dropped_whole(at: prop::sample::Index, cut: bool, junk: Vec<u8>) {
         let (dir, path, mut bytes) = three_records();
+        // A write that is torn never got as far as the mark that follows its sync.
+        bytes.truncate(memchr::memmem::rfind(&bytes, record::MAGIC).unwrap());
         let last = memchr::memmem::rfind(&bytes, record::MAGIC).unwrap();
         let at = last + at.index(bytes.len() - last);
         bytes[at] ^= 0xFF;

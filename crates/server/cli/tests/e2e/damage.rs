@@ -220,6 +220,42 @@ async fn a_machine_that_the_bucket_has_no_trace_of_leaves_the_list() {
 }
 
 #[tokio::test]
+async fn a_checkpoint_that_has_lost_a_pack_is_neither_advised_nor_restored() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    let sound = client.checkpoint("vole").await.unwrap();
+    client.fill("vole", Disk, 100..356, 1).await;
+    let damaged = client.checkpoint("vole").await.unwrap();
+    // So that the pack is not the end of the log.
+    client.mark("vole", 2).await;
+    client.suspend("vole").await.unwrap();
+    let pack = lab.objects("machines/vole/").await.into_iter().max_by_key(|it| it.1).unwrap().0;
+    lab.store.delete(&[pack]).await.unwrap();
+    let found = problems(&lab).await;
+    assert_found(&found, &format!("the last is {sound}"));
+    assert_found(&found, "or delete the checkpoint");
+
+    client.fill("vole", Disk, 100..356, 2).await;
+    client.mark("vole", 3).await;
+    assert_damaged(client.restore("vole", &damaged).await);
+    client.check_mark("vole", 3).await;
+}
+
+#[tokio::test]
+async fn a_closing_mark_past_the_end_of_its_log_is_reported_until_it_is_deleted() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    let key = format!("{}.0000000000000002", entries(&lab, "machines/vole/").await[0]);
+    put(&lab, &key, b"00000101-000000000000").await;
+    assert_found(&problems(&lab).await, &key);
+    assert_damaged(client.fork("vole", "child", None).await);
+    lab.store.delete(&[key]).await.unwrap();
+    client.fork("vole", "child", None).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_damaged_pack_of_memory_is_counted_and_named_until_it_is_put_back() {
     let lab = Lab::start(1).await;
     let client = lab.client(0);

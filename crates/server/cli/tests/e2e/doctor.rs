@@ -79,3 +79,23 @@ async fn it_fails_a_host_that_is_held_below_the_fleets_format() {
     let (passed, report) = examine(&lab, "--max-format 2").await;
     assert!(!passed && finding(&report, "bucket").1.contains("format"), "{report}");
 }
+
+#[tokio::test]
+async fn it_fails_whatever_else_in_the_environment_would_stop_a_host() {
+    let lab = Lab::start(0).await;
+    let free =
+        std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    std::os::unix::fs::symlink("unmounted/cache", lab.dir().join("link")).unwrap();
+    for (subject, variables) in [
+        ("settings", &[("ROOST_DOMAIN", "*.example.com")][..]),
+        ("settings", &[("ROOST_RIDE_OUT_S", "60")]),
+        ("peer port", &[("ROOST_LISTEN", &free), ("ROOST_PEER_LISTEN", &free)]),
+        ("cache", &[("ROOST_CACHE", "link")]),
+    ] {
+        let output =
+            roost(lab.dir(), "doctor").envs(variables.iter().copied()).output().await.unwrap();
+        let report = String::from_utf8(output.stdout).unwrap();
+        assert!(!output.status.success(), "{variables:?} passed:\n{report}");
+        assert_eq!(finding(&report, subject).0, "FAIL", "{report}");
+    }
+}

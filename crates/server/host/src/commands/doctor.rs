@@ -16,7 +16,9 @@ use roost_qemu::{Accel, Policy, QemuDriver};
 use roost_store::{Bucket, Class, Condition, ConditionsError, Part, StoreError};
 use roost_types::{Env, FleetFormat, SystemRuntime};
 
-use crate::process::args::{Secrets, check_advertised, cluster_keys, resolve, secret};
+use crate::process::args::{
+    Args as HostArgs, Secrets, check_advertised, cluster_keys, resolve, secret,
+};
 use crate::process::descriptors::{max_client_connections, raise_descriptor_limit};
 use crate::process::liveness_thread::hasten_this_thread;
 use crate::tuning::{BUCKET_STARTUP_TIMEOUT, EXPECTED_DESCRIPTORS, SLOW_WRITE, TIMED_WRITES};
@@ -111,7 +113,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     tell("QEMU", qemu());
     tell("open files", descriptors());
     tell("priority", priority());
+    tell("settings", settings());
     tell("port", args.listen.map_or_else(|| without("--listen"), client_port));
+    // A host has both at once.
+    let _taken = args.listen.map(roost_peer::socket::listen);
     if let Some((chain, key)) = args.tls_cert.zip(args.tls_key) {
         tell("HTTPS", certificate(chain, key));
     }
@@ -129,6 +134,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     ensure!(broken == 0, "a host cannot run here: {broken} of the checks failed");
     Ok(())
+}
+
+/// Gives a host's own parser whichever of its variables are set.
+fn settings() -> Finding {
+    let host = <HostArgs as clap::Args>::augment_args(clap::Command::new("host"));
+    let lenient =
+        host.mut_args(|flag| flag.required(false).requires(clap::builder::Resettable::Reset));
+    match lenient.try_get_matches_from(["host"]) {
+        Ok(_) => Fine.because("a host would accept those that its environment has"),
+        Err(error) => {
+            let error = error.to_string();
+            let why = error.lines().next().unwrap_or_default().trim_start_matches("error: ");
+            Broken.because(why).fix("`roost host --help` names the variable of each flag")
+        }
+    }
 }
 
 async fn kernel() -> Finding {
@@ -223,7 +243,8 @@ fn cannot_listen(address: SocketAddr, error: &std::io::Error) -> Finding {
 /// It leaves the cache as it is, since a host may be using it.
 fn cache(folder: &Path, wanted_mib: u64) -> Finding {
     // A host makes the folder, and any above it.
-    let nearest = folder.ancestors().find(|it| it.exists()).unwrap_or(Path::new("."));
+    let nearest =
+        folder.ancestors().find(|it| it.symlink_metadata().is_ok()).unwrap_or(Path::new("."));
     let free_mib = tempfile::tempfile_in(nearest)
         .and_then(|_| Ok(rustix::fs::statvfs(nearest)?))
         .map(|disk| (disk.f_bavail * disk.f_frsize) >> 20);

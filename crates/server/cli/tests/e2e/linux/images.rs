@@ -68,6 +68,29 @@ async fn a_host_does_not_take_a_new_image_for_one_whose_log_was_lost() {
 }
 
 #[tokio::test]
+async fn nor_for_a_deleted_one_that_its_replica_has_no_word_of() {
+    let lab = Lab::with_linux(1).await;
+    let env = roost_types::Env::new(roost_types::SystemRuntime::current());
+    let ((endpoint, url), spec) = (lab.bucket_location(), lab.spec());
+    let (id, secret) = (&spec.access_key_id, &spec.secret_access_key);
+    let store = roost_store::S3Backend::connect_with_keys(&url, Some(&endpoint), id, secret);
+    let bucket = roost_store::Bucket::new(env.clone(), std::sync::Arc::new(store.unwrap()));
+    let fence = roost_fence::Fence::new(env.clone(), bucket);
+    fence.join_fleet(|_| Vec::new()).await.unwrap();
+    make_tar(&lab, "true").await;
+    for memory_mib in [128, 160] {
+        let import = format!("import tiny root.tar --memory-mib {memory_mib} --disk-mib 200");
+        succeeds(&mut lab.image_command(&import)).await;
+        let name = format!("vole-{memory_mib}");
+        succeeds(&mut lab.cli(&format!("create {name} --image tiny"))).await;
+        assert_eq!(lab.client(0).machine(&name).await.unwrap().memory_mib, memory_mib);
+        // Behind the host's back, which leaves it as it is once its replica has forgotten a delete.
+        let deadline = env.now() + TEST_TIMEOUT;
+        fence.delete_image(&"tiny".parse().unwrap(), deadline).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
 async fn an_image_and_a_sandbox_with_its_memory_and_its_time_left_go_to_another_fleet() {
     let (from, to) = tokio::join!(Lab::with_linux(1), Lab::start(1));
     let create = post("/v2/sandboxes").json(&json!({"templateID": "base", "timeout": 3000}));
