@@ -92,6 +92,29 @@ fn a_chain_of_forks_keeps_of_its_deleted_ancestors_only_what_the_living_were_bor
 }
 
 #[test]
+fn the_shares_of_deleted_forks_are_released_as_fast_as_forks_can_make_them() {
+    scenario_times(2, Setup { bucket_ms: 40, ..hosts(2) }, async |world| {
+        let parent = populate(world, "m", 1, 0).await.remove(0);
+        let shares = || {
+            let oracle = world.oracle();
+            let record = oracle.tail(&LogName::machine(&parent)).expect("it lives");
+            record.machine().expect("it lives").shares.len()
+        };
+        let client = async |client| {
+            for number in 0..250 {
+                let child = name(format!("fork-{client}-{number}"));
+                ask(world, Ask::Request(Work::Count), &parent).await;
+                fork(world, &parent, &child).await;
+                ask(world, Ask::Delete, &child).await;
+            }
+        };
+        join_all((0..4).map(client)).await;
+        world.until(seconds(45), || shares() == 0).await;
+        assert_eq!(shares(), 0, "shares outlive their forks");
+    });
+}
+
+#[test]
 fn nothing_of_a_deleted_machine_stays_whatever_its_history() {
     scenario_times(3, hosts(3), async |world| {
         let parent = create_with_volume(world).await;

@@ -59,13 +59,18 @@ pub(crate) enum Priority {
     Delete,
 }
 
-/// A step in letting go of what was kept for forks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// A step in letting go of what was kept for forks. A host sends these only to itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ForkCleanup {
+    /// This and the next are no longer made. They keep the encoding as formats 1 to 3 have it.
     CloseShare(Position),
     DropShare(Position),
     /// The machine born at this position has removed its pin.
     ForgetOrigin(Position),
+    #[serde(skip)]
+    CloseShares(Vec<Position>),
+    #[serde(skip)]
+    DropShares(Vec<Position>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,6 +12,9 @@ pub const FORMAT_CHECK_EVERY: Duration = Duration::from_secs(2);
 /// the longest fit into the five minutes within which space is promised to be freed.
 pub const SHARE_ROUND: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(120);
 pub const SHARE_ROUND_PER_SHARE: Duration = Duration::from_millis(400);
+/// How many shares are looked at together. Forks make them as fast as their parent can commit, and
+/// each takes two listings in turn to release.
+pub const SHARES_AT_ONCE: usize = 8;
 
 // Draining.
 

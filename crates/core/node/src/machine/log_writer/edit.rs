@@ -74,13 +74,7 @@ impl Edit {
                 machine.checkpoints.retain(|kept| kept.id != *id);
             }
             Self::Share(id) => return Self::share(machine, id.as_deref(), writer),
-            Self::ForkCleanup(ForkCleanup::CloseShare(id)) => {
-                machine.shares.iter_mut().filter(|s| s.id == *id).for_each(|s| s.open = false);
-            }
-            Self::ForkCleanup(ForkCleanup::DropShare(id)) => machine.shares.retain(|s| s.id != *id),
-            Self::ForkCleanup(ForkCleanup::ForgetOrigin(birth)) => {
-                machine.origin.take_if(|_| machine.birth.position == *birth);
-            }
+            Self::ForkCleanup(step) => Self::clean_up(machine, step),
             Self::Timeout(at) => Arc::make_mut(&mut machine.profile).timeout_unix_ms = *at,
             Self::StayAsleep { drops_timeout: true } => {
                 Arc::make_mut(&mut machine.profile).timeout_unix_ms = None;
@@ -105,6 +99,19 @@ impl Edit {
             Self::None | Self::StayAsleep { .. } | Self::Release | Self::Delete => {}
         }
         Ok(Detail::None)
+    }
+
+    fn clean_up(machine: &mut Machine, step: &ForkCleanup) {
+        match step {
+            ForkCleanup::CloseShares(ids) => {
+                machine.shares.iter_mut().for_each(|it| it.open &= !ids.contains(&it.id));
+            }
+            ForkCleanup::DropShares(ids) => machine.shares.retain(|it| !ids.contains(&it.id)),
+            ForkCleanup::ForgetOrigin(birth) => {
+                machine.origin.take_if(|_| machine.birth.position == *birth);
+            }
+            ForkCleanup::CloseShare(_) | ForkCleanup::DropShare(_) => {}
+        }
     }
 
     fn share(machine: &mut Machine, id: Option<&str>, writer: &Writer) -> Result<Detail, Error> {
