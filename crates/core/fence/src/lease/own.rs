@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_store::Bucket;
+use roost_store::{Bucket, SLOW_CALL};
 use roost_types::{Env, Incarnation, IncarnationId, Instant, Safeguard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -84,6 +84,8 @@ struct State {
     lapsed_renewals: u32,
     /// When the renewal that is under way began, and behind how many bytes of uploads.
     renewing_since: Option<(Instant, u64)>,
+    /// When those of its writes were sent that have had no answer yet.
+    unanswered: Vec<Instant>,
 }
 
 /// What any thread may ask of a lease.
@@ -109,6 +111,7 @@ impl Lease {
             has_news: false,
             lapsed_renewals: 0,
             renewing_since: None,
+            unanswered: Vec::new(),
         };
         let lease = Self(Arc::new(Shared {
             env: env.clone(),
@@ -291,11 +294,14 @@ impl Lease {
             state.has_news = true;
             self.0.write_is_wanted.notify_one();
         }
-        let is_held_up = state
-            .renewing_since
-            .is_some_and(|(at, bytes)| self.0.bucket.is_behind_uploads(at, bytes));
+        // Writes that all fail at once are in no queue, whatever else is in flight.
+        let now = self.0.env.now();
+        let is_queued = state.unanswered.iter().any(|&sent| now >= sent + SLOW_CALL);
+        let is_held_up = state.renewing_since.is_some_and(|(at, bytes)| {
+            self.0.bucket.is_behind_uploads(at, if is_queued { bytes } else { 0 })
+        });
         state.holder.set_held_up(is_held_up);
-        state.holder.heartbeats(self.0.env.now())
+        state.holder.heartbeats(now)
     }
 
     /// Waits for one interval, or until the lease has been written. A witness can count a version's

@@ -198,6 +198,15 @@ async fn a_host_whose_renewal_fails_at_once_does_not_blame_its_uploads() {
     assert_eq!(waited, Duration::ZERO);
 }
 
+#[tokio::test(start_paused = true)]
+async fn one_write_that_is_turned_away_does_not_end_the_wait_for_a_narrow_link() {
+    for before in 0..4 {
+        let fault = Fault::OneBusyAmongHung(before);
+        let waited = waited_for_after_losing_the_bucket_in_a_burst(fault).await;
+        assert!(waited >= 4 * TERM, "it is waited for {waited:?}, if write {before} is refused");
+    }
+}
+
 /// This is a known issue: at first, a bucket that has fallen silent looks like a narrow link.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it is waited for beyond its ride-out")]

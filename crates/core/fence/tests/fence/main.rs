@@ -46,6 +46,8 @@ enum Fault {
     NoWrites,
     /// Writes get no answer, and do not land.
     WritesHang,
+    /// So many writes hang, the next is turned away at once, and all later ones hang.
+    OneBusyAmongHung(u32),
     /// Listings take this long, and after their first key show only what is there throughout.
     SlowListings(Duration),
 }
@@ -79,7 +81,15 @@ impl Backend for Link {
         if *self.fault.lock() == Fault::NoWrites {
             return Err(StoreError::Unreachable("cut".into()));
         }
-        if *self.fault.lock() == Fault::WritesHang {
+        let fault = *self.fault.lock();
+        if let Fault::OneBusyAmongHung(before) = fault {
+            let next = before.checked_sub(1).map(Fault::OneBusyAmongHung);
+            *self.fault.lock() = next.unwrap_or(Fault::WritesHang);
+            if before == 0 {
+                return Err(StoreError::Busy);
+            }
+        }
+        if matches!(fault, Fault::WritesHang | Fault::OneBusyAmongHung(_)) {
             return std::future::pending().await;
         }
         let outcome = self.store.put(key, body, only).await;

@@ -137,6 +137,9 @@ impl<'a> Renewal<'a> {
                 Some(outcome) = self.calls.next() => Some(outcome),
                 () = is_due => None,
             };
+            if let Some(Outcome::Written(sent, _)) = &outcome {
+                lease.0.state.lock().unanswered.retain(|it| it != sent);
+            }
             match outcome {
                 None if is_awaited => self.on_failed(sent, true),
                 None => self.write(env.now()),
@@ -151,13 +154,7 @@ impl<'a> Renewal<'a> {
                     // Another write is of use only if that read is lost.
                     self.retry_at = self.retry_at.max(self.sent + PROBE_INTERVAL);
                 }
-                Some(Outcome::Written(sent, Err(_))) => {
-                    // A write that fails at once was in no queue, whatever else is in flight.
-                    if env.now() < sent + SLOW_CALL {
-                        lease.0.state.lock().renewing_since = Some((self.began, 0));
-                    }
-                    self.on_failed(sent, true);
-                }
+                Some(Outcome::Written(sent, Err(_))) => self.on_failed(sent, true),
                 Some(Outcome::Read(found)) => {
                     let found = found?;
                     if found != *self.current {
@@ -176,6 +173,7 @@ impl<'a> Renewal<'a> {
                 state.holder.stop();
             }
             state.has_news = false;
+            state.unanswered.push(now);
             (state.holder.begin_write(now), state.group, state.may_starve)
         });
         let record = LeaseRecord {
@@ -223,6 +221,7 @@ impl<'a> Renewal<'a> {
                 state.probes.on_first_try(self.began, now);
             }
             state.renewing_since = None;
+            state.unanswered.clear();
             state.lapsed_renewals = if has_lapsed { state.lapsed_renewals + 1 } else { 0 };
         });
         lease.0.was_written.notify_one();
