@@ -325,9 +325,10 @@ impl GuestIo {
         page_write: PageWrite,
     ) -> Result<Version, DiskError> {
         let version = self.world.oracle().versions.add(from, page_write, Disks::default());
-        // Neither waits at these sizes, so no commit comes between them.
-        disk.write(page_write.first, &page_write.bytes()).await?;
+        // No commit comes between these. The first may wait, but it never fills a disk, since that
+        // page is unsaved whenever any is.
         disk.write(0, &page_of(version.0)).await?;
+        disk.write(page_write.first, &page_write.bytes()).await?;
         Ok(version)
     }
 

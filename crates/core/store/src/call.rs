@@ -57,16 +57,21 @@ impl<'a> Call<'a> {
     }
 
     /// The class in which it queues for the rate limit. A transfer has its room on the link by
-    /// then, which more urgent ones may be waiting for.
+    /// then, which more urgent ones may be waiting for. A flush needs many bytes but few calls, so
+    /// here it takes no turns from requests.
     pub fn queueing_class(self) -> Class {
-        if self.work().is_some() { self.class.min(Class::Suspend) } else { self.class }
+        match self.class {
+            Class::Flush => Class::Suspend,
+            Class::Background if self.work().is_some() => Class::Suspend,
+            class => class,
+        }
     }
 
     /// For how long it may queue and be retried. An attempt in flight is not cut short by this.
     pub fn max_wait(self) -> Duration {
         match self.class {
             Class::Lease | Class::Waiting => MAX_REQUEST_WAIT,
-            Class::Suspend | Class::Background => MAX_BACKGROUND_WAIT,
+            Class::Flush | Class::Suspend | Class::Background => MAX_BACKGROUND_WAIT,
         }
     }
 

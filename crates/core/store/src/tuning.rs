@@ -58,6 +58,7 @@ pub const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 // The shares of the priority classes, in every limit.
 
 /// While both classes queue, requests get this many calls or bytes for each that suspends get.
+/// Flushes get as many bytes as requests.
 pub const WAITING_PER_SUSPEND: u64 = 4;
 /// The same for background work.
 pub const WAITING_PER_BACKGROUND: u64 = 32;
@@ -110,6 +111,8 @@ pub const TAKEOVERS: Bounds = Bounds { target: SLOW_CALL, min: 4, initial: 32, m
 pub const MIN_ADMITTED: usize = 2;
 /// The time constant of the moving average of throughput, from which a wait is foretold.
 pub const THROUGHPUT_AVERAGE: Duration = fraction(MAX_REQUEST_WAIT, 1, 4);
+/// A link is full once uploads have queued for it for this long. A shorter queue is only a burst.
+pub const LINK_IS_FULL_AFTER: Duration = fraction(THROUGHPUT_AVERAGE, 3, 2);
 /// For this long after work has been shed, the host starts nothing that can be left out or put off.
 pub const OVERLOAD_LASTS: Duration = fraction(MAX_REQUEST_WAIT, 1, 2);
 /// A limit returns to its initial value after this long without work.

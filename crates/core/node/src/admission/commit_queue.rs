@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_store::{Limiter, Work};
@@ -147,6 +148,12 @@ impl CommitQueue {
         self.has_room(false) && !self.host.counts.lock().is_bucket_behind(now)
     }
 
+    /// Whether the link is full, and would take longer than `time` for this host's waiting commits.
+    pub fn outlast(&self, time: Duration, limiter: &Limiter) -> bool {
+        let waiting_bytes = self.host.counts.lock().bytes as u64;
+        limiter.full_link_carries(time).is_some_and(|bytes| waiting_bytes > bytes)
+    }
+
     /// Whether a running guest may be saved because the lease is at risk. One such save may wait
     /// behind another, but on a slow link they must not pile up.
     pub fn admits_save_ahead(&self) -> bool {
@@ -201,8 +208,6 @@ impl Drop for QueuedCommit {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use roost_store::{Bucket, MemoryBackend};
     use roost_types::TokioTimeRuntime;
 

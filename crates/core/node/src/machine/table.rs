@@ -21,7 +21,7 @@ use super::mailbox::{self, Mailbox};
 use super::message::Message;
 use super::spare_slots::OrphanCount;
 use super::status::MachineStatus;
-use crate::admission::{CommitQueue, GuestMemory, HostCommits, StartPlaces, WakeQueue};
+use crate::admission::{CommitQueue, FlushBudget, GuestMemory, HostCommits, StartPlaces, WakeQueue};
 use crate::calls::{Detail, Report, RouteError, Transition};
 use crate::host::Host;
 use crate::liveness::FailureDetector;
@@ -56,6 +56,7 @@ pub(crate) struct Machines {
     pub(super) linux_starts: StartPlaces,
     pub(super) guest_memory: GuestMemory,
     commits: HostCommits,
+    pub(super) flush_budget: FlushBudget,
     /// When this host's moves began to wait for their takers to fetch ahead.
     pub(super) fetching_ahead_since: Mutex<Option<Instant>>,
     /// The progress of the volumes' commits, and through its siblings of every machine's.
@@ -147,6 +148,7 @@ impl Machines {
             inner: Mutex::default(),
             given_up: Mutex::default(),
             commits: HostCommits::default(),
+            flush_budget: FlushBudget::new(host.parts.bucket.limiter().clone()),
             fetching_ahead_since: Mutex::default(),
             uploads: SaveProgress::default(),
             stop_waiting: Default::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_types::PAGE_BYTES;
 use roost_types::tuning::{REQUEST_DEADLINE, fraction, is_shorter};
 
-use super::machine::{COMMIT_AT_PAGES, FLUSH_AFTER};
+use super::machine::{COMMIT_AT_PAGES, FLUSH_AFTER, MAX_TICK_INTERVAL, OVERDUE_AFTER};
 
 // The queue of wakes.
 
@@ -81,6 +81,24 @@ pub const YIELD_TO_WAKES_FOR: Duration = FLUSH_AFTER;
 /// While sleeps are being deferred, idle guests are left running once this much is waiting. It is a
 /// sixth of the 150 MB that a host may take.
 pub const MAX_DEFERRED_BYTES: usize = 24 << 20;
+
+// Flushes over a link that is full.
+
+/// A host's root disks may together hold what the whole link carries in this time.
+pub const FLUSH_BUDGET: Duration = fraction(FLUSH_AFTER, 1, 2);
+/// A disk may always hold this many pages (256 KiB).
+pub const UNBUDGETED_PAGES: usize = 64;
+/// How often a write that waits looks for room.
+pub const FLUSH_BUDGET_INTERVAL: Duration = Duration::from_secs(1);
+/// A sleep's root disk goes ahead of its memory if more is waiting than the link carries in this
+/// time. Sleeps may get only a tenth of the link.
+pub const SLEEP_BUDGET: Duration = fraction(FLUSH_AFTER, 1, 10);
+
+// Flushes get over a third of the link, which is enough to land the whole budget in time.
+const _: () = assert!(is_shorter(
+    FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL).saturating_add(fraction(FLUSH_BUDGET, 3, 1)),
+    OVERDUE_AFTER
+));
 
 // Actors.
 

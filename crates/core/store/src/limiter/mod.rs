@@ -37,7 +37,7 @@ use self::concurrency::{Baseline, ConcurrencyLimit};
 pub use self::queue::Class;
 use self::queue::Priority;
 use crate::tuning::{
-    MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES,
+    LINK_IS_FULL_AFTER, MAX_FAILURES, MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES,
     OVERLOAD_LASTS, RATE_INTERVAL, TAKEOVERS, TRANSFERS, WAKES,
 };
 
@@ -144,6 +144,18 @@ impl Limiter {
     pub fn is_queueing(&self, work: Work) -> bool {
         let (state, now) = self.lock();
         now < state.overloaded_until || state.work[work as usize].is_queueing()
+    }
+
+    /// How many bytes the link uploads in `time`, if it is full. An outage says nothing of that.
+    pub fn full_link_carries(&self, time: Duration) -> Option<u64> {
+        let (state, now) = self.lock();
+        let limits = [Work::Upload, Work::SmallUpload].map(|work| &state.work[work as usize]);
+        let is_full = limits.iter().any(|limit| limit.queued_for(now) >= LINK_IS_FULL_AFTER);
+        if !is_full || state.calls.unanswered >= MAX_FAILURES {
+            return None;
+        }
+        let rates = limits.into_iter().filter_map(ConcurrencyLimit::weight_per_s);
+        Some((rates.reduce(|one, other| one + other)? * time.as_secs_f64()) as u64)
     }
 
     /// How large an object should be at most, while larger ones would hold up the lease.

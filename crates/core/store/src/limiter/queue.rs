@@ -12,7 +12,9 @@ pub enum Class {
     Lease,
     /// A request or a volume write is waiting for the call.
     Waiting,
-    /// The call is for a machine on its way to sleep, or for a flush.
+    /// The call is for a periodic flush. If that is late, a crash loses more than was promised.
+    Flush,
+    /// The call is for a machine on its way to sleep.
     Suspend,
     /// Nobody is waiting for the call, and nobody can come to wait behind it.
     Background,

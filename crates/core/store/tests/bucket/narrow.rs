@@ -255,3 +255,27 @@ async fn every_class_keeps_a_share_of_a_full_link_whatever_the_size_of_its_write
         assert!(waiting > 580 && suspend > 130 && background > 10, "{sizes:?}: {mib:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn flushes_get_half_of_a_link_that_volume_writes_fill() {
+    let (env, _, bucket) = Narrow::new(8 * MIB, 32 << 10).bucket();
+    let write = async |class, size| {
+        let body = vec![Bytes::from(vec![0; size])];
+        bucket.put("k", body, Condition::None, class).await.unwrap();
+    };
+    let keep_writing = async |_| loop {
+        write(Class::Waiting, MIB).await;
+    };
+    let flush = async {
+        assert_eq!(bucket.limiter().full_link_carries(ms(1000)), None);
+        env.sleep(ms(10_000)).await;
+        let bytes = bucket.limiter().full_link_carries(ms(1000)).unwrap() as usize;
+        assert!((7 * MIB..10 * MIB).contains(&bytes), "{bytes}");
+        env.timeout(ms(35_000), join_all((0..32).map(|_| write(Class::Flush, 4 * MIB)))).await
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((0..100).map(keep_writing)) => {}
+        outcome = flush => assert!(outcome.is_ok()),
+    }
+}

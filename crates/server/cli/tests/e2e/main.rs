@@ -27,6 +27,7 @@ mod floods;
 mod forks;
 mod front_door;
 mod fsck;
+mod full_link;
 mod guests;
 mod hoarding;
 mod hostile_guests;

@@ -18,7 +18,7 @@ pub use self::retry::{CommitError, draft};
 pub use self::root::{FrozenDisk, RootDisk};
 pub use self::volume::Volume;
 use crate::machine::table::Machines;
-use crate::tuning::machine::{MAX_INLINE_DEVICE_BYTES, MAX_UNSAVED_PAGES, VOLUME_STALLED_AFTER};
+use crate::tuning::machine::{MAX_INLINE_DEVICE_BYTES, VOLUME_STALLED_AFTER};
 
 /// The room for a driver's device state.
 const DEVICE_PAGES: u64 = 16 * PAGES_PER_MIB;
@@ -40,7 +40,8 @@ impl Spaces {
         let open = |manifest: &Manifest, pages| Space::open(&chunks, manifest.clone(), pages);
         let shape = saved.resume.as_ref().map_or(settings.shape(), |resume| resume.shape);
         let disk_pages = u64::from(shape.disk_mib) * PAGES_PER_MIB;
-        let disk = RootDisk::new(machines.env.clone(), open(&saved.disk, disk_pages));
+        let disk = open(&saved.disk, disk_pages);
+        let disk = RootDisk::new(machines.env.clone(), disk, &machines.flush_budget);
         Self {
             shape,
             memory: open(&saved.memory, u64::from(shape.memory_mib) * PAGES_PER_MIB),
@@ -140,7 +141,7 @@ impl Spaces {
 
     /// Whether the guest's writes to either disk wait for a slow commit.
     pub fn holds_writes_back(&self) -> bool {
-        self.is_volume_stalled() || self.disk.space.unsaved_pages() >= MAX_UNSAVED_PAGES
+        self.is_volume_stalled() || self.disk.is_full()
     }
 
     /// How many pages have been written to the root disk and the volume.

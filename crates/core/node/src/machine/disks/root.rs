@@ -10,6 +10,8 @@ use roost_driver::{Disk, DiskError};
 use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
+use crate::admission::{FlushBudget, FlushCharge};
+use crate::tuning::admission::FLUSH_BUDGET_INTERVAL;
 use crate::tuning::machine::{
     COMMIT_AT_PAGES, FLUSH_AFTER, FLUSH_ALONE_AFTER, FLUSH_ALONE_AT_PAGES, MAX_UNSAVED_PAGES,
     OVERDUE_AFTER,
@@ -22,17 +24,20 @@ pub struct RootDisk {
     unflushed: Mutex<Unflushed>,
     is_filling: Notify,
     flushed: Notify,
+    /// Counts the waivers of the budget, as its other references.
+    waivers: Arc<()>,
 }
 
 /// What a crash would lose of a root disk.
-#[derive(Default)]
 struct Unflushed {
     writes: u64,
     /// No write older than this is missing from the bucket.
     since: Option<Instant>,
+    charge: FlushCharge,
 }
 
 /// A root disk at one moment.
+#[derive(Clone)]
 pub struct FrozenDisk {
     pub frozen: Frozen,
     disk: Arc<RootDisk>,
@@ -41,13 +46,14 @@ pub struct FrozenDisk {
 }
 
 impl RootDisk {
-    pub(super) fn new(env: Env, space: Space) -> Self {
+    pub(super) fn new(env: Env, space: Space, budget: &FlushBudget) -> Self {
         Self {
             env,
             space,
-            unflushed: Mutex::default(),
+            unflushed: Mutex::new(Unflushed { writes: 0, since: None, charge: budget.charge() }),
             is_filling: Notify::new(),
             flushed: Notify::new(),
+            waivers: Arc::default(),
         }
     }
 
@@ -72,7 +78,19 @@ impl RootDisk {
 
     fn has_unflushed(&self, now: Instant, age: Duration, pages: usize) -> bool {
         let since = self.unflushed.lock().since;
-        since.is_some_and(|since| now - since >= age || self.space.unsaved_pages() >= pages)
+        let is_much = || self.space.unsaved_pages() >= pages || self.is_full();
+        since.is_some_and(|since| now - since >= age || is_much())
+    }
+
+    /// Whether writes wait for a flush, because no more can be held or be flushed in time.
+    pub fn is_full(&self) -> bool {
+        self.space.unsaved_pages() >= MAX_UNSAVED_PAGES
+            || Arc::strong_count(&self.waivers) == 1 && self.unflushed.lock().charge.is_spent()
+    }
+
+    /// Lets writes pass the host's budget while this is kept, for a guest that cannot be flushed.
+    pub fn waive_budget(&self) -> Arc<()> {
+        self.waivers.clone()
     }
 
     /// Completes once the oldest write that is unflushed now is due to be flushed, if there is one.
@@ -107,6 +125,7 @@ impl FrozenDisk {
             .since
             .filter(|_| unflushed.writes > self.writes)
             .map(|since| since.max(self.at));
+        unflushed.charge.set(self.disk.space.unsaved_pages());
         self.disk.flushed.notify_waiters();
     }
 }
@@ -124,19 +143,21 @@ impl Disk for RootDisk {
     async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
         loop {
             let flushed = self.flushed.notified();
-            let unsaved = self.space.unsaved_pages();
-            if unsaved >= COMMIT_AT_PAGES {
+            let is_full = self.is_full();
+            if is_full || self.space.unsaved_pages() >= COMMIT_AT_PAGES {
                 self.is_filling.notify_one();
             }
-            if unsaved < MAX_UNSAVED_PAGES {
+            if !is_full {
                 break;
             }
-            flushed.await;
+            // The flushes of other disks make room too.
+            let _ = self.env.timeout(FLUSH_BUDGET_INTERVAL, flushed).await;
         }
         let mut unflushed = self.unflushed.lock();
         unflushed.writes += 1;
         unflushed.since.get_or_insert(self.env.now());
         self.space.write(first, data);
+        unflushed.charge.set(self.space.unsaved_pages());
         Ok(())
     }
 

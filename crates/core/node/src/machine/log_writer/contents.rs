@@ -109,6 +109,13 @@ impl Contents {
         }
     }
 
+    /// The root disk of a sleep, if it has pages to save.
+    pub(super) fn disk_of_sleep(&self) -> Option<Self> {
+        let Self::All(capture) = self else { return None };
+        let is_wanted = capture.is_sleep && capture.disk.unsaved_pages() > 0;
+        is_wanted.then(|| Self::Disk(capture.disk.clone()))
+    }
+
     pub(super) fn label(&self) -> &'static str {
         match self {
             Self::None => "record",

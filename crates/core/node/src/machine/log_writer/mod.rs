@@ -29,6 +29,7 @@ use super::status::MachineStatus;
 use crate::admission::{CommitQueue, QueuedCommit};
 use crate::calls::{Detail, Report, RouteError};
 use crate::machine::table::Machines;
+use crate::tuning::admission::SLEEP_BUDGET;
 use crate::tuning::machine::{LARGE_COMMIT_PAGES, MARK_TIMEOUT};
 
 struct Job {
@@ -121,11 +122,15 @@ impl LogWriter {
     /// Queues an entry. One that would change nothing is not written, but is still answered only
     /// after all earlier ones.
     pub fn submit(&self, contents: Contents, edit: Edit, reply: Option<Reply<Report>>) {
-        // No entry is background work, since all the machine's later ones wait behind it.
-        let class = if reply.is_some() { Class::Waiting } else { Class::Suspend };
         let bytes =
             (!matches!(contents, Contents::None)).then(|| contents.unsaved_pages() * PAGE_BYTES);
         let is_sleep = matches!(&contents, Contents::All(capture) if capture.is_sleep);
+        // No entry is background work, since all the machine's later ones wait behind it.
+        let class = match reply {
+            Some(_) => Class::Waiting,
+            None if is_sleep || bytes.is_none() => Class::Suspend,
+            None => Class::Flush,
+        };
         let queued = self.queue.push(bytes, is_sleep);
         let is_cancelled = self.is_cancelled.clone();
         let mut dropped = None;
@@ -208,7 +213,7 @@ impl WriterTask {
                 continue;
             }
             must_roll_back = false;
-            let outcome = Box::pin(self.commit(&mut writer, &contents, edit, class)).await;
+            let outcome = Box::pin(self.save(&mut writer, &contents, edit, class)).await;
             // A sleep that was not saved must not be shown as one that was.
             self.status.is_epoch_ending.fetch_or(outcome.is_err(), SeqCst);
             if matches!(outcome, Err(CommitError::Fenced(_))) {
@@ -238,6 +243,24 @@ impl WriterTask {
 
     fn lost_state(&self, why: impl std::fmt::Display) -> Error {
         Code::Interrupted.because(format!("machine {} goes back to saved state: {why}", self.name))
+    }
+
+    /// Writes a job's entry. A sleep that will wait long for the link has its root disk flushed
+    /// first, since those writes must be in the bucket within a minute and its memory need not.
+    async fn save(
+        &self,
+        writer: &mut Writer,
+        contents: &Contents,
+        edit: Edit,
+        class: Class,
+    ) -> Result<Result<Detail, Error>, CommitError> {
+        let limiter = self.machines.host.parts.bucket.limiter();
+        if let Some(disk) = contents.disk_of_sleep()
+            && self.status.commits.outlast(SLEEP_BUDGET, limiter)
+        {
+            drop(Box::pin(self.commit(writer, &disk, Edit::None, Class::Flush)).await?);
+        }
+        self.commit(writer, contents, edit, class).await
     }
 
     /// Writes one entry. The contents are saved even if the edit is refused.

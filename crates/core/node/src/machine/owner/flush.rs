@@ -24,6 +24,7 @@ use crate::calls::{Priority, Report};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::message::Reply;
+use crate::tuning::admission::FLUSH_BUDGET;
 use crate::tuning::machine::{
     BUSY_GUEST_INTERVAL, FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, MAX_TICK_INTERVAL,
     MAX_URGENT_FLUSH_PAGES, MEMORY_STEP_PAGES, VOLUME_STALLED_AFTER,
@@ -55,6 +56,9 @@ impl Owner<'_> {
         let is_volume_quiet = flushes.is_volume_quiet(now, self.spaces.volume_writes());
         let is_urgent = is_resumable && flushes.is_urgent(now);
         let gate = gate.filter(|_| is_volume_quiet && (is_urgent || !flushes.is_resting(now)));
+        // Memory would use up the share of a full link that the root disks need.
+        let limiter = self.context.machines.host.parts.bucket.limiter();
+        let gate = gate.filter(|_| !self.context.status.commits.outlast(FLUSH_BUDGET, limiter));
         if !(disk.needs_flush(now) || gate.is_some() && flushes.is_due(now)) {
             return Continue(());
         }

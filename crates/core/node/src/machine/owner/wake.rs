@@ -265,6 +265,7 @@ impl Owner<'_> {
             let starting = machines.host.parts.driver.start(launch);
             // A boot may write more than the root disk holds unflushed. A flush would void the
             // memory of a guest that is resuming, which has only to be refreshed.
+            let _waiver = is_resuming.then(|| self.spaces.disk.waive_budget());
             let mut starting = match is_resuming {
                 true => Box::pin(self.watch_start(starting, cpu)) as BoxFuture<_>,
                 false => Box::pin(self.while_flushing(starting)),

@@ -1,0 +1,85 @@
+//! Volume writes fill the link to the bucket, and root disks are flushed in time all the same.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use roost_client::probe::{Work, Write};
+
+use crate::harness::*;
+
+/// What a crash may lose of a root disk.
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Runs `script` beside machines whose volume writes fill a link of 2 MiB a second.
+async fn beside_busy_volumes(lab: &Lab, script: impl Future<Output = ()>) {
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    let names = Vec::from_iter((0..8).map(|number| format!("w{number}")));
+    for name in &names {
+        client.create_volume(name, 1).await.unwrap();
+        client.create(&NewMachine { volume: Some(name.clone()), ..sleepless(name) }).await.unwrap();
+    }
+    lab.tap.set(Mode::Narrow(2));
+    let keep_writing = async |(number, name): (usize, &String)| {
+        for seed in (number as u64 + 1) << 32.. {
+            let write = vec![Write { space: Volume, page: 0, count: 256, seed }];
+            drop(client.work(name, &Work { read: Vec::new(), write }).await);
+        }
+    };
+    let script = async {
+        until("the link has been full for a while", async || lab.stored_bytes().await > 12 << 20)
+            .await;
+        script.await;
+    };
+    tokio::select! {
+        _ = join_all(names.iter().enumerate().map(keep_writing)) => unreachable!(),
+        () = script => {}
+    }
+    lab.tap.set(Mode::Normal);
+}
+
+#[tokio::test]
+async fn a_write_to_a_root_disk_is_answered_only_if_it_can_be_flushed_within_a_minute() {
+    let (lab, pages) = (Lab::start(1).await, 0..48 << 8);
+    let client = lab.client(0).with_timeout(2 * TEST_TIMEOUT);
+    client.create(&sleepless("vole")).await.unwrap();
+    beside_busy_volumes(&lab, async {
+        client.fill("vole", Disk, pages.clone(), 1).await;
+        until_within(MINUTE, "the write is in the bucket", async || {
+            let stored: u64 = lab.objects("machines/vole/").await.iter().map(|it| it.1).sum();
+            stored >= 48 << 20 && lab.total("roost_unsaved_bytes").await == 0.0
+        })
+        .await;
+        lab.cut_power(0).await;
+    })
+    .await;
+    lab.replace_every_host().await;
+    retried(async || lab.client(0).status("vole").await).await;
+    lab.client(0).check("vole", Disk, pages.end - 16..pages.end, Some(1)).await;
+}
+
+#[tokio::test]
+async fn the_root_disk_of_a_machine_that_goes_to_sleep_does_not_wait_for_its_memory() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    client.create(&NewMachine { memory_mib: Some(128), ..sleepless("vole") }).await.unwrap();
+    client.fill("vole", Memory, 100..64 << 8, 1).await;
+    beside_busy_volumes(&lab, async {
+        client.fill("vole", Disk, 0..4, 2).await;
+        let is_flushed = until_within(MINUTE, "the write is in the bucket", async || {
+            let metrics = client.metrics().await.unwrap();
+            metrics.sum("roost_commits_total", "flush").is_some_and(|count| count > 0.0)
+        });
+        let suspend = async {
+            drop(client.suspend("vole").await);
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = is_flushed => lab.cut_power(0).await,
+            () = suspend => {}
+        }
+    })
+    .await;
+    lab.replace_every_host().await;
+    retried(async || lab.client(0).status("vole").await).await;
+    lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
+}
