@@ -32,8 +32,8 @@ its whole commit away. A burst of uploads began with 16 MiB, whatever that did t
   ever. So after 4 s of late renewals, uploads pause until one has been timed alone.
 - If a link turns narrow in the middle of a burst, what was sent cannot be called back. So the host says in its heartbeats
   that its renewal waits behind its uploads, and its witnesses wait for it, until the version has stood for 58.5 s. It says so
-  for 8 s after each upload lands that was sent before the renewal, and for the first 8 s if 8 MiB were in flight, unless a write of
-  the lease has failed at once.
+  for 8 s after each upload lands that was sent before the renewal, and for the first 8 s if 8 MiB were in flight and a write of
+  the lease is still unanswered after 1 s.
   An upload's timeout also begins again whenever one ahead of it lands (`crates/core/store/src/queue_ahead.rs`).
 
 ## Tests
@@ -87,17 +87,38 @@ These were made separately from the fix, on real processes.
   them out of it, and a fixed bound on what is in flight would have to be one pack to hold at 2 MiB/s, which would cap every
   save's speed. So neither was built, and witnesses wait instead. The neighbour now keeps its memory at 2, 1.5, 1.3 and 1 MiB/s,
   in fleets of 3 to 9 hosts, also while 8 more join or 5% of datagrams are lost. At 0.7 MiB/s it does not.
-- **Still open: a link that all but stops in a burst.** If one pack takes over 10 s, the host cannot be told from one that has lost the
-  bucket. It is not waited for either if the queue takes over a minute, or if its heartbeats wait in the same queue.
+- **A link that narrowed to 1 MiB/s cost the neighbour its memory in two runs of three, on busy cores.** In the one that was traced, the renewal
+  began in the middle of the burst. Its first write landed after it had been given up, and its repeats waited behind packs that were sent later,
+  whose landing did not count. Now any upload that took over 1 s counts, while a write of the lease is late.
+  `uploads_that_began_after_a_renewal_explain_its_repeats_but_only_if_they_are_slow_too` failed without that. The cost is that a host which
+  lands slow uploads and no lease is waited for, for up to 58.5 s.
+- **Still open: a link that all but stops in a burst.** If one pack takes over 10 s, the host is not waited for. Nor is it if the queue takes
+  over a minute, or if its heartbeats wait in the same queue.
   `testing/blackbox/known-bugs/H01-link-all-but-stops-in-a-burst.py` shows it at 0.25 MiB/s.
-- **Still open: a host that is cut off from the holder does not wait,** since only heartbeats say that a renewal is held up. At 1.5 MiB/s, a
-  witness that was cut off ended the lease, and the neighbour booted elsewhere after 5 s. With no cut it kept its memory.
-  In a fleet of 11 it also took 8 s, the ride-out that a host waits if it is no witness.
-  No fix has been tried. The lease's record would have to say so before the burst, and
-  a host that died in a burst would then be replaced late. `testing/blackbox/known-bugs/H01-cut-off-host-does-not-wait.py` shows it.
+  - No fix keeps the failover too. There the link takes in every pack at once, and answers nothing for 32 s. Until then every host sees just what it
+    would if the bucket had fallen silent for the holder, whose machines are promised to others after 7.5 s. A longer wait makes that
+    failover as much later, and a narrower link still outlasts it. An operator can make that choice with `--ride-out-s`.
+  - An attempt counted the bytes that uploads hand to their sockets as a sign that the link moves. It made no difference, even behind a proxy that read
+    the packs in turn at 0.6 MiB/s: the neighbour booted after 13 s with it and without. Probably the sockets' buffers take a whole pack. It was taken out again.
+  - It takes something on the path that holds tens of MiB. On a link that `tc` narrowed to 0.25 MiB/s, with queues of 256 KiB to 64 MiB, the
+    neighbour kept its memory in all six runs.
+- **A host that was cut off from the holder did not wait,** since only heartbeats said that a renewal was held up. At 1.5 MiB/s, a
+  witness that was cut off ended the lease, and the neighbour booted elsewhere after 5 s.
+  - A witness that hears such a heartbeat now *vouches* for the holder in its own lease, twice a second. A watcher that does not hear the holder reads the
+    other witnesses' leases 375 ms before it would end the holder's, and waits while one of them goes on vouching
+    (`crates/core/fence/src/watch/vouches.rs`). Nobody vouches for a dead host, so its failover is as quick as it was. This only puts
+    endings off, which is always safe, and so the model has no rule for it.
+  - The neighbour now keeps its memory. `hosts_that_are_cut_off_from_a_holder_wait_for_as_long_as_its_witness_does` failed without the fix.
+    `a_holder_that_dies_while_it_is_vouched_for_is_not_waited_for` and
+    `a_watcher_that_does_not_hear_the_holder_waits_while_another_witness_vouches_for_it` guard the failover.
+  - It costs format 4, and up to four more reads for each watcher that is about to end a lease. An ending can wait up to 375 ms for
+    those, if they are slow or the watcher came late. If a witness dies while it vouches, the ending is up to 1.25 s later.
+- **Still open: a holder that is cut off from all its witnesses, while its link is narrow.** No datagram and no write of its lease gets through,
+  so it looks just like a dead host, whose machines must answer within 10 s. Its lease could ask for more time before each burst, but a host that died in
+  one would then break that promise. `testing/blackbox/known-bugs/H01-holder-cut-off-from-every-witness.py` shows it.
 - **The wait delayed the failover of a host whose bucket refused every call,** if that began in a burst. A tester of this fix found it.
   Its machines were taken after 10.6 to 11.6 s in 9 runs of 12. A write that fails at once was in no queue, so the bytes in flight
-  no longer count after one. All 12 runs then took 7.0 to 7.8 s. Without that,
+  count only while another is late ([H26](H26-one-refusal-ends-the-wait-for-a-narrow-link.md)). All 12 runs then took 7.0 to 7.8 s. Without that,
   `a_host_whose_renewal_fails_at_once_does_not_blame_its_uploads` had the witness wait for 10.75 s.
 - **Still open: the same delay if the bucket answers nothing at all.** It took 11.3 s, and 7.7 s before witnesses waited. Until a pack
   lands, such a bucket cannot be told from a narrow link. To wait only 7.5 s would lose the guests' memory wherever a pack takes

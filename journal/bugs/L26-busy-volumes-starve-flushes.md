@@ -42,12 +42,37 @@ These failed without the fix:
 On a full link, volume writes and other saves that a client waits for give up to 22% of the bytes to the lower classes,
 where they gave none. On a throttling bucket, requests get 78% of the calls at worst, where they got 80%.
 
+## A fifth of the link was not enough
+
+Beside the load above, four machines wrote 32 MiB each to their root disks, and all lost that to a power cut 62 s later.
+They had stopped answering, so `disk-minute` held, but the brief's flush in every 60 s did not. There were three causes.
+
+- **Flushes shared a fifth of the link with sleeps.** They now have a class of their own, `Flush`, which gets as many bytes as
+  `Waiting`. Under the limit on calls they still queue as `Suspend`.
+- **No share keeps up with guests that write faster than it.** So a link on which uploads have queued for 3 s counts as full. While
+  it is, a host's root disks may together hold what it carries in 10 s (`crates/core/node/src/admission/flush_budget.rs`). Beyond
+  that, a disk that holds 256 KiB is flushed at once, and its guest's writes wait. Periodic flushes leave memory out while more
+  than that is queued. A guest that is resuming is exempt, since a flush would void its memory.
+- **The root disk of a machine that went to sleep waited for its memory,** in the class `Suspend`. If more is queued than a full link
+  carries in 2 s, the disk now goes first, in an entry of its own.
+
+The four machines now keep their writes. These tests failed without the fix:
+
+- `a_write_to_a_root_disk_is_answered_only_if_it_can_be_flushed_within_a_minute`
+- `the_root_disk_of_a_machine_that_goes_to_sleep_does_not_wait_for_its_memory`
+- `flushes_get_half_of_a_link_that_volume_writes_fill`
+
+On a full link, volume writes now give up to 56% of the bytes to the other classes, and sleeps keep 11% where they kept 20%.
+A guest that writes much to its root disk waits for the link. A sleep can cost one write more, and a crash between the two boots the
+machine with its newest disk, where it resumed older memory with an older disk. Saved memory expires more often on such a link.
+
 ## What is left
 
-The share is no more than that. If a host's machines write more to their root disks than a fifth of a full link carries,
-their flushes are late and they stop answering until those land. `disk-minute` holds, but the brief's flush in every 60 s
-does not. In `testing/blackbox/known-bugs/L26-busy-disks-flush-late-on-a-full-link.py`, four machines write 32 MiB each beside
-the load above, and all lose that to a power cut 62 s later. Without the volume writes they keep it.
+The budget knows only a link that is full already. A write that was answered before that, because the link was idle or was
+wider then, can be more than it carries in the next minute. So can the first 256 KiB of each of very many disks, and a disk can
+wait behind its machine's memory if that set out earlier. The machine stops answering in time, but a crash loses the write.
+`testing/blackbox/known-bugs/L26-write-beyond-an-idle-links-minute.py` shows it with 80 MiB at 1 MiB/s.
 
-A larger share for a flush that is nearly late would move the bound, at the cost of volume writes, and has not been tried. No
-share can keep up with guests that write faster than the whole link, unless their writes are slowed.
+No budget closes this, since a link can narrow or fail just after any answer. Only a root disk whose every write waits for the
+bucket would, and that is a volume. A fixed budget for an untried link would narrow it, and would slow every burst on a wide one.
+It has not been tried.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_store::SLOW_CALL;
 use roost_types::tuning::{
     DEFAULT_RIDE_OUT, LEASE_TERM, MAX_RIDE_OUT, PROMISED_DISK_AGE, PROMISED_WAIT, fraction,
     is_shorter,
@@ -121,6 +122,18 @@ pub const KNOCK_TIMEOUT: Duration = HEARTBEAT_INTERVAL;
 const _: () = assert!(is_shorter(
     HEARTBEAT_INTERVAL.saturating_add(LEASE_TERM).saturating_add(STARVED_WAIT),
     MAX_UNWITNESSED_RIDE_OUT
+));
+/// A watcher that does not hear a holder reads its witnesses' leases this long before it would end
+/// the holder's. It waits no longer than this for those reads.
+pub const ASK_WITNESSES_AHEAD: Duration = fraction(LEASE_TERM, 3, 20);
+/// A witness that vouches for the holder may have died since. So that counts only for this long,
+/// until a later version of the witness's lease has said it again.
+pub const FIRST_VOUCH_LASTS: Duration = fraction(PROBE_INTERVAL, 5, 2);
+// A witness has vouched by then, if its write takes under 250 ms. The holder's next write was due
+// within `GRANT_OVERDUE`, and a heartbeat tells of it once it is late.
+const _: () = assert!(is_shorter(
+    GRANT_OVERDUE.saturating_add(SLOW_CALL).saturating_add(fraction(HEARTBEAT_INTERVAL, 2, 1)),
+    LEASE_TERM.saturating_sub(ASK_WITNESSES_AHEAD)
 ));
 /// To how many holders a host grants at most. Hashing gives it about [`WITNESSES`].
 pub const MAX_WATCHES: usize = 4096;

@@ -136,6 +136,13 @@ impl Bucket {
         moved_at.is_some_and(|at| (sent + SLOW_CALL..at + LEASE_CALL_TIMEOUT).contains(&now))
     }
 
+    /// Whether slow uploads are still landing, and have been since a call that was `sent` then
+    /// became late. Its repeats wait behind later uploads too. The liveness thread may ask.
+    pub fn are_slow_uploads_landing(&self, sent: Instant) -> bool {
+        let landed_at = self.queue_ahead.slow_answered_at();
+        landed_at > sent + SLOW_CALL && self.env.now() < landed_at + LEASE_CALL_TIMEOUT
+    }
+
     /// Reads part of an object.
     pub async fn get(&self, key: &str, part: Part, class: Class) -> Result<Object, StoreError> {
         let size_bytes = match &part {

@@ -12,6 +12,8 @@ use roost_types::Instant;
 pub(crate) struct QueueAhead {
     sent_nanos: AtomicU64,
     answered_nanos: AtomicU64,
+    /// When the bucket last answered an upload that was slow.
+    slow_answered_nanos: AtomicU64,
     bytes: AtomicU64,
 }
 
@@ -37,9 +39,16 @@ impl QueueAhead {
     pub fn record(&self, sent: Instant, answered: Instant) {
         self.sent_nanos.store(sent.as_nanos(), Relaxed);
         self.answered_nanos.store(answered.as_nanos(), Relaxed);
+        if answered - sent > crate::SLOW_CALL {
+            self.slow_answered_nanos.store(answered.as_nanos(), Relaxed);
+        }
     }
 
-    /// When that was, if it was ahead of a call that was `sent` then, and the call had to wait.
+    pub fn slow_answered_at(&self) -> Instant {
+        Instant::from_nanos(self.slow_answered_nanos.load(Relaxed))
+    }
+
+    /// When the last was answered, if it was ahead of a call that was `sent` then, and the call had to wait.
     pub fn moved_at(&self, sent: Instant) -> Option<Instant> {
         let answered = Instant::from_nanos(self.answered_nanos.load(Relaxed));
         let was_ahead = self.sent_nanos.load(Relaxed) <= sent.as_nanos();

@@ -2,6 +2,7 @@
 
 mod renewal;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_store::{Bucket, SLOW_CALL};
-use roost_types::{Env, Incarnation, IncarnationId, Instant, Safeguard};
+use roost_types::{Env, FleetFormat, Incarnation, IncarnationId, Instant, Safeguard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -78,7 +79,9 @@ struct State {
     probe_until: Instant,
     group: Option<Group>,
     may_starve: bool,
-    /// Whether a change to those two has yet to be written.
+    /// The held-up holders that this host vouches for, and until when.
+    vouches: BTreeMap<IncarnationId, Instant>,
+    /// Whether a change to those three has yet to be written.
     has_news: bool,
     /// How many renewals in a row were late, and landed only once the lease had lapsed.
     lapsed_renewals: u32,
@@ -108,6 +111,7 @@ impl Lease {
             probe_until: now,
             group: None,
             may_starve: env.may_starve(),
+            vouches: BTreeMap::new(),
             has_news: false,
             lapsed_renewals: 0,
             renewing_since: None,
@@ -299,6 +303,7 @@ impl Lease {
         let is_queued = state.unanswered.iter().any(|&sent| now >= sent + SLOW_CALL);
         let is_held_up = state.renewing_since.is_some_and(|(at, bytes)| {
             self.0.bucket.is_behind_uploads(at, if is_queued { bytes } else { 0 })
+                || is_queued && self.0.bucket.are_slow_uploads_landing(at)
         });
         state.holder.set_held_up(is_held_up);
         state.holder.heartbeats(now)
@@ -331,6 +336,19 @@ impl Lease {
         let mut state = self.0.state.lock();
         (state.group, state.has_news) = (group, state.has_news || group.is_some());
         if state.has_news {
+            self.0.write_is_wanted.notify_one();
+        }
+    }
+
+    /// Says in the lease, at once and then often, that `holder` has just been heard and is held up.
+    pub(crate) fn vouch_for(&self, holder: IncarnationId) {
+        if self.0.env.formats().current() < FleetFormat::VOUCHES {
+            return;
+        }
+        self.probe_bucket();
+        let mut state = self.0.state.lock();
+        if state.vouches.insert(holder, self.0.env.now() + GRANT_OVERDUE).is_none() {
+            state.has_news = true;
             self.0.write_is_wanted.notify_one();
         }
     }

@@ -11,6 +11,7 @@ use crate::tuning::KNOCK_TIMEOUT;
 
 const ME: IncarnationId = IncarnationId(1);
 const HOLDER: IncarnationId = IncarnationId(2);
+const OTHER: IncarnationId = IncarnationId(9);
 const RIDE_OUT: Duration = Duration::from_secs(20);
 const WELL: Option<Duration> = Some(Duration::MAX);
 
@@ -36,6 +37,8 @@ struct Rig {
     there_until_ms: u64,
     /// Until when its heartbeats say that its uploads hold up its write.
     held_up_until_ms: u64,
+    /// The version in which another witness vouches for it at a given time, if one does.
+    vouch_at: fn(u64) -> Option<u64>,
 }
 
 impl Rig {
@@ -47,6 +50,7 @@ impl Rig {
             reads: 0,
             there_until_ms: u64::MAX,
             held_up_until_ms: 0,
+            vouch_at: |_| None,
         }
     }
 
@@ -69,6 +73,12 @@ impl Rig {
                     let is_there = self.now_ms < self.there_until_ms;
                     self.now_ms += if is_there { 1 } else { KNOCK_TIMEOUT.as_millis() as u64 };
                     self.watch.on_knocked(is_there, at(self.now_ms));
+                }
+                Step::Ask(witnesses) => {
+                    if let Some(number) = (self.vouch_at)(self.now_ms) {
+                        self.watch.vouches.on_vouch(witnesses[0], number, at(self.now_ms));
+                    }
+                    self.watch.vouches.on_answered();
                 }
                 Step::End(_) => return Some(self.now_ms),
                 Step::Wait(until) => self.now_ms = ms.min(until.as_nanos().div_ceil(1_000_000)),
@@ -178,6 +188,22 @@ fn a_holder_that_its_uploads_hold_up_is_given_up_to_a_minute_unless_it_falls_sil
     assert_eq!(held_up(u64::MAX).hear_until(90_000), Some(58_541));
     let mut rig = held_up(u64::MAX);
     assert_eq!((rig.hear_until(10_000), rig.ends_at(90_000)), (None, Some(12_750)));
+}
+
+#[test]
+fn a_watcher_that_does_not_hear_the_holder_waits_while_another_witness_vouches_for_it() {
+    let ends_at = |witnesses: &[IncarnationId], vouch_at| {
+        let mut rig = Rig { vouch_at, ..Rig::new(witnesses) };
+        rig.hear_until(1000);
+        rig.watch.on_missed(None, at(1000));
+        rig.ends_at(90_000).unwrap()
+    };
+    for (witnesses, unvouched_ms) in [(&[ME, OTHER][..], 3500), (&[OTHER], 20_000)] {
+        assert_eq!(ends_at(witnesses, |_| None), unvouched_ms);
+        assert_eq!(ends_at(witnesses, |_| Some(7)), unvouched_ms + 875, "that witness is dead");
+        assert_eq!(ends_at(witnesses, |ms| (ms < 30_000).then_some(ms / 500)), 32_125);
+        assert_eq!(ends_at(witnesses, |ms| Some(ms / 500)), 58_541);
+    }
 }
 
 #[test]

@@ -207,6 +207,24 @@ async fn one_write_that_is_turned_away_does_not_end_the_wait_for_a_narrow_link()
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn uploads_that_began_after_a_renewal_explain_its_repeats_but_only_if_they_are_slow_too() {
+    for (length, is_held_up) in [(TERM, true), (TERM / 10, false)] {
+        let [holder] = hosts();
+        let bucket = Bucket::new(holder.env.clone(), holder.link.clone());
+        let holder = Host { fence: Fence::new(holder.env.clone(), bucket.clone()), ..holder };
+        let held = holder.lease().await;
+        held.set_candidates(vec![(IncarnationId(1), ([127, 0, 0, 1], 2).into())], true);
+        holder.suffer(Fault::LeasesHangBeside(length));
+        sleep(TERM).await;
+        for _ in 0..8 {
+            let pack = vec![Bytes::from(vec![0; 1 << 20])];
+            bucket.put("pack", pack, Condition::None, Class::Suspend).await.unwrap();
+            assert_eq!(held.heartbeats()[0].1.is_held_up, is_held_up);
+        }
+    }
+}
+
 /// This is a known issue: at first, a bucket that has fallen silent looks like a narrow link.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it is waited for beyond its ride-out")]

@@ -6,6 +6,7 @@ mod fleet;
 mod images;
 mod leases;
 mod listings;
+mod vouches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,8 @@ enum Fault {
     NoWrites,
     /// Writes get no answer, and do not land.
     WritesHang,
+    /// Writes of leases do the same, and all others take this long.
+    LeasesHangBeside(Duration),
     /// So many writes hang, the next is turned away at once, and all later ones hang.
     OneBusyAmongHung(u32),
     /// Listings take this long, and after their first key show only what is there throughout.
@@ -88,6 +91,12 @@ impl Backend for Link {
             if before == 0 {
                 return Err(StoreError::Busy);
             }
+        }
+        if let Fault::LeasesHangBeside(length) = fault {
+            if key.starts_with("leases/") {
+                return std::future::pending().await;
+            }
+            sleep(length).await;
         }
         if matches!(fault, Fault::WritesHang | Fault::OneBusyAmongHung(_)) {
             return std::future::pending().await;

@@ -21,7 +21,9 @@ use super::mailbox::{self, Mailbox};
 use super::message::Message;
 use super::spare_slots::OrphanCount;
 use super::status::MachineStatus;
-use crate::admission::{CommitQueue, FlushBudget, GuestMemory, HostCommits, StartPlaces, WakeQueue};
+use crate::admission::{
+    CommitQueue, FlushBudget, GuestMemory, HostCommits, StartPlaces, WakeQueue,
+};
 use crate::calls::{Detail, Report, RouteError, Transition};
 use crate::host::Host;
 use crate::liveness::FailureDetector;

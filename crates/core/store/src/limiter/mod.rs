@@ -37,8 +37,9 @@ use self::concurrency::{Baseline, ConcurrencyLimit};
 pub use self::queue::Class;
 use self::queue::Priority;
 use crate::tuning::{
-    LINK_IS_FULL_AFTER, MAX_FAILURES, MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES,
-    OVERLOAD_LASTS, RATE_INTERVAL, TAKEOVERS, TRANSFERS, WAKES,
+    LINK_IS_FULL_AFTER, MAX_FAILURES, MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT,
+    MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES, OVERLOAD_LASTS, RATE_INTERVAL, TAKEOVERS,
+    TRANSFERS, WAKES,
 };
 
 /// A kind of work that is admitted whole. Each has its own adaptive concurrency limit.

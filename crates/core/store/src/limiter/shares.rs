@@ -18,7 +18,8 @@ pub(super) struct Shares {
 impl Shares {
     /// Which of the classes that are `ready` goes next. The more urgent wins a tie.
     pub fn next(&self, ready: impl Fn(Class) -> bool) -> Option<Class> {
-        let classes = [Class::Lease, Class::Waiting, Class::Flush, Class::Suspend, Class::Background];
+        let classes =
+            [Class::Lease, Class::Waiting, Class::Flush, Class::Suspend, Class::Background];
         classes.into_iter().filter(|&class| ready(class)).min_by_key(|&class| self.turn_of(class))
     }
 

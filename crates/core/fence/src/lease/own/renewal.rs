@@ -168,19 +168,22 @@ impl<'a> Renewal<'a> {
 
     fn write(&mut self, now: Instant) {
         let is_resigning = self.lease.0.resigning.is_cancelled();
-        let (write, group, may_starve) = self.lease.update(|state| {
+        let (write, group, may_starve, vouches_for) = self.lease.update(|state| {
             if is_resigning {
                 state.holder.stop();
             }
             state.has_news = false;
             state.unanswered.push(now);
-            (state.holder.begin_write(now), state.group, state.may_starve)
+            state.vouches.retain(|_, until| now < *until);
+            let vouches_for = state.vouches.keys().copied().collect();
+            (state.holder.begin_write(now), state.group, state.may_starve, vouches_for)
         });
         let record = LeaseRecord {
             number: write.number,
             state: if is_resigning { LeaseState::Ended } else { LeaseState::Held },
             group,
             may_starve,
+            vouches_for,
             is_handed_over: is_resigning && self.lease.0.is_handing_over.load(SeqCst),
             ..self.current.record.clone().with_witnesses(write.witnesses, write.ride_out)
         };

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """`back-only-on-crash`: state never goes back because a host is busy, or because of a partition between hosts.
 
-In the middle of a large suspend, one host's link to the bucket drops to 1.5 MiB a second, and its witnesses wait for it.
-One of them is cut off from its peers just then. It hears no more heartbeats, so it
+In the middle of a large suspend, one host's link to the bucket drops to 1.5 MiB a second, which its witnesses would wait out.
+Just then it is also cut off from all of them. Nobody hears that it lives, so one of them
 ends the lease, and another machine there loses its memory. With the argument `control`, no host is cut off.
 """
 from rig import *
@@ -32,7 +32,7 @@ with Fleet(bucket_flags=("--get-ms", "25", "--put-ms", "50")) as fleet:
     threading.Thread(target=fleet.call, args=("POST", "/v1/machines/big/suspend"), kwargs={"via": 0, "timeout": 60}, daemon=True).start()
     given(until(lambda: quick_bytes < 0, 20), "the link did not turn narrow")
     began = now()
-    with contextlib.nullcontext() if "control" in sys.argv else fleet.cut([4], [0, 1, 2, 3]):
+    with contextlib.nullcontext() if "control" in sys.argv else fleet.cut([0], [1, 2, 3, 4]):
         while now() < began + 45:
             for reply in in_parallel(lambda via: fleet.call("GET", "/", to="neighbour", via=via), [1, 4]):
                 if reply.status == 200 and reply.json["boot_id"] != before.json["boot_id"]:
