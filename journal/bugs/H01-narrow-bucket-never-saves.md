@@ -113,6 +113,9 @@ These were made separately from the fix, on real processes.
     `a_watcher_that_does_not_hear_the_holder_waits_while_another_witness_vouches_for_it` guard the failover.
   - It costs format 4, and up to four more reads for each watcher that is about to end a lease. An ending can wait up to 375 ms for
     those, if they are slow or the watcher came late. If a witness dies while it vouches, the ending is up to 1.25 s later.
+  - Those reads shifted the schedules of `a_stampede_costs_no_lease_and_holds_up_no_warm_wake`, which then showed an older flaw. A peer that had left one
+    call unanswered, and was next wanted 4 s later, counted as overdue before anything had looked for it. So a warm wake waited 38 ms for a read of the
+    bucket. It now waits for the first search, as in `a_peer_that_gossip_trusts_is_not_overdue_before_it_has_been_sought`.
 - **Still open: a holder that is cut off from all its witnesses, while its link is narrow.** No datagram and no write of its lease gets through,
   so it looks just like a dead host, whose machines must answer within 10 s. Its lease could ask for more time before each burst, but a host that died in
   one would then break that promise. `testing/blackbox/known-bugs/H01-holder-cut-off-from-every-witness.py` shows it.

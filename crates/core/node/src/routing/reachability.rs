@@ -27,7 +27,7 @@ use crate::tuning::routing::{
 pub(crate) enum Reach {
     /// Go there, through this relay if one is given.
     Open(Option<SocketAddr>),
-    /// Wait a moment. It has only just been missed, and the first search is under way.
+    /// Wait a moment. The first search since it was missed is under way.
     Sought,
     /// Wait. It may have died just now, or a search may be about to find it.
     Missing,
@@ -55,6 +55,8 @@ struct Peer {
     wanted: Instant,
     /// When the last search began.
     searched: Option<Instant>,
+    /// When the first began, since it was last missed.
+    first_searched: Option<Instant>,
     is_searching: bool,
 }
 
@@ -82,7 +84,13 @@ impl Default for Reachability {
 
 impl Peer {
     fn lost(now: Instant) -> Self {
-        Self { way: Way::Lost { since: now }, wanted: now, searched: None, is_searching: false }
+        Self {
+            way: Way::Lost { since: now },
+            wanted: now,
+            searched: None,
+            first_searched: None,
+            is_searching: false,
+        }
     }
 
     fn lost_since(&self) -> Option<Instant> {
@@ -141,13 +149,16 @@ impl Reachability {
             && limit.spend(now);
         if must_search {
             (peer.searched, peer.is_searching) = (Some(now), true);
+            peer.first_searched.get_or_insert(now);
         }
         let may_be_found =
             peer.is_searching && peer.searched.is_some_and(|at| now - at < SEARCH_WAIT);
+        // One call may have gone unanswered long ago, and none been made since. That shows little.
+        let is_untried = status == Status::Alive && peer.first_searched == peer.searched;
         let reach = match is_hopeless {
             true if may_be_found => Reach::Missing,
             true => Reach::Unreachable,
-            false if may_be_found && now - since < SEARCH_WAIT => Reach::Sought,
+            false if may_be_found && (now - since < SEARCH_WAIT || is_untried) => Reach::Sought,
             false if now - since >= FAILOVER_TAKES => Reach::Overdue,
             false => Reach::Missing,
         };
@@ -163,7 +174,7 @@ impl Reachability {
     pub fn missed(&mut self, peer: IncarnationId, now: Instant) {
         let peer = self.peers.entry(peer).or_insert_with(|| Peer::lost(now));
         if peer.lost_since().is_none() {
-            (peer.way, peer.wanted) = (Way::Lost { since: now }, now);
+            (peer.way, peer.wanted, peer.first_searched) = (Way::Lost { since: now }, now, None);
         }
     }
 
@@ -224,6 +235,15 @@ mod tests {
             times.map(|at| reach(at, 200)),
             [Reach::Missing, Reach::Unreachable, Reach::Unreachable]
         );
+    }
+
+    #[test]
+    fn a_peer_that_gossip_trusts_is_not_overdue_before_it_has_been_sought() {
+        let (mut host, peer) = (Reachability::default(), IncarnationId(0));
+        host.missed(peer, ms(0));
+        assert_eq!(host.ask(peer, Status::Alive, ms(5000)), (Reach::Sought, true));
+        host.end_search(peer);
+        assert_eq!(host.ask(peer, Status::Alive, ms(7000)), (Reach::Overdue, true));
     }
 
     #[test]
