@@ -4,12 +4,14 @@
 //! made only by this crate, and [`Log::take_over`] and [`Fence::remove_lease`] ask for them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use parking_lot::Mutex;
 use roost_store::Class;
-use roost_types::{IncarnationId, Position};
+use roost_types::{Epoch, IncarnationId, Position};
 
 use crate::lease::{Lease, PREFIX};
+use crate::listing::fence_entries;
 use crate::log::{Fenced, Log, Writer};
 use crate::record::{Machine, Record, State};
 use crate::tuning::MAX_ENDS_REMEMBERED;
@@ -102,6 +104,30 @@ impl Fence {
 }
 
 impl Log {
+    /// Whether the machine's owner released it in each of `epochs`, so that it has only moved and
+    /// has lost nothing. The entry at `since` is from no later than the first of them.
+    pub async fn was_released_in(
+        &self,
+        epochs: Range<Epoch>,
+        since: Position,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        let Some(tail) = self.tail_from(since, class).await? else { return Ok(false) };
+        let mut entries = fence_entries(&tail.objects);
+        entries.insert(since);
+        let mut next = epochs.start;
+        for position in entries.into_iter().filter(|&position| position >= since) {
+            let Some(record) = self.read(position, class).await? else { continue };
+            if record.epoch == next && record.machine().is_some_and(|it| it.owner.is_none()) {
+                next = next.next();
+            }
+            if next >= epochs.end || record.epoch > next {
+                break;
+            }
+        }
+        Ok(next >= epochs.end)
+    }
+
     /// Makes sure that a takeover would land in a later generation than `stamp`, which the replica
     /// had before the tail was read. If not, it adds claims that leave the machine without an owner
     /// and returns `Fenced`, so that the caller reads the tail again.

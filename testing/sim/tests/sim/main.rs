@@ -22,6 +22,7 @@ mod platforms;
 mod refusals;
 mod regressions;
 mod resigning;
+mod saves;
 mod script;
 mod second_claim;
 mod slow_bucket;

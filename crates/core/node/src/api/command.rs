@@ -1,7 +1,8 @@
 //! Sending a command to a machine's owner.
 
-use roost_types::{Code, Epoch, Instant, LogName, Result};
+use roost_types::{Code, Epoch, IncarnationId, Instant, LogName, Result, Row};
 
+use super::saves::Unfinished;
 use super::{Node, Target};
 use crate::calls::{Answer, AttemptId, Call, Command, Report, Route, RouteError};
 use crate::handler::execute;
@@ -24,13 +25,21 @@ impl Node {
         let (name, began) = (target.name, self.env().now());
         let mut is_under_way = false;
         let attempt = AttemptId { call: self.env().random(), unanswered: 0, last_epoch: None };
-        let mut routed = RoutedCommand { node: self, target, command: &command, deadline, attempt };
+        let mut routed = RoutedCommand {
+            node: self,
+            target,
+            command: &command,
+            deadline,
+            attempt,
+            unfinished: None,
+        };
         while self.env().now() - began < LONGEST_UPLOAD {
             match self.dispatch(name, routed.deadline, &mut routed).await {
                 Ok(Answer::Report(report)) => {
                     self.host.gossip.learn(report.row.clone());
-                    if is_under_way {
-                        self.put_off_deadline();
+                    let deadline = if is_under_way { self.put_off_deadline() } else { deadline };
+                    if let Some(first) = routed.unfinished {
+                        Box::pin(self.check_repeated_save(name, first, &report, deadline)).await?;
                     }
                     return Ok(*report);
                 }
@@ -57,6 +66,7 @@ struct RoutedCommand<'a> {
     command: &'a Command,
     deadline: Instant,
     attempt: AttemptId,
+    unfinished: Option<Unfinished>,
 }
 
 impl RoutedCommand<'_> {
@@ -66,20 +76,54 @@ impl RoutedCommand<'_> {
         let attempt = Some(AttemptId { last_epoch, ..self.attempt });
         Call::Command { name, command, if_epoch, life, attempt }
     }
+
+    /// Awaits the `attempt` that goes `to` an incarnation, and notes a save that it leaves unfinished.
+    async fn watch(
+        &mut self,
+        to: IncarnationId,
+        attempt: impl Future<Output = Result<Answer, RouteError>>,
+    ) -> Result<Answer, RouteError> {
+        // A save that names its epoch can succeed in no other.
+        if !self.command.is_save() || self.target.if_epoch.is_some() {
+            return attempt.await;
+        }
+        let (gossip, log) = (&self.node.host.gossip, LogName::machine(self.target.name));
+        let by_row = |row: Row| {
+            let (epoch, stamp) = (row.machine()?.epoch, row.stamp);
+            Some(Unfinished { to, epoch, stamp, is_unanswered: false })
+        };
+        let (earlier, this) = (self.unfinished, gossip.get(&log).and_then(by_row));
+        // This is noted first, because an attempt is dropped if its host's lease ends.
+        self.unfinished = earlier.or(this).map(|it| Unfinished { is_unanswered: true, ..it });
+        let outcome = attempt.await;
+        self.unfinished = match outcome {
+            Err(RouteError::Unanswered) => self.unfinished,
+            Err(RouteError::Later(_)) => earlier.or(this),
+            // That took long enough for a row that lagged to catch up.
+            Ok(Answer::Working) => {
+                let is_its = |row: &Row| row.machine().is_some_and(|it| it.owner == Some(to));
+                earlier.or_else(|| gossip.get(&log).filter(is_its).and_then(by_row)).or(this)
+            }
+            _ => earlier,
+        };
+        outcome
+    }
 }
 
 impl RoutedCall for RoutedCommand<'_> {
     type Output = Answer;
 
     async fn here(&mut self) -> Result<Answer, RouteError> {
-        execute(&self.node.local(), self.call(None), self.deadline).await
+        let local = self.node.local();
+        self.watch(local.id(), execute(&local, self.call(None), self.deadline)).await
     }
 
     async fn there(&mut self, route: Route) -> Result<Answer, RouteError> {
         let local = self.node.local();
         let row = local.gossip().get(&LogName::machine(self.target.name));
         let last_epoch = row.and_then(|row| Some(row.machine()?.epoch.next()));
-        let outcome = local.peers.call(route, self.call(last_epoch), self.deadline).await;
+        let attempt = local.peers.call(route, self.call(last_epoch), self.deadline);
+        let outcome = self.watch(route.incarnation, attempt).await;
         self.attempt.unanswered += u32::from(matches!(outcome, Err(RouteError::Unanswered)));
         outcome
     }

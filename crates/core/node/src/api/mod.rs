@@ -3,7 +3,7 @@
 //! | module | calls |
 //! | --- | --- |
 //! | `create` | creating and forking a machine, with `names`, `profiles` and `placement` |
-//! | `machines` | waking, suspending, checkpointing and deleting one, by way of `command` |
+//! | `machines` | waking, suspending, checkpointing and deleting one, by way of `command` and `saves` |
 //! | `status`, `console` | describing and listing machines |
 //! | `hosts`, `volumes`, `images`, `tokens` | the other things that the API has |
 //! | `damaged` | deleting something whose log cannot be read |
@@ -18,6 +18,7 @@ mod machines;
 mod names;
 mod placement;
 mod profiles;
+mod saves;
 mod status;
 pub(crate) mod tokens;
 mod volumes;

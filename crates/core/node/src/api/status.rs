@@ -26,9 +26,9 @@ pub struct MachineInfo {
     pub settings: Settings,
     /// What it is doing.
     pub state: MachineState,
-    /// Whether its owner says that a client has suspended it in this epoch. A machine is also
-    /// asleep after a crash or a move, though nobody wanted that. None if its owner is alive and
-    /// does not answer.
+    /// Whether its owner says that a client has suspended it since it last ran. A machine is also
+    /// asleep when idle, and after a crash or a move, though nobody wanted that. None if its owner
+    /// is alive and does not answer.
     pub was_suspended: Option<bool>,
     /// The transition that its owner says it is in.
     pub transition: Option<Transition>,

@@ -113,6 +113,18 @@ impl Command {
         )
     }
 
+    /// Whether its success says that the machine's present state is durable.
+    pub fn is_save(&self) -> bool {
+        matches!(
+            self,
+            Self::Suspend
+                | Self::Pause
+                | Self::Flush
+                | Self::Checkpoint { .. }
+                | Self::Share { checkpoint: None }
+        )
+    }
+
     /// Whether it has to move the machine's data, and so may take longer while that goes on.
     pub fn moves_data(&self) -> bool {
         matches!(

@@ -7,7 +7,7 @@ use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Instant, LogName, Name, Safeguard};
 use tokio::sync::oneshot;
 
-use super::context::ActorContext;
+use super::context::{ActorContext, lapsed};
 use super::gate::Permit;
 use super::long_calls::{LongCall, Posted};
 use super::message::{Envelope, Message, Preconditions};
@@ -73,6 +73,7 @@ impl Machines {
         let (moves_data, arrived) = (command.moves_data(), self.env.now());
         // Only a move or the host's exit waits for requests. To a client's save that is no progress.
         let vacates = matches!(command, Command::Release { .. }) || preconditions.call.is_none();
+        let is_clients_save = command.is_save() && preconditions.call.is_some();
         let incarnation = lease.incarnation().id;
         let earlier = preconditions.call.and_then(|id| self.status(name)?.long_calls.take(id));
         let is_sent_again = earlier.is_some();
@@ -116,6 +117,8 @@ impl Machines {
         match outcome {
             Ok(Some(Ok(report))) if is_live().await => Ok(Answer::Report(Box::new(report))),
             Ok(Some(Err(error))) => Err(error),
+            // Its sender must know that it reached the owner, whose guest may now be lost.
+            Ok(None) if !has_begun && is_clients_save => Err(lapsed()),
             Ok(None) if !has_begun => Err(RouteError::Moved(None)),
             Ok(_) => Err(RouteError::Unanswered),
             Err(_) if lease.is_live() && is_moving() => {

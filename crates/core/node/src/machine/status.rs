@@ -46,7 +46,7 @@ pub(super) struct MachineStatus {
     pub request_waits: Arc<()>,
     /// Until when the last attempt to move the machine waited for its requests, or may.
     pub put_off_until: Mutex<Option<Instant>>,
-    /// The last epoch in which a client asked for a suspend.
+    /// The epoch in which a client asked for a suspend, unless the machine has been woken since.
     pub suspended_in: Mutex<Option<Epoch>>,
     /// Whether the actor is carrying out a delete, or a client's suspend.
     pub is_stopping: AtomicBool,

@@ -495,6 +495,7 @@ impl Machines {
         drop(inner);
         if is_running {
             *status.interrupted_until.lock() = None;
+            *status.suspended_in.lock() = None;
             self.report_if_linux(status);
         }
     }

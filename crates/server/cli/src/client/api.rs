@@ -10,6 +10,7 @@ use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
 use http::{Method, Request, Response, StatusCode};
 use http_body_util::BodyExt;
+use roost_types::Name;
 use serde_json::{Value, json};
 
 use super::entrance::{Body, Entrance, full, is_unreachable, is_unsent};
@@ -92,6 +93,70 @@ impl Api {
         self.call_with(InDoubt::Repeat, method, path, body).await
     }
 
+    /// A machine, and whether a client has suspended it, if its host says.
+    pub async fn machine(&self, name: &Name) -> anyhow::Result<(Value, Option<bool>)> {
+        let (path, key) = (format!("/v1/machines/{name}"), new_key());
+        let request = |host: &Entrance| self.request(host, &Method::GET, &path, &key, None);
+        let (answer, _) = self.final_answer(InDoubt::Repeat, request).await?;
+        let is_suspended = answer.headers().get("roost-suspended").map(|it| it == "true");
+        Ok((json_of(&answer)?, is_suspended))
+    }
+
+    /// Posts a call that saves the machine `name` as it is now.
+    ///
+    /// If the machine goes back between two attempts, the second would save it without the writes
+    /// that the first was for. So a repeat succeeds only in the epoch in which the call began.
+    pub async fn save(
+        &self,
+        name: &Name,
+        path: &str,
+        body: Option<Value>,
+    ) -> anyhow::Result<Value> {
+        let machine = self.call(Method::GET, &format!("/v1/machines/{name}"), None).await?;
+        // In any other state, each earlier write is either durable or lost already.
+        let may_lose = matches!(machine["state"].as_str(), Some("running" | "unknown"));
+        let began_in = machine["epoch"].as_u64().filter(|_| may_lose);
+        let (key, attempts) = (new_key(), Cell::new(0));
+        let pinned = || began_in.filter(|_| attempts.get() > 1);
+        let request = |host: &Entrance| {
+            attempts.update(|it| it + 1);
+            let mut request = self.request(host, &Method::POST, path, &key, body.as_ref())?;
+            if let Some(epoch) = pinned() {
+                request.headers_mut().insert("roost-if-epoch", epoch.into());
+            }
+            Ok(request)
+        };
+        let (answer, _) = self.final_answer(InDoubt::Repeat, request).await?;
+        if let Some(epoch) = pinned() {
+            let is_refused =
+                answer.headers().get("roost-error").is_some_and(|it| it == "epoch_mismatch");
+            // A checkpoint or a fork that an earlier attempt made is given whatever its epoch.
+            let is_later = answer.status().is_success() && epoch_of(&answer) > Some(epoch);
+            let made = if is_later { ", and what the call has made is of a later one" } else { "" };
+            ensure!(
+                !is_refused && !is_later,
+                "{name} may have gone back to saved state while it was being saved, and lost its \
+                 latest writes: it is no longer in epoch {epoch}{made}"
+            );
+        }
+        json_of(&answer)
+    }
+
+    fn request(
+        &self,
+        host: &Entrance,
+        method: &Method,
+        path: &str,
+        key: &str,
+        body: Option<&Value>,
+    ) -> http::Result<Request<Body>> {
+        host.request(method, path)
+            .header(AUTHORIZATION, format!("Bearer {}", self.token))
+            .header("idempotency-key", key)
+            .header(CONTENT_TYPE, "application/json")
+            .body(full(body.map_or_else(String::new, Value::to_string)))
+    }
+
     async fn call_with(
         &self,
         in_doubt: InDoubt,
@@ -99,17 +164,8 @@ impl Api {
         path: &str,
         body: Option<Value>,
     ) -> anyhow::Result<Value> {
-        // The key is the same on every attempt, so that a lost response does not make a second
-        // machine.
-        let key = hex::encode(rand::random::<[u8; 16]>());
-        let request = |host: &Entrance| {
-            let request = host
-                .request(&method, path)
-                .header(AUTHORIZATION, format!("Bearer {}", self.token))
-                .header("idempotency-key", &key)
-                .header(CONTENT_TYPE, "application/json");
-            request.body(full(body.as_ref().map_or_else(String::new, Value::to_string)))
-        };
+        let key = new_key();
+        let request = |host: &Entrance| self.request(host, &method, path, &key, body.as_ref());
         let (answer, maybe_done_before) = self.final_answer(in_doubt, request).await?;
         let status = answer.status();
         let deleted_before =
@@ -117,9 +173,7 @@ impl Api {
         if deleted_before || status.is_success() && answer.body().is_empty() {
             return Ok(json!({}));
         }
-        ensure!(status.is_success(), explain(&answer));
-        serde_json::from_slice(answer.body())
-            .context("the answer is not JSON; is this a Roost host?")
+        json_of(&answer)
     }
 
     /// Every page of `GET /v1/{kind}`, as one.
@@ -185,6 +239,21 @@ impl Api {
             }
         }
     }
+}
+
+/// A key for every attempt at one call, so that a lost response does not make a second machine.
+fn new_key() -> String {
+    hex::encode(rand::random::<[u8; 16]>())
+}
+
+fn json_of(answer: &Response<Bytes>) -> anyhow::Result<Value> {
+    ensure!(answer.status().is_success(), explain(answer));
+    serde_json::from_slice(answer.body()).context("the answer is not JSON; is this a Roost host?")
+}
+
+/// The epoch that an answer names.
+pub fn epoch_of<B>(answer: &Response<B>) -> Option<u64> {
+    answer.headers().get("roost-epoch")?.to_str().ok()?.parse().ok()
 }
 
 /// Sends a request once, and reads its whole answer.

@@ -167,16 +167,21 @@ pub async fn logs(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> 
     output.say(&console, format_args!("{}", text.trim_end()))
 }
 
-/// Suspends, wakes or flushes a machine. `outcome` says what is then true of it.
-pub async fn act(
+pub async fn wake(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> {
+    let path = format!("/v1/machines/{name}/wake");
+    let answer = api.call_repeatable(Method::POST, &path, None).await?;
+    output.say(&answer, format_args!("{name} is running"))
+}
+
+/// Suspends or flushes a machine. `outcome` says what is then true of it.
+pub async fn save(
     api: &Api,
     output: Output,
     name: &Name,
     action: &str,
     outcome: &str,
 ) -> anyhow::Result<()> {
-    let path = format!("/v1/machines/{name}/{action}");
-    let answer = api.call_repeatable(Method::POST, &path, None).await?;
+    let answer = api.save(name, &format!("/v1/machines/{name}/{action}"), None).await?;
     output.say(&answer, format_args!("{name} {outcome}"))
 }
 
@@ -208,7 +213,7 @@ pub async fn checkpoint(api: &Api, output: Output, command: Checkpoint) -> anyho
     let path = |machine: &Name| format!("/v1/machines/{machine}/checkpoints");
     match command {
         Checkpoint::Create { machine } => {
-            let answer = api.call_repeatable(Method::POST, &path(&machine), None).await?;
+            let answer = api.save(&machine, &path(&machine), None).await?;
             output.say(&answer, cell(&answer["id"]))
         }
         Checkpoint::Ls { machine } => {
@@ -237,7 +242,10 @@ pub async fn fork(
 ) -> anyhow::Result<()> {
     let body = without_nulls(json!({"name": name, "checkpoint": checkpoint}));
     let path = format!("/v1/machines/{parent}/fork");
-    output.fields(&api.call_repeatable(Method::POST, &path, Some(body)).await?)
+    output.fields(&match checkpoint {
+        Some(_) => api.call_repeatable(Method::POST, &path, Some(body)).await?,
+        None => api.save(parent, &path, Some(body)).await?,
+    })
 }
 
 /// Leaves out what the user left out, so that the defaults are the host's.

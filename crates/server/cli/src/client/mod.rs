@@ -202,13 +202,11 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
         Command::Shell(shell) => guest::exec::shell(api, shell).await,
         Command::Cp(copy) => guest::copy::copy(api, copy).await,
         Command::Suspend { machine } => {
-            machines::act(api, output, &machine, "suspend", "is asleep").await
+            machines::save(api, output, &machine, "suspend", "is asleep").await
         }
-        Command::Wake { machine } => {
-            machines::act(api, output, &machine, "wake", "is running").await
-        }
+        Command::Wake { machine } => machines::wake(api, output, &machine).await,
         Command::Flush { machine } => {
-            machines::act(api, output, &machine, "flush", "has its root disk in the bucket").await
+            machines::save(api, output, &machine, "flush", "has its root disk in the bucket").await
         }
         Command::Reboot { machine } => machines::reboot(api, output, &machine).await,
         Command::Rm { machines } => machines::remove(api, output, &machines).await,

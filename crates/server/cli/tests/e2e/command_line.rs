@@ -102,8 +102,11 @@ async fn a_create_whose_answer_is_lost_is_repeated_and_makes_one_machine() {
 }
 
 /// Stands in for a host that gives `first` to one call, and success to all later ones. Gives its
-/// URL, and the count of calls.
-async fn host_that_first_says(first: &'static str) -> (String, Arc<AtomicUsize>) {
+/// URL, and the count of calls. If it `passes_reads`, a GET always succeeds and is not counted.
+async fn host_that_first_says(
+    first: &'static str,
+    passes_reads: bool,
+) -> (String, Arc<AtomicUsize>) {
     const SUCCESS: &str = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\n{}";
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -111,8 +114,11 @@ async fn host_that_first_says(first: &'static str) -> (String, Arc<AtomicUsize>)
     let counted = calls.clone();
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = listener.accept().await {
-            let _ = stream.read(&mut [0; 4096]).await;
-            let answer = if counted.fetch_add(1, SeqCst) == 0 { first } else { SUCCESS };
+            let mut head = [0; 4096];
+            let _ = stream.read(&mut head).await;
+            let is_passed = passes_reads && head.starts_with(b"GET ");
+            let is_first = !is_passed && counted.fetch_add(1, SeqCst) == 0;
+            let answer = if is_first { first } else { SUCCESS };
             let _ = stream.write_all(answer.as_bytes()).await;
             let _ = stream.shutdown().await;
             let _ = stream.read_to_end(&mut Vec::new()).await;
@@ -130,7 +136,9 @@ async fn a_call_that_may_have_had_effect_is_repeated_only_if_that_can_undo_nothi
         "HTTP/1.1 503 Unavailable\r\nroost-error: unavailable\r\nconnection: close\r\n\r\n";
     let scratch = tempfile::tempdir().unwrap();
     let check = async |words: &str, first, is_repeated| {
-        let (url, calls) = host_that_first_says(first).await;
+        // A save reads its machine's epoch first.
+        let saves = ["fork m n", "checkpoint create m", "suspend m", "flush m"];
+        let (url, calls) = host_that_first_says(first, saves.contains(&words.trim())).await;
         let mut command = roost(scratch.path(), words);
         command.env("ROOST_URL", url).env("ROOST_TOKEN", "any");
         if is_repeated {
@@ -153,6 +161,34 @@ async fn a_call_that_may_have_had_effect_is_repeated_only_if_that_can_undo_nothi
         }))
         .await;
     }
+}
+
+#[tokio::test]
+async fn a_save_whose_owner_dies_under_it_says_that_its_writes_may_be_lost() {
+    let check = async |words: &str, is_through_owner: bool| {
+        let lab = Lab::start(3).await;
+        text(&lab, "create vole --idle-timeout-ms 0").await;
+        lab.converged(1).await;
+        let owner = lab.owner("vole").await;
+        lab.client(owner).put_pages("vole", Disk, 0, vec![1; 4096]).await.unwrap();
+        let mut urls =
+            [lab.client(owner), lab.besides(owner)].map(|it| format!("http://{}", it.addr()));
+        urls.rotate_left(usize::from(!is_through_owner));
+        let hold = lab.tap.hold_next_write("machines/vole/", Stage::Request);
+        let mut save = command(&lab, words);
+        let kill = async {
+            hold.caught_one().await;
+            lab.destroy_owner("vole").await
+        };
+        let (complaint, _) = tokio::join!(fails(save.env("ROOST_URL", urls.join(","))), kill);
+        assert!(complaint.contains("may have gone back"), "{words}: {complaint}");
+    };
+    tokio::join!(
+        check("flush vole", true),
+        check("suspend vole", false),
+        check("checkpoint create vole", false),
+        check("fork vole wren", true),
+    );
 }
 
 #[tokio::test]

@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use http::StatusCode;
-use roost_node::{Extras, MachineInfo, MachineState};
-use roost_types::{Code, Epoch, Name, Ports, Settings, Update};
+use roost_node::{Extras, MachineInfo, MachineState, Transition};
+use roost_types::{Code, Epoch, FleetFormat, Name, Ports, Settings, Update};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
@@ -276,9 +276,20 @@ pub async fn list(
 /// Read a machine's status, which does not count as activity
 #[utoipa::path(get, path = "/v1/machines/{name}", operation_id = "show_machine", tag = "machines",
     params(Named, IfEpoch),
-    responses((status = 200, description = "From its owner, if that can be reached", body = Machine)))]
+    responses((status = 200, description = "From its owner, if that can be reached", body = Machine,
+        headers(("Roost-Suspended" = bool, description = "Whether a client has suspended it, or is stopping it. An idle sleep is no suspend. Absent if that is not known.")))))]
 pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
-    Ok(api.present(StatusCode::OK, call.node.machine(call.target()).await?))
+    // An owner tells of a suspend that is under way only from this format on.
+    let tells_transitions = api.env.formats().current() >= FleetFormat::TRANSITIONS;
+    let machine = call.node.machine(call.target()).await?;
+    let is_suspended = match machine.state {
+        _ if machine.transition == Some(Transition::Stopping) => Some(true),
+        MachineState::Running => machine.was_suspended.filter(|_| tells_transitions),
+        MachineState::Paused | MachineState::Asleep => machine.was_suspended,
+        MachineState::Orphaned | MachineState::Unknown => None,
+    };
+    let header = is_suspended.map(|it| [("roost-suspended", it.to_string())]);
+    Ok((header, api.present(StatusCode::OK, machine)).into_response())
 }
 
 /// Change a machine's settings, which does not wake it

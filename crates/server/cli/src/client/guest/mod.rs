@@ -27,7 +27,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use super::api::{Api, is_retryable};
+use super::api::{Api, epoch_of, is_retryable};
 use super::entrance::{Body, full, is_unsent};
 use crate::tuning::MIN_RETRY_PAUSE;
 
@@ -160,10 +160,6 @@ impl<'a> Agent<'a> {
         let epoch = epoch_of(&answer);
         Ok((Envelopes::new(answer.into_body()), epoch.context("is this a Roost host?")?))
     }
-}
-
-fn epoch_of(answer: &Response<Incoming>) -> Option<u64> {
-    answer.headers().get("roost-epoch")?.to_str().ok()?.parse().ok()
 }
 
 fn had_no_effect(answer: &Response<Incoming>) -> bool {

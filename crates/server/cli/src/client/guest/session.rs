@@ -209,11 +209,13 @@ impl<'a> Session<'a> {
     async fn was_suspended(&self, epoch: u64) -> anyhow::Result<bool> {
         let (mut broke, mut last_running) = (Instant::now(), Instant::now());
         loop {
-            let machine = self.agent.status().await?;
+            sleep(POLL_INTERVAL).await;
+            let (machine, is_suspended) = self.agent.api.machine(&self.agent.machine).await?;
             if machine["state"] != "asleep" {
                 last_running = Instant::now();
             }
-            if machine["epoch"] != epoch {
+            // A machine that nobody has suspended may be idle, and only for want of this stream.
+            if machine["epoch"] != epoch || is_suspended == Some(false) {
                 return Ok(false);
             }
             if last_running - broke > MAX_RUNNING_IN_SUSPEND {
@@ -225,7 +227,6 @@ impl<'a> Session<'a> {
             if last_running.elapsed() > MAX_ASLEEP_IN_MOVE {
                 return Ok(true);
             }
-            sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::until_moved;
 use super::working::{Talk, script};
-use crate::harness::processes::{signal, succeeds};
+use crate::harness::processes::{freeze, signal, succeeds};
 use crate::harness::*;
 
 async fn lab(hosts: usize) -> Lab {
@@ -313,6 +313,40 @@ async fn exec_does_not_undo_a_slow_suspend() {
     let (_, complaint) = ended(exec).await;
     assert!(complaint.contains("was suspended"), "{complaint}");
     assert_eq!(client.machine("vole").await.unwrap().state, "asleep");
+}
+
+#[tokio::test]
+async fn exec_does_not_take_an_idle_sleep_for_a_suspend() {
+    let lab = lab(2).await;
+    let owner = lab.owner("vole").await;
+    let (client, entry) = (lab.client(owner), 1 - owner);
+    // A suspend that has been undone says nothing about a later sleep.
+    lab.sh("vole", "true").await;
+    retried(async || client.suspend("vole").await).await;
+    let urls = [entry, owner].map(|host| format!("http://{}", lab.client(host).addr()));
+    let mut command = script(&lab, "", "head -n 1; wc -l");
+    command.env("ROOST_URL", urls.join(","));
+    let mut talk = Talk::start(command);
+    talk.say("first\n").await;
+    assert_eq!(talk.hear().await.unwrap(), "first");
+    succeeds(&mut lab.cli("update vole --idle-timeout-ms 1000 --pause false")).await;
+
+    // It hears of the break only once the machine sleeps, as it would from a host that went silent.
+    let pid = talk.child.id().unwrap();
+    freeze(pid).await;
+    lab.kill(entry).await;
+    until("it sleeps", async || client.machine("vole").await.unwrap().state == "asleep").await;
+    signal(pid, Signal::CONT);
+    until("it has attached again, or given up", async || {
+        talk.child.try_wait().unwrap().is_some()
+            || client.machine("vole").await.unwrap().state == "running"
+    })
+    .await;
+    assert_eq!(talk.child.try_wait().unwrap(), None, "it took the sleep for a suspend");
+    talk.say("second\n").await;
+    talk.child.stdin = None;
+    assert_eq!(talk.hear().await.unwrap(), "1");
+    assert_eq!(talk.end().await, (0, String::new()));
 }
 
 #[tokio::test]

@@ -1,0 +1,54 @@
+//! Keeping the repeat of a save from standing in for an attempt whose machine has gone back.
+//!
+//! A save promises the writes that were acknowledged before it was sent. If its owner is lost under
+//! it, so are those writes, and the next owner would gladly save what is left.
+
+use roost_store::Class;
+use roost_types::{Code, Epoch, IncarnationId, Instant, LogName, Name, Position, Result};
+
+use super::Node;
+use crate::calls::{Detail, Report};
+
+/// The first attempt at a save that may have reached the machine's owner, and did not finish.
+#[derive(Clone, Copy)]
+pub(super) struct Unfinished {
+    pub to: IncarnationId,
+    /// The machine's epoch, by the replica. If that lags, a save may fail that need not have.
+    pub epoch: Epoch,
+    /// The stamp of the row that said so.
+    pub stamp: Position,
+    /// Whether this attempt, or a later one, went unanswered.
+    pub is_unanswered: bool,
+}
+
+impl Node {
+    /// Fails unless the save in `report` has all that the `first` attempt would have saved.
+    pub(super) async fn check_repeated_save(
+        &self,
+        name: &Name,
+        first: Unfinished,
+        report: &Report,
+        deadline: Instant,
+    ) -> Result<()> {
+        let saved = match &report.detail {
+            // The first attempt may have made this checkpoint.
+            Detail::Checkpoints(made) => made.first().map_or(report.epoch, |it| it.epoch),
+            _ => report.epoch,
+        };
+        // An owner that has answered every attempt would itself have reported a save that it lost.
+        let owner = report.row.machine().and_then(|machine| machine.owner);
+        if saved <= first.epoch || owner == Some(first.to) && !first.is_unanswered {
+            return Ok(());
+        }
+        let log = self.local().fence.log(LogName::machine(name));
+        let only_moved = log.was_released_in(first.epoch..saved, first.stamp, Class::Waiting);
+        if matches!(self.env().timeout_at(deadline, only_moved).await, Ok(Ok(true))) {
+            return Ok(());
+        }
+        Err(Code::Interrupted.because(format!(
+            "machine {name} may have gone back to saved state while it was being saved: it was in \
+             epoch {}, and only epoch {saved} is known to be saved",
+            first.epoch
+        )))
+    }
+}
