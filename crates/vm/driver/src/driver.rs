@@ -130,6 +130,12 @@ pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {
         false
     }
 
+    /// How many written bytes the guest has yet to take, on a stream that may lose them once it is
+    /// dropped or its guest sleeps. A flush waits until there are none.
+    fn queued_bytes(&self) -> usize {
+        0
+    }
+
     /// Makes it end in a reset, if its guest can tell that from a close.
     fn reset(&self) {}
 }

@@ -147,28 +147,39 @@ impl GuestConnection {
         Ok(())
     }
 
-    /// Whether the guest has accepted the request, and has not yet been given all of its body.
+    /// Whether the guest has accepted the request, and has not yet taken all of its body.
     pub fn is_owed_body(&self) -> bool {
-        self.is_accepted && self.upload.as_ref().is_some_and(|upload| !upload.is_finished())
+        // The queue is looked at last, since the upload may fill it just before it finishes.
+        let is_writing = self.upload.as_ref().is_some_and(|upload| !upload.is_finished());
+        self.is_accepted && (is_writing || self.socket.queued_bytes() > 0)
     }
 
-    /// Lets the upload go on after the response, until it ends or stalls, or the guest hangs up.
+    /// Lets the upload go on after the response, until the guest has taken it, stalls or hangs up.
     pub async fn finish_upload(&mut self) {
-        let has_moved = self.socket.1.clone();
+        let socket = self.socket.clone();
         let stalled = async {
-            while has_moved.swap(false, Relaxed) {
+            loop {
+                socket.1.store(false, Relaxed);
+                let queued_bytes = socket.queued_bytes();
                 tokio::time::sleep(CLIENT_STALL_TIMEOUT).await;
+                if socket.queued_bytes() == queued_bytes && !socket.1.load(Relaxed) {
+                    return;
+                }
             }
         };
         let ended = poll_fn(|context| {
             let is_sound = self.poll_upload(context).is_ok()
                 && self.socket.poll_read(context, &mut self.input, HEAD_READ_BYTES).is_pending();
             self.may_keep &= is_sound;
-            if is_sound && self.upload.is_some() { Poll::Pending } else { Poll::Ready(()) }
+            match (is_sound, &self.upload) {
+                (false, _) => Poll::Ready(()),
+                (true, Some(_)) => Poll::Pending,
+                (true, None) => Pin::new(&mut *self.socket.0.lock()).poll_flush(context).map(drop),
+            }
         });
         tokio::select! {
             () = ended => {}
-            () = stalled => {}
+            () = stalled => self.may_keep = false,
         }
     }
 
@@ -225,6 +236,10 @@ impl GuestConnection {
 struct Socket(Arc<Mutex<Stream>>, Arc<AtomicBool>);
 
 impl Socket {
+    fn queued_bytes(&self) -> usize {
+        self.0.lock().queued_bytes()
+    }
+
     fn poll_read(
         &self,
         context: &mut Context<'_>,

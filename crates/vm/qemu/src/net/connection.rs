@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roost_driver::{GuestError, Io};
 use smoltcp::iface::SocketHandle;
-use smoltcp::socket::tcp::State;
+use smoltcp::socket::tcp::{Socket, State};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::shared_stack::SharedStack;
@@ -67,17 +67,14 @@ impl Connection {
 
     /// Completes when the guest has taken all that was written, or never will.
     pub(super) async fn delivered(&self) {
-        std::future::poll_fn(|context| {
-            let mut stack = self.shared.stack.lock();
-            let socket = stack.socket(self.handle);
-            socket.register_send_waker(context.waker());
-            if socket.is_active() && socket.send_queue() > 0 {
-                Poll::Pending
-            } else {
-                Poll::Ready(())
-            }
-        })
-        .await;
+        std::future::poll_fn(|context| self.poll_delivered(context)).await;
+    }
+
+    fn poll_delivered(&self, context: &Context<'_>) -> Poll<()> {
+        let mut stack = self.shared.stack.lock();
+        let socket = stack.socket(self.handle);
+        socket.register_send_waker(context.waker());
+        if queued_bytes(socket) > 0 { Poll::Pending } else { Poll::Ready(()) }
     }
 
     async fn established(&self) -> bool {
@@ -94,7 +91,16 @@ impl Connection {
     }
 }
 
+/// What the guest has yet to take, and still may.
+fn queued_bytes(socket: &Socket) -> usize {
+    if socket.is_active() { socket.send_queue() } else { 0 }
+}
+
 impl Io for Connection {
+    fn queued_bytes(&self) -> usize {
+        queued_bytes(self.shared.stack.lock().socket(self.handle))
+    }
+
     fn deliver_within(&mut self, within: Duration) {
         let is_kept = std::mem::replace(&mut self.has_carried_a_request, true);
         self.shared.change(|stack| stack.deliver_within(self.handle, within, is_kept));
@@ -131,8 +137,8 @@ impl AsyncWrite for Connection {
         sent.map(|sent| sent.ok_or_else(|| io::ErrorKind::BrokenPipe.into()))
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_delivered(context).map(Ok)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -94,6 +94,55 @@ async fn an_upload_that_is_ended_and_then_reset_leaves_the_old_file() {
     }
 }
 
+/// It answers at once, with little room for a body, and reads that only after 3 s.
+const SLOW_SERVER: &str = r#"
+import http.server as h, socket, time
+class Handler(h.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    def do_GET(self):
+        self.wfile.write(b"HTTP/1.1 202 OK\r\nContent-Length: 0\r\n\r\n")
+    def do_POST(self):
+        self.do_GET()
+        time.sleep(3)
+        left = int(self.headers["Content-Length"])
+        try:
+            while left and (piece := self.rfile.read1(left)):
+                left -= len(piece)
+        finally:
+            with open("/tmp/missing", "a") as missing:
+                print(left, file=missing)
+class Server(h.ThreadingHTTPServer):
+    def server_bind(self):
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        super().server_bind()
+Server(("", 8080), Handler).serve_forever()
+"#;
+
+/// Both bodies fit in the host's buffer for the guest. The smaller is written there with its head.
+#[tokio::test]
+async fn a_machine_stays_awake_until_it_has_taken_the_end_of_an_upload_that_it_accepted() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "--idle-timeout-ms 500 --pause false").await;
+    succeeds(lab.cli("exec vole -d -- python3 -c").arg(SLOW_SERVER)).await;
+    retried(async || lab.client(0).call(&Request::machine("vole", Method::GET, "/")).await).await;
+    for (client, length) in lab.clients().iter().zip([50_000, 120_000]) {
+        let mut socket = TcpStream::connect(client.addr()).await.unwrap();
+        let head = format!(
+            "POST / HTTP/1.1\r\nHost: vole.localhost\r\nRoost-Token: {}\r\n\
+             Content-Length: {length}\r\n\r\n",
+            lab.spec().token
+        );
+        socket.write_all(&[head.into_bytes(), vec![0; length]].concat()).await.unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).await.unwrap();
+        assert_eq!(&status, b"HTTP/1.1 202");
+        until("it sleeps", async || client.machine("vole").await.unwrap().state == "asleep").await;
+        let script =
+            "until [ -s /tmp/missing ]; do sleep 0.1; done; cat /tmp/missing; rm /tmp/missing";
+        assert_eq!(lab.sh("vole", script).await, "0");
+    }
+}
+
 /// It answers in the way that its path names, and then stores how much of the body it got.
 const EARLY_SERVER: &str = r#"
 import http.server as h
