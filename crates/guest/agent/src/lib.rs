@@ -25,6 +25,7 @@ use tokio::io::unix::AsyncFd;
 
 pub use self::files::staging::Staged;
 use crate::tuning::MAX_FILE_THREADS;
+pub use crate::tuning::MAX_RUNNING;
 
 /// The first argument with which a guest's init starts the agent.
 const ARGUMENT: &str = "guest-agent";

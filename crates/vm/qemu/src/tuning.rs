@@ -116,8 +116,9 @@ pub const MAX_CONNECTIONS: usize = 1024;
 /// So many more are kept for clients with a token. Strangers who were already waiting for their
 /// handshakes may take half of them.
 pub const TOKEN_CONNECTIONS: usize = MAX_CONNECTIONS / 4;
-/// And so many more may go to its agent, which clients of its other ports must not shut out.
-pub const AGENT_CONNECTIONS: usize = MAX_CONNECTIONS / 8;
+/// And so many more may go to its agent, which clients of its other ports must not shut out. That is
+/// enough for the output and the input of 256 commands, for 128 uploads and for 128 other calls.
+pub const AGENT_CONNECTIONS: usize = MAX_CONNECTIONS * 3 / 4;
 /// How many connections and name look-ups a guest may have going outward. The rest of the
 /// connections are kept for requests, so that a guest cannot make itself unreachable.
 pub const MAX_OUTBOUND: usize = MAX_CONNECTIONS / 4;

@@ -230,6 +230,17 @@ pub fn wakes(request: &RequestHead) -> bool {
     request.port != PORT || !request.bytes.starts_with(b"POST /process.Process/Acknowledge ")
 }
 
+/// Whether a call on an agent may wait for a command to read its input.
+pub fn is_input(request: &RequestHead) -> bool {
+    let call = request.bytes.strip_prefix(b"POST /process.Process/").unwrap_or_default();
+    ["SendInput", "StreamInput", "CloseStdin"].iter().any(|name| call.starts_with(name.as_bytes()))
+}
+
+/// Whether a call on an agent is an upload of files.
+pub fn is_upload(request: &RequestHead) -> bool {
+    ["POST /files?", "POST /files "].iter().any(|start| request.bytes.starts_with(start.as_bytes()))
+}
+
 /// A request's head. One that starts a command is given its machine's environment.
 pub fn with_environment(
     RequestHead { port, bytes: head, .. }: &RequestHead,

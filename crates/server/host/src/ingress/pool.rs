@@ -10,13 +10,18 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use super::agent;
 use super::forward::RequestHead;
 use super::guest_connection::GuestConnection;
-use crate::tuning::{EVICTION_INTERVAL, MAX_GUEST_CONCURRENCY, MAX_IDLE_GUEST_CONNECTIONS};
+use crate::tuning::{
+    EVICTION_INTERVAL, MAX_GUEST_CONCURRENCY, MAX_IDLE_GUEST_CONNECTIONS, MAX_INPUT_CONCURRENCY,
+};
 
 /// The idle connections to one guest. They are dropped when the guest is.
-#[derive(Default)]
 pub struct GuestPool {
     idle: Mutex<Vec<IdleConnection>>,
     agent: Lane,
+    /// Input waits until its command reads it, so it must not shut out the signal that would end that.
+    agent_input: Lane,
+    /// An upload waits for as long as its client likes.
+    agent_uploads: Lane,
     with_token: Lane,
     without_token: Lane,
 }
@@ -73,6 +78,8 @@ impl GuestPool {
     pub fn lane(&self, request: &RequestHead) -> &Lane {
         match (request.port, request.credential) {
             (_, Credential::None) => &self.without_token,
+            (agent::PORT, _) if agent::is_input(request) => &self.agent_input,
+            (agent::PORT, _) if agent::is_upload(request) => &self.agent_uploads,
             (agent::PORT, _) => &self.agent,
             _ => &self.with_token,
         }
@@ -110,8 +117,48 @@ impl GuestPool {
     }
 }
 
-impl Default for Lane {
+impl Default for GuestPool {
     fn default() -> Self {
-        Self { concurrency: Semaphore::new(MAX_GUEST_CONCURRENCY), eviction: Notify::new() }
+        let lane = |places| Lane { concurrency: Semaphore::new(places), eviction: Notify::new() };
+        Self {
+            idle: Mutex::default(),
+            agent: lane(MAX_GUEST_CONCURRENCY),
+            agent_input: lane(MAX_INPUT_CONCURRENCY),
+            agent_uploads: lane(MAX_GUEST_CONCURRENCY),
+            with_token: lane(MAX_GUEST_CONCURRENCY),
+            without_token: lane(MAX_GUEST_CONCURRENCY),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::forward::Framing;
+    use super::*;
+
+    #[test]
+    fn calls_that_wait_for_commands_or_for_bodies_leave_room_for_those_that_end_them() {
+        let pool = GuestPool::default();
+        let enter = |line: &str| {
+            let request = RequestHead {
+                id: roost_types::TraceId(0),
+                machine: "vole".parse().unwrap(),
+                port: agent::PORT,
+                credential: Credential::Operator,
+                bytes: format!("{line} HTTP/1.1\r\n\r\n").into(),
+                framing: Framing::Chunked,
+            };
+            pool.lane(&request).concurrency.try_acquire().map(SemaphorePermit::forget).is_ok()
+        };
+        assert!((0..roost_agent::MAX_RUNNING).all(|_| enter("POST /process.Process/SendInput")));
+        for call in ["SendInput", "StreamInput", "CloseStdin"] {
+            while enter(&format!("POST /process.Process/{call}")) {}
+        }
+        assert!(enter("POST /files"));
+        while enter("POST /files?path=a") {}
+        for call in ["Start", "SendSignal", "Acknowledge"] {
+            assert!(enter(&format!("POST /process.Process/{call}")));
+        }
+        assert!(enter("GET /files?path=a"));
     }
 }
