@@ -4,6 +4,7 @@
 pub mod copies;
 mod entry;
 mod form;
+mod overwrites;
 pub mod staging;
 #[cfg(test)]
 mod tests;

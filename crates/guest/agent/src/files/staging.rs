@@ -17,6 +17,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use super::entry::MAX_ATTRIBUTE_BYTES;
+use super::overwrites::Overwrites;
 
 /// A file needs a name before it can be renamed over another. It has one like this for a moment.
 pub const TEMPORARY_PREFIX: &str = ".roost-upload-";
@@ -109,6 +110,8 @@ impl Staged {
     fn copy_in_place(mut self, describe: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
         let mut old = self.old.map_or_else(|| File::create_new(&self.target), Ok)?;
         let length = self.file.metadata()?.len();
+        let overwrites = Overwrites::of(&old)?;
+        let turn = overwrites.begin();
         // If there is no room, that must show before the first byte is overwritten.
         if let Err(full @ (Errno::NOSPC | Errno::DQUOT)) =
             fallocate(&old, FallocateFlags::KEEP_SIZE, 0, length)
@@ -121,6 +124,7 @@ impl Staged {
         self.file.rewind()?;
         io::copy(&mut self.file, &mut old)?;
         old.set_len(length)?;
+        drop(turn);
         old.sync_all()
     }
 }

@@ -17,8 +17,8 @@ use tempfile::TempDir;
 use super::staging::Staged;
 use super::transfer::{download, upload};
 use super::watch::Watchers;
-use crate::protocol::RpcError;
-use crate::tuning::{MAX_FILE_THREADS, PIECE_BYTES};
+use crate::protocol::{Code, RpcError};
+use crate::tuning::{MAX_FILE_THREADS, MAX_UNREAD_CHANGES, PIECE_BYTES};
 
 struct Home(TempDir);
 
@@ -162,6 +162,56 @@ fn an_upload_lands_though_its_file_was_replaced_or_removed_meanwhile() {
     }
 }
 
+#[test]
+fn two_uploads_that_overwrite_one_file_take_turns() {
+    let home = Home::new();
+    fs::hard_link(home.path("file"), home.path("other")).unwrap();
+    let staged = |name, contents: &str| {
+        let old = File::options().write(true).open(home.path(name)).unwrap();
+        let mut staged = Staged::new(&home.path(name), Some(old)).unwrap();
+        staged.file.write_all(contents.as_bytes()).unwrap();
+        staged
+    };
+    let (first, second) = (staged("file", "the first"), staged("other", "second"));
+    let (begin, begun) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        scope.spawn(move || begun.recv().map(|()| second.commit(|_| Ok(())).unwrap()));
+        // This gives the second the time to overtake the first, if it can.
+        let pause = |_: &File| {
+            begin.send(()).unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+            Ok(())
+        };
+        first.commit(pause).unwrap();
+    });
+    assert_eq!(home.read("file"), "second");
+}
+
+#[tokio::test]
+async fn a_download_gives_one_version_of_a_file_or_fails() {
+    let (home, contents) = (Home::new(), |byte| Bytes::from(vec![byte; 3 * PIECE_BYTES]));
+    home.send(Some("file"), HeaderMap::new(), contents(1)).await.unwrap();
+    let begin = async || download(&home.user(), Some("file".as_ref())).await.unwrap().1;
+    let pieces = begin().await;
+    home.send(Some("file"), HeaderMap::new(), contents(2)).await.unwrap();
+    assert!(pieces.try_collect::<Vec<_>>().await.unwrap().concat() == contents(1));
+
+    fs::hard_link(home.path("file"), home.path("other")).unwrap();
+    let pieces = begin().await;
+    home.send(Some("other"), HeaderMap::new(), contents(3)).await.unwrap();
+    assert!(pieces.try_collect::<Vec<_>>().await.is_err());
+    assert!(begin().await.try_collect::<Vec<_>>().await.unwrap().concat() == contents(3));
+}
+
+/// The upload is empty, since any write drops the bits unless the tests run as root, as an agent does.
+#[tokio::test]
+async fn an_upload_by_a_files_owner_keeps_its_set_id_bits() {
+    let home = Home::new();
+    fs::set_permissions(home.path("file"), Permissions::from_mode(0o6755)).unwrap();
+    home.send(Some("file"), HeaderMap::new(), Bytes::new()).await.unwrap();
+    assert_eq!(home.path("file").metadata().unwrap().mode() & 0o7777, 0o6755);
+}
+
 #[tokio::test]
 async fn an_upload_to_a_descriptor_reaches_the_file_that_is_open() {
     let home = Home::new();
@@ -181,6 +231,22 @@ async fn a_watcher_sees_an_upload_as_changes_of_that_file_alone() {
         let seen = Vec::from_iter(events.iter().map(|it| format!("{} {}", it.name, it.kind)));
         assert_eq!(seen, [first, "CHMOD", "WRITE"].map(|kind| format!("{name} EVENT_TYPE_{kind}")));
     }
+}
+
+#[tokio::test]
+async fn a_watcher_tells_of_a_gap_before_any_change_that_follows_it() {
+    let (home, watchers) = (Home::new(), Watchers::default());
+    let watch = serde_json::from_str(r#"{"path": "."}"#).unwrap();
+    let watcher = watchers.create(&home.user(), watch).await.unwrap();
+    for _ in 0..=MAX_UNREAD_CHANGES / 2 {
+        fs::hard_link(home.path("file"), home.path("link")).unwrap();
+        fs::remove_file(home.path("link")).unwrap();
+    }
+    watchers.poll(&watcher).unwrap();
+    fs::create_dir(home.path("later")).unwrap();
+    assert_eq!(watchers.poll(&watcher).err().map(|it| it.code), Some(Code::DataLoss));
+    fs::create_dir(home.path("last")).unwrap();
+    assert_eq!(watchers.poll(&watcher).unwrap().events[0].name, "last");
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio_util::io::ReaderStream;
 
 use super::entry::{name_of, set_metadata};
+use super::overwrites::Overwrites;
 use super::staging::Staged;
 use super::{at, form, in_thread_pool, make_directories};
 use crate::protocol::filesystem::Written;
@@ -41,14 +42,16 @@ fn open(path: &Path, options: &mut std::fs::OpenOptions) -> Result<File, RpcErro
     }
 }
 
-/// A file's length and its bytes.
+/// A file's length and its bytes. They break off if an upload overwrites the file in place.
 pub async fn download(
     user: &User,
     path: Option<&Path>,
 ) -> Result<(u64, impl Stream<Item = io::Result<Bytes>> + use<>), RpcError> {
     let path = user.resolve(path.ok_or_else(|| bad("the query has no path"))?);
-    let (first, rest_bytes, file) = in_thread_pool(move || {
+    let (first, rest_bytes, file, overwrites, count) = in_thread_pool(move || {
         let file = open(&path, File::options().read(true))?;
+        let overwrites = Overwrites::of(&file).map_err(at(&path))?;
+        let _turn = overwrites.hold_back();
         // Files in /proc and /sys do not know their lengths, so what is small is measured by
         // reading.
         let mut first = Vec::new();
@@ -68,11 +71,16 @@ pub async fn download(
             }
             length => length.saturating_sub(PIECE_BYTES as u64),
         };
-        Ok((first, rest_bytes, file))
+        Ok((first, rest_bytes, file, overwrites.clone(), overwrites.count()))
     })
     .await?;
     let rest =
         ReaderStream::with_capacity(tokio::fs::File::from(file).take(rest_bytes), PIECE_BYTES);
+    // Holding the upload back instead would let a client that does not read block it for ever.
+    let rest = rest.map(move |piece| match overwrites.count() == count {
+        true => piece,
+        false => Err(io::Error::other("an upload has overwritten the file")),
+    });
     Ok((first.len() as u64 + rest_bytes, futures::stream::iter([Ok(first.into())]).chain(rest)))
 }
 
@@ -168,7 +176,11 @@ impl Upload {
     }
 
     fn describe(&self, file: &File) -> io::Result<()> {
-        std::os::unix::fs::fchown(file, Some(self.user.uid), Some(self.user.gid))?;
+        // Even a change to the same owner would clear the set-id bits.
+        let (old, User { uid, gid, .. }) = (file.metadata()?, &self.user);
+        if (old.uid(), old.gid()) != (*uid, *gid) {
+            std::os::unix::fs::fchown(file, Some(*uid), Some(*gid))?;
+        }
         if let Some(mode) = self.mode {
             file.set_permissions(Permissions::from_mode(mode & 0o777))?;
         }

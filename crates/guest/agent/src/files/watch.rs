@@ -89,8 +89,9 @@ impl DirectoryWatch {
     }
 
     fn note(&self, seen: &mut Seen, path: &Path, kind: &'static str) {
-        if seen.unread.len() >= MAX_UNREAD_CHANGES {
-            seen.has_lost_some = true;
+        seen.has_lost_some |= seen.unread.len() >= MAX_UNREAD_CHANGES;
+        // A gap lasts until it has been told, or else later changes would put that off for ever.
+        if seen.has_lost_some {
             return;
         }
         let name = path.strip_prefix(&self.root).unwrap_or(path).display().to_string();
