@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::budget::Budget;
 use self::input::Inlet;
 pub use self::output_log::Reset;
-use self::output_log::{Channel, OutputLog, Reader};
+use self::output_log::{Channel, Heard, OutputLog, Reader};
 use self::spawn::{Pipe, spawn};
 use crate::protocol::process::{
     Acknowledge, Attach, End, Event, EventMessage, Input, KEEP_AWAKE, Listed, Output, Reading,
@@ -92,21 +92,23 @@ impl Commands {
         let mut commands = self.known.lock();
         // A command counts as running for as long as its client is to be waited for.
         let is_over = |log: &OutputLog| log.has_ended() && !log.is_awaited();
-        let ended = commands.iter().filter(|command| is_over(&command.output_log)).count();
-        if commands.len() - ended >= MAX_RUNNING {
+        let mut ended: Vec<_> =
+            commands.iter().filter(|command| is_over(&command.output_log)).cloned().collect();
+        if commands.len() - ended.len() >= MAX_RUNNING {
             let why = format!("a machine may run {MAX_RUNNING} commands at once");
             return Err(Code::ResourceExhausted.because(why));
         }
-        // First the oldest of those whose end some client has heard, then the oldest of any.
-        let mut excess = ended.saturating_sub(MAX_ENDED);
-        for may_go in [OutputLog::is_told, OutputLog::has_ended] {
-            commands.retain(|command| {
-                let goes =
-                    excess > 0 && is_over(&command.output_log) && may_go(&command.output_log);
-                excess -= usize::from(goes);
-                !goes
-            });
-        }
+        // One of the last to end gives way to an earlier one only if its own end has been told.
+        let excess = ended.len().saturating_sub(MAX_ENDED);
+        ended.sort_by_key(|command| command.output_log.ended_at());
+        let mut ended: Vec<_> = ended.into_iter().enumerate().collect();
+        ended.sort_by_cached_key(|(place, command)| match command.output_log.heard() {
+            Heard::Yes => 0,
+            Heard::Perhaps if *place < excess => 1,
+            Heard::Probably => 2,
+            Heard::Perhaps | Heard::No => 3,
+        });
+        commands.retain(|command| !ended[..excess].iter().any(|it| Arc::ptr_eq(&it.1, command)));
         Ok(())
     }
 

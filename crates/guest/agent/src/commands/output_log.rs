@@ -63,6 +63,19 @@ struct State {
     /// Until when a client that acknowledges is expected back.
     expected_until: Option<Instant>,
     end: Option<End>,
+    ended_at: Option<Instant>,
+}
+
+/// Whether a client has heard a command's end, as far as can be told.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Heard {
+    /// It was not sent, or its connection was reset meanwhile.
+    No,
+    /// It was sent behind so much output that it may sit in a host for as long as that is not read.
+    Perhaps,
+    /// It was sent just now, and a reset may yet cast doubt on it.
+    Probably,
+    Yes,
 }
 
 struct Piece {
@@ -245,16 +258,29 @@ impl OutputLog {
     }
 
     pub fn finish(&self, end: End) {
-        self.0.send_modify(|state| state.end = Some(end));
+        self.0.send_modify(|state| (state.end, state.ended_at) = (Some(end), Some(Instant::now())));
     }
 
     pub fn has_ended(&self) -> bool {
         self.0.borrow().end.is_some()
     }
 
-    /// Whether a client has heard the end, as far as can be told.
+    pub fn ended_at(&self) -> Option<Instant> {
+        self.0.borrow().ended_at
+    }
+
+    pub fn heard(&self) -> Heard {
+        match self.0.borrow().unharmed().filter(|sent| sent.has_end) {
+            None => Heard::No,
+            Some(sent) if sent.bytes > CLIENT_BUFFER_BYTES => Heard::Perhaps,
+            Some(sent) if sent.at.elapsed() < DELIVERY_TIME => Heard::Probably,
+            Some(_) => Heard::Yes,
+        }
+    }
+
+    /// Whether the end is taken to have reached a client, and so is not given to another.
     pub fn is_told(&self) -> bool {
-        self.0.borrow().unharmed().is_some_and(|sent| sent.has_end)
+        matches!(self.heard(), Heard::Probably | Heard::Yes)
     }
 
     /// Whether a client that acknowledges has yet to hear the end, and is attached or expected back.
