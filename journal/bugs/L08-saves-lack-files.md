@@ -43,9 +43,8 @@ and let no request in meanwhile. One that was saved unsynced is resumed within t
 They do not wait longer, even for progress, since they are the way out of any trouble. What is not written by then
 is lost, unless it had been fsynced.
 
-Two things are as before. A write that a background process makes during the sync may be in the saved
-memory alone. And after a crash a machine is asleep with the memory of its last periodic flush, which makes
-no sync; that memory may hold a few seconds of writes that the crash was allowed to lose.
+As before, a write that a background process makes during the sync may be in the saved memory alone. A periodic
+flush makes no sync, and that it left no mark either was [L39](L39-save-after-a-crash-lacks-files.md).
 
 ## Tests
 

@@ -522,6 +522,20 @@ impl SimGuest {
         });
     }
 
+    /// Has it write zeros over the far end of its root disk, as fast as its host lets it. That
+    /// changes nothing that the oracle knows of.
+    pub fn flood_its_disk(&self) {
+        let (io, state) = (self.io.clone(), self.state.clone());
+        self.scope.spawn(async move {
+            let (disk, zeros) = (&io.launch.disk, vec![0; PAGES as usize * PAGE_BYTES]);
+            for run in (2..disk.pages() / PAGES).cycle() {
+                io.env.sleep(Duration::from_millis(2)).await;
+                let _running = state.lock().await;
+                disk.write(run * PAGES, &zeros).await.expect("its disk is well");
+            }
+        });
+    }
+
     /// Has it do nothing more, after what it has already been asked. This excuses no loss of state.
     pub fn hang(&self) {
         self.occupy(std::future::pending());
@@ -554,6 +568,10 @@ impl Guest for SimGuest {
 
     fn core_time(&self) -> Option<CoreTime> {
         self.core_share.lock().map(|parts| core_time(&self.io.env, parts))
+    }
+
+    fn has_caches(&self) -> bool {
+        self.io.world.setup.flushes_memory
     }
 
     async fn flush_caches(&self) -> Result<(), GuestError> {

@@ -168,7 +168,7 @@ pub enum DeviceState {
         /// Its length.
         bytes: u32,
     },
-    /// Like `Inline`, of a guest that was too hung to sync. Its memory may hold the only copy of
+    /// Like `Inline`, of a guest that has yet to sync. Its memory may hold the only copy of
     /// some files, so it must be resumed before that is dropped, or its disks are called whole.
     UnsyncedInline(Bytes),
     /// Like `Paged`, of such a guest.

@@ -299,10 +299,11 @@ impl Importer<'_> {
         (receipt.request, receipt.epoch, receipt.parent_epoch) = (request, epoch, None);
         machine.checkpoints.iter_mut().for_each(|checkpoint| checkpoint.epoch = epoch);
         // A host of an older release could not read the machine's record at all.
-        if let Some(resume) = &mut machine.saved.resume
-            && self.env.formats().current() < FleetFormat::UNSYNCED_MEMORY
-        {
-            resume.devices = resume.devices.unmarked();
+        if self.env.formats().current() < FleetFormat::UNSYNCED_MEMORY {
+            let checkpoints = machine.checkpoints.iter_mut().map(|it| &mut it.snapshot);
+            for resume in checkpoints.chain([&mut machine.saved]).flat_map(|it| &mut it.resume) {
+                resume.devices = resume.devices.unmarked();
+            }
         }
         // Its timeout stands still in the backup, or a sandbox would be deleted as it arrived.
         if let Some(timeout) = &mut Arc::make_mut(&mut machine.profile).timeout_unix_ms {

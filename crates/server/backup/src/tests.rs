@@ -9,8 +9,8 @@ use bytes::Bytes;
 use roost_fence::Fence;
 use roost_fence::index::Intent;
 use roost_fence::record::{
-    Birth, DeviceState, Holder, Machine, Receipt, Record, RequestId, Resume, Snapshot, State,
-    Volume,
+    Birth, Checkpoint, DeviceState, Holder, Machine, Receipt, Record, RequestId, Resume, Snapshot,
+    State, Volume,
 };
 use roost_store::{
     Backend, Bucket, Condition, ETag, MemoryBackend, Object, Page, Part, StoreError,
@@ -100,6 +100,12 @@ impl Store {
         fence.join_fleet(|_| Vec::new()).await.unwrap();
         let (position, request, epoch) = (Position::default(), RequestId([0; 16]), Epoch(1));
         let (birth, host) = (Birth { position, nonce: 1 }, "host".parse().unwrap());
+        let checkpoint = saved.resume.is_some().then(|| Checkpoint {
+            id: "c".into(),
+            created_unix_ms: 0,
+            epoch,
+            snapshot: saved.clone(),
+        });
         let machine = Machine {
             birth,
             receipt: Receipt { request, epoch, host, parent_epoch: None, settings: None },
@@ -107,7 +113,7 @@ impl Store {
             settings: Settings { volume: Some(data().name), ..settings },
             profile: profile.into(),
             saved,
-            checkpoints: Vec::new(),
+            checkpoints: Vec::from_iter(checkpoint),
             shares: Vec::new(),
             origin: None,
             keeps_running: false,
@@ -222,9 +228,11 @@ async fn an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_rea
 
         empty.env = empty.env.with_max_format(format);
         empty.import(&backup).await.unwrap();
-        let resume = empty.last(vole()).await.machine().unwrap().saved.resume.clone().unwrap();
+        let machine = empty.last(vole()).await.machine().unwrap().clone();
         let expected = if format == FleetFormat::OLDEST { state } else { state.unsynced() };
-        assert_eq!(resume.devices, expected);
+        for snapshot in [&machine.saved, &machine.checkpoints[0].snapshot] {
+            assert_eq!(snapshot.resume.as_ref().unwrap().devices, expected);
+        }
     }
 }
 

@@ -186,6 +186,11 @@ pub trait Guest: Any + Send + Sync {
         None
     }
 
+    /// Whether it holds writes to its disks back in its memory.
+    fn has_caches(&self) -> bool {
+        false
+    }
+
     /// Has the guest write what it has cached to its disks, however long that takes. A capture does
     /// not do this, and its disks are of use without its memory only if this came first.
     async fn flush_caches(&self) -> Result<(), GuestError> {

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use roost_sim::{Ask, BucketFault, Call, Fault, Setup, Symptom, Work, World};
-use roost_types::{LogName, Name, PAGES_PER_MIB};
+use roost_sim::{Ask, BucketFault, Call, Fault, Setup, Symptom, Trouble, Work, World, name};
+use roost_types::{LogName, Name, PAGES_PER_MIB, Settings};
 
 use crate::script::*;
 
@@ -270,4 +270,115 @@ fn a_checkpoint_whose_key_is_reused_while_its_delete_is_queued_saves_the_present
         made.expect("the bucket is back");
         assert_ne!(disk(), first);
     });
+}
+
+/// Kills the host of a machine that has been flushed unasked, and lets another take it.
+async fn crash_after_a_periodic_flush(world: &World, name: &Name) {
+    let captures = world.oracle().counted("captures");
+    while world.oracle().counted("captures") == captures {
+        keep_at(world, name, Work::Count, 1).await;
+    }
+    world.pass_ms(1000).await;
+    crash(world, name).await;
+}
+
+async fn crash(world: &World, name: &Name) {
+    let (owner, _) = owner_and_others(world, name);
+    world.kill(&owner);
+    assert!(world.until(seconds(60), || !is_on(world, name, &owner)).await);
+    world.pass_ms(5000).await;
+    assert_eq!(world.oracle().counted("resumes"), 0, "nobody has asked for it");
+}
+
+async fn create_idle(world: &World, has_volume: bool) -> Name {
+    let (machine, volume) = (name("m"), has_volume.then(|| name("v")));
+    if let Some(volume) = &volume {
+        world.call(Ask::CreateVolume.of(volume)).await.expect("all is well");
+    }
+    let settings = Settings { volume, idle_timeout_ms: 600_000, ..Settings::default() };
+    world.call(Ask::Create { settings, is_named: true }.of(&machine)).await.expect("it is free");
+    count(world, &machine).await.expect("all is well");
+    machine
+}
+
+/// How many guests are resumed for `ask`, and whether any syncs.
+async fn resumes_and_syncs(world: &World, name: &Name, ask: &Ask) -> (u64, bool) {
+    let syncs = world.oracle().counted("syncs");
+    world.call(ask.clone().of(name)).await.expect("all is well");
+    let oracle = world.oracle();
+    (oracle.counted("resumes"), oracle.counted("syncs") > syncs)
+}
+
+#[test]
+fn memory_that_a_crash_has_left_is_resumed_to_sync_before_any_save_or_its_end() {
+    let fork = Ask::Fork { child: name("child"), checkpoint: None };
+    for ask in [Ask::Checkpoint, fork, Ask::Flush, Ask::Suspend, Ask::Reboot, Ask::Delete] {
+        scenario_times(2, fleet(), async |world| {
+            let name = &create_idle(world, true).await;
+            crash_after_a_periodic_flush(world, name).await;
+            assert_eq!(resumes_and_syncs(world, name, &ask).await, (1, true), "{ask:?}");
+        });
+    }
+}
+
+#[test]
+fn a_save_leaves_a_sync_owing_only_if_a_request_came_during_its_own() {
+    for (save, is_used) in
+        [Ask::Checkpoint, Ask::Flush].iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        scenario_times(2, fleet(), async |world| {
+            let name = &create_idle(world, false).await;
+            world.pass_ms(100).await;
+            world.guests()[0].cache(Work::Disk, 1, seconds(1));
+            // The flush must not have to stage the memory.
+            world.guests()[0].churn(1);
+            let (saved, ()) = futures::join!(world.call(save.clone().of(name)), async {
+                world.pass_ms(500).await;
+                if is_used {
+                    count(world, name).await.expect("a sync holds no request up");
+                }
+            });
+            saved.expect("all is well");
+            crash(world, name).await;
+            let outcome = resumes_and_syncs(world, name, &Ask::Checkpoint).await;
+            assert_eq!(outcome, (u64::from(is_used), is_used), "{save:?}");
+        });
+    }
+}
+
+#[test]
+fn no_guest_is_started_to_sync_memory_that_its_volume_has_left_behind() {
+    for ask in [Ask::Checkpoint, Ask::Reboot, Ask::Delete] {
+        scenario_times(2, fleet(), async |world| {
+            let name = &create_idle(world, true).await;
+            assert!(world.until(seconds(50), || world.oracle().counted("captures") > 0).await);
+            world.pass_ms(1000).await;
+            keep_at(world, name, Work::Volume, 1).await;
+            crash(world, name).await;
+            assert_eq!(resumes_and_syncs(world, name, &ask).await, (0, false), "{ask:?}");
+            assert_eq!(world.oracle().counted("boots"), 1, "{ask:?}");
+        });
+    }
+}
+
+#[test]
+fn memory_that_a_crash_has_left_and_that_never_comes_back_holds_up_no_way_out() {
+    for way in ["reboot", "restore", "delete"] {
+        scenario_times(2, fleet(), async |world| {
+            let name = &create_idle(world, true).await;
+            let checkpoint = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+            crash_after_a_periodic_flush(world, name).await;
+            let _hung = world.trouble(Trouble::Guest);
+            *world.next_start_lingers.lock() = Some(Work::Read);
+            *world.start_lingers_for.lock() = seconds(100);
+            let ask = match way {
+                "reboot" => Ask::Reboot,
+                "restore" => Ask::Restore(checkpoint.checkpoint.expect("it has made one")),
+                _ => Ask::Delete,
+            };
+            let asked = world.now();
+            world.call(ask.of(name)).await.expect("a hung guest is not waited for");
+            assert!(world.now() - asked < seconds(7), "{way}");
+        });
+    }
 }

@@ -306,6 +306,10 @@ impl Guest for Vm {
         self.qemu.core_time()
     }
 
+    fn has_caches(&self) -> bool {
+        true
+    }
+
     async fn flush_caches(&self) -> Result<(), GuestError> {
         let synced = self.qemu.network.call(|| Call::Sync);
         self.qemu.lifecycle.stop.run_until_cancelled(synced).await.map(drop).ok_or(GuestError::Gone)

@@ -10,10 +10,9 @@ use bytes::Bytes;
 use roost_driver::GuestError;
 use roost_fence::record::Resume;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, FleetFormat, Instant};
+use roost_types::{Code, Instant};
 use tokio::sync::OwnedMutexGuard;
 
-use super::owed_sync::OwedSync;
 use super::roll_back::Loss;
 use super::sync::{SyncFor, Synced};
 use super::{Guest, Owner, Step};
@@ -70,9 +69,9 @@ impl Owner<'_> {
         let (mut capture, _pause) = captured.inspect_err(|_| gate.reopen())?;
         gate.close(NETWORK_DELAY).await;
         (capture.is_sleep, capture.drops_timeout) = (true, synced.purpose == SyncFor::Pause);
-        if synced.is_hung && machines.env.formats().current() >= FleetFormat::UNSYNCED_MEMORY {
-            capture.resume.devices = capture.resume.devices.unsynced();
-            (self.owed_sync, *self.starvation.get_mut()) = (OwedSync::default(), None);
+        if synced.is_hung {
+            self.mark_unsynced(&mut capture);
+            *self.starvation.get_mut() = None;
         }
         // A hung guest must not be left asleep, since its disks may lack some of its files.
         capture.keeps_running |= synced.is_hung;
@@ -150,10 +149,11 @@ impl Owner<'_> {
             let pause = self.begin_pause(&gate, synced.by).await?;
             Ok((self.capture(&gate, pause, synced.by, Purpose::Save).await?, synced.began))
         };
-        let ((capture, pause), began) = match captured.await {
+        let ((mut capture, pause), began) = match captured.await {
             Ok(captured) => captured,
             Err(why) => return self.fail_to_save(why, reply).await,
         };
+        self.mark_unless_synced(&mut capture, &gate, Some(began));
         self.resume(&gate, pause);
         let now = self.context.machines.env.now();
         self.flushes().note_saved(now, 0);

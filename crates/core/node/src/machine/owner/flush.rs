@@ -73,7 +73,7 @@ impl Owner<'_> {
             return Continue(());
         }
         let max_pages = if is_urgent { MAX_URGENT_FLUSH_PAGES } else { MEMORY_STEP_PAGES };
-        match self.flush_memory(&gate, max_pages, now + REQUEST_DEADLINE).await {
+        match self.flush_memory(&gate, max_pages, None, now + REQUEST_DEADLINE).await {
             Ok(contents) => {
                 if is_urgent && matches!(contents, Contents::Staged(_)) {
                     self.flushes().note_too_much();
@@ -125,15 +125,16 @@ impl Owner<'_> {
         mut by: Instant,
         reply: Reply<Report>,
     ) -> Step {
-        let (env, mut _synced) = (self.context.machines.env.clone(), None);
+        let (env, mut synced) = (self.context.machines.env.clone(), None);
         if let Guest::Running { gate, .. } = &self.guest {
             match self.sync_for_call(&gate.clone(), call, by).await {
-                Ok(synced) => by = _synced.insert(synced).by,
+                Ok(done) => by = synced.insert(done).by,
                 Err(why) => return self.fail_to_save(why, reply).await,
             }
         }
+        let began = synced.as_ref().map(|synced| synced.began);
         let memory = match self.gate_if_memory_can_be_flushed(env.now()) {
-            Some(gate) => match self.flush_memory(&gate, MAX_URGENT_FLUSH_PAGES, by).await {
+            Some(gate) => match self.flush_memory(&gate, MAX_URGENT_FLUSH_PAGES, began, by).await {
                 Err(Uncaptured::Crashed) => {
                     return self.fail_to_save(Uncaptured::Crashed, reply).await;
                 }
@@ -168,13 +169,14 @@ impl Owner<'_> {
         &mut self,
         gate: &Arc<RequestGate>,
         max_pages: usize,
+        sync_began: Option<Instant>,
         by: Instant,
     ) -> Result<Contents, Uncaptured> {
         let (env, memory) = (self.context.machines.env.clone(), self.spaces.memory.clone());
         let outcome = match self.copy_ahead(gate, max_pages).await {
             Ok(true) => {
                 self.mark_if_busy().await;
-                self.capture_between_requests(gate, by).await
+                self.capture_between_requests(gate, sync_began, by).await
             }
             Ok(false) => Ok(Contents::Staged(memory.freeze())),
             Err(why) => Err(why),
@@ -215,6 +217,7 @@ impl Owner<'_> {
     pub(super) async fn capture_between_requests(
         &mut self,
         gate: &Arc<RequestGate>,
+        sync_began: Option<Instant>,
         by: Instant,
     ) -> Result<Contents, Uncaptured> {
         let env = self.context.machines.env.clone();
@@ -227,7 +230,8 @@ impl Owner<'_> {
         };
         gate.reopen();
         metrics::histogram!("roost_flush_pause_seconds").record(env.now() - closed);
-        let (capture, pause) = captured?;
+        let (mut capture, pause) = captured?;
+        self.mark_unless_synced(&mut capture, gate, sync_began);
         self.resume(gate, pause);
         Ok(Contents::All(capture))
     }

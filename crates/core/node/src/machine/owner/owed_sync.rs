@@ -1,4 +1,5 @@
-//! A guest that was saved without a sync, because it seemed hung to a host that had to let it go.
+//! A guest that was saved without a sync: by a flush that nobody asked for, or because it seemed
+//! hung to a host that had to let it go.
 //!
 //! Its memory may hold the only copy of some files. So it is resumed before any command for which a
 //! running guest would sync, and a reboot gives it as long to come back as it would give it to sync.
@@ -8,13 +9,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use roost_driver::CpuMeter;
-use roost_types::{Code, Instant};
+use roost_types::{Code, FleetFormat, Instant};
 use tokio_util::sync::CancellationToken;
 
 use super::sync_progress::{Progress, SyncProgress};
 use super::{Guest, Owner};
 use crate::calls::{Command, Priority, RouteError};
-use crate::machine::log_writer;
+use crate::machine::gate::RequestGate;
+use crate::machine::log_writer::{self, Capture};
 use crate::machine::message::{Envelope, Message};
 use crate::tuning::machine::{
     MAX_STARVED_SYNC, REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL, TIME_AFTER_LAST_SYNC,
@@ -37,8 +39,41 @@ pub(super) struct OwedSync {
 }
 
 impl Owner<'_> {
+    /// Has the record say that the guest of this capture has yet to sync.
+    pub(super) fn mark_unsynced(&mut self, capture: &mut Capture) {
+        if self.context.machines.env.formats().current() >= FleetFormat::UNSYNCED_MEMORY {
+            capture.resume.devices = capture.resume.devices.unsynced();
+            self.owed_sync = OwedSync::default();
+        }
+    }
+
+    /// Marks the capture of a guest that runs on, unless it has had no request since a sync began.
+    pub(super) fn mark_unless_synced(
+        &mut self,
+        capture: &mut Capture,
+        gate: &RequestGate,
+        sync_began: Option<Instant>,
+    ) {
+        if gate.guest.has_caches() && sync_began.is_none_or(|began| gate.was_used_since(began)) {
+            self.mark_unsynced(capture);
+        }
+    }
+
+    /// Memory that its volume has left behind owes nothing, but only a claim of that shows it.
     fn owes_a_sync(&self) -> bool {
-        matches!(&self.guest, Guest::Gone(Some(resume)) if resume.devices.is_unsynced())
+        let Guest::Gone(Some(resume)) = &self.guest else { return false };
+        resume.devices.is_unsynced()
+            && self.spaces.volume.as_ref().is_none_or(|it| it.writes() == resume.volume_writes)
+    }
+
+    /// Wakes the machine, unless the claim of its volume shows that it would only boot.
+    async fn wake_if_owing(&mut self) -> Result<(), RouteError> {
+        self.check_may_wake()?;
+        self.claim_volume().await?;
+        if self.owes_a_sync() {
+            self.wake().await?;
+        }
+        Ok(())
     }
 
     fn owes_its_volume_a_sync(&self) -> bool {
@@ -54,7 +89,7 @@ impl Owner<'_> {
             && !self.must_go_back();
         if may_run && self.owes_its_volume_a_sync() && self.context.machines.env.now() < until {
             self.owed_sync.give_up_at = Some(until);
-            let _ = Box::pin(self.wake()).await;
+            let _ = Box::pin(self.wake_if_owing()).await;
             self.owed_sync.give_up_at = None;
         }
         may_run
@@ -81,12 +116,12 @@ impl Owner<'_> {
         }
         self.validate(command, envelope)?;
         self.owed_sync.is_for_reboot = matches!(command, Command::Reboot);
-        let woken = Box::pin(self.wake()).await;
+        let woken = Box::pin(self.wake_if_owing()).await;
         match (woken, std::mem::take(&mut self.owed_sync.is_for_reboot)) {
             (Err(_), true) if self.owed_sync.hung.is_cancelled() => Ok(()),
             // A reboot is the way out if that memory can never be resumed.
             (Err(RouteError::Failed(error)), true) if error.code != Code::Overloaded => Ok(()),
-            (woken, _) => woken.map(drop),
+            (woken, _) => woken,
         }
     }
 

@@ -21,7 +21,7 @@ impl Owner<'_> {
         }
         let (gate, now) = (gate.clone(), self.context.machines.env.now());
         self.saved_ahead_at = now;
-        match self.capture_between_requests(&gate, now + REQUEST_DEADLINE).await {
+        match self.capture_between_requests(&gate, None, now + REQUEST_DEADLINE).await {
             Ok(contents) => {
                 self.flushes().note_saved(now, 0);
                 self.log_writer.submit(contents, Edit::None, None);
