@@ -530,3 +530,36 @@ fn a_guest_boots_though_it_first_writes_more_than_its_host_would_hold_unflushed(
         world.settle(true).await;
     });
 }
+
+/// Each commit takes a second, and the guest has filled its disk again by the time that it lands.
+#[test]
+fn a_machines_own_flushes_overtake_neither_its_saves_nor_its_move() {
+    for ask in [Some(Ask::Flush), Some(Ask::Checkpoint), Some(Ask::Suspend), None] {
+        scenario_times(2, hosts(2), async |world| {
+            let name = &name("m");
+            let settings = Settings { disk_mib: 512, idle_timeout_ms: 0, ..Settings::default() };
+            let create = Ask::Create { settings, is_named: true };
+            world.call(create.of(name)).await.expect("it is free");
+            count(world, name).await.expect("all is well");
+            let (owner, _) = owner_and_others(world, name);
+            let slow = bucket(Some(&owner), Symptom::Delayed(500, 500));
+            let _slow = world.break_bucket(BucketFault { spares_leases: true, ..slow });
+            world.guests()[0].flood_its_disk();
+            world.pass_ms(1500).await;
+            let is_done = async {
+                match &ask {
+                    Some(ask) => world.call(ask.clone().of(name)).await.is_ok(),
+                    None => {
+                        world.drain(&owner, true).await;
+                        world.until(seconds(20), || !is_on(world, name, &owner)).await
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                is_done = is_done => assert!(is_done, "{ask:?} failed"),
+                () = world.pass_ms(8000) => panic!("{ask:?} is still waiting"),
+            }
+        });
+    }
+}

@@ -19,11 +19,11 @@ use roost_types::tuning::REQUEST_DEADLINE;
 use super::capture::{Purpose, Uncaptured};
 use super::flush_schedule::FlushSchedule;
 use super::roll_back::Loss;
-use super::{Guest, Owner, Step, machine_of};
+use super::{Guest, Owner, Step, machine_of, save_has_room};
 use crate::calls::{Priority, Report};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
-use crate::machine::message::Reply;
+use crate::machine::message::{Message, Reply};
 use crate::tuning::admission::FLUSH_BUDGET;
 use crate::tuning::machine::{
     BUSY_GUEST_INTERVAL, FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, MAX_TICK_INTERVAL,
@@ -35,7 +35,16 @@ impl Owner<'_> {
     pub(super) async fn flush_if_due(&mut self) -> Step {
         // This comes first, or steps of staging could keep it waiting for ever.
         self.expire_memory_if_due();
-        self.flush_step().await?;
+        // This is asked only once, so that no step is queued without the save having had its turn.
+        let mut is_uploading = self.context.status.commits.has_urgent_pages();
+        if !is_uploading && let Some(save) = self.take_ready_save() {
+            let Message::Command { command, envelope, reply } = *save else {
+                unreachable!("it is a command")
+            };
+            Box::pin(self.execute(command, envelope, reply)).await?;
+            is_uploading = self.context.status.commits.has_urgent_pages();
+        }
+        self.flush_step(is_uploading).await?;
         let (now, is_resumable) = (self.context.machines.env.now(), self.has_resumable_memory());
         if let Guest::Running { tick_at, flushes, .. } = &mut self.guest
             && (flushes.is_uploading() || is_resumable && flushes.is_old(now))
@@ -45,11 +54,21 @@ impl Owner<'_> {
         Continue(())
     }
 
-    async fn flush_step(&mut self) -> Step {
+    /// Takes a save that may go ahead. A guest that writes faster than the bucket takes it has a
+    /// flush due whenever a commit lands, and that would use up the room that the save waits for.
+    fn take_ready_save(&self) -> Option<Box<Message>> {
+        let (mailbox, commits) = (&self.context.mailbox, &self.context.status.commits);
+        if !self.context.is_claimed() || mailbox.has(|it| it.priority() > Priority::Ordinary) {
+            return None;
+        }
+        let room = [true, false].map(|it| commits.has_room(it));
+        mailbox.take_if(|message| save_has_room(message, room) == Some(true))
+    }
+
+    async fn flush_step(&mut self, is_uploading: bool) -> Step {
         let (now, is_resumable) = (self.context.machines.env.now(), self.has_resumable_memory());
         let (gate, disk) = (self.gate_if_memory_can_be_flushed(now), self.spaces.disk.clone());
         let Guest::Running { tick_at, flushes, .. } = &mut self.guest else { return Continue(()) };
-        let is_uploading = self.context.status.commits.has_urgent_pages();
         if !is_uploading {
             flushes.note_uploaded(now);
         }
@@ -64,12 +83,15 @@ impl Owner<'_> {
         }
         // If the bucket delays one step, the next may be overdue as soon as that one lands.
         *tick_at = (*tick_at).min(now + MAX_TICK_INTERVAL / 32);
+        if is_uploading {
+            return Continue(());
+        }
         let Some(gate) = gate.filter(|_| !disk.needs_flush_at_once(now)) else {
             self.flush_disk();
             return Continue(());
         };
         // A guest cannot pause while it waits for a page, which the bucket may be slow to give.
-        if is_uploading || !(is_urgent || flushes.may_step(now)) || self.spaces.is_being_read() {
+        if !(is_urgent || flushes.may_step(now)) || self.spaces.is_being_read() {
             return Continue(());
         }
         let max_pages = if is_urgent { MAX_URGENT_FLUSH_PAGES } else { MEMORY_STEP_PAGES };

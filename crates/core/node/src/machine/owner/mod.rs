@@ -221,17 +221,8 @@ impl<'a> Owner<'a> {
             // A command to save a running guest stays in the mailbox until there is room for its
             // pages.
             let is_running = matches!(guest, Guest::Running { .. });
-            let [may_move, may_copy] =
-                [true, false].map(|it| !is_running || context.status.commits.has_room(it));
-            let is_ready = |message: &Message| match message {
-                Message::Command { command, .. } if !message.is_abandoned() => match command {
-                    Command::Suspend | Command::Pause => may_move,
-                    Command::Release { .. } | Command::Flush => may_move,
-                    Command::Checkpoint { .. } | Command::Share { checkpoint: None } => may_copy,
-                    _ => true,
-                },
-                _ => true,
-            };
+            let room = [true, false].map(|it| !is_running || context.status.commits.has_room(it));
+            let is_ready = |message: &Message| save_has_room(message, room) != Some(false);
             // Each request would begin another start, so commands that need no guest go first.
             let goes_first = |message: &Message| matches!(message, Message::Command { command, .. } if !matches!(command, Command::Wake));
             let message = async {
@@ -359,6 +350,19 @@ impl<'a> Owner<'a> {
 
     fn report(&self) -> Report {
         self.context.status.report(&self.context.name, &self.record(), Detail::None)
+    }
+}
+
+/// Whether there is room for the pages of `message`, if that is a save which someone waits for.
+fn save_has_room(message: &Message, [may_move, may_copy]: [bool; 2]) -> Option<bool> {
+    match message {
+        Message::Command { command, .. } if !message.is_abandoned() => match command {
+            Command::Suspend | Command::Pause => Some(may_move),
+            Command::Release { .. } | Command::Flush => Some(may_move),
+            Command::Checkpoint { .. } | Command::Share { checkpoint: None } => Some(may_copy),
+            _ => None,
+        },
+        _ => None,
     }
 }
 
