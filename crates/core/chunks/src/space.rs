@@ -14,7 +14,8 @@ use crate::fetch::Source;
 use crate::map::{Found, MapReader, NodeCache};
 use crate::pack::Chunk;
 use crate::prefetch::{self, Background, Forecast, PageList};
-use crate::{Chunks, Manifest, Page, PageRun, PageSet, ReadError, ZERO_PAGE};
+use crate::tuning::MAX_LOGGED_PACKS;
+use crate::{Chunks, Manifest, PackId, Page, PageRun, PageSet, ReadError, ZERO_PAGE};
 
 /// A machine's memory, its root disk, or a volume. Clones share it.
 #[derive(Clone)]
@@ -46,12 +47,8 @@ struct State {
     fetched: PageSet,
     /// The last read for a guest that found a pack damaged or missing, and the pages that it was for.
     damage: Option<(ReadError, Vec<PageRun>)>,
-}
-
-fn count_damage(error: &ReadError) {
-    if error.is_damage() {
-        metrics::counter!("roost_unreadable_objects_total").increment(1);
-    }
+    /// The damaged or missing packs that the log has named.
+    logged_packs: Vec<PackId>,
 }
 
 /// A page's bytes, or none if it is zero.
@@ -149,7 +146,7 @@ impl Space {
                 }
             };
             if !self.was_superseded(&manifest, &outcome) {
-                return outcome.inspect_err(count_damage);
+                return outcome.inspect_err(|error| self.report_damage(error));
             }
         }
     }
@@ -163,6 +160,19 @@ impl Space {
     /// Forgets [`Space::damage`], which the next guest may not meet.
     pub fn forget_damage(&self) {
         self.0.state.lock().damage = None;
+    }
+
+    /// Counts every read that meets damage, and logs each pack once. A Linux guest only gets an
+    /// error of its disk and carries on, so nothing else may ever name the pack.
+    fn report_damage(&self, error: &ReadError) {
+        let (ReadError::Damaged(pack) | ReadError::Missing(pack)) = error else { return };
+        metrics::counter!("roost_unreadable_objects_total").increment(1);
+        let mut state = self.0.state.lock();
+        if state.logged_packs.len() < MAX_LOGGED_PACKS && !state.logged_packs.contains(pack) {
+            state.logged_packs.push(pack.clone());
+            drop(state);
+            tracing::warn!(%error, "cannot read a page");
+        }
     }
 
     fn note_outcome(&self, runs: &[PageRun], outcome: &Result<(), ReadError>) {
@@ -259,7 +269,7 @@ impl Space {
                 fetched.runs().into_iter().for_each(|run| state.fetched.insert(run));
             });
             if !self.was_superseded(&manifest, &outcome) {
-                return outcome.inspect_err(count_damage);
+                return outcome.inspect_err(|error| self.report_damage(error));
             }
         }
     }

@@ -203,3 +203,6 @@ pub const MAX_MOVED_CHUNKS: u64 = 768;
 pub const LAYER_RATIO: u64 = 3;
 /// A cold wake reads up to this many inner nodes of a large layer, which is enough for 1.7 GiB.
 pub const WAKE_INNER_NODES: u64 = 64;
+
+/// How many damaged or missing packs of one open space the log names. `roost fsck` names them all.
+pub const MAX_LOGGED_PACKS: usize = 16;

@@ -26,9 +26,9 @@ pub const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// then, and if its guest failed to start.
 pub const UNASKED_WAKE_INTERVAL: Duration = Duration::from_secs(1);
 pub const FAILED_WAKE_RETRY_AFTER: Duration = Duration::from_secs(15);
-/// For how long wakes are refused after a guest has ended on a damaged pack of its memory. Only
-/// another guest can find that the pack has been put back.
-pub const DAMAGED_MEMORY_RETRY_AFTER: Duration = Duration::from_secs(10);
+/// For how long wakes are refused after a guest has ended on a damaged pack. Only another guest can
+/// find that the pack has been put back.
+pub const DAMAGE_RETRY_AFTER: Duration = Duration::from_secs(10);
 /// How many boots in a row may be cut short by commands, only because the start before them failed.
 pub const MAX_BOOTS_CUT_SHORT: u32 = 8;
 /// The bucket is told that a resumed guest has to stay awake once it has had no request for this

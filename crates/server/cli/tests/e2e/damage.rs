@@ -285,6 +285,43 @@ async fn a_damaged_pack_of_memory_is_counted_and_named_until_it_is_put_back() {
     until("it is served again", async || client.count("vole").await.is_ok()).await;
 }
 
+#[tokio::test]
+async fn a_damaged_pack_of_a_root_disk_or_a_volume_ends_one_guest_and_is_named() {
+    let case = async |space, prefix| {
+        let lab = Lab::start(1).await;
+        let client = lab.client(0);
+        client.make_with_volume("vole", "data").await;
+        client.fill("vole", space, 0..100, 1).await;
+        // With no memory to resume, the next guest boots.
+        client.call(&post("/v1/machines/vole/reboot")).await.unwrap();
+        lab.kill(0).await;
+        lab.wipe_cache(0).unwrap();
+        let (key, _) = lab.objects(prefix).await.into_iter().max_by_key(|it| it.1).unwrap();
+        let sound = lab.store.get(&key, Part::Whole).await.unwrap().bytes;
+        let mut damaged = sound.to_vec();
+        damaged[sound.len() / 2] ^= 1;
+        put(&lab, &key, &damaged).await;
+
+        lab.restart(0).await.unwrap();
+        until("it is served", async || client.count("vole").await.is_ok()).await;
+        let read = async || client.get_pages("vole", space, 0, 100).await;
+        let first = read().await.unwrap_err();
+        assert!(first.to_string().contains(&key), "{first}");
+        let second = read().await.unwrap_err();
+        assert!(matches!(second, CallError::Refused(it) if it.error_code() == Some("damaged")));
+        let metrics = client.metrics().await.unwrap();
+        let lost = |why| metrics.sum("roost_guests_lost_total", why);
+        assert_eq!((lost("crashed"), lost("damaged")), (Some(0.0), Some(1.0)));
+        let is_named = |line: &str| line.contains("cannot read a page") && line.contains(&key);
+        assert!(lab.log_tail(0, 1000).lines().any(is_named));
+
+        put(&lab, &key, &sound).await;
+        client.call(&post("/v1/machines/vole/reboot")).await.unwrap();
+        client.check("vole", space, 0..100, Some(1)).await;
+    };
+    futures::join!(case(Disk, "machines/vole/"), case(Volume, "volumes/data/"));
+}
+
 /// A copy that lists the keys and then reads them has only the objects that outlived the copying.
 #[tokio::test]
 async fn a_copy_of_a_live_bucket_is_reported_and_its_volumes_are_never_read_as_blank() {

@@ -29,7 +29,6 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
-use roost_chunks::ReadError;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
 use roost_types::tuning::SHORT_PAUSE;
@@ -38,7 +37,7 @@ use roost_types::{Epoch, Instant, Settings, Task};
 use self::flush_schedule::FlushSchedule;
 use self::offer::Offer;
 use self::owed_sync::OwedSync;
-use self::roll_back::Loss;
+use self::roll_back::{Damage, Loss};
 use self::starvation::Starvation;
 use self::timer::Timer;
 use super::context::ActorContext;
@@ -67,8 +66,8 @@ pub(super) struct Owner<'a> {
     has_unstarted_writes: bool,
     /// The epoch in which a damaged machine was taken, only to be restored or deleted.
     damaged_in: Option<Epoch>,
-    /// The damage in saved memory that ended the last guest, and until when no other is started.
-    damaged_memory: Option<Box<(ReadError, Instant)>>,
+    /// This is boxed to keep a sleeping machine's task small.
+    damage: Option<Box<Damage>>,
     /// Whether the last guest that was let start did not.
     has_failed_start: bool,
     /// How many starts have been cut short since one last ran to its end.
@@ -144,7 +143,7 @@ impl<'a> Owner<'a> {
                 context.lease.clone(),
             ),
             has_unstarted_writes: false,
-            damaged_memory: None,
+            damage: None,
             has_failed_start: false,
             starts_cut_short: 0,
             synced_calls: VecDeque::new(),

@@ -3,12 +3,15 @@
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::SeqCst;
 
+use roost_chunks::ReadError;
+use roost_types::Instant;
+
 use super::timer::Timer;
 use super::{Guest, Owner, Step, machine_of, ownership};
 use crate::calls::{Report, RouteError};
 use crate::machine::disks::Spaces;
 use crate::machine::log_writer::{Contents, Edit};
-use crate::tuning::machine::DAMAGED_MEMORY_RETRY_AFTER;
+use crate::tuning::machine::DAMAGE_RETRY_AFTER;
 
 /// Why a guest's memory has been lost.
 #[derive(Clone, Copy)]
@@ -20,6 +23,15 @@ pub(super) enum Loss {
     Unsaved,
     /// The guest wrote to its disks and then failed to start. No client has seen those writes.
     Unstarted,
+}
+
+/// The damaged or missing pack that ended the last guest.
+pub(super) struct Damage {
+    pub error: ReadError,
+    /// A boot needs no saved memory.
+    pub is_in_memory: bool,
+    /// Until when no guest that could meet it is started.
+    pub until: Instant,
 }
 
 impl Owner<'_> {
@@ -37,7 +49,8 @@ impl Owner<'_> {
     /// Begins a new epoch after a guest has been lost. What it wrote to its root disk is kept if it
     /// can be.
     pub(super) async fn recover(&mut self, loss: Loss) -> Step {
-        let damage = self.spaces.memory.damage().filter(|_| matches!(loss, Loss::Crashed));
+        let damage = self.spaces.damage().filter(|_| matches!(loss, Loss::Crashed));
+        let is_in_memory = self.spaces.memory.damage().is_some();
         let (why, keeps_disk) = match loss {
             Loss::Crashed if damage.is_some() => ("damaged", true),
             Loss::Crashed => ("crashed", true),
@@ -56,8 +69,8 @@ impl Owner<'_> {
         console.note(format_args!("the guest was lost ({why}); going back to saved state"));
         let has_recovered = keeps_disk && self.keep_disk_and(Edit::RollBack(None)).await.is_ok()
             || self.roll_back(Contents::None, Edit::RollBack(None)).await.is_ok();
-        let until = self.context.machines.env.now() + DAMAGED_MEMORY_RETRY_AFTER;
-        self.damaged_memory = damage.map(|damage| Box::new((damage, until)));
+        let until = self.context.machines.env.now() + DAMAGE_RETRY_AFTER;
+        self.damage = damage.map(|error| Box::new(Damage { error, is_in_memory, until }));
         if has_recovered { Continue(()) } else { Break(()) }
     }
 
@@ -80,7 +93,7 @@ impl Owner<'_> {
         let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
         let report = report?;
         self.log_writer.clear_failures();
-        (self.has_unstarted_writes, self.wake_at, self.damaged_memory) = (false, None, None);
+        (self.has_unstarted_writes, self.wake_at, self.damage) = (false, None, None);
         let record = self.record();
         let saved = &machine_of(&record).saved;
         let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());

@@ -64,11 +64,12 @@ impl Owner<'_> {
     async fn wake_new_guest(&mut self) -> Result<Arc<RequestGate>, RouteError> {
         let Guest::Gone(resume) = &self.guest else { unreachable!("the machine is asleep") };
         let (resume, machines) = (resume.clone(), self.context.machines.clone());
-        if let Some((damage, until)) = self.damaged_memory.as_deref()
-            && resume.is_some()
-            && machines.env.now() < *until
+        if let Some(damage) = &self.damage
+            && (resume.is_some() || !damage.is_in_memory)
+            && machines.env.now() < damage.until
         {
-            let why = format!("the machine's saved memory cannot be read: {damage}");
+            let what = if damage.is_in_memory { "saved memory" } else { "root disk or volume" };
+            let why = format!("the machine's {what} cannot be read: {}", damage.error);
             return Err(RouteError::Failed(Code::Damaged.because(why)));
         }
         self.claim_volume().await?;
