@@ -30,6 +30,9 @@ In the simulator, `memory_that_a_crash_has_left_is_resumed_to_sync_before_any_sa
 `no_guest_is_started_to_sync_memory_that_its_volume_has_left_behind` and
 `memory_that_a_crash_has_left_and_that_never_comes_back_holds_up_no_way_out` guard against faults that the fix could bring.
 
+The script that showed the bug held in 9 runs of 11 on a busy computer. In the other two one file was missing. In the run that recorded times, a command that was
+in the flushed memory had written that file 2 s after the checkpoint was asked for. With no command under way at the flush, the old build lost 5 files of 35, and the new one none.
+
 ## Cost
 
 The first save or reboot of such a machine wakes it, and gets 503 if its host has no room for the guest. A checkpoint, a fork or a flush leaves it awake until
