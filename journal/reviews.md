@@ -601,3 +601,32 @@ That test now holds the machine's writes during the wake, so a wake that waited 
 It held on real processes in 24 floods, through the owner and a peer, with and without stated lengths. Responses that never ended took the host to 1,080 MiB at the most. None of 160
 early responses in HTTP/2 hung or was cut. By reading, the warm-wake test now catches a wake that needs a write to finish, but it is not as strict as `warm-wake` for a machine
 with no idle timeout. It would pass a wake that waited a second for a write and then gave up, and it does not count later writes.
+
+## The fixes to chains of forks, shares, lost logs, rot and damaged checkpoints
+
+A tester who had written none of them read `c5844605`, `78852d5d` and `7afbf932`, and attacked a release build of the last, as separate processes, beside one of `821b80c3`.
+The script that first showed each bug was run again, and all ten held. No living machine lost a pack to collection. Three bugs were found, of which one is a regression.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| P19 | Families of probes are forked, checkpointed, restored and deleted under reused names, against an exact model, while hosts crash and `roost fsck` and `roost export` run. In two of four runs, calls on pins land late or lose their answers. In one, old and new builds are mixed. | Held, in about 4,400 forks and as many deletes, 132 runs of `roost fsck` and 32 exports. Five pins outlived their machines in a run with late writes, and kept no pack. |
+| P19 | A chain of six Linux machines and their image are deleted. A branch reads them only through a checkpoint. A chain of 250 probes has shares with 33 and 41 pins. | Held, with empty caches. |
+| P19 | The last machine of a chain of 250 is deleted. | **Broken,** as before the fix: ancestors are collected at one in 2 s, so over a third of the data was left after 310 s. |
+| P27 | Two parents are forked 2,894 times while their hosts are stopped, frozen and killed, and 201 forks are kept. | Held. Each had its data, and only their pins were left. |
+| L36 | In a chain of five, a log or a first entry is lost or damaged, before or after the deletes, in nine ways. The name is imported, created again, deleted or left. | Held. |
+| L37 | The bucket is killed 50 times under writes, and comes back as either build. 84 marks are cut short or spoilt. | Held, in 27,150 writes. No power cut was made. |
+| L38 | A checkpoint that has lost a pack is restored beside writes, flushes, checkpoints, updates, other restores and crashes. | Held, in about 580 restores. |
+| L38 | The restore is sent at the same instant as a suspend, or the pack has a flipped bit, or is an ancestor's. | **Broken,** as before the fix, in 13 of 13 runs: it got 200 and destroyed a healthy machine. |
+| L38 | The lost pack holds only memory that a write to the volume has made useless. | **Broken by the fix:** the restore gets 503 `damaged`, where it used to bring back the disk. |
+| P26 | 63 bits of a closing mark are flipped in turn. | Held. `roost fsck` reported exactly the 37 that stopped a fork. |
+| W36 | An import is repeated, also after its notes have been emptied. | Held. |
+| W37, P29 | Only their scripts were run. | Held. |
+| P14 | The doctor and a host are given 24 more environments. | Held. They differ only if no name is set, and for a cache that is a file, which the doctor alone refuses. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `a_torn_last_write_is_dropped_whole` | As strict. Without the mark it tears the same bytes as before, and demands the same. No test tears a write that lies over what is left of the mark before it. |
+| P19's script | As strict for what is left: it demands 1.6 times the live data, and fails. The old script passes, with 19 MiB against its 20. Its case is now only in the simulator, whose test names every side pack that may stay, but looks at no entry's own chunks and no total. |
+| `6d5fa59b`, and `steady_owner` | No verdict is milder. Each excuse for a slow answer, a loss or a refusal needs what it needed before, and some need more. `78852d5d` gives back the excuses of a machine whose owner has died, which it had before `6d5fa59b`. |
