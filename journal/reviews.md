@@ -630,3 +630,40 @@ The changed tests were judged by reading. No bug was planted.
 | `a_torn_last_write_is_dropped_whole` | As strict. Without the mark it tears the same bytes as before, and demands the same. No test tears a write that lies over what is left of the mark before it. |
 | P19's script | As strict for what is left: it demands 1.6 times the live data, and fails. The old script passes, with 19 MiB against its 20. Its case is now only in the simulator, whose test names every side pack that may stay, but looks at no entry's own chunks and no total. |
 | `6d5fa59b`, and `steady_owner` | No verdict is milder. Each excuse for a slow answer, a loss or a refusal needs what it needed before, and some need more. `78852d5d` gives back the excuses of a machine whose owner has died, which it had before `6d5fa59b`. |
+
+## The fixes to uploads in HTTP/2, delivery, half-closes, lost ends of logs, timeouts and damaged starts
+
+A tester who had written none of them read `0d1a14ff`, `dc74f19f`, `75ad6379`, `670a7f92`, `d0a60d58` and `d605b5d9`, and attacked a release build of
+`7afbf932` as separate processes. `821b80c3` was the old build. Four bugs were found. Three are new with these fixes, and the fourth is made worse by one.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| W21, W22, W29, W35, W4 | The six scripts that showed them were run again. | Held. |
+| H25 | The attack that showed it was run again. | Held, with the host at up to 948 MiB. |
+| W21 | 300 uploads in HTTP/2 are answered early, and then finished, hung up on, reset or cut short. Half went to an owner of the old build. | Held. Every whole body arrived, and no cut one looked whole. |
+| W4 | 600 clients shut down their sending halves at random moments of their streams, with TLS, pipelining, trailers and slow reading. 180 more met a suspend, a SIGTERM or a crash. | Held. No body was corrupted, and no cut one looked whole. 390 were sent a zero. |
+| W4 | A client hangs up on a quiet stream. | Its request ended after 0.7 s in HTTP/1.1, and after 93 s in HTTP/1.0. |
+| W4 | The guest's server dies after the zero, and the client is behind a TCP forwarder. | **Broken:** Python took the cut answer for a whole one. The old build broke it off visibly. |
+| W19, W3, P17 | Steady output meets a pause, a client's lost network, a crash or a power cut of the client's host behind a relay, and an owner that is cut off. | Held. Nothing was skipped, and at most 2 s came again. |
+| W3 | 1,300 quick commands, half on each build. A result waits while 20 other commands end. Clients disconnect on purpose. | Held. None was refused, the result was kept, and nothing came again. |
+| P17 | The owner's process stalls for 5 to 9 s while its guest runs on. | **Broken:** up to all but the last 2 s of the stall's output was skipped in silence. The old build does that only if the command pauses or ends meanwhile. |
+| P17 | The client of an old host loses its network, with a new image and a new owner, and the machine is paused. | Output was skipped, as the cost of P17 says. |
+| W22 | Six volumes with machines are imported beside old and new hosts, slowly, or stopped at three steps and run again. They are deleted, and imported again. | Held. All were listed with their data, and `fsck` found nothing. |
+| W22 | The logs of 24 machines lose their ends or everything, and a host dies. | With new hosts every machine was listed. With an old host among them, some were not in one run of two, as on the old build. |
+| W22 | The machine whose log loses its end has a volume, which names the lost epoch. | **Broken:** it was served with its old root disk, and `fsck` stopped reporting the loss. The old build refused it. |
+| W22 | A lost log is put back over 30 s, beside running hosts. | **Broken:** a host took it over half way, and a private machine was public again. The old build held. |
+| W29 | Four sandboxes, of which one pauses itself, one is paused and one is resumed, pass their timeouts as orphans. | Held. Info and lists agreed, and none that was shown as paused was destroyed. |
+| W35 | Three damaged Linux machines are repaired, rebooted and deleted. One read of a fourth gets a 404. | Held. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `only_an_upload_that_may_go_on_is_kept_after_its_response` | As strict, together with the new test of bodies that outlive their connections. Neither shows that the real ingress passes the cut on, so with `cut: None` there H25 would be back and both would pass. The old test had the like gap. |
+| `an_answer_in_http_1_0_that_is_cut_short_ends_in_a_reset` | As strict. A half-close no longer cuts the answer, and the guest's death is a true cut. The guest's answer now has chunks, so no case here cuts an answer that ends with its connection. |
+| `steady_output_comes_again_for_as_long_as_its_loss_could_have_gone_unnoticed` | **Not as strict.** It demanded that 75 s come again after a reset, and now demands that only where there is none. The sibling test demands exactly 2 s after a reset, which is only safe if a doubt always comes in time. From a stalled host it does not. |
+| W4's script | As strict for what is left. The case that it had is fixed, and holds. No test in the repository has real processes deliver the rest of such a stream, so the old script would be worth keeping as one. |
+| `damage` waits 11 s after a repair. | **A little milder.** F12 gives a remedy no time, so the wait is fair, but the guide does not mention it. The mix no longer sees what is answered in those 11 s. To retry `damaged` for 11 s, and judge every answer, would be as strict. |
+| `tight` fails one host at a time. | Right, since `failover` assumes a free slot. But nothing in this mix now tries a fleet with no free slot, in which F5 and `answer-in-time` still apply. |
+| `rolling-crashes` restarts a crashed host upgraded. | Right. The guide says that the format rises once the last old host has gone, and the first run judged nothing. An old host that crashes in an upgrade and comes back old is no longer tried. |
+| `last-resorts` waits for the line in the log. | **Not as strict.** F4 has no such condition, and the change takes away the very timing that broke it twice. The early signal should come back, as a case that is expected to fail until it is fixed. |

@@ -314,7 +314,7 @@ were made to see whether the late WebSockets came again.
 
 Thirteen mixes were added, for promises that no mix judged and for the requests and faults behind more of the known bugs. Some of their runs
 shared up to six cores. None lost data or gave a wrong answer. Only `damage`, `linux-damage` and `last-resorts` have been seen to find a fault,
-since none has run on an older build. The corrections to `damage`, `tight`, `rolling-crashes` and `last-resorts` have not been reviewed separately.
+since none has run on an older build. The corrections to `damage`, `tight`, `rolling-crashes` and `last-resorts` are judged in [the reviews](../reviews.md).
 
 | Mix | Seed | Verdict | What broke, and how often |
 | --- | --- | --- | --- |
