@@ -31,7 +31,7 @@ use rustix::process::Pid;
 
 pub use self::console::report;
 use self::service::Supervisor;
-pub use self::setup::{AWAKE_LOCK, USER};
+pub use self::setup::{AGENT_AWAKE_LOCK, AWAKE_LOCK, USER};
 pub use self::sys::{become_on_exec, keep_code_resident};
 use crate::tuning::{AGENT_BACKLOG, AGENT_RESTART_DELAY};
 

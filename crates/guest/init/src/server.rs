@@ -14,7 +14,7 @@ use rustix::time::{ClockId, Timespec};
 use crate::cgroups::MAX_PROCESS_ID;
 use crate::protocol::{BOOTED, Call, GUEST, HOST, LISTENING, PARKS, PORT, Refresh, Reply, Request};
 use crate::service::Supervisor;
-use crate::setup::AWAKE_LOCK;
+use crate::setup::{AGENT_AWAKE_LOCK, AWAKE_LOCK};
 use crate::tuning::MAX_CALL_BYTES;
 use crate::{hosts, parking, sys};
 
@@ -47,7 +47,7 @@ fn receive(socket: &UdpSocket) -> Option<Request> {
 
 /// Starts to answer, and tells the host that the guest has booted.
 pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -> io::Result<()> {
-    let awake = File::open(AWAKE_LOCK)?;
+    let awake = [File::open(AWAKE_LOCK)?, File::open(AGENT_AWAKE_LOCK)?];
 
     // A sync may take long, and must not hold up the refresh after a sleep that cut it short.
     let (syncs, wanted) = mpsc::sync_channel(1);
@@ -84,7 +84,7 @@ pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -
                     service.declare(command);
                     reply(&socket, number, 1);
                 }
-                Call::IsBusy => reply(&socket, number, is_locked(&awake).into()),
+                Call::IsBusy => reply(&socket, number, awake.iter().any(is_locked).into()),
                 // A repeated call is read only after the wake, and must not park the guest again.
                 Call::Park { nonce } if last_nonce.replace(nonce) == Some(nonce) => {}
                 Call::Park { nonce } => {

@@ -15,6 +15,9 @@ use crate::{hosts, report, sys, volume};
 
 /// While any process holds a `flock` on this, the machine does not count as idle.
 pub const AWAKE_LOCK: &str = "/run/roost/awake";
+/// The same, for the agent alone. It would have to wait for [`AWAKE_LOCK`] while a program held
+/// that exclusively, and the machine could fall asleep as the lock changed hands.
+pub const AGENT_AWAKE_LOCK: &str = "/run/roost/agent-awake";
 const ROOT_DEVICE: &str = "/dev/vda";
 /// Where ext4's superblock has its count of blocks. The largest disk needs only these 32 bits.
 const BLOCK_COUNT_AT: u64 = 0x404;
@@ -78,6 +81,7 @@ pub fn system() -> anyhow::Result<()> {
     sys::add_default_route(HOST).context("cannot add a route")?;
     fs::create_dir("/run/roost")?;
     File::create(AWAKE_LOCK)?.set_permissions(Permissions::from_mode(0o666))?;
+    File::create(AGENT_AWAKE_LOCK)?.set_permissions(Permissions::from_mode(0o600))?;
     Ok(hosts::load()?)
 }
 

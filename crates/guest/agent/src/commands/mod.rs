@@ -16,7 +16,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use roost_init::AWAKE_LOCK;
+use roost_init::AGENT_AWAKE_LOCK;
 use roost_types::Pairs;
 use roost_types::tuning::SHORT_PAUSE;
 use rustix::process::{self, Pid};
@@ -269,9 +269,10 @@ impl Command {
 }
 
 /// Keeps the machine awake until the task is dropped. Init asks whether anyone does by taking the
-/// lock itself for a moment, and so may any process, so it may have to be waited for.
+/// lock itself for a moment, so it may have to be waited for.
 fn stay_awake() -> Result<AbortOnDropHandle<()>, RpcError> {
-    let file = File::open(AWAKE_LOCK).map_err(|error| RpcError::of(AWAKE_LOCK, error))?;
+    let file =
+        File::open(AGENT_AWAKE_LOCK).map_err(|error| RpcError::of(AGENT_AWAKE_LOCK, error))?;
     // The host may ask as soon as the command's start has been answered, before the task has run.
     let _ = file.try_lock_shared();
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {
