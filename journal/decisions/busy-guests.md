@@ -39,7 +39,8 @@ These were argued, and only the last was built.
 - **A SIGTERM has no limit either.** At first it had one of 45 s, because a supervisor will kill the host in the end, and
   then not even the disks would be saved. But that broke the promise that state never goes back on a SIGTERM. Now the
   host flushes a busy guest's disk every second while it waits, so a SIGKILL costs little more than the limit did. Only a
-  further signal, after the host has logged what it is waiting for, ends the guests, commits their disks and exits with 1.
+  further signal ends the guests, commits their disks and exits with 1. It takes effect once the host has logged what it is
+  waiting for, and one that comes sooner is [remembered](../bugs/P30-second-signal-is-dropped.md).
 - **Saves wait in the mailbox while 64 MiB of the machine's pages are queued,** or 1 GiB of the host's. A sleep or a
   flush of a machine with nothing queued never waits for other machines. All the checkpoints and forks that were
   waiting when a capture began share it.

@@ -216,7 +216,7 @@ impl Node {
             tokio::select! {
                 biased;
                 () = rejoined => {}
-                outcome = background::vacate(&local) => break outcome,
+                outcome = background::vacate(&local, &self.state.stop_waiting) => break outcome,
             }
         };
         self.state.has_left.store(true, SeqCst);
@@ -224,10 +224,11 @@ impl Node {
         outcome
     }
 
-    /// Has [`Node::shut_down`] end the guests that have not paused, and save their disks. This does
-    /// nothing until the host has logged that it is waiting for them.
+    /// Has [`Node::shut_down`] end the guests that have not paused, and save their disks. This takes
+    /// effect once the host has logged that it is waiting for them. It is ignored in the first
+    /// seconds of the shutdown.
     pub fn stop_waiting_for_guests(&self) {
-        self.local().machines.stop_waiting.notify_waiters();
+        self.state.stop_waiting.on_signal(self.env().now());
     }
 }
 

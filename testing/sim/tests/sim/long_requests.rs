@@ -188,3 +188,51 @@ fn known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request() {
         assert!(names.iter().any(|name| is_on(world, name, &joiner)), "the joiner has no share");
     });
 }
+
+/// Shuts `owner` down, and signals it again after 10 s. Returns its complaint, if it has one.
+async fn signal_twice(world: &World, owner: &Arc<Host>) -> Option<String> {
+    let node = owner.node().expect("it is up");
+    let leaving = owner.process.run(async move { node.shut_down().await });
+    let again = async {
+        world.pass_ms(10_000).await;
+        owner.node().expect("it is up").stop_waiting_for_guests();
+    };
+    let outcome = tokio::select! {
+        biased;
+        (outcome, ()) = join(leaving, again) => outcome.expect("it is up"),
+        () = world.pass_ms(80_000) => panic!("the second signal was dropped"),
+    };
+    world.kill(owner);
+    outcome.err().map(|unsaved| unsaved.to_string())
+}
+
+#[test]
+fn a_second_signal_is_remembered_while_a_hung_guest_has_a_request() {
+    for count in [1, 2] {
+        scenario(hosts(count), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, _) = owner_and_others(world, name);
+            let permit = enter(&owner, name).await.expect("all is well");
+            let guest = world.guests().remove(0);
+            guest.hang();
+            guest.excuse_its_end();
+            let (_, complaint) =
+                join(finishes(world, permit, seconds(70)), signal_twice(world, &owner)).await;
+            assert!(complaint.is_some_and(|it| it.contains("their disks are saved")));
+        });
+    }
+}
+
+#[test]
+fn a_second_signal_costs_a_healthy_guest_neither_its_long_request_nor_its_memory() {
+    for (count, length) in [(1, 35), (2, 35), (1, 70), (2, 70)] {
+        scenario(hosts(count), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, _) = owner_and_others(world, name);
+            let permit = enter(&owner, name).await.expect("all is well");
+            let (has_finished, complaint) =
+                join(finishes(world, permit, seconds(length)), signal_twice(world, &owner)).await;
+            assert_eq!((has_finished, complaint), (length == 35, None));
+        });
+    }
+}

@@ -40,6 +40,7 @@ pub use self::status::{MachineInfo, MachineState};
 pub use self::tokens::TokenInfo;
 use self::tokens::TokenLookups;
 pub use self::volumes::VolumeInfo;
+use crate::background::StopWaiting;
 use crate::host::Host;
 use crate::local::LocalIncarnation;
 use crate::recent::Recent;
@@ -60,6 +61,7 @@ pub(crate) struct NodeState {
     pub current: RwLock<Arc<LocalIncarnation>>,
     /// Whether the host has shut down, and so takes no further lease.
     pub has_left: AtomicBool,
+    pub stop_waiting: StopWaiting,
     /// What the calls that this host answered did to machines and to hosts. Listings show these
     /// until gossip has had time to bring the news.
     state_hints: Recent<Name, (Epoch, MachineState)>,
@@ -91,6 +93,7 @@ impl Node {
         let state = NodeState {
             current: RwLock::new(first),
             has_left: AtomicBool::new(false),
+            stop_waiting: StopWaiting::default(),
             state_hints: Recent::new(HINTS_LAST),
             draining_hints: Recent::new(HINTS_LAST),
             token_lookups: TokenLookups::default(),

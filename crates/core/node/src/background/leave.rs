@@ -1,19 +1,20 @@
 //! How a host shuts down without losing what its guests hold.
 
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use futures::FutureExt;
-use futures::future::{Fuse, FusedFuture, join_all};
+use futures::future::join_all;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Instant, Name};
+use tokio_util::sync::CancellationToken;
 
 use super::drain::offer_all;
 use crate::calls::Command;
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::tuning::background::{
-    ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_STEP_FOR, RESIGN_FOR, SAVE_FOR,
+    ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_STEP_FOR, LOG_WAIT_AFTER, RESIGN_FOR, SAME_SIGNAL_WITHIN,
+    SAVE_FOR,
 };
 use crate::tuning::machine::FINISH_REQUESTS_FOR;
 
@@ -34,15 +35,39 @@ pub enum Unsaved {
     Failed(usize),
 }
 
+/// Whether the operator has told a host that is leaving to wait no longer for its busy guests. This
+/// outlasts an incarnation.
+#[derive(Default)]
+pub struct StopWaiting {
+    leaving_since: OnceLock<Instant>,
+    told: CancellationToken,
+}
+
+impl StopWaiting {
+    /// Notes a further signal, unless it comes too soon after the first to be meant as another.
+    pub fn on_signal(&self, now: Instant) {
+        if self.leaving_since.get().is_some_and(|since| now >= *since + SAME_SIGNAL_WITHIN) {
+            tracing::warn!(
+                "signalled again: once requests and hand-overs have had their time, guests that \
+                 have not paused will lose their memory"
+            );
+            self.told.cancel();
+        } else {
+            tracing::info!(within = ?SAME_SIGNAL_WITHIN, "ignoring a signal so soon after the first");
+        }
+    }
+}
+
 /// Hands over every machine that another host will take, and saves the rest.
-pub async fn vacate(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
+pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result<(), Unsaved> {
+    stop.leaving_since.get_or_init(|| local.env.now());
     local.machines.begin_leaving();
     local.machines.advertise();
     hand_over_all(local).await;
     local.machines.close();
     await_transfers(local).await;
     let (unsaved, never_paused) = loop {
-        if save_all(local).await.is_break() {
+        if save_all(local, stop).await.is_break() {
             let never_paused = local.machines.summary().running as usize;
             // Guests die with their host. One that is killed here first keeps what it wrote to disk.
             let deadline = local.env.now() + SAVE_FOR;
@@ -107,18 +132,17 @@ async fn await_transfers(local: &LocalIncarnation) {
 
 /// Suspends every machine, for however long a guest is busy or the bucket is away. Breaks if the
 /// operator tells the host to stop waiting.
-async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
+async fn save_all(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> ControlFlow<()> {
     let env = &local.env;
     // The first round includes sleeping machines, to wait for any wake or commit that is under way.
     let mut unsaved: Vec<_> = local.machines.owned().into_iter().map(|(name, ..)| name).collect();
     // One that is being deleted is no longer owned.
     unsaved.extend(local.machines.unsaved().into_iter().filter(|it| !local.machines.owns(it)));
-    let mut warn_at = env.now() + REQUEST_DEADLINE / 2;
-    // A signal counts only once the host has said what it would cost.
-    let mut stop_waiting = std::pin::pin!(Fuse::terminated());
+    let mut warn_at = env.now() + LOG_WAIT_AFTER;
+    // A signal takes effect only once every guest has had its chance to pause.
+    let mut is_waiting = false;
     while !unsaved.is_empty() {
         let (began, deadline) = (env.now(), env.now() + REQUEST_DEADLINE);
-        let is_waiting = !stop_waiting.is_terminated();
         let round = async {
             command_each(local, &unsaved, Command::Suspend, deadline).await;
             if is_waiting && !local.machines.unsaved().is_empty() {
@@ -131,7 +155,7 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
         };
         tokio::select! {
             biased;
-            () = &mut stop_waiting => return Break(()),
+            () = stop.told.cancelled(), if is_waiting => return Break(()),
             () = round => {}
         }
         // A round does nothing while the lease has lapsed, so a guest may still be starting.
@@ -141,13 +165,11 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
         unsaved.dedup();
         // The wait for requests ends by itself, so no signal should cost a guest its memory for it.
         if was_put_off(local, began) {
-            warn_at = env.now() + REQUEST_DEADLINE / 2;
+            warn_at = env.now() + LOG_WAIT_AFTER;
         }
         if !unsaved.is_empty() && env.now() >= warn_at {
             warn_at = env.now() + HAND_OVER_FOR;
-            if !is_waiting {
-                stop_waiting.set(local.machines.stop_waiting.notified().fuse());
-            }
+            is_waiting = true;
             let machines: Vec<_> = unsaved.iter().map(Name::as_str).collect();
             tracing::warn!(
                 ?machines,

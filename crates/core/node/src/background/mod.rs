@@ -13,7 +13,7 @@ mod suspicion;
 use std::sync::Arc;
 
 pub use leave::Unsaved;
-pub(crate) use leave::{resign, vacate};
+pub(crate) use leave::{StopWaiting, resign, vacate};
 
 use crate::local::LocalIncarnation;
 use crate::tuning::background::AWAKE_REPORT_EVERY;

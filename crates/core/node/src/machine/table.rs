@@ -63,8 +63,6 @@ pub(crate) struct Machines {
     pub(super) fetching_ahead_since: Mutex<Option<Instant>>,
     /// The progress of the volumes' commits, and through its siblings of every machine's.
     pub(super) uploads: SaveProgress,
-    /// Tells a host that is leaving to wait no longer for its busy guests.
-    pub stop_waiting: tokio::sync::Notify,
     /// Notified by [`Machines::report_awake_soon`].
     pub awake_changed: tokio::sync::Notify,
 }
@@ -153,7 +151,6 @@ impl Machines {
             flush_budget: FlushBudget::new(host.parts.bucket.limiter().clone()),
             fetching_ahead_since: Mutex::default(),
             uploads: SaveProgress::default(),
-            stop_waiting: Default::default(),
             awake_changed: Default::default(),
             wake_queue: WakeQueue::new(
                 host.config.starts_at_once,

@@ -26,6 +26,13 @@ pub const DRAIN_AT_ONCE: usize = 64;
 
 /// How long a host that is leaving tries to hand its machines over before it saves the rest.
 pub const HAND_OVER_FOR: Duration = Duration::from_secs(30);
+/// A signal that follows the first within this time is taken for an echo of it, since a terminal
+/// and a supervisor may well send one each.
+pub const SAME_SIGNAL_WITHIN: Duration = Duration::from_secs(4);
+/// How long a host tries to save its machines before it logs which ones it is waiting for.
+pub const LOG_WAIT_AFTER: Duration = Duration::from_millis(4500);
+// A signal that answers that line always counts.
+const _: () = assert!(roost_types::tuning::is_shorter(SAME_SIGNAL_WITHIN, LOG_WAIT_AFTER));
 /// How long it waits for the bucket to take its guests' disks, once it has been told to stop
 /// waiting. Until then it waits without limit.
 pub const SAVE_FOR: Duration = Duration::from_secs(45);

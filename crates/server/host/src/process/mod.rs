@@ -196,8 +196,7 @@ fn config(args: &Args, address: SocketAddr, driver: &dyn Driver) -> Config {
     }
 }
 
-/// Leaves the fleet. A terminal and a supervisor may well send one signal each, so a further signal
-/// has no effect until the host has logged what it is waiting for.
+/// Leaves the fleet, and tells the node of each further signal.
 async fn shut_down(node: &Node, signals: &mut Signals) -> Result<(), roost_node::Unsaved> {
     let mut leaving = std::pin::pin!(node.shut_down());
     loop {

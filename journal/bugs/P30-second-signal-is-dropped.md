@@ -1,0 +1,30 @@
+# P30. A second SIGTERM was dropped in silence for 65 s
+
+**State:** fixed
+
+**Found by:** the check from outside, on `821b80c3`.
+
+## How it showed
+
+A guest hung with a request in it. Its host got SIGTERM, and another 20 s later. It neither logged the second nor acted on it, and
+waited for ever. That breaks F4 of [the frozen promises](../promises.md).
+
+## Cause
+
+So that two signals at once should cost no guest its memory, a signal counted only if it came after the host had logged what it was waiting
+for. That line comes after the hand-overs and the wait for requests, which here took 65 s.
+
+## Fix
+
+A signal that comes 4 s or more after the first is remembered, by the host and not by its incarnation. It takes effect when the host logs that
+line, so every guest still has its time to finish its requests and to pause. A sooner one is taken for an echo of the first. Both are logged.
+
+## Tests
+
+`a_second_signal_is_remembered_while_a_hung_guest_has_a_request` failed without the fix.
+`a_second_signal_costs_a_healthy_guest_neither_its_long_request_nor_its_memory` guards the other side, as do the earlier tests of two signals at once.
+
+## Cost
+
+The host in this case still takes 65 s to exit, since it cannot tell a hung guest from one that is working on a long request. An operator who
+signals again after 4 s now gives up a busy guest's memory before the log has named that guest.
