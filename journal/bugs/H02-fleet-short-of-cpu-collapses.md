@@ -1,6 +1,6 @@
 # H2. A fleet that was short of CPU collapsed at a fault
 
-**State:** partly fixed. The collapse is gone. Some refusals are still late while the CPU is short.
+**State:** partly fixed. The collapse is gone. Some answers, and the ends of some streams, are still late while the CPU is short.
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -30,7 +30,7 @@ for each 50 ms of lag, up to 9. Leases and witnesses do not use it.
   those of a dial and a search up to four times.
 - A host that lags takes no duty as a backup observer. This replaces `NO_BACKUP_DUTY_AFTER` of
   [L22](L22-starved-host-loses-its-lease.md). It also paces its rescues, checks of rows and balancing.
-- A request's deadline comes earlier by three times its host's lag, up to 2 s.
+- A request's deadline comes earlier by three times its host's lag, up to 2 s (now 5 s: see [below](#api-calls-and-streams)).
 - The router checks the deadline and the pace at every step.
 - Tasks from other threads get every second poll, and the kernel is asked how long the accept queue is.
 
@@ -95,4 +95,54 @@ These apply only to a host that lags.
 - When 12 of 16 hosts die at once, some with all their observers, their machines answer after 13.5 to 14.6 s
   at a lag of 100 ms. It was 11.5 to 12.5 s.
 - Gossip takes up to nine times as long to miss a dead host. Sixty orphans that nobody asked for were rescued in 18 s, and not 4 s.
-- A request is held for as little as 7 s.
+- A request is held for as little as 7 s, and now 4 s.
+
+## API calls and streams
+
+The check from outside found these on `821b80c3`, with the mixes `short-of-cpu` and `all-short-of-cpu`. Starved hosts answered API calls
+after up to 16.4 s, and broke off WebSockets 12 to 15 s after a partition began. Their tasks waited 2 to 10 s for a turn.
+
+### Cause
+
+Deadlines already counted from a call's arrival in the kernel. The time went after the deadline, in the turns that an answer takes.
+
+- API calls had no margin for the host's lag. That of other requests ended at 2 s, which is less than one such turn.
+- Every call went to a task of its own and back, which is two more turns, even if it was refused at once.
+- A stream ended after five missed pings. They are counted, so that a stall is not held against the peer, and each took a turn.
+
+### Fix
+
+- API calls and requests share one margin, `time_to_refuse`, of three times the lag and up to 5 s. Each step of a call takes it anew.
+- A call gets a task only once it has to wait. A host that lags refuses a GET whose time is up, whatever step it has reached.
+- A connection with streams also ends when the kernel has heard nothing for 5 s and has retransmitted four times. No stall can cause that.
+  Timing the pings instead would cut the streams of a peer that is only as starved as this host.
+
+Each of these failed with its part taken out: `a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up`,
+`a_call_that_reads_is_refused_in_time_though_the_lag_began_after_it_arrived`, `a_call_that_needs_no_wait_is_answered_in_the_same_turn` and
+`a_starved_host_ends_its_streams_to_a_peer_that_is_cut_off_but_not_to_a_slow_one`.
+
+One host with 1% of a core was sent 6,000 requests. Six took over 10.5 s before, and none over 5 s after, in one run each.
+
+These are all the runs of the mixes, on a busy computer. **Every one still broke `answer-in-time`.** The columns of breaks are the judge's. It excuses some
+slow saves, which the column of API calls includes.
+
+| mix | build | runs | API calls over 10.5 s | breaks of `answer-in-time` | of `stream-ends` | served while starved |
+| --- | --- | ---: | --- | --- | --- | --- |
+| `all-short-of-cpu` | before | 5 | 23 to 39 | 13 to 24 | 5 in all | 15 to 17% |
+| `all-short-of-cpu` | after | 3 | 3, 5, 4 | 6, 2, 2 | 2 in all | 10 to 11% |
+| `short-of-cpu` | before | 2 | 29, 32 | 50, 66 | 0 | 67%, 60% |
+| `short-of-cpu` | after | 2 | 8, 5 | 58, 1 | 0 | 56%, 68% |
+
+### What is still late
+
+- **What comes as the starving begins.** Of the 25 API calls that were still late, 23 were sent within 3 s of that moment. The host had not yet
+  measured its lag, and had given an owner the full deadline. To answer before then would let a write land after its client had moved on.
+- **What meets one very long turn.** In the run with 58 breaks, a host did not run for 10.2 s at once.
+- **Streams.** The kernel's word takes some turns to reach the client. Two WebSockets still ended 11.4 and 14.5 s after the partition began, so the runs do not show that this part helps.
+  And the kernel of a
+  peer that has only stopped goes on answering, so five pings are still counted.
+  `known_bug_a_starved_host_ends_its_streams_to_a_stopped_peer_in_time` shows that, and is expected to fail.
+
+### Cost
+
+A host that lags by 1.7 s or more gives a request or a call only 4 s. So a fleet that was starved throughout served a third less meanwhile.

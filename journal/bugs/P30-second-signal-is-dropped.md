@@ -12,7 +12,7 @@ waited for ever. That breaks F4 of [the frozen promises](../promises.md).
 ## Cause
 
 So that two signals at once should cost no guest its memory, a signal counted only if it came after the host had logged what it was waiting
-for. That line comes after the hand-overs and the wait for requests, which here took 65 s.
+for. That line comes after the hand-overs and the wait for requests, which took up to 65 s.
 
 ## Fix
 
@@ -21,10 +21,10 @@ line, so every guest still has its time to finish its requests and to pause. A s
 
 ## Tests
 
-`a_second_signal_is_remembered_while_a_hung_guest_has_a_request` failed without the fix.
+`a_second_signal_is_remembered_while_a_hung_guest_has_a_request` failed without the fix. The reproduction on real processes now exits with 1 after 23 s.
 `a_second_signal_costs_a_healthy_guest_neither_its_long_request_nor_its_memory` guards the other side, as do the earlier tests of two signals at once.
 
 ## Cost
 
-The host in this case still takes 65 s to exit, since it cannot tell a hung guest from one that is working on a long request. An operator who
+A host can still take 65 s to exit, since it cannot tell a hung guest from one that is working on a long request. An operator who
 signals again after 4 s now gives up a busy guest's memory before the log has named that guest.

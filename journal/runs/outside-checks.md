@@ -344,3 +344,17 @@ since none has run on an older build. The corrections to `damage`, `tight`, `rol
 | `last-resorts` | 621883814 | broken | `F4` (1). A second SIGTERM after 8 to 14 s was dropped in silence. The guide says to wait for a line in the log, which took 65 s, as a hung guest had a request in it. The frozen words have no such condition. |
 | `last-resorts` | 444677742 | broken | `F4` (2). The same. |
 | `last-resorts` | 54140090 | held | The mix now waits for that line, so it no longer tries an early signal. |
+
+## The fix for late API calls on starved hosts
+
+[H2](../bugs/H02-fleet-short-of-cpu-collapses.md#api-calls-and-streams) discusses these.
+
+| mix | seed | outcome | notes |
+| --- | --- | --- | --- |
+| `short-of-cpu` | 238823949 | broken | Before the fix. `answer-in-time` (66). |
+| `all-short-of-cpu` | 238823949 | broken | Before the fix. `answer-in-time` (24), `stream-ends` (2). |
+| `short-of-cpu` | 238823949 | broken | `answer-in-time` (58). |
+| `short-of-cpu` | 584340127 | broken | `answer-in-time` (1). |
+| `all-short-of-cpu` | 238823949 | broken | `answer-in-time` (6), `stream-ends` (1). |
+| `all-short-of-cpu` | 584340127 | broken | `answer-in-time` (2). |
+| `all-short-of-cpu` | 876207394 | broken | `answer-in-time` (2), `stream-ends` (1). |

@@ -74,7 +74,7 @@ mod tuning;
 pub use admission::{Access, Credential};
 pub use api::{
     Extras, HostInfo, HostStatus, ImageInfo, MachineInfo, MachineState, Naming, Node, Target,
-    TokenInfo, VolumeInfo,
+    TokenInfo, VolumeInfo, time_to_refuse,
 };
 pub use background::Unsaved;
 pub use calls::{CheckpointInfo, Route, RouteError, Timeout, Transition};

@@ -41,10 +41,11 @@ pub const CRASH_MONITOR_TIMEOUT: Duration = fraction(LEASE_TERM, 2, 5);
 
 // Stalls of this host.
 
-/// A refusal waits its turn to be sent, and the wait may grow while the request is held. So a
-/// request's deadline comes earlier by so many times its host's lag, up to the most.
-pub const LAGS_TO_REFUSE: u32 = 3;
-pub const MOST_TIME_TO_REFUSE: Duration = Duration::from_secs(2);
+/// A host that lags refuses a call that only reads so long after its deadline, whatever step the call
+/// has reached. Until then the call may give a better answer by itself.
+pub const READING_CALL_GRACE: Duration = Duration::from_millis(400);
+/// A request that fails after this long may have been waiting for a body that is not coming.
+pub const BODY_OVERDUE_AFTER: Duration = Duration::from_secs(7);
 
 /// A longer gap between two ticks of the poll clock is a stall. A request that cannot have waited
 /// longer than this in the kernel counts as new.

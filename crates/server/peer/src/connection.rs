@@ -259,8 +259,8 @@ impl Connection {
         let outcome = tokio::select! {
             biased;
             outcome = self.read(reader, on_request) => outcome,
-            outcome = self.write(writer, socket) => outcome,
-            () = self.keepalive_failure() => Err(io::Error::other("the peer does not answer pings")),
+            outcome = self.write(writer, socket.as_ref()) => outcome,
+            () = self.keepalive_failure(socket.as_ref()) => Err(io::Error::other("the peer does not answer pings")),
         };
         if let Err(error) = outcome {
             tracing::debug!(%error, "a connection to a peer ended");
@@ -270,7 +270,7 @@ impl Connection {
     /// Completes when the peer has stopped answering while this end waits for its streams. A stream
     /// has no deadline and may be quiet for any time, and the kernel of a stopped host keeps TCP
     /// alive.
-    async fn keepalive_failure(&self) {
+    async fn keepalive_failure(&self, socket: Option<&SocketHandle>) {
         let mut missed_pings = 0;
         while missed_pings < MAX_MISSED_PINGS {
             let is_waiting = |state: &State| state.streams > 0 && state.clock.is_some();
@@ -281,11 +281,14 @@ impl Connection {
             let began = self.env.now();
             self.env.sleep(PING_TIMEOUT).await;
             let mut state = self.state.lock();
-            if state.last_heard >= began {
-                missed_pings = 0;
-            } else {
-                missed_pings += 1;
+            missed_pings = if state.last_heard >= began { 0 } else { missed_pings + 1 };
+            // On a starved host, the peer may have been heard in this round and yet long ago.
+            if self.env.now() - state.last_heard >= PING_TIMEOUT {
                 self.ping(&mut state);
+                drop(state);
+                if socket.is_some_and(SocketHandle::is_cut) {
+                    return;
+                }
             }
         }
     }
@@ -340,7 +343,7 @@ impl Connection {
     async fn write(
         &self,
         mut writer: impl AsyncWrite + Unpin,
-        socket: Option<SocketHandle>,
+        socket: Option<&SocketHandle>,
     ) -> io::Result<()> {
         let mut batch = Vec::new();
         loop {
@@ -442,6 +445,7 @@ mod tests {
     use super::*;
     use crate::exchange::Exchange;
     use crate::frame::{Purpose, tests::frame};
+    use crate::socket::OutboundSocket;
 
     fn with_two_exchanges(has_dialled: bool) -> State {
         let clock = has_dialled.then(|| PeerClock::new(Instant::default(), Instant::default()));
@@ -497,6 +501,60 @@ mod tests {
         drop(request);
         arrive(Frame::Piece(0, Piece::Data("after".into())));
         assert!(connection.state.lock().exchanges[&0].pieces.is_empty());
+    }
+
+    /// The clock is tokio's, and is moved by hand, so that the host has had only one round by the
+    /// time that its kernel knows.
+    #[tokio::test(start_paused = true)]
+    async fn a_starved_host_ends_its_streams_to_a_peer_that_is_cut_off_but_not_to_a_slow_one() {
+        let env = Env::new(roost_types::TokioTimeRuntime::seeded(1));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut ends = Vec::new();
+        for is_cut_off in [false, true] {
+            let (mut socket, handle) =
+                OutboundSocket::connect(listener.local_addr().unwrap()).await.unwrap();
+            let peer = socket2::Socket::from(listener.accept().unwrap().0);
+            if is_cut_off {
+                let drop_all =
+                    socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+                peer.attach_filter(&[drop_all]).unwrap();
+            }
+            handle.expect_stream(true);
+            socket.write_all(b"message").await.unwrap();
+            ends.push((handle, socket, peer));
+        }
+        for _ in 0..300 {
+            if !ends[1].0.is_cut() {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        }
+        for (is_cut_off, (handle, ..)) in [false, true].into_iter().zip(&ends) {
+            let connection =
+                Connection::new(env.clone(), Some(PeerClock::new(env.now(), env.now())));
+            connection.state.lock().streams = 1;
+            let mut failure = std::pin::pin!(connection.keepalive_failure(Some(handle)));
+            assert!((&mut failure).now_or_never().is_none());
+            tokio::time::advance(Duration::from_secs(6)).await;
+            assert_eq!(failure.now_or_never().is_some(), is_cut_off);
+            assert!(connection.pinged().is_some());
+        }
+    }
+
+    /// A known issue, so this is expected to fail. The kernel of a stopped peer goes on answering.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the stream is still open")]
+    async fn known_bug_a_starved_host_ends_its_streams_to_a_stopped_peer_in_time() {
+        let env = Env::new(roost_types::TokioTimeRuntime::seeded(1));
+        let connection = Connection::new(env.clone(), Some(PeerClock::new(env.now(), env.now())));
+        connection.state.lock().streams = 1;
+        let mut failure = std::pin::pin!(connection.keepalive_failure(None));
+        for _ in 0..5 {
+            if (&mut failure).now_or_never().is_some() {
+                return;
+            }
+            tokio::time::advance(Duration::from_millis(2500)).await;
+        }
+        panic!("the stream is still open after 10 s");
     }
 
     proptest! {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -16,8 +16,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::tuning::{
-    ACCEPT_BACKOFF, BACKLOG, REQUEST_ACK_TIMEOUT_MS, STREAM_ACK_TIMEOUT_MS, TCP_KEEPALIVE_IDLE,
-    TCP_KEEPALIVE_INTERVAL,
+    ACCEPT_BACKOFF, BACKLOG, CUT_AFTER_RETRANSMITS, CUT_AFTER_SILENCE, REQUEST_ACK_TIMEOUT_MS,
+    STREAM_ACK_TIMEOUT_MS, TCP_KEEPALIVE_IDLE, TCP_KEEPALIVE_INTERVAL,
 };
 
 /// The most connections that a listener holds until they are accepted. Linux allows one extra.
@@ -60,6 +60,19 @@ fn tune(socket: &impl AsFd, timeout_ms: u32) -> io::Result<()> {
     Ok(sockopt::set_tcp_user_timeout(socket, timeout_ms)?)
 }
 
+/// What the kernel knows of a TCP socket.
+#[allow(unsafe_code)]
+pub fn tcp_info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
+    // SAFETY: it consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (socket, mut size) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `size` bytes.
+    let outcome = unsafe {
+        libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
+    };
+    (outcome == 0).then_some(info)
+}
+
 /// A handle on an [`OutboundSocket`] that TLS has wrapped and put out of reach.
 #[derive(Clone)]
 pub(crate) struct SocketHandle {
@@ -83,6 +96,16 @@ impl SocketHandle {
             let unacknowledged =
                 unsafe { ioctl(&*stream.lock(), Getter::<{ TIOCOUTQ as Opcode }, i32>::new()) };
             unacknowledged == Ok(0)
+        })
+    }
+
+    /// Whether the other end's kernel has long been silent, though this one has sent it the same
+    /// bytes again and again. A stall of either process cannot cause that.
+    pub fn is_cut(&self) -> bool {
+        self.stream.upgrade().and_then(|stream| tcp_info(&*stream.lock())).is_some_and(|info| {
+            let silent_ms = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
+            info.tcpi_retransmits >= CUT_AFTER_RETRANSMITS
+                && u128::from(silent_ms) >= CUT_AFTER_SILENCE.as_millis()
         })
     }
 }

@@ -22,6 +22,10 @@ pub const OVERDUE_PING_INTERVAL: Duration = fraction(PING_TIMEOUT, 2, 1);
 /// A connection that carries a stream ends after this many ping timeouts in a row. They are counted
 /// rather than timed, so that a stall of this host is not held against the peer.
 pub const MAX_MISSED_PINGS: u32 = 5;
+/// A starved host counts slowly. So the connection also ends when the kernel has heard nothing for
+/// as long as those timeouts would take, and has retransmitted so many times, which takes 3 s.
+pub const CUT_AFTER_SILENCE: Duration = fraction(PING_TIMEOUT, MAX_MISSED_PINGS as u64, 1);
+pub const CUT_AFTER_RETRANSMITS: u8 = 4;
 
 // A pause that a host's lease survives must not break that host's streams.
 const _: () = assert!(is_shorter(LEASE_TERM, fraction(PING_TIMEOUT, MAX_MISSED_PINGS as u64, 1)));

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_sim::{Hardware, Setup, World};
+use roost_sim::{Ask, BucketFault, Hardware, Setup, Symptom, World};
 
 use crate::script::*;
 
@@ -142,6 +142,22 @@ fn hosts_that_lag_rescue_unwanted_orphans_slowly_but_surely() {
         };
         let took = while_lagging(world, 100, rescues).await;
         assert!(took > seconds(8), "{took:?}");
+    });
+}
+
+#[test]
+fn a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up() {
+    scenario_times(2, fleet(), async |world| {
+        let (name, host) = (&populate(world, "m", 1, 0).await[0], &world.hosts()[0]);
+        let ask = async {
+            world.pass_ms(5000).await;
+            let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };
+            let (_held, began) = (world.break_bucket(held), world.now());
+            assert!(world.call_at(host, Ask::CreateVolume.of(name)).await.is_err());
+            world.now() - began
+        };
+        let ((), took) = futures::join!(world.swamp(host, seconds(1), seconds(30)), ask);
+        assert!(took <= seconds(10), "{took:?}");
     });
 }
 

@@ -25,6 +25,7 @@ mod volumes;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use roost_types::tuning::REQUEST_DEADLINE;
@@ -45,7 +46,13 @@ use crate::host::Host;
 use crate::local::LocalIncarnation;
 use crate::recent::Recent;
 use crate::routing::{self, RoutedCall};
-use crate::tuning::api::{HINTS_LAST, LAST_STEP_GRACE};
+use crate::tuning::api::{HINTS_LAST, LAGS_TO_REFUSE, LAST_STEP_GRACE, MOST_TIME_TO_REFUSE};
+
+/// How much earlier a client's deadline comes just now, so that a refusal would still be in time.
+pub fn time_to_refuse(env: &Env) -> Duration {
+    let margin = if env.stretch() > 1 { env.lag() * LAGS_TO_REFUSE } else { Duration::ZERO };
+    margin.min(MOST_TIME_TO_REFUSE)
+}
 
 /// One host of the fleet.
 #[derive(Clone)]
@@ -103,21 +110,25 @@ impl Node {
     }
 
     /// A handle for one call of a client. Every step that is taken through it shares `deadline`,
-    /// which is put off only while the call's data is moving.
+    /// which is put off only while the call's data is moving. Each step leaves the
+    /// [`time_to_refuse`] that the host needs when that step begins.
     pub fn for_call(&self, deadline: Instant) -> Self {
         Self { deadline: Some(Arc::new(deadline.into())), ..self.clone() }
     }
 
     /// By when a step that begins now must end. One that is part of no call has the usual time.
     pub fn deadline(&self) -> Instant {
-        self.deadline.as_ref().map_or_else(|| self.env().now() + REQUEST_DEADLINE, |it| *it.lock())
+        match &self.deadline {
+            Some(deadline) => *deadline.lock() - time_to_refuse(self.env()),
+            None => self.env().now() + REQUEST_DEADLINE,
+        }
     }
 
     /// Gives the call its full time again, because its data has just moved.
     fn put_off_deadline(&self) -> Instant {
         let later = self.env().now() + REQUEST_DEADLINE;
         self.deadline.iter().for_each(|deadline| *deadline.lock() = later);
-        later
+        self.deadline()
     }
 
     /// Cleans up after a call, however late that is. The step has the usual time, but the call waits

@@ -11,6 +11,10 @@ pub const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
 pub const LONGEST_TURN_WAIT: Duration = Duration::from_secs(60);
 /// How long past its deadline a call waits for a last step that would go on without it.
 pub const LAST_STEP_GRACE: Duration = Duration::from_millis(400);
+/// A refusal waits its turn to be sent, and the wait may grow while the request is held. So a
+/// client's deadline comes earlier by so many times its host's lag, up to the most.
+pub const LAGS_TO_REFUSE: u32 = 3;
+pub const MOST_TIME_TO_REFUSE: Duration = Duration::from_secs(5);
 /// How long an owner is given to say how a machine is, before the bucket is asked instead.
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long listings show the effect of a call that this host answered, in place of gossip's news.
@@ -44,6 +48,7 @@ pub const FULL_HOSTS_ASKED: usize = 4;
 /// The least time that a fork is given to find a host once its parent has been saved.
 pub const PLACE_WITHIN: Duration = Duration::from_millis(800);
 
+const _: () = assert!(is_shorter(MOST_TIME_TO_REFUSE, REQUEST_DEADLINE));
 // Describing a machine may ask two owners, and must leave time to read the bucket between them.
 const _: () = assert!(is_shorter(STATUS_TIMEOUT.saturating_mul(2), REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(PLACE_WITHIN, REQUEST_DEADLINE));

@@ -8,7 +8,7 @@ use http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use http::request::Parts;
 use http::{Extensions, HeaderMap, HeaderValue};
 use http_body_util::{LengthLimitError, Limited};
-use roost_node::{Credential, Node, REQUEST_DEADLINE, Target};
+use roost_node::{Credential, Node, REQUEST_DEADLINE, Target, time_to_refuse};
 use roost_types::{Code, Epoch, Error, Instant, Life, Name};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
@@ -56,8 +56,13 @@ fn bad(why: impl std::fmt::Display) -> Refused {
 #[derive(Clone, Copy)]
 pub struct ArrivedAt(pub Instant);
 
-fn deadline(api: &Api, extensions: &Extensions) -> Instant {
+/// The call's deadline on a host that does not lag.
+fn latest_deadline(api: &Api, extensions: &Extensions) -> Instant {
     extensions.get::<ArrivedAt>().map_or_else(|| api.env.now(), |at| at.0) + REQUEST_DEADLINE
+}
+
+fn deadline(api: &Api, extensions: &Extensions) -> Instant {
+    latest_deadline(api, extensions) - time_to_refuse(&api.env)
 }
 
 /// Refuses a call that may have waited in the kernel, through a stall, until its client gave up.
@@ -108,7 +113,7 @@ async fn admit(
     if !parts.method.is_safe() {
         WithinDeadline::from_request_parts(parts, api).await?;
     }
-    Ok((node.ok_or_else(starting)?.for_call(deadline), caller))
+    Ok((node.ok_or_else(starting)?.for_call(latest_deadline(api, &parts.extensions)), caller))
 }
 
 pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {

@@ -7,10 +7,10 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use roost_peer::socket::tcp_info;
 use rustix::net::sockopt::set_tcp_user_timeout;
 
 use super::limit::Connection;
-use super::socket_age::tcp_info;
 
 /// Watches one connection, and puts its timeout back when it is dropped.
 pub struct PausedReader<'a> {

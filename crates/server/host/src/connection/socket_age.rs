@@ -12,14 +12,13 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::task::{Context, Poll, Wake, Waker};
 
 use parking_lot::Mutex;
-use roost_peer::socket::{self, MAX_UNACCEPTED};
+use roost_peer::socket::{self, MAX_UNACCEPTED, tcp_info};
 use roost_types::tuning::TICK;
 use roost_types::{Env, Instant};
 use rustix::io::ioctl_fionread;
@@ -213,19 +212,6 @@ impl SocketAge {
 fn unaccepted(listener: &TcpListener) -> Option<usize> {
     // For a listener, Linux gives its queue's limit and length in these.
     tcp_info(listener).filter(|info| info.tcpi_sacked > 0).map(|info| info.tcpi_unacked as usize)
-}
-
-/// What the kernel knows of a TCP socket.
-#[allow(unsafe_code)]
-pub(super) fn tcp_info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
-    // SAFETY: it consists of integers.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let (socket, mut size) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
-    // SAFETY: the kernel writes at most `size` bytes.
-    let outcome = unsafe {
-        libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
-    };
-    (outcome == 0).then_some(info)
 }
 
 impl State {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use roost_peer::socket::tcp_info;
 use roost_peer::{Broken, Recipient};
 use tokio::time::{sleep, timeout};
 
 use super::limit::Connection;
-use super::socket_age::tcp_info;
 use crate::tuning::{ACK_CHECK_INTERVAL, CONFIRM_TIMEOUT};
 
 /// The client of one request.

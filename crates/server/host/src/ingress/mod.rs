@@ -21,7 +21,6 @@ mod request_body;
 mod response;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -30,6 +29,7 @@ use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use roost_node::{
     Credential, FairLimit, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target,
+    time_to_refuse,
 };
 use roost_peer::{
     Broken, Content, ContentStream, Message, PeerClient, Receipt, Recipient, RequestBody,
@@ -50,7 +50,7 @@ use crate::body::Body;
 use crate::connection::Connection;
 use crate::listener::{ClientBody, Pings};
 use crate::metrics::WaitHistograms;
-use crate::tuning::{FORWARDED_BYTES, GATHER_TIMEOUT, LAGS_TO_REFUSE, MOST_TIME_TO_REFUSE};
+use crate::tuning::{FORWARDED_BYTES, GATHER_TIMEOUT};
 
 /// Takes requests to guests, on this host or another, and brings their responses back.
 pub struct Ingress {
@@ -262,9 +262,8 @@ impl Ingress {
 }
 
 /// When a request must have reached its guest, so that a refusal would still be in time.
-fn deadline_of_request(env: &Env, arrived: Instant) -> Instant {
-    let margin = if env.stretch() > 1 { env.lag() * LAGS_TO_REFUSE } else { Duration::ZERO };
-    arrived + REQUEST_DEADLINE - margin.min(MOST_TIME_TO_REFUSE)
+pub fn deadline_of_request(env: &Env, arrived: Instant) -> Instant {
+    arrived + REQUEST_DEADLINE - time_to_refuse(env)
 }
 
 /// One request, as the node sends it to one supposed owner after another.
@@ -351,6 +350,8 @@ impl RoutedCall for RoutedRequest<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use roost_types::TokioTimeRuntime;
 
     use super::*;
@@ -358,10 +359,10 @@ mod tests {
     #[tokio::test]
     async fn a_host_that_lags_leaves_itself_more_time_to_refuse() {
         let (env, arrived) = (Env::new(TokioTimeRuntime::seeded(1)), Instant::default());
-        let held_ms = [10, 300, 5000].map(|lag_ms| {
+        let held_ms = [10, 300, 1000, 5000].map(|lag_ms| {
             env.set_lag(Duration::from_millis(lag_ms));
             (deadline_of_request(&env, arrived) - arrived).as_millis()
         });
-        assert_eq!(held_ms, [9000, 8100, 7000]);
+        assert_eq!(held_ms, [9000, 8100, 6000, 4000]);
     }
 }

@@ -1,15 +1,16 @@
 //! Gives each request to the ingress if it is for a machine's address, and otherwise to the API.
 
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 
 use axum::Router;
 use futures::FutureExt;
 use http::header::{CONNECTION, COOKIE};
-use http::{HeaderValue, Request, Response, Version};
+use http::{HeaderValue, Method, Request, Response, Version};
 use http_body::Body as _;
 use roost_node::REQUEST_DEADLINE;
-use roost_types::tuning::PROMISED_WAIT;
-use roost_types::{Code, Env, Instant, TraceId};
+use roost_types::tuning::{PROMISED_WAIT, TICK};
+use roost_types::{Code, Env, Instant, Result, TraceId};
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
@@ -20,8 +21,8 @@ use crate::auth::{Caller, is_public};
 use crate::body::{Body, boxed, is_open_ended, keep_until_end, whole};
 use crate::connection::PollClock;
 use crate::error::{Reason, error_response, starting};
-use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
-use crate::tuning::{MAX_CALL_HEADERS, MOST_TIME_TO_REFUSE};
+use crate::ingress::{Ingress, TOKEN, agent, deadline_of_request, machine_addressed};
+use crate::tuning::{BODY_OVERDUE_AFTER, MAX_CALL_HEADERS, READING_CALL_GRACE};
 
 /// The service behind `--listen`. It responds from the start, before the host has a lease.
 pub struct Dispatcher {
@@ -40,6 +41,7 @@ impl Dispatcher {
     pub async fn respond(&self, request: Request<ClientBody>, arrived: Instant) -> Response<Body> {
         let has_http1_body = request.version() < Version::HTTP_2 && !request.body().is_end_stream();
         let counted = self.finite_requests.token();
+        let deadline = deadline_of_request(&self.env, arrived);
         let mut response = self.dispatch(request, arrived).await;
         if !is_open_ended(&response) {
             response = keep_until_end(response, counted);
@@ -53,7 +55,7 @@ impl Dispatcher {
         // hyper would wait for the rest of a body that is not coming, and keep the connection.
         if has_http1_body
             && response.status().is_server_error()
-            && self.env.now() >= arrived + REQUEST_DEADLINE - MOST_TIME_TO_REFUSE
+            && self.env.now() >= deadline.min(arrived + BODY_OVERDUE_AFTER)
         {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -121,13 +123,74 @@ impl Dispatcher {
         let room = CallRoom::attach(&mut request);
         let _attending = room.attend();
         let call = id.follow(self.api.clone().call(request)).inspect(|_| drop(room));
-        // The call has a task of its own, so that a client that hangs up cannot stop it halfway.
-        let mut response = match tokio::spawn(call).await {
+        let mut response = match see_through(&self.env, &method, arrived, call).await {
             Ok(Ok(response)) => response.map(boxed),
-            Err(error) => error_response(&Code::Interrupted.because(error)).map(whole),
+            Err(error) => error_response(&error).map(whole),
         };
         let subject = Subject::Call(&method, uri.path());
         self.request_log.record(id, subject, &mut response, self.env.now() - arrived);
         response
+    }
+}
+
+/// Runs an API call to its end, even if its client hangs up or is refused meanwhile.
+async fn see_through<T: Send + 'static>(
+    env: &Env,
+    method: &Method,
+    arrived: Instant,
+    call: impl Future<Output = T> + Send + 'static,
+) -> Result<T> {
+    // The way to another task and back takes two turns, and a starved host's turns take seconds.
+    let mut call = Box::pin(call);
+    if let Poll::Ready(response) = futures::poll!(&mut call) {
+        return Ok(response);
+    }
+    // A step that began before the host lagged has left it no time to refuse. Only a call that reads
+    // is given up, since another may be moving data, or may take effect after the client's next.
+    let overdue = async {
+        while env.stretch() == 1
+            || env.now() < deadline_of_request(env, arrived) + READING_CALL_GRACE
+        {
+            env.sleep(TICK).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        response = tokio::spawn(call) => response.map_err(|error| Code::Interrupted.because(error)),
+        () = overdue, if method.is_safe() => {
+            Err(Code::Unavailable.because("this host is short of CPU; another may not be"))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use roost_types::TokioTimeRuntime;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_reads_is_refused_in_time_though_the_lag_began_after_it_arrived() {
+        for (method, lag_ms, expected) in [
+            (Method::GET, 1000, (false, 6)),
+            (Method::GET, 0, (true, 12)),
+            (Method::POST, 1000, (true, 12)),
+        ] {
+            let env = Env::new(TokioTimeRuntime::seeded(1));
+            let (arrived, call) = (env.now(), tokio::time::sleep(Duration::from_secs(12)));
+            let (outcome, ()) = tokio::join!(see_through(&env, &method, arrived, call), async {
+                env.sleep(Duration::from_secs(2)).await;
+                env.set_lag(Duration::from_millis(lag_ms));
+            });
+            assert_eq!((outcome.is_ok(), (env.now() - arrived).as_secs()), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_call_that_needs_no_wait_is_answered_in_the_same_turn() {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        assert!(see_through(&env, &Method::POST, env.now(), async {}).now_or_never().is_some());
     }
 }
