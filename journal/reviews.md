@@ -667,3 +667,30 @@ The changed tests were judged by reading. No bug was planted.
 | `tight` fails one host at a time. | Right, since `failover` assumes a free slot. But nothing in this mix now tries a fleet with no free slot, in which F5 and `answer-in-time` still apply. |
 | `rolling-crashes` restarts a crashed host upgraded. | Right. The guide says that the format rises once the last old host has gone, and the first run judged nothing. An old host that crashes in an upgrade and comes back old is no longer tried. |
 | `last-resorts` waits for the line in the log. | **Not as strict.** F4 has no such condition, and the change takes away the very timing that broke it twice. The early signal should come back, as a case that is expected to fail until it is fixed. |
+
+## The fixes to the sync before a restore or a delete, calls for an orphan's epoch, and spent timeouts
+
+A tester who had written none of them read `d70a92b6`, `d923dae1`, `68e1de3a` and `6e732825`, and attacked a release build of `7afbf932`, as separate processes,
+beside one of `821b80c3`. Three bugs were found, of which two are regressions. Each attack was made once unless a count is given.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L8 | A guest with 100 MiB written to its volume is deleted, restored or killed at its timeout, over a link of 4 MiB/s. One is deleted beside 100 busy processes. | Held. Every file was kept. |
+| L8 | A guest that a real-time loop has hung is deleted or killed. One whose QEMU is stopped is restored. | Held, in 5 to 7 s. |
+| L8 | The bucket takes none of a volume's data, or the guest shares its core with 300 busy processes. | Held. The delete or the kill went ahead after about a minute. |
+| L8 | The bucket takes none of a volume's data, and the call is made every 70 s. | **Broken by the fix,** in 3 of 3 runs: every try got 503, for up to 218 s. The build before took 5 s. |
+| L8 | A guest's init is stopped, and a program writes 3 MiB a second to its root disk. | **Broken by the fix:** with 1 GiB of memory a delete had not ended after 200 s. With 256 MiB it took 176 s, and held up its host's exit. The build before took 5 s. |
+| L8 | A sync has moved data for a minute, and the bucket then pauses for 10 s. | **Broken,** in 3 of 3 runs: the call went ahead, and the volume lacked up to 127 MiB. The same pause in the first minute lost nothing. |
+| L24 | Twelve kinds of call name a stopped host's epoch or the next, through two hosts. A request names a probe's port. | Held. Only the status succeeded, a wrong epoch always got 409, and the guest was kept. The build before lost it. |
+| L24 | A host loses power while 16 clients make calls for its epoch. | Held, in 2 runs. A request was answered within 3 s. |
+| L24 | After a crash, a client only reads the epoch and wakes the machine in it. | That took 22 s, against 1.2 s before. It is the cost that L24 records, and more than the 10 s of `failover`, which names no exception for it. |
+| L35, P25 | Only the three scripts that showed them were run again. | Held. |
+
+A guest that was saved unsynced, and L24's checks of forks, were only read. The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| The oracle excuses a 503 for an orphan's epoch. | **Milder than it need be.** The interface allows that 503, since the epoch is still the current one. But the excuse also covers a host that has resigned, for which the fix promises a claim and 409. It has no bound in time, which only one scripted test supplies. |
+| The oracle counts a restore's or a delete's 10 s from its guest's last write. | **Not as strict.** It also excuses a machine with no volume, a wait behind another call's sync, and any stall before that write. It should apply only with a volume, and take the longest gap. |
+| `a_restore_or_a_delete_waits_for_a_long_sync_that_is_making_progress` | It demands as much, of more calls, but **its workload is another.** The test that it replaces wrote 100 times to the volume in 10 s, which would still count as hung. This one makes its progress on the root disk, which those calls discard. No test has a long sync of the volume itself. |
+| `nor_does_one_that_names_the_orphans_last_epoch` | As strict. It demands the kept guest for five kinds of call, and exactly 503 and then 409. |
