@@ -694,3 +694,31 @@ A guest that was saved unsynced, and L24's checks of forks, were only read. The 
 | The oracle counts a restore's or a delete's 10 s from its guest's last write. | **Not as strict.** It also excuses a machine with no volume, a wait behind another call's sync, and any stall before that write. It should apply only with a volume, and take the longest gap. |
 | `a_restore_or_a_delete_waits_for_a_long_sync_that_is_making_progress` | It demands as much, of more calls, but **its workload is another.** The test that it replaces wrote 100 times to the volume in 10 s, which would still count as hung. This one makes its progress on the root disk, which those calls discard. No test has a long sync of the volume itself. |
 | `nor_does_one_that_names_the_orphans_last_epoch` | As strict. It demands the kept guest for five kinds of call, and exactly 503 and then 409. |
+
+## The fixes for L26, H1 and H26, and the rise to format 4
+
+A tester who had written none of them read `b1c9ed0e`, `1c619928`, `1562f9fd` and `8c4f6629`, and attacked a release build of `ca56cd2e` as separate
+processes, on a busy computer. The old build is `821b80c3`. Each attack ran once unless a count is given. No regression broke a promise, but the fix for L26 has a hole.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L26 | The script that showed the bug. | Held. |
+| L26 | On a steady link of 2 MiB/s, a guest writes until it is made to wait, and then as fast as it can. | **Broken** in both runs. The budget lapses when a flush lands, so 246 MiB were answered in 1 s, and a power cut 62 s later lost the last of them. This widens [what is left of L26](bugs/L26-busy-volumes-starve-flushes.md). |
+| L26 | A Linux guest writes 100 MiB on a healthy bucket, and more while the bucket is frozen for 25 s. A probe writes beside 40 busy volumes, on a bucket that takes 60 calls a second. | Held, and as quick as the old build. |
+| L26 | Guests write beside neighbours that fill the link. Linux guests are also rebooted, checkpointed and suspended there. | Held. No guest hung, or lost a file or its memory. But a probe's write of 4 MiB took up to 18 s, where it took up to 2.6 s. A Linux guest's 24 MiB took 62 and 65 s on a link of 3 MiB/s, where they took 3.6 s. |
+| L26 | Two machines are suspended on a full link, and their host then loses power. | Held. Each disk went first and nothing was uploaded twice. Both resumed with their disks. |
+| H1, H26 | The script that showed the cut-off witness. One write of the lease gets 503 on a link of 1 MiB/s. | Held. The old build lost the neighbour's memory to that 503. |
+| H1 | In fleets of 3 and 8, a host dies while it is idle or held up, with another host, or while one is cut off. | Held. Its machine answered within 2.9 s in all 7 runs. With calls of 400 to 500 ms it took about 6 s, as in the old build. |
+| H1, H26 | A host's bucket falls silent, or hangs up on it, while it is idle or held up. | Its machine moved after 6.9 to 8.2 s, as in the old build. If the packs already sent went on landing, that took 24 to 30 s, and 29 s in the old build. |
+| Routing | The entry host is cut off from the owner five times, and the owner then dies. | Held, with the old build's times. |
+| Format 4 | Under load, three hosts are upgraded with `--max-format 3`, rolled back, partly upgraded, rolled back in part, and upgraded. | Held. None of 6,201 requests failed or miscounted. The format rose only with the last host, an old host was then refused, and `fsck` found nothing. |
+
+A SIGTERM beside four much heavier writers, on a link of 8 MiB/s, had not ended after 100 s, and a Linux guest's reboot there had not after 90 s. Those runs were stopped
+for lack of disk space, and were not compared with the old build. The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| The simulated guest writes its version page first. | As strict. A commit between its two writes would save a version without its pages, which the oracle would report and not excuse. |
+| `upgrade.rs` | As strict. Only the newest format's number changed. It still begins at format 1, so it never holds a fleet at 3. |
+| The script for H1 | As strict for what stays open. The case that it showed before is now tested only in virtual time. |
+| The script for L26 | **Not as strict in one respect.** The test that replaces it has a tighter deadline, but one disk where the script had four. A budget for each disk, in place of one for the host, would pass it. The new script has no control. |
