@@ -358,3 +358,13 @@ since none has run on an older build. The corrections to `damage`, `tight`, `rol
 | `all-short-of-cpu` | 238823949 | broken | `answer-in-time` (6), `stream-ends` (1). |
 | `all-short-of-cpu` | 584340127 | broken | `answer-in-time` (2). |
 | `all-short-of-cpu` | 876207394 | broken | `answer-in-time` (2), `stream-ends` (1). |
+
+## The fix for a second signal
+
+For [P30](../bugs/P30-second-signal-is-dropped.md), `last-resorts` again sends its second signal after 8 to 14 s, and allows 55 s from then.
+
+| mix | seed | outcome | notes |
+| --- | --- | --- | --- |
+| `last-resorts` | 621883814 | broken | `F4` (1). The signal was remembered, but the hand-overs were not yet cut short. |
+| `last-resorts` | 621883814 | held | The host exited 56 s after the first signal. |
+| `last-resorts` | 444677742 | held | The same, twice. |

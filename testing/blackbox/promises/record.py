@@ -318,12 +318,12 @@ class Nemesis(Faults):
         in_parallel(self.term, range(ARGS.hosts))
 
     def term_twice(self, host):
-        """The host's guests hang, so that it cannot leave until it says so and is signalled again. That counts as a crash."""
-        process, logged = FLEET.processes[host], len(FLEET.log(host))
+        """The host's guests hang, so that it cannot leave until it is signalled again. That counts as a crash."""
+        process = FLEET.processes[host]
         guests = [pid for pid in descendants(process.pid) if self.is_guest(pid)]
         with self.fault("guest_stop", [host]), self.fault("kill", [host]):
             send_signal(guests, signal.SIGSTOP), process.terminate()
-            until(lambda: process.poll() is not None or "waiting for guests" in FLEET.log(host)[logged:], 90, 1)
+            until(lambda: process.poll() is not None, self.random.uniform(8, 14))
             waited = process.poll() is None
             process.terminate(), until(lambda: process.poll() is not None, 55)
             write_down(note="signalled", host=host, at=now(), waited=waited, status=process.poll(), right=process.poll() == int(waited))

@@ -200,7 +200,7 @@ async fn signal_twice(world: &World, owner: &Arc<Host>) -> Option<String> {
     let outcome = tokio::select! {
         biased;
         (outcome, ()) = join(leaving, again) => outcome.expect("it is up"),
-        () = world.pass_ms(80_000) => panic!("the second signal was dropped"),
+        () = world.pass_ms(60_000) => panic!("the host has not left 50 s after the second signal"),
     };
     world.kill(owner);
     outcome.err().map(|unsaved| unsaved.to_string())

@@ -13,8 +13,8 @@ use crate::calls::Command;
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::tuning::background::{
-    ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_STEP_FOR, LOG_WAIT_AFTER, RESIGN_FOR, SAME_SIGNAL_WITHIN,
-    SAVE_FOR,
+    ANNOUNCE_FOR, HAND_OVER_FOR, HAND_OVER_IF_SIGNALLED_FOR, LEAVE_STEP_FOR, LOG_WAIT_AFTER,
+    RESIGN_FOR, SAME_SIGNAL_WITHIN, SAVE_FOR,
 };
 use crate::tuning::machine::FINISH_REQUESTS_FOR;
 
@@ -60,10 +60,18 @@ impl StopWaiting {
 
 /// Hands over every machine that another host will take, and saves the rest.
 pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result<(), Unsaved> {
-    stop.leaving_since.get_or_init(|| local.env.now());
+    let since = *stop.leaving_since.get_or_init(|| local.env.now());
     local.machines.begin_leaving();
     local.machines.advertise();
-    hand_over_all(local).await;
+    let told_to_stop = async {
+        stop.told.cancelled().await;
+        local.env.sleep_until(since + HAND_OVER_IF_SIGNALLED_FOR).await;
+    };
+    tokio::select! {
+        biased;
+        () = hand_over_all(local) => {}
+        () = told_to_stop => {}
+    }
     local.machines.close();
     await_transfers(local).await;
     let (unsaved, never_paused) = loop {

@@ -26,6 +26,10 @@ pub const DRAIN_AT_ONCE: usize = 64;
 
 /// How long a host that is leaving tries to hand its machines over before it saves the rest.
 pub const HAND_OVER_FOR: Duration = Duration::from_secs(30);
+/// Hand-overs that wait for requests go on for longer, but only for this long in all if the host is
+/// signalled again. By then the requests that it had when it began to leave have had their time.
+pub const HAND_OVER_IF_SIGNALLED_FOR: Duration =
+    super::machine::FINISH_REQUESTS_FOR.saturating_add(Duration::from_secs(1));
 /// A signal that follows the first within this time is taken for an echo of it, since a terminal
 /// and a supervisor may well send one each.
 pub const SAME_SIGNAL_WITHIN: Duration = Duration::from_secs(4);
