@@ -32,7 +32,7 @@ A connection ends cleanly only if its data ended.
   is sent something. So one that may have given up is sent the first byte of its answer early, which is
   always `H`, and one that has gone resets the connection.
 
-The last section has the fix for a client that does so after an answer of no stated length has begun, and what is left.
+The last two sections are about a client that does so after an answer of no stated length has begun, and say what is left.
 
 ## Tests
 
@@ -70,17 +70,27 @@ carry. It is now also looked at every second, which costs a timer for each conne
 A client that shut down its sending half only after an answer of no stated length had begun was taken to have hung up, and its answer was visibly
 broken off. A quiet stream seemed to have no byte to send ahead.
 
-In HTTP/1.1 it has one, since a chunk's size may begin with a zero. The host sends that zero at once, and a client that has gone answers with a reset.
-Some clients take a zero and then an orderly close for the last chunk, so until more has been written, any close is a reset. In HTTP/1.0 there is no
-such byte, and the client is kept until the next write or TCP's keepalive finds it gone.
+A client of HTTP/1.0 is now kept until the next write or TCP's keepalive finds it gone. The cost is that a quiet stream which such a client has left keeps its machine
+awake for a minute or so. The test is `a_client_of_http_1_0_that_shuts_down_during_a_quiet_stream_gets_the_rest`, in `roost-host`.
 
-The tests are `a_client_that_shuts_down_during_a_quiet_stream_gets_the_rest_or_a_reset`, in `roost-host`,
-`odd_clients::a_stream_that_is_cut_short_after_a_zero_was_sent_ahead_ends_in_a_reset`, and `odd_clients::a_quiet_stream_ends_soon_after_its_client_hangs_up`,
-which guards against the fix's own danger.
+A client of HTTP/1.1 was sent a zero at once, since a chunk's size may begin with one, and a client that has gone answers with a reset. That has been undone.
 
-The cost is that a guest hears of a hang-up a round trip or two later. In HTTP/1.0, or if the client leaves well after its half-close, a quiet stream keeps its machine
-awake for a minute or so. A proxy that turns a reset into an orderly close could make a stream that is cut just after the zero look complete to such a client.
+## A correction: the zero made a cut stream look complete behind a proxy
 
-What is left: the stream of a command's output still ends at a half-close, visibly, and the command runs on
-(`testing/blackbox/known-bugs/W04-late-half-close-cuts-a-stream.py`). That is how E2B's SDKs disconnect. The reset that a zero provokes would be taken for
-unread output ([W3](W03-attaching-skips-output.md)), so every disconnect would repeat some. To tell the two resets apart has not been tried.
+**Found by:** a tester of the fix for W4
+
+Python's `http.client` takes a zero and then an orderly close for the last chunk. The host therefore ended such a connection with a reset, but a TCP proxy turned that into an
+orderly close. When the guest's server died after the zero, the client returned half an answer as whole.
+
+That is worse than a stream that is visibly broken off, so the zero is no longer sent. No other probe was found that is safe:
+
+- Only a zero can begin both a chunk and the last chunk.
+- To spoil the zero with another digit when the stream breaks does not help if the host crashes.
+- To hold back the line end of each chunk would delay every event of a stream for clients that wait for it, as `urllib3` does.
+- With no probe, every abandoned stream would keep its guest at work, and its machine awake, for a minute. `odd_clients::a_quiet_stream_ends_soon_after_its_client_hangs_up` forbids that.
+
+The tests are `a_stream_that_breaks_after_a_half_close_has_nothing_like_a_last_chunk`, in `roost-host`, and
+`odd_clients::a_stream_that_is_cut_short_at_a_half_close_has_nothing_like_a_last_chunk`.
+
+What is left, which is also the cost: a stream in HTTP/1.1 ends at a late half-close, visibly (`known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest`).
+So does the stream of a command's output in either version, and the command runs on (`testing/blackbox/known-bugs/W04-late-half-close-cuts-a-stream.py`). That is how E2B's SDKs disconnect.

@@ -183,15 +183,13 @@ async fn a_quiet_stream_ends_soon_after_its_client_hangs_up() {
     until_within(Duration::from_secs(45), "it has ended", has_ended).await;
 }
 
-/// Python takes a zero and an orderly close for the last chunk.
+/// Python takes a zero and an orderly close for the last chunk, and a proxy may hide a reset.
 #[tokio::test]
-async fn a_stream_that_is_cut_short_after_a_zero_was_sent_ahead_ends_in_a_reset() {
+async fn a_stream_that_is_cut_short_at_a_half_close_has_nothing_like_a_last_chunk() {
     let lab = two_ways_in().await;
     let mut stream = quiet_stream(&lab).await;
     stream.shutdown().await.unwrap();
-    assert_eq!(timeout(TEST_TIMEOUT, stream.read_u8()).await.unwrap().unwrap(), b'0');
-    lab.signal(0, Signal::KILL);
-    timeout(TEST_TIMEOUT, stream.read_to_end(&mut Vec::new())).await.unwrap().unwrap_err();
+    timeout(TEST_TIMEOUT, stream.read_u8()).await.unwrap().unwrap_err();
 }
 
 #[tokio::test]

@@ -153,14 +153,9 @@ impl Connection {
     /// all of `body`. This is for a client of HTTP/1.0, to which an orderly close says that the
     /// response is complete.
     pub fn reset_unless_complete(self: Arc<Self>, body: Body) -> Body {
-        self.reset_unless_finished();
-        body.inspect_err(move |_| self.close()).boxed_unsync()
-    }
-
-    /// Makes any close a reset, until [`Self::finish`] is called.
-    pub fn reset_unless_finished(&self) {
         self.socket.lock().iter().for_each(|(stream, _)| drop(stream.set_zero_linger()));
         self.is_unfinished.store(true, Relaxed);
+        body.inspect_err(move |_| self.close()).boxed_unsync()
     }
 
     /// Whether a close would be a reset.
@@ -168,8 +163,8 @@ impl Connection {
         self.is_unfinished.load(Relaxed)
     }
 
-    /// What has been written cannot mislead the client, so the close may be orderly.
-    pub fn finish(&self) -> io::Result<()> {
+    /// All that was to be written has been, so the close may be orderly.
+    pub(super) fn finish(&self) -> io::Result<()> {
         match (self.is_unfinished.swap(false, Relaxed), &*self.socket.lock()) {
             (true, Some((stream, _))) => Ok(set_socket_linger(stream, None)?),
             _ => Ok(()),

@@ -8,7 +8,6 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
@@ -24,9 +23,7 @@ use super::kept_bodies::{BodyGuard, KeptBodies};
 use crate::body::{Body, is_open_ended, keep_until_end};
 use crate::connection::{BufferAccount, Connection};
 use crate::ingress::agent;
-use crate::tuning::{
-    FIRST_RESET_CHECK_AFTER, HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT,
-};
+use crate::tuning::{HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT};
 
 /// How far a connection's current request in HTTP/1 has got.
 #[derive(Default)]
@@ -63,24 +60,19 @@ pub enum Stage {
     Idle,
     Unanswered,
     Answering,
-    /// The response is a command's output. Hanging up is how a client ends that, and the agent must
-    /// hear of it at once, or it takes more output for received. So the end of the input is taken
-    /// for a hang-up.
+    /// The response is in chunks, or is a command's output. Hanging up is how a client ends that, so
+    /// the end of the input is taken for a hang-up. There is no byte to send ahead: only a zero can
+    /// begin every chunk, and some clients take that for the last chunk if nothing follows it.
     Streaming,
-    /// The response is in chunks. A chunk's size may begin with a zero, so there is always a byte
-    /// with which to find out whether the client is there.
-    Chunked,
 }
 
 impl Stage {
     /// The stage of a response to `request` that has no stated length.
     pub fn of_stream<B>(request: &Request<B>) -> Self {
-        if agent::is_for_output(request.uri().path()) {
-            Self::Streaming
-        } else if request.version() == Version::HTTP_11 && request.method() != Method::HEAD {
-            Self::Chunked
-        } else {
-            Self::Answering
+        let is_chunked = request.version() == Version::HTTP_11 && request.method() != Method::HEAD;
+        match is_chunked || agent::is_for_output(request.uri().path()) {
+            true => Self::Streaming,
+            false => Self::Answering,
         }
     }
 }
@@ -189,26 +181,11 @@ pub struct HalfClosable<I> {
     ended: Option<Ended>,
     /// Whether the first byte of the next response has been sent ahead of the rest.
     is_a_byte_ahead: bool,
-    zero: Zero,
-}
-
-/// The zero that is sent ahead of the next chunk's size.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Zero {
-    #[default]
-    None,
-    /// It waits until hyper has written all that it has.
-    Due,
-    /// It is the last that was sent, and some clients would take it for the last chunk if the
-    /// connection were now closed in an orderly way.
-    Sent,
 }
 
 struct Ended {
     /// When to look next whether the end should be reported.
     timer: Pin<Box<Sleep>>,
-    /// How long the wait after that is to be.
-    pause: Duration,
     /// When to find out whether a client that still has no response is there.
     probe_at: Instant,
 }
@@ -220,18 +197,8 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         account: Arc<BufferAccount>,
         exchange: Arc<Exchange>,
     ) -> Self {
-        let (spoke_at, is_backed_up, ended, is_a_byte_ahead, zero) = Default::default();
-        Self {
-            io,
-            connection,
-            account,
-            exchange,
-            spoke_at,
-            is_backed_up,
-            ended,
-            is_a_byte_ahead,
-            zero,
-        }
+        let (spoke_at, is_backed_up, ended, is_a_byte_ahead) = Default::default();
+        Self { io, connection, account, exchange, spoke_at, is_backed_up, ended, is_a_byte_ahead }
     }
 
     /// Completes when the end of the input is to be reported.
@@ -243,12 +210,8 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
             || self.account.is_responding();
         self.exchange.input_reader.register(cx.waker());
         let is_cut_short = *self.exchange.reading.lock() == Reading::Waiting;
-        let mut pause = HALF_CLOSE_TIMEOUT;
         if self.ended.is_none() && !may_be_waiting {
-            if stage != Stage::Chunked || is_cut_short {
-                return Poll::Ready(Ok(()));
-            }
-            (self.zero, pause) = (Zero::Due, FIRST_RESET_CHECK_AFTER);
+            return Poll::Ready(Ok(()));
         }
         // A client that has stopped sending because its answer has begun is given time to read it.
         if is_cut_short && stage == Stage::Unanswered && !self.is_backed_up {
@@ -257,8 +220,7 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         // An end that comes well after the request is most often that of a client that gives up.
         let is_prompt = self.spoke_at.is_some_and(|at| now - at < HALF_CLOSE_FOLLOWS_WITHIN);
         let ended = self.ended.get_or_insert_with(|| Ended {
-            timer: Box::pin(tokio::time::sleep(pause)),
-            pause,
+            timer: Box::pin(tokio::time::sleep(HALF_CLOSE_TIMEOUT)),
             probe_at: if is_prompt { now + HALF_CLOSE_PROBE_AFTER } else { now },
         });
         while ended.timer.as_mut().poll(cx).is_ready() {
@@ -271,21 +233,9 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
                 // Every response in HTTP/1 begins with this.
                 self.is_a_byte_ahead = Pin::new(&mut self.io).poll_write(cx, b"H")?.is_ready();
             }
-            ended.pause = HALF_CLOSE_TIMEOUT.min(2 * ended.pause);
-            ended.timer.as_mut().reset(now + ended.pause);
+            ended.timer.as_mut().reset(now + HALF_CLOSE_TIMEOUT);
         }
         Poll::Pending
-    }
-
-    /// Sends the zero if it is due. hyper flushes whenever it is polled, and only between chunks.
-    fn send_zero(&mut self, cx: &mut Context) -> io::Result<()> {
-        if self.zero == Zero::Due && *self.exchange.stage.lock() == Stage::Chunked {
-            self.connection.reset_unless_finished();
-            self.zero = Zero::Sent;
-            // If there is no room, what is waiting to be sent does as well.
-            let _ = Pin::new(&mut self.io).poll_write(cx, b"0")?;
-        }
-        Ok(())
     }
 }
 
@@ -323,9 +273,6 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
             return Poll::Ready(Ok(1));
         }
         let written = Pin::new(&mut self.io).poll_write_vectored(cx, slices);
-        if matches!(written, Poll::Ready(Ok(1..))) && std::mem::take(&mut self.zero) == Zero::Sent {
-            self.connection.finish()?;
-        }
         (self.spoke_at, self.is_backed_up) = (None, written.is_pending());
         if let Some(Ended { timer, .. }) = &mut self.ended {
             timer.as_mut().reset(Instant::now() + HALF_CLOSE_TIMEOUT);
@@ -338,7 +285,6 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.send_zero(cx)?;
         let flushed = Pin::new(&mut self.io).poll_flush(cx);
         self.is_backed_up = flushed.is_pending();
         flushed
@@ -352,6 +298,7 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
 #[cfg(test)]
 mod tests {
     use std::future::pending;
+    use std::time::Duration;
 
     use futures::{StreamExt, TryStreamExt, stream};
     use http_body_util::{BodyExt, StreamBody};
@@ -379,7 +326,7 @@ mod tests {
             async move {
                 let text = body.await.unwrap().map_or("broken", |_| "whole");
                 sleep(Duration::from_secs(1)).await;
-                Ok(account.track(owed.until_end_of(Response::new(whole(text)), Stage::Chunked)))
+                Ok(account.track(owed.until_end_of(Response::new(whole(text)), Stage::Streaming)))
             }
         };
         tokio::spawn(protocols::serve(server, meter, respond, pending()));
@@ -412,37 +359,46 @@ mod tests {
         }
     }
 
+    /// What follows the first piece of a quiet stream, if the client shuts down its sending half.
+    async fn rest_of_stream(version: &str, last: Result<&'static str, &'static str>) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let ((mut client, server), account) = (duplex(4096), SEND_BUFFERS.open_account());
+        let (socket, exchange) = (Connections::new(1).admit(socket), Arc::<Exchange>::default());
+        let server = HalfClosable::new(server, socket, account.clone(), exchange.clone());
+        let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), account.clone());
+        let respond = move |request| {
+            let late = stream::once(sleep(100 * HALF_CLOSE_TIMEOUT)).map(move |()| last);
+            let pieces = stream::iter([Ok("half")]).chain(late);
+            let body = boxed(StreamBody::new(pieces.map_ok(|it| Frame::data(Bytes::from(it)))));
+            let response =
+                exchange.begin().until_end_of(Response::new(body), Stage::of_stream(&request));
+            std::future::ready(Ok(account.track(response)))
+        };
+        tokio::spawn(protocols::serve(server, meter, respond, pending()));
+        client.write_all(format!("GET / HTTP/{version}\r\n\r\n").as_bytes()).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        client.shutdown().await.unwrap();
+        let mut answer = String::new();
+        client.read_to_string(&mut answer).await.unwrap();
+        answer.split_once("half").unwrap().1.into()
+    }
+
+    /// A proxy may turn a reset into an orderly close, so the bytes alone must show it.
     #[tokio::test(start_paused = true)]
-    async fn a_client_that_shuts_down_during_a_quiet_stream_gets_the_rest_or_a_reset() {
-        for (version, last, expected) in [
-            ("1.1", Ok("rest"), "\r\n04\r\nrest\r\n0\r\n\r\n"),
-            ("1.1", Err("broken"), "\r\n0"),
-            ("1.0", Ok("rest"), "rest"),
-        ] {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            let (mut far, _) = listener.accept().await.unwrap();
-            let ((mut client, server), account) = (duplex(4096), SEND_BUFFERS.open_account());
-            let (socket, exchange) =
-                (Connections::new(1).admit(socket), Arc::<Exchange>::default());
-            let server = HalfClosable::new(server, socket, account.clone(), exchange.clone());
-            let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), account.clone());
-            let respond = move |request| {
-                let late = stream::once(sleep(100 * HALF_CLOSE_TIMEOUT)).map(move |()| last);
-                let pieces = stream::iter([Ok("half")]).chain(late);
-                let body = boxed(StreamBody::new(pieces.map_ok(|it| Frame::data(Bytes::from(it)))));
-                let response =
-                    exchange.begin().until_end_of(Response::new(body), Stage::of_stream(&request));
-                std::future::ready(Ok(account.track(response)))
-            };
-            tokio::spawn(protocols::serve(server, meter, respond, pending()));
-            client.write_all(format!("GET / HTTP/{version}\r\n\r\n").as_bytes()).await.unwrap();
-            sleep(Duration::from_secs(1)).await;
-            client.shutdown().await.unwrap();
-            let mut answer = String::new();
-            client.read_to_string(&mut answer).await.unwrap();
-            assert_eq!(answer.split_once("half").unwrap().1, expected);
-            assert_eq!(far.read(&mut [0]).await.is_ok(), last.is_ok());
-        }
+    async fn a_stream_that_breaks_after_a_half_close_has_nothing_like_a_last_chunk() {
+        assert_eq!(rest_of_stream("1.1", Err("broken")).await, "\r\n");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_of_http_1_0_that_shuts_down_during_a_quiet_stream_gets_the_rest() {
+        assert_eq!(rest_of_stream("1.0", Ok("rest")).await, "rest");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it was broken off")]
+    async fn known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest() {
+        let rest = rest_of_stream("1.1", Ok("rest")).await;
+        assert!(rest.ends_with("rest\r\n0\r\n\r\n"), "it was broken off");
     }
 }
