@@ -1,6 +1,6 @@
 # P17. After a pause, all of a steady command's output came again
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a tester of the clients.
 
@@ -37,3 +37,30 @@ The agent keeps up to 512 times and offsets for each command. Images must be mad
 
 If a client behind a proxy loses its network, and its sandbox is paused or moved before the proxy notices, it no longer gets again the steady output
 between the two. That is within what is left of W3. So is a client of a host of an earlier build.
+
+## A correction: output was skipped when the owner itself stalled
+
+**Found by:** a tester of the fix for P17
+
+The owner's process was stopped for 6 s while its guest ran on. It lost its lease, cut the stream and kept the guest. An SDK that attached again
+never got the lines of all but the last 2 s of the stall, and nothing said so. With the margin of 75 s that had happened only if the command paused or ended meanwhile.
+
+The agent took silence for confirmation. A stalled host sends no doubt, and its reset was dated when it arrived.
+
+A stalled host's TCP is stalled too, so the agent can see it. For 2 s after any output it now looks five times a second at what the host has acknowledged
+(`crates/guest/agent/src/commands/reset.rs`). If the host is 1 s behind, or the agent itself has not run for so long, that is a stall. A reset, a doubt or a close during
+a stall, or within 2 s of its end, dates from its beginning. A stall that the stream outlives is forgotten.
+
+The tests are in `roost-agent`:
+
+- `all_that_was_written_while_the_host_was_stalled_comes_again`
+- `an_end_that_was_written_while_the_host_was_stalled_comes_again`
+- `output_from_just_before_a_stall_of_the_guest_comes_again`
+- `steady_output_comes_again_for_as_long_as_its_loss_could_have_gone_unnoticed`, which again has a case with a reset, after a stall of 75 s
+- `a_stall_that_the_stream_has_outlived_repeats_nothing`, which guards against the fix's own danger
+
+The cost is that timer, and that a client which disconnects within 2 s of a stall gets again what was sent since 2 s before it. Images must be made again.
+
+What is left is older than this bug's fix. A host may acknowledge output, stall before it has passed that on, and lose its lease. If the command writes nothing more for 2 s, the agent
+sees no stall, and that output is skipped (`known_bug_output_that_a_host_acknowledged_just_as_it_stalled_comes_again`). It has not been seen on real processes. The cure is for the host
+to send the agent a word for each confirmation, and for the agent to believe nothing else. That has not been tried.

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -69,12 +70,18 @@ pub async fn serve(listener: TcpListener) -> Infallible {
                 Ok::<_, Infallible>(agent.answer(request, &connection).await)
             });
             let http = hyper::server::conn::http1::Builder::new();
+            let descriptor = stream.as_raw_fd();
             let socket = TokioIo::new(Socket(&mut stream, &connection));
-            drop(http.serve_connection(socket, service).without_shutdown().await);
+            tokio::select! {
+                biased;
+                never = connection.reset.watch(|| connection.progress(descriptor)) => match never {},
+                _ = http.serve_connection(socket, service).without_shutdown() => {}
+            }
             // A socket that the other end has only closed still has a peer.
             if stream.peer_addr().is_err() {
-                connection.reset.get_or_init(Instant::now);
+                connection.reset.set();
             }
+            connection.reset.close();
         });
     }
 }

@@ -4,6 +4,7 @@
 mod budget;
 mod input;
 mod output_log;
+mod reset;
 mod spawn;
 
 use std::collections::VecDeque;
@@ -26,8 +27,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::budget::Budget;
 use self::input::Inlet;
-pub use self::output_log::Reset;
 use self::output_log::{Channel, Heard, OutputLog, Reader};
+pub use self::reset::{Progress, Reset};
 use self::spawn::{Pipe, spawn};
 use crate::protocol::process::{
     Acknowledge, Attach, End, Event, EventMessage, Input, KEEP_AWAKE, Listed, Output, Reading,

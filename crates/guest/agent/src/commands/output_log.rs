@@ -8,11 +8,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use super::Reset;
 use crate::protocol::process::{
     ACKNOWLEDGE_BYTES, End, Event, Output, PIECE_OVERHEAD_BYTES, Reading, extend_checksum,
 };
@@ -28,10 +29,6 @@ const _: () = assert!(2 * ACKNOWLEDGE_BYTES <= MAX_OUTPUT_PIECES * PIECE_OVERHEA
 
 /// Where a command wrote.
 pub type Channel = fn(Blob) -> Output;
-
-/// When a connection was reset, if it was. That is how the host cuts one off, whereas it closes the
-/// connection of a client that has left. It is also set when the host doubts that output arrives.
-pub type Reset = Arc<OnceLock<Instant>>;
 
 #[derive(Clone)]
 pub struct OutputLog(Arc<watch::Sender<State>>);
@@ -166,7 +163,7 @@ impl State {
     /// What was sent, unless it may still be on its way, or was when its connection was reset.
     fn unharmed(&self) -> Option<&Sent> {
         self.sent.as_ref().filter(|sent| match sent.reset.get() {
-            Some(reset) => *reset >= sent.at + DELIVERY_TIME,
+            Some(reset) => reset >= sent.at + DELIVERY_TIME,
             None if sent.has_end || !self.readers.contains_key(&sent.reader) => true,
             None => sent.at.elapsed() >= DELIVERY_TIME,
         })
@@ -183,7 +180,7 @@ impl State {
         let Some(sent) = &mut self.sent else { return };
         // A client that comes back before any reset may have lost its network unseen, behind a proxy.
         let (until, margin) = match sent.reset.get() {
-            Some(reset) => (*reset, DELIVERY_TIME),
+            Some(reset) => (reset, DELIVERY_TIME),
             None => (Instant::now(), UNNOTICED_TIME),
         };
         while let Some((_, end)) = sent.recent.pop_front_if(|it| it.0 + margin <= until) {
@@ -205,6 +202,7 @@ impl State {
         let offset = offset + length as u64;
         self.readers.get_mut(&reader)?.0 = offset;
         if let Some(sent) = self.sent.as_mut().filter(|sent| sent.reader == reader) {
+            sent.reset.note_output();
             (sent.offset, sent.at) = (offset, Instant::now());
             sent.has_end = matches!(event, Event::End(_));
             sent.bytes = sent.bytes.saturating_add(length + PIECE_OVERHEAD_BYTES);

@@ -1,6 +1,10 @@
+use std::time::Duration;
+
 use futures::FutureExt;
+use parking_lot::Mutex;
 
 use super::*;
+use crate::commands::Progress;
 
 static BLOCK: [u8; 300 << 10] = [7; _];
 
@@ -70,7 +74,7 @@ async fn output_that_was_on_its_way_at_a_reset_is_sent_again_and_so_is_the_end()
     drain(&mut reader);
     drop(reader);
     assert!(output_log.is_told());
-    reset.set(Instant::now()).unwrap();
+    reset.set();
     assert!(!output_log.is_told());
     assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"in flight");
     assert!(output_log.is_told());
@@ -123,7 +127,7 @@ async fn repeated_after_steady_output(seconds: usize, is_reset: bool) -> usize {
         drain(&mut reader);
     }
     if is_reset {
-        reset.set(Instant::now()).unwrap();
+        reset.set();
         drop(reader);
         tokio::time::sleep(2 * UNNOTICED_TIME).await;
     }
@@ -133,6 +137,14 @@ async fn repeated_after_steady_output(seconds: usize, is_reset: bool) -> usize {
 #[tokio::test(start_paused = true)]
 async fn steady_output_comes_again_for_as_long_as_its_loss_could_have_gone_unnoticed() {
     assert_eq!(repeated_after_steady_output(400, false).await as u64, UNNOTICED_TIME.as_secs());
+
+    // A stalled host notices nothing, and its reset comes only afterwards.
+    let (mut stream, unnoticed) = (Watched::new().await, UNNOTICED_TIME.as_secs() as usize);
+    let lost = "s".repeat(unnoticed);
+    stream.send_slowly(&(".".repeat(400 - unnoticed) + &lost), DELIVERY_TIME / 2).await;
+    stream.reset.set();
+    tokio::time::sleep(2 * UNNOTICED_TIME).await;
+    assert_eq!(stream.repeated_after(Reset::close), format!("..{lost}"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -140,4 +152,101 @@ async fn steady_output_comes_again_only_from_just_before_a_reset() {
     for seconds in [8, 400] {
         assert_eq!(repeated_after_steady_output(seconds, true).await, 2);
     }
+}
+
+/// A silent client's stream, on a connection that is watched for stalls.
+struct Watched {
+    output_log: OutputLog,
+    reader: Reader,
+    reset: Reset,
+    progress: Arc<Mutex<Progress>>,
+}
+
+impl Watched {
+    async fn new() -> Self {
+        let (output_log, reset) = (OutputLog::new(), Reset::default());
+        let progress = Arc::<Mutex<Progress>>::default();
+        let (watched, socket) = (reset.clone(), progress.clone());
+        tokio::spawn(async move { watched.watch(|| *socket.lock()).await });
+        tokio::task::yield_now().await;
+        let reader = output_log.read(None, Reading::Silent, &reset).unwrap();
+        Self { output_log, reader, reset, progress }
+    }
+
+    /// Sends one byte, which the host acknowledges unless it is an `s`, for a stall.
+    fn send(&mut self, byte: u8) {
+        write(&self.output_log, &[byte]);
+        drain(&mut self.reader);
+        let mut progress = self.progress.lock();
+        progress.written += 1;
+        if byte != b's' {
+            progress.acknowledged = progress.written;
+        }
+    }
+
+    async fn send_slowly(&mut self, bytes: &str, pause: Duration) {
+        for byte in bytes.bytes() {
+            self.send(byte);
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    /// Ends the connection, and gives what the next client gets.
+    fn repeated_after(self, end: fn(&Reset)) -> String {
+        end(&self.reset);
+        drop(self.reader);
+        assert!(!self.output_log.is_told(), "the end was skipped");
+        String::from_utf8(drain(&mut read(&self.output_log, None).unwrap())).unwrap()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_that_was_written_while_the_host_was_stalled_comes_again() {
+    for end in [Reset::set, Reset::close] {
+        for pause in [DELIVERY_TIME / 2, 2 * DELIVERY_TIME] {
+            for bytes in ["0123456789ssssss", "0123456789ssssssa"] {
+                let mut stream = Watched::new().await;
+                let (before, last) = bytes.split_at(bytes.len() - 1);
+                stream.send_slowly(before, pause).await;
+                stream.send_slowly(last, DELIVERY_TIME / 2).await;
+                let again = stream.repeated_after(end);
+                assert!(again.ends_with(&bytes[10..]) && !again.contains('7'), "{again}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_end_that_was_written_while_the_host_was_stalled_comes_again() {
+    let mut stream = Watched::new().await;
+    stream.output_log.finish(crate::commands::end_of(Ok(Default::default())));
+    stream.send(b's');
+    tokio::time::sleep(3 * DELIVERY_TIME).await;
+    assert_eq!(stream.repeated_after(Reset::set), "s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn output_from_just_before_a_stall_of_the_guest_comes_again() {
+    let mut stream = Watched::new().await;
+    stream.send(b'a');
+    tokio::time::advance(3 * DELIVERY_TIME).await;
+    stream.send(b'b');
+    assert_eq!(stream.repeated_after(Reset::set), "ab");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_that_the_stream_has_outlived_repeats_nothing() {
+    for (end, expected) in [(Reset::set as fn(&Reset), "9"), (Reset::close, "")] {
+        let mut stream = Watched::new().await;
+        stream.send_slowly("ssssss0123456789", DELIVERY_TIME / 2).await;
+        assert_eq!(stream.repeated_after(end), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was skipped")]
+async fn known_bug_output_that_a_host_acknowledged_just_as_it_stalled_comes_again() {
+    let mut stream = Watched::new().await;
+    stream.send_slowly("a", 3 * DELIVERY_TIME).await;
+    assert_eq!(stream.repeated_after(Reset::set), "a", "it was skipped");
 }

@@ -1,0 +1,116 @@
+//! Since when output on a connection may not have arrived.
+//!
+//! The host resets a connection to cut it off, whereas it closes that of a client that has left. A
+//! doubt from the host counts as a reset. But a host that is stalled can send neither, and a guest
+//! that is stalled hears neither. So a reset during a stall, or soon after, dates from its beginning.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use crate::tuning::{DELIVERY_TIME, STALL_CHECK_INTERVAL, STALL_TIME};
+
+#[derive(Clone, Default)]
+pub struct Reset(Arc<(Mutex<State>, Notify)>);
+
+#[derive(Default)]
+struct State {
+    at: Option<Instant>,
+    is_watched: bool,
+    watch: Option<Watch>,
+}
+
+/// It lasts for as long as a reset could cast doubt on the last output.
+struct Watch {
+    sent_at: Instant,
+    /// When the host was last seen to keep up.
+    checked_at: Instant,
+    /// When a stall began and ended, until the host has had time to doubt what was sent in it.
+    stall: Option<(Instant, Instant)>,
+}
+
+/// How many bytes a socket has been given, and how many of those its other end has acknowledged.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    pub written: u64,
+    pub acknowledged: u64,
+}
+
+impl Watch {
+    /// When the present or a recent stall began, at the earliest.
+    fn stalled_at(&self) -> Option<Instant> {
+        let is_late = self.checked_at.elapsed() > STALL_TIME;
+        let present = is_late.then(|| self.checked_at - STALL_CHECK_INTERVAL);
+        self.stall.map(|(began, _)| began).or(present)
+    }
+
+    /// Notes that the host has all that was written by the last check.
+    fn keep_up(&mut self) {
+        let now = Instant::now();
+        if now - self.checked_at > STALL_TIME {
+            self.stall = self.stalled_at().map(|began| (began, now));
+        }
+        self.stall.take_if(|(_, ended)| now - *ended >= DELIVERY_TIME);
+        self.checked_at = now;
+    }
+}
+
+impl State {
+    fn get(&self) -> Option<Instant> {
+        self.at.or_else(|| self.watch.as_ref()?.stalled_at())
+    }
+}
+
+impl Reset {
+    /// A stall counts too, until it has turned out to be harmless.
+    pub fn get(&self) -> Option<Instant> {
+        self.0.0.lock().get()
+    }
+
+    /// The connection has been reset, or the host doubts that output arrives.
+    pub fn set(&self) {
+        let mut state = self.0.0.lock();
+        state.at = state.get().or(Some(Instant::now()));
+    }
+
+    /// The connection has ended. Its client may have left because of a stall, so that stays in doubt.
+    pub fn close(&self) {
+        let mut state = self.0.0.lock();
+        *state = State { at: state.get(), ..State::default() };
+    }
+
+    /// Notes that output is about to be written.
+    pub fn note_output(&self) {
+        let (mut state, now) = (self.0.0.lock(), Instant::now());
+        if let Some(watch) = &mut state.watch {
+            watch.sent_at = now;
+        } else if state.is_watched {
+            state.watch = Some(Watch { sent_at: now, checked_at: now, stall: None });
+            self.0.1.notify_one();
+        }
+    }
+
+    /// Looks for stalls while there is recent output. [`Self::close`] must follow.
+    pub async fn watch(&self, progress: impl Fn() -> Progress) -> Infallible {
+        self.0.0.lock().is_watched = true;
+        loop {
+            self.0.1.notified().await;
+            let mut awaited = progress().written;
+            while self.0.0.lock().watch.is_some() {
+                sleep(STALL_CHECK_INTERVAL).await;
+                let Progress { written, acknowledged } = progress();
+                if acknowledged >= awaited {
+                    awaited = written;
+                    self.0.0.lock().watch.take_if(|watch| {
+                        watch.keep_up();
+                        let is_settled = watch.sent_at.elapsed() >= DELIVERY_TIME;
+                        is_settled && acknowledged == written && watch.stall.is_none()
+                    });
+                }
+            }
+        }
+    }
+}
