@@ -9,7 +9,8 @@
 //! replaces each record with [`Record::redacted`]. It does the same to the entries that stay
 //! because forks read their chunks. The key exists throughout, so the fence holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_chunks::PackId;
@@ -19,11 +20,11 @@ use roost_types::{LogName, Name, Position};
 
 pub use crate::delete_queue::{DeleteQueue, Tenure};
 use crate::entry::{self, FILLER, Suffix};
-use crate::index::Intent;
+use crate::index::{BirthOutcome, Intent};
 use crate::listing::{CLOSING_TAG, MAY_FENCE_TAG, PROGRESS_TAG, fence_entries};
 use crate::log::{Fenced, Tail};
 use crate::record::{Birth, Record, State, Tombstone, Volume, follows};
-use crate::tuning::{DELETE_DELAY, FIRST_READ_BYTES, OBJECTS_AT_ONCE};
+use crate::tuning::{DELETE_DELAY, FEW_SHARES, FIRST_READ_BYTES, OBJECTS_AT_ONCE, RECOLLECT_PAUSE};
 use crate::{Fence, FenceError};
 
 /// The most keys that S3 deletes in one call.
@@ -81,7 +82,49 @@ pub struct Collected {
     pub parent: Option<Intent>,
 }
 
+/// The ancestors that this host is collecting on behalf of their forks.
+#[derive(Default)]
+pub(crate) struct Collections(parking_lot::Mutex<BTreeMap<Intent, Weak<Turns>>>);
+
+/// One collection of a life runs at a time, and one more waits.
+#[derive(Default)]
+struct Turns {
+    running: tokio::sync::Mutex<()>,
+    waiting: tokio::sync::Mutex<()>,
+}
+
+impl Collections {
+    fn turns_for(&self, life: &Intent) -> Arc<Turns> {
+        let mut lives = self.0.lock();
+        lives.retain(|_, turns| turns.strong_count() > 0);
+        let turns = lives.get(life).and_then(Weak::upgrade).unwrap_or_default();
+        lives.insert(life.clone(), Arc::downgrade(&turns));
+        turns
+    }
+}
+
 impl Fence {
+    /// Collects a `parent` that a fork has let go of, if it has been deleted, and returns what that
+    /// lets go of in turn. Each pass looks at all its shares, so many forks share one.
+    pub async fn collect_parent(&self, parent: &Intent) -> Result<Option<Intent>, FenceError> {
+        let turns = self.collections.turns_for(parent);
+        // The pass that is waiting has yet to begin, and so will see what this fork has done.
+        let Ok(waiting) = turns.waiting.try_lock() else { return Ok(None) };
+        let _running = match turns.running.try_lock() {
+            Ok(running) => running,
+            Err(_) => {
+                self.env.sleep(RECOLLECT_PAUSE).await;
+                turns.running.lock().await
+            }
+        };
+        drop(waiting);
+        // The bucket is asked and not the replica, since the name may be another machine's by now.
+        match self.birth_outcome(parent, Class::Background).await? {
+            BirthOutcome::Over(tail) => Ok(self.collect_life(parent, &tail).await?.parent),
+            _ => Ok(None),
+        }
+    }
+
     pub(crate) async fn delete(&self, packs: &[PackId]) -> Result<(), FenceError> {
         for batch in packs.chunks(DELETE_BATCH) {
             let keys: Vec<_> = batch.iter().map(PackId::key).collect();
@@ -117,8 +160,14 @@ impl Fence {
             assert!(birth.position < position, "a tombstone follows the birth that it ends");
             let name = &intent.log.name;
             let mut pinned = Vec::new();
+            let listed = match tombstone.shares.len() > FEW_SHARES {
+                true => Some(self.pinned_shares(&intent.log, Class::Background).await?),
+                false => None,
+            };
             for share in &tombstone.shares {
-                if self.is_pinned(&intent.log, share.id).await? {
+                if listed.as_ref().is_none_or(|listed| listed.contains(&share.id))
+                    && self.is_pinned(&intent.log, share.id).await?
+                {
                     pinned.push(share);
                 }
             }

@@ -46,6 +46,7 @@ use roost_types::{Code, Env, LogName};
 pub struct Fence {
     env: Env,
     bucket: Bucket,
+    collections: Arc<gc::Collections>,
     seen_ends: Arc<takeover::SeenEnds>,
     sweeps: Arc<sweep::Sweeps>,
     warnings: Arc<damage::Warnings>,
@@ -57,6 +58,7 @@ impl Fence {
         Self {
             env,
             bucket,
+            collections: Arc::default(),
             seen_ends: Arc::default(),
             sweeps: Arc::default(),
             warnings: Arc::default(),

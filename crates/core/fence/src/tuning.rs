@@ -163,6 +163,11 @@ pub const FIRST_PACK_READ_BYTES: u64 = 5 << 20;
 /// How many fence entries a create reads to find a machine that its own call has made before. Each
 /// life has at least two, so this covers up to 32 lives of a name.
 pub const MAX_FENCE_ENTRIES_RECALLED: usize = 64;
+/// The pins of up to so many shares are listed share by share, which takes one page each however
+/// many there are. Those of more are listed together.
+pub const FEW_SHARES: usize = 16;
+/// How long a second collection of an ancestor waits, for more of its forks to share it.
+pub const RECOLLECT_PAUSE: Duration = Duration::from_secs(5);
 /// A deleted machine's share with more pins than this is kept whole, and they are not read. Its
 /// living forks then far outweigh it.
 pub const MAX_PINS_READ: usize = 32;

@@ -40,13 +40,9 @@ pub(crate) async fn collect_with_ancestors(
     tail: &Tail,
 ) -> Result<bool, FenceError> {
     let mut cleared = fence.collect_life(intent, tail).await?;
-    let is_done = cleared.done;
     for _ in 0..MAX_ANCESTORS {
-        let Some(parent) = cleared.parent.take() else { break };
-        // The bucket is asked and not the replica, since the name may be another machine's by now.
-        if let BirthOutcome::Over(tail) = fence.birth_outcome(&parent, Class::Background).await? {
-            cleared = fence.collect_life(&parent, &tail).await?;
-        }
+        let Some(parent) = &cleared.parent else { break };
+        cleared.parent = fence.collect_parent(parent).await?;
     }
-    Ok(is_done)
+    Ok(cleared.done)
 }

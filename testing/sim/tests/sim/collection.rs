@@ -115,6 +115,29 @@ fn the_shares_of_deleted_forks_are_released_as_fast_as_forks_can_make_them() {
 }
 
 #[test]
+fn the_forks_of_a_deleted_parent_are_collected_in_calls_that_grow_only_with_their_number() {
+    const FORKS: u64 = 200;
+    scenario_times(1, hosts(2), async |world| {
+        let parent = populate(world, "m", 1, 0).await.remove(0);
+        let children = Vec::from_iter((0..FORKS).map(|number| name(format!("fork{number}"))));
+        for child in &children {
+            ask(world, Ask::Request(Work::Count), &parent).await;
+            fork(world, &parent, child).await;
+        }
+        ask(world, Ask::Delete, &parent).await;
+        let calls = || world.oracle().counted("other calls");
+        let before = calls();
+        for children in children.chunks(8) {
+            join_all(children.iter().map(|child| ask(world, Ask::Delete, child))).await;
+        }
+        let intents = || holding(world, "index/", "");
+        world.until(seconds(300), || intents().is_empty()).await;
+        assert_eq!(intents(), [""; 0]);
+        assert!(calls() - before < 60 * FORKS, "{} calls", calls() - before);
+    });
+}
+
+#[test]
 fn nothing_of_a_deleted_machine_stays_whatever_its_history() {
     scenario_times(3, hosts(3), async |world| {
         let parent = create_with_volume(world).await;
