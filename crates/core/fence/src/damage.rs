@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_chunks::PackId;
 use roost_store::{Class, Condition, Part, StoreError};
@@ -24,7 +25,8 @@ use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG};
 use crate::log::{Fenced, Log, Tail};
 use crate::record::{Birth, Record, Share, State, Tombstone};
 use crate::tuning::{
-    CLAIM_ATTEMPTS, CONTROL_READS, FIRST_READ_BYTES, MAX_WARNINGS, OBJECT_FAILURES, WARN_INTERVAL,
+    CLAIM_ATTEMPTS, CONTROL_READS, FIRST_READ_BYTES, LOGS_AT_ONCE, MAX_WARNINGS, OBJECT_FAILURES,
+    WARN_INTERVAL,
 };
 use crate::{Fence, FenceError};
 
@@ -83,6 +85,28 @@ impl Fence {
                 return Ok(None);
             }
         }
+    }
+
+    /// One of `packs` that is not in the bucket, if there is any. It lists each log that they are of.
+    pub async fn first_missing(
+        &self,
+        mut packs: BTreeSet<PackId>,
+        class: Class,
+    ) -> Result<Option<PackId>, FenceError> {
+        let firsts: BTreeMap<_, _> =
+            packs.iter().rev().map(|pack| (pack.log.clone(), pack.position)).collect();
+        let list = |(log, from)| async move { self.log(log).objects(from, class).await };
+        let mut listings = stream::iter(firsts).map(list).buffer_unordered(LOGS_AT_ONCE);
+        while let Some(listed) = listings.next().await {
+            listed?.iter().for_each(|pack| _ = packs.remove(pack));
+        }
+        for pack in packs {
+            match self.bucket.get(&pack.key(), Part::Suffix(1), class).await {
+                Err(StoreError::NotFound) => return Ok(Some(pack)),
+                found => drop(found?),
+            }
+        }
+        Ok(None)
     }
 
     /// The error for an object that cannot be read, which is also counted and warned of.

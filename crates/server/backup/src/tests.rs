@@ -243,5 +243,9 @@ async fn an_import_has_noted_every_birth_in_the_index_when_it_returns() {
     fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
     empty.import(&backup).await.unwrap();
     let index = empty.objects.list("index/", None).await.unwrap().objects;
-    assert!(index.len() == 2 && index.iter().all(|intent| intent.size > 0), "{index:?}");
+    for log in [vole(), data()] {
+        let position = empty.last(log.clone()).await.birth().unwrap().position;
+        let key = Intent { log, position }.key();
+        assert!(index.iter().any(|intent| intent.key == key && intent.size > 0), "{index:?}");
+    }
 }

@@ -80,9 +80,11 @@ impl Machines {
         let mut posted = match earlier.and_then(|call| call.begun) {
             Some(begun) if begun.incarnation == incarnation => begun,
             _ => {
+                let is_checked = self.check_ahead(name, &command, deadline).await?;
                 let (decided, (reply, replied)) = (Arc::new(OnceLock::new()), oneshot::channel());
                 let posted = Posted { incarnation, decided: decided.clone(), replied };
-                let envelope = Envelope { preconditions, incarnation, arrived, deadline, decided };
+                let envelope =
+                    Envelope { preconditions, incarnation, arrived, deadline, decided, is_checked };
                 self.post(name, Message::Command { command, envelope, reply })?;
                 posted
             }
@@ -143,6 +145,7 @@ impl Machines {
             arrived: self.env.now(),
             deadline,
             decided: Arc::default(),
+            is_checked: false,
         };
         let replied = self.env.timeout_at(deadline, unless_over(&lease, replied));
         self.post(name, Message::Command { command: Command::Suspend, envelope, reply }).is_ok()

@@ -43,6 +43,8 @@ pub(super) struct Envelope {
     /// Whether the command has begun. The actor sets this to true before the command has any
     /// effect, and the caller sets it to false as it gives up. The first to do so decides.
     pub decided: Arc<OnceLock<bool>>,
+    /// For a restore, whether its checkpoint has been found in the bucket already.
+    pub is_checked: bool,
 }
 
 impl Envelope {

@@ -23,6 +23,7 @@ mod memory_age;
 mod message;
 mod owner;
 mod ownership;
+mod restorable;
 mod spare_slots;
 mod status;
 mod table;

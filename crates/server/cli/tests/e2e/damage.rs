@@ -242,6 +242,66 @@ async fn a_checkpoint_that_has_lost_a_pack_is_neither_advised_nor_restored() {
     client.check_mark("vole", 3).await;
 }
 
+/// Saves a mebibyte of `space`, and returns the pack that holds it, which is not the end of the log.
+async fn pack_of(lab: &Lab, name: &str, space: Space) -> String {
+    let client = lab.client(0);
+    client.fill(name, space, 100..356, 1).await;
+    client.suspend(name).await.unwrap();
+    client.mark(name, 1).await;
+    client.suspend(name).await.unwrap();
+    lab.objects(&format!("machines/{name}/")).await.into_iter().max_by_key(|it| it.1).unwrap().0
+}
+
+#[tokio::test]
+async fn nor_is_one_that_has_lost_an_ancestors_pack_whatever_else_its_machine_is_doing() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("parent").await;
+    let pack = pack_of(&lab, "parent", Disk).await;
+    client.fork("parent", "vole", None).await.unwrap();
+    let damaged = client.checkpoint("vole").await.unwrap();
+    client.fill("vole", Disk, 100..356, 2).await;
+    client.mark("vole", 3).await;
+    lab.store.delete(&[pack]).await.unwrap();
+    for _ in 0..20 {
+        let (restored, _, _) = tokio::join!(
+            client.restore("vole", &damaged),
+            client.suspend("vole"),
+            client.wake("vole")
+        );
+        assert_damaged(restored);
+    }
+    client.check_mark("vole", 3).await;
+}
+
+#[tokio::test]
+async fn one_that_has_lost_only_memory_which_would_not_be_resumed_is_restored() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make_with_volume("vole", "data").await;
+    let pack = pack_of(&lab, "vole", Memory).await;
+    let checkpoint = client.checkpoint("vole").await.unwrap();
+    lab.store.delete(&[pack]).await.unwrap();
+    assert_damaged(client.restore("vole", &checkpoint).await);
+    client.fill("vole", Volume, 0..1, 1).await;
+    client.restore("vole", &checkpoint).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "not refused")]
+async fn known_bug_a_checkpoint_with_a_flipped_bit_is_not_restored() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    let pack = pack_of(&lab, "vole", Disk).await;
+    let damaged = client.checkpoint("vole").await.unwrap();
+    let mut bytes = lab.store.get(&pack, Part::Whole).await.unwrap().bytes.to_vec();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    put(&lab, &pack, &bytes).await;
+    assert_damaged(client.restore("vole", &damaged).await);
+}
+
 #[tokio::test]
 async fn a_closing_mark_past_the_end_of_its_log_is_reported_until_it_is_deleted() {
     let lab = Lab::start(1).await;

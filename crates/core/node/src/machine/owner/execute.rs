@@ -3,11 +3,8 @@
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::SeqCst;
 
-use roost_fence::log::Tail;
-use roost_fence::record::Record;
-use roost_store::Class;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Instant, LogName};
+use roost_types::{Code, Instant};
 
 use super::capture::Uncaptured;
 use super::roll_back::Loss;
@@ -100,22 +97,14 @@ impl Owner<'_> {
             if !envelope.has_begun() {
                 let earlier_commits = self.log_writer.commit(Edit::None);
                 let _ = self.unless_preempted(Priority::Restore, earlier_commits).await?;
-                self.unless_preempted(Priority::Restore, self.check_packs_of(id)).await??;
+                if !envelope.is_checked {
+                    let check = self.context.machines.check_restorable(&self.context.name, id);
+                    self.unless_preempted(Priority::Restore, check).await??;
+                }
             }
             log_writer::checkpoint(machine_of(&self.record()), id).map_err(RouteError::Failed)?;
         }
         self.begin(envelope)
-    }
-
-    /// Fails if the bucket has lost a pack of a checkpoint. To restore that would drop a state
-    /// which may be whole.
-    async fn check_packs_of(&self, id: &str) -> Result<(), RouteError> {
-        let record = self.record();
-        let kept = log_writer::checkpoint(machine_of(&record), id).map_err(RouteError::Failed)?;
-        let log = self.context.machines.fence.log(LogName::machine(&self.context.name));
-        let objects = log.objects(machine_of(&record).birth.position, Class::Waiting).await?;
-        let tail = Tail { record: Record::clone(&record), objects };
-        Ok(log.check_packs(&tail, kept.snapshot.usable().packs(), Class::Waiting).await?)
     }
 
     /// Whether a command can be carried out as things stand.
