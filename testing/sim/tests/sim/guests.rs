@@ -433,7 +433,7 @@ fn a_restore_that_has_begun_lets_its_guest_acknowledge_nothing_more() {
         let made = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
         let id = made.checkpoint.expect("a checkpoint has an id");
         world.call(Ask::Request(Work::Disk).of(name)).await.expect("all is well");
-        let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+        let held = bucket(None, Symptom::NoLogWrites);
         let (held, _busy) = (world.break_bucket(held), world.trouble(Trouble::Guest));
         let call_after = async |ms, ask: Ask| {
             world.pass_ms(ms).await;

@@ -243,7 +243,7 @@ async fn a_checkpoint_that_has_lost_a_pack_is_neither_advised_nor_restored() {
 }
 
 /// Saves a mebibyte of `space`, and returns the pack that holds it, which is not the end of the log.
-async fn pack_of(lab: &Lab, name: &str, space: Space) -> String {
+async fn pack_of(lab: &Lab, name: &str, space: roost_client::probe::Space) -> String {
     let client = lab.client(0);
     client.fill(name, space, 100..356, 1).await;
     client.suspend(name).await.unwrap();
