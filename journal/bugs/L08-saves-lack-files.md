@@ -179,3 +179,18 @@ A guest that cannot sync within a minute, for want of a core or of the bucket, l
 case to a reboot too. The host cannot tell a starved guest from one that is hung, and to wait for ever would leave no way out. `known_bug_a_guest_that_is_starved_for_over_a_minute_keeps_its_files`
 shows it, and is expected to fail. A restore and a delete also go ahead if a guest that was saved unsynced cannot be resumed, and a
 delete does not get 503 from a host that has no slot for the machine.
+
+## Attempts that are far apart, and a minute that went on progress
+
+**Found by:** a tester of the fix
+
+Both showed with real guests, and each has a test in `last_sync` that failed without its fix.
+
+- A delete that was tried every 70 s was refused for ever, because attempts of over a minute ago were forgotten. The wait had brought that. They are now
+  forgotten only when a sync ends: `attempts_that_are_over_a_minute_apart_are_not_refused_for_ever`.
+- A sync had moved data for a minute when the bucket paused for 10 s, and the delete went ahead without two thirds of the files. Time in which data moves is
+  no longer part of the minute: `the_time_in_which_a_sync_moves_data_is_no_part_of_its_minute`.
+
+The tester also showed what the wait costs. A guest of 1 GiB, with its init stopped and a program writing 3 MiB a second, had not been deleted after 200 s. Its
+pages now count over all the attempts, so even one that outlasts the longest call is deleted in the end. To count only the volume's pages would lose files,
+since the guest may sync its root disk first. The wait was kept, because it only delays a way out, and the old bug lost data. No test covers that count.

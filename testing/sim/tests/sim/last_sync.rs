@@ -110,8 +110,10 @@ fn they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever() {
         scenario_times(2, hosts(2), async |world| {
             let (name, guest, ask) = about_to_end(world, is_delete).await;
             guest.cache(Work::Volume, 1, Duration::ZERO);
-            let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };
-            let held = world.break_bucket(held);
+            // A restore does not begin unless it can list its checkpoint's packs.
+            let symptom = if is_delete { Symptom::Swallowed } else { Symptom::NoLogWrites };
+            let held =
+                world.break_bucket(BucketFault { spares_leases: true, ..bucket(None, symptom) });
             assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
             count(world, &name).await.expect("it needs no bucket");
             if is_lasting {
@@ -161,4 +163,42 @@ fn a_guest_that_owes_a_sync_and_is_starved_while_it_resumes_is_waited_for_but_no
             assert!(has_synced || world.now() - asked > seconds(55), "{ask:?} gave up too soon");
         });
     }
+}
+
+#[test]
+fn attempts_that_are_over_a_minute_apart_are_not_refused_for_ever() {
+    for is_delete in [true, false] {
+        scenario_times(1, hosts(2), async |world| {
+            let _slow = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end(world, is_delete).await;
+            guest.starve(1000);
+            guest.cache(Work::Volume, 1, FOR_EVER);
+            assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
+            world.pass_ms(70_000).await;
+            world.call(ask.of(&name)).await.expect("that sync has had its minute");
+        });
+    }
+}
+
+#[test]
+fn the_time_in_which_a_sync_moves_data_is_no_part_of_its_minute() {
+    scenario_times(1, hosts(2), async |world| {
+        let _slow = world.trouble(Trouble::Guest);
+        let (name, guest, ask) = about_to_end(world, true).await;
+        guest.cache(Work::Bulk, 28, Duration::from_millis(2100));
+        guest.cache(Work::Volume, 1, MOMENT);
+        let pause_of_the_bucket = async {
+            world.pass_ms(57_000).await;
+            let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };
+            let _held = world.break_bucket(held);
+            world.pass_ms(20_000).await;
+        };
+        let deleting = async {
+            while guest.is_alive() {
+                let _ = world.call(ask.clone().of(&name)).await;
+            }
+        };
+        futures::join!(deleting, pause_of_the_bucket);
+        assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+    });
 }

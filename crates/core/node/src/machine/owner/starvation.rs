@@ -23,14 +23,18 @@ pub(super) struct Starvation {
     /// The first reading of the guest's process.
     first: Option<(Sample, CoreTime)>,
     last_attempt: Instant,
+    /// Whether a sync has been given up. The attempts are then one, however far apart.
+    has_given_up: bool,
+    /// How many pages have counted as the progress of those syncs.
+    counted_pages: u64,
     /// The task that waits for a sync which was given up, and whether that sync has ended.
     abandoned_sync: Option<(Task, Arc<AtomicBool>)>,
 }
 
 impl Starvation {
-    /// Notes that an attempt begins. Those of long ago are forgotten.
+    /// Notes that an attempt begins. Attempts of long ago to resume the guest are forgotten.
     pub fn begin(&mut self, now: Instant) {
-        if now - self.last_attempt > MAX_STARVED_SYNC {
+        if !self.has_given_up && now - self.last_attempt > MAX_STARVED_SYNC {
             (self.first_attempt, self.first) = (None, None);
         }
         self.first_attempt.get_or_insert(now);
@@ -48,6 +52,16 @@ impl Starvation {
         self.first.get_or_insert((now, had));
     }
 
+    /// Notes that a sync has moved so many `pages`, which puts the end of the attempts off by `time`.
+    pub fn note_progress(&mut self, now: Instant, pages: u64, time: Duration) {
+        self.counted_pages += pages;
+        self.first_attempt = self.first_attempt.map(|first| now.min(first + time));
+    }
+
+    pub fn counted_pages(&self) -> u64 {
+        self.counted_pages
+    }
+
     /// Whether the attempts may still be refused for what is not the guest's fault.
     pub fn has_time_left(&self, now: Instant) -> bool {
         self.first_attempt.is_some_and(|first| now - first < MAX_STARVED_SYNC)
@@ -56,11 +70,12 @@ impl Starvation {
     /// Goes on waiting for a `sync` that has been given up.
     pub fn watch(&mut self, env: &Env, sync: impl Future + Send + 'static) {
         let has_ended = Arc::new(AtomicBool::new(false));
-        let (timer, flag) = (env.clone(), has_ended.clone());
+        let flag = has_ended.clone();
         let task = env.spawn_owned(async move {
-            flag.store(timer.timeout(MAX_STARVED_SYNC, sync).await.is_ok(), SeqCst);
+            sync.await;
+            flag.store(true, SeqCst);
         });
-        self.abandoned_sync = Some((task, has_ended));
+        (self.abandoned_sync, self.has_given_up) = (Some((task, has_ended)), true);
     }
 
     /// Stops that wait, and says whether the sync had ended.

@@ -150,13 +150,21 @@ impl Owner<'_> {
             let mut starvation = self.starvation.lock();
             let starvation = starvation.get_or_insert_default();
             starvation.begin(first.at);
+            progress.carry_on_after(starvation.counted_pages());
             had.into_iter().for_each(|had| starvation.note(first, had));
         }
         loop {
             env.sleep(SYNC_CHECK_INTERVAL).await;
             let now = env.now();
             let is_late = now + SYNC_CHECK_INTERVAL > by;
-            match (progress.note(self.sample()), purpose) {
+            let state = progress.note(self.sample());
+            if let Some(starvation) =
+                self.starvation.lock().as_mut().filter(|_| purpose.drops_caches())
+            {
+                let (pages, time) = progress.last_step();
+                starvation.note_progress(now, pages, time);
+            }
+            match (state, purpose) {
                 (_, SyncFor::Idleness) if is_late || !self.context.mailbox.is_empty() => break,
                 (_, SyncFor::Idleness) => {}
                 (Progress::Hung, _)

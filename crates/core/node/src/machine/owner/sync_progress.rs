@@ -35,13 +35,34 @@ pub(super) struct SyncProgress {
     /// How many more pages do so. A guest whose sync never ends may have other writers for ever.
     pages_left: u64,
     moved_at: Option<Instant>,
+    uploaded_at: Instant,
+    last_step: (u64, Duration),
 }
 
 impl SyncProgress {
     pub fn new(first: Sample, hung_after: Duration, memory_pages: u64) -> Self {
         // The cache fits in memory, and the sync shares the disks with the guest's programs.
         let pages_left = 2 * memory_pages;
-        Self { last: first, hung_after, time_left: hung_after, pages_left, moved_at: None }
+        let (time_left, uploaded_at, last_step) = (hung_after, first.at, Default::default());
+        Self {
+            last: first,
+            hung_after,
+            time_left,
+            pages_left,
+            moved_at: None,
+            uploaded_at,
+            last_step,
+        }
+    }
+
+    /// Takes off the `pages` that earlier attempts at the same sync have had counted.
+    pub fn carry_on_after(&mut self, pages: u64) {
+        self.pages_left = self.pages_left.saturating_sub(pages);
+    }
+
+    /// How many pages counted at the last look, and for how much time that progress accounts.
+    pub fn last_step(&self) -> (u64, Duration) {
+        self.last_step
     }
 
     pub fn note(&mut self, now: Sample) -> Progress {
@@ -52,6 +73,14 @@ impl SyncProgress {
             self.moved_at = Some(now.at);
         }
         let earned = Duration::from_secs(pages) / MIN_SYNCED_PAGES_PER_S;
+        self.last_step = (pages, earned);
+        if now.packs_uploaded != last.packs_uploaded {
+            let taken = now.at - std::mem::replace(&mut self.uploaded_at, now.at);
+            // A bucket that takes all that it can sets the pace, however slow.
+            if last.are_writes_held && self.pages_left > 0 {
+                self.last_step.1 = earned.max(taken.min(SYNC_STALLED_AFTER));
+            }
+        }
         self.time_left = (self.time_left + earned).min(self.hung_after);
         if !(now.are_writes_held || now.is_reading && now.fetches == last.fetches) {
             // If this look is late the host was not running, and perhaps nor was the guest.
