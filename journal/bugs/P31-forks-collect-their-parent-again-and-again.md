@@ -25,3 +25,11 @@ In the simulator, `the_forks_of_a_deleted_parent_are_collected_in_calls_that_gro
 ## Cost
 
 An ancestor whose forks are deleted together is collected up to 5 s later.
+
+## A long chain
+
+**Found by:** a tester of the fix for P19
+
+When the last of a chain of 250 forks was deleted, its ancestors were collected at one every 2 s, so that 95 were left after five minutes. Each waited for its own
+deletes before it let go of its parent. It now lets go first, and the next is collected meanwhile. `the_ancestors_of_a_chain_do_not_wait_for_each_others_deletes`
+failed without that.

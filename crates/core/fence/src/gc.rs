@@ -17,6 +17,7 @@ use roost_chunks::PackId;
 use roost_store::{Class, Condition, StoreError};
 use roost_types::codec::DecodeError;
 use roost_types::{LogName, Name, Position};
+use tokio::sync::oneshot;
 
 pub use crate::delete_queue::{DeleteQueue, Tenure};
 use crate::entry::{self, FILLER, Suffix};
@@ -82,6 +83,9 @@ pub struct Collected {
     pub parent: Option<Intent>,
 }
 
+/// Is told of the parent that a collection has let go of, as soon as it has.
+type LetGo = oneshot::Sender<Intent>;
+
 /// The ancestors that this host is collecting on behalf of their forks.
 #[derive(Default)]
 pub(crate) struct Collections(parking_lot::Mutex<BTreeMap<Intent, Weak<Turns>>>);
@@ -105,11 +109,22 @@ impl Collections {
 
 impl Fence {
     /// Collects a `parent` that a fork has let go of, if it has been deleted, and returns what that
-    /// lets go of in turn. Each pass looks at all its shares, so many forks share one.
-    pub async fn collect_parent(&self, parent: &Intent) -> Result<Option<Intent>, FenceError> {
+    /// lets go of in turn. It does not wait for the deletes, or a long chain would take minutes.
+    pub async fn collect_parent(&self, parent: &Intent) -> Option<Intent> {
+        let (fence, parent, (let_go, next)) = (self.clone(), parent.clone(), oneshot::channel());
+        self.env.spawn(async move {
+            if let Err(error) = Box::pin(fence.collect_in_turn(&parent, let_go)).await {
+                tracing::debug!(log = %parent.log, %error, "cannot collect an ancestor");
+            }
+        });
+        next.await.ok()
+    }
+
+    /// Each pass looks at all of a parent's shares, so many forks share one.
+    async fn collect_in_turn(&self, parent: &Intent, let_go: LetGo) -> Result<(), FenceError> {
         let turns = self.collections.turns_for(parent);
         // The pass that is waiting has yet to begin, and so will see what this fork has done.
-        let Ok(waiting) = turns.waiting.try_lock() else { return Ok(None) };
+        let Ok(waiting) = turns.waiting.try_lock() else { return Ok(()) };
         let _running = match turns.running.try_lock() {
             Ok(running) => running,
             Err(_) => {
@@ -120,8 +135,8 @@ impl Fence {
         drop(waiting);
         // The bucket is asked and not the replica, since the name may be another machine's by now.
         match self.birth_outcome(parent, Class::Background).await? {
-            BirthOutcome::Over(tail) => Ok(self.collect_life(parent, &tail).await?.parent),
-            _ => Ok(None),
+            BirthOutcome::Over(tail) => self.collect(parent, &tail, Some(let_go)).await.map(drop),
+            _ => Ok(()),
         }
     }
 
@@ -149,6 +164,15 @@ impl Fence {
         intent: &Intent,
         tail: &Tail,
     ) -> Result<Collected, FenceError> {
+        self.collect(intent, tail, None).await
+    }
+
+    async fn collect(
+        &self,
+        intent: &Intent,
+        tail: &Tail,
+        let_go: Option<LetGo>,
+    ) -> Result<Collected, FenceError> {
         let mut collected = Collected { done: true, parent: None };
         // If the name lives again, the tail's listing may be older than the tombstone.
         let mut tail = tail.clone();
@@ -174,7 +198,6 @@ impl Fence {
             let origin = tombstone.origin.as_ref();
             let (kept, needs_less) =
                 self.keep_for_forks(&intent.log, birth, &pinned, origin).await?;
-            self.delete_fenced(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
             if let Some(origin) = origin {
                 let needs_nothing = !pinned.iter().any(|share| share.inherits);
                 if needs_nothing {
@@ -183,6 +206,10 @@ impl Fence {
                 let parent = Intent { log: origin.parent.clone(), position: origin.parent_birth };
                 collected.parent = (needs_nothing || needs_less).then_some(parent);
             }
+            if let Some((let_go, parent)) = let_go.zip(collected.parent.clone()) {
+                let _ = let_go.send(parent);
+            }
+            self.delete_fenced(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
             self.end_life(&intent.log, birth, position, &tail.objects, &kept).await?;
             collected.done = pinned.is_empty();
             if collected.done {

@@ -42,7 +42,7 @@ pub(crate) async fn collect_with_ancestors(
     let mut cleared = fence.collect_life(intent, tail).await?;
     for _ in 0..MAX_ANCESTORS {
         let Some(parent) = &cleared.parent else { break };
-        cleared.parent = fence.collect_parent(parent).await?;
+        cleared.parent = fence.collect_parent(parent).await;
     }
     Ok(cleared.done)
 }

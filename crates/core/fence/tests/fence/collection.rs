@@ -370,3 +370,36 @@ async fn a_deleted_machines_collection_spares_what_its_volumes_next_holder_may_s
     host.delete_and_collect(writer).await;
     assert!(host.link.get(&pack, Part::Whole).await.is_ok(), "a pack in use was deleted");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_ancestors_of_a_chain_do_not_wait_for_each_others_deletes() {
+    let [host] = hosts();
+    let (mut origin, mut logs) = (None, Vec::new());
+    for generation in 0..200 {
+        let name = format!("fork{generation}").parse().unwrap();
+        let log = host.fence.log(LogName::machine(&name));
+        if let Some(origin) = &origin {
+            let pin = pin_key(origin, &name, BIRTH);
+            host.link.put(&pin, Vec::new(), Condition::None).await.unwrap();
+        }
+        let mut writer = log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();
+        commit_as_it_is(&mut writer).await;
+        let id = writer.last().position;
+        let shares = vec![Share { id, open: false, packs: vec![(id, None)], inherits: true }];
+        let tombstone = Tombstone { birth: Some(BIRTH), shares, origin };
+        writer.resign(State::Tombstone(tombstone), CLASS).await.unwrap();
+        origin =
+            Some(Origin { parent: log.name().clone(), parent_birth: BIRTH.position, share: id });
+        logs.push(log);
+    }
+    let began = Instant::now();
+    let mut next = origin.map(|it| Intent { log: it.parent, position: it.parent_birth });
+    while let Some(parent) = next {
+        next = host.fence.collect_parent(&parent).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert!(began.elapsed() < Duration::from_secs(300), "it took {:?}", began.elapsed());
+    for log in logs {
+        assert_eq!(log.objects(Position::default(), CLASS).await.unwrap().len(), 2);
+    }
+}
