@@ -87,7 +87,7 @@ pub struct Ledger {
     pub attempts: Vec<Attempt>,
     pub events: Vec<Event>,
     /// When each machine's guest last wrote some of its cache out.
-    pub synced_at: BTreeMap<Name, Duration>,
+    pub synced_at: BTreeMap<Name, Vec<Duration>>,
     /// Each time that a machine's data moved: its guest did that, or the bucket took one of the
     /// packs of a commit that has several.
     pub moves: BTreeMap<Name, Vec<Duration>>,

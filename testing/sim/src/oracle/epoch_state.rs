@@ -378,7 +378,7 @@ impl Oracle {
 
     pub(crate) fn guest_synced_some(&mut self, guest: GuestId) {
         let (name, now) = (&self.guests[guest.0].name, self.now());
-        self.ledger.synced_at.insert(name.clone(), now);
+        self.ledger.synced_at.entry(name.clone()).or_default().push(now);
         self.ledger.moves.entry(name.clone()).or_default().push(now);
     }
 

@@ -15,16 +15,22 @@ use crate::executor::ProcessId;
 
 /// How long after a fault has ended it may still cause a retryable error.
 const AFTERMATH: Duration = Duration::from_secs(10);
+/// Within how long a calm fleet takes over an orphan that nobody asks for.
+const UNASKED_RESCUE: Duration = Duration::from_secs(40);
 
 impl Oracle {
-    /// For how long a call that moves data has stood still. Packs count only if they kept coming,
-    /// or a save could hang for as long as the bucket does and be excused by its last one.
-    fn time_without_progress(&self, attempt: &Attempt) -> Duration {
-        let (name, began, now) = (&attempt.call.name, attempt.began, self.now());
-        let synced_at = self.ledger.synced_at.get(name).map_or(began, |at| began.max(*at));
-        let moves = self.ledger.moves.get(name).into_iter().flatten().filter(|at| **at > synced_at);
-        let times = Vec::from_iter([&synced_at].into_iter().chain(moves).chain([&now]));
-        times.windows(2).map(|pair| *pair[1] - *pair[0]).max().unwrap_or_default()
+    /// The longest that a call has stood still, with no write of its guest's sync and none of these
+    /// `uploads`. Otherwise it could hang for as long as the bucket does, and be excused by the last.
+    fn time_without_progress(
+        &self,
+        attempt: &Attempt,
+        uploads: Option<&Vec<Duration>>,
+    ) -> Duration {
+        let steps = self.ledger.synced_at.get(&attempt.call.name).into_iter().chain(uploads);
+        let mut times = Vec::from_iter(steps.flatten().copied().filter(|at| *at > attempt.began));
+        times.extend([attempt.began, self.now()]);
+        times.sort_unstable();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
     }
 
     pub(crate) fn call_ended(&mut self, id: CallId, outcome: &Result<Reply, Failure>) {
@@ -41,10 +47,18 @@ impl Oracle {
             attempt.call.ask,
             Ask::Suspend | Ask::Flush | Ask::Checkpoint | Ask::Fork { .. } | Ask::Reboot
         );
-        let idle = match (&attempt.call.ask, self.ledger.synced_at.get(&attempt.call.name)) {
-            _ if moves_data => self.time_without_progress(attempt),
-            // These move no data but that of their guest's sync.
-            (Ask::Restore(_) | Ask::Delete, Some(at)) => waited.min(self.now() - *at),
+        let name = &attempt.call.name;
+        let has_volume = |record: Option<&Record>| {
+            record.and_then(Record::machine).is_some_and(|it| it.settings.volume.is_some())
+        };
+        let idle = match attempt.call.ask {
+            _ if moves_data => self.time_without_progress(attempt, self.ledger.moves.get(name)),
+            // These move no data but that of the sync which a volume is owed.
+            Ask::Restore(_) | Ask::Delete
+                if self.ever(attempt, &LogName::machine(name), has_volume) =>
+            {
+                self.time_without_progress(attempt, None)
+            }
             _ => waited,
         };
         let is_in_time = idle <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
@@ -291,10 +305,15 @@ impl Oracle {
     /// Whether the attempt is only for the epoch that its machine was in, and that epoch's lease
     /// has ended. It can then neither be carried out nor get 409.
     fn names_an_orphans_epoch(&self, attempt: &Attempt, log: &LogName) -> bool {
+        let since = attempt.began.saturating_sub(UNASKED_RESCUE);
         self.ever(attempt, log, |record| {
             let record = record.filter(|it| Some(it.epoch) == attempt.call.if_epoch);
             let owner = record.and_then(|it| it.machine()?.owner.as_ref());
-            owner.is_some_and(|owner| self.holder(owner.id).is_none())
+            owner.is_some_and(|owner| {
+                let is_recent = self.leases[&owner.id].changed_at >= since
+                    || self.troubles.any_since(since, |_| true);
+                self.holder(owner.id).is_none() && is_recent
+            })
         })
     }
 

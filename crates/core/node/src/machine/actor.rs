@@ -31,6 +31,7 @@ impl ActorContext {
         self.lease = self.machines.lease();
         match (Box::pin(self.acquire(&message)).await, *message) {
             (Ok(Acquired::Claimed { machine, volume, wakes }), message) => {
+                let machine = *machine;
                 // A machine that is to go on running must not be shown as asleep before its wake.
                 let status = self.status.clone();
                 status.is_starting.store(wakes, SeqCst);
@@ -102,6 +103,6 @@ impl ActorContext {
         let keeps_running =
             machine.last().machine().is_some_and(|it| it.keeps_running) && wakes_first;
         let wakes = keeps_running || wake_in == Some(machine.last().epoch);
-        Ok(Acquired::Claimed { machine, volume: None, wakes })
+        Ok(Acquired::Claimed { machine: Box::new(machine), volume: None, wakes })
     }
 }

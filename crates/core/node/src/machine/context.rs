@@ -60,9 +60,9 @@ impl ActorContext {
 /// The outcome of a create or a takeover that has not been refused.
 pub(super) enum Acquired {
     /// The machine is now this host's.
-    Claimed { machine: Writer, volume: Option<Box<Writer>>, wakes: bool },
+    Claimed { machine: Box<Writer>, volume: Option<Box<Writer>>, wakes: bool },
     /// An earlier copy of this very request created the machine.
-    Repeated(Report),
+    Repeated(Box<Report>),
 }
 
 pub(super) fn lapsed() -> RouteError {

@@ -139,6 +139,10 @@ impl ActorContext {
             keeps_running: false,
         };
         let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
-        Ok(claimed.map(|machine| Acquired::Claimed { machine, volume, wakes: false }))
+        Ok(claimed.map(|machine| Acquired::Claimed {
+            machine: Box::new(machine),
+            volume,
+            wakes: false,
+        }))
     }
 }
