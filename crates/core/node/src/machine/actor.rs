@@ -47,7 +47,7 @@ impl ActorContext {
                 owner.serve(Box::new(message)).await;
             }
             (Ok(Acquired::Repeated(report)), Message::Command { reply, .. }) => {
-                drop(reply.send(Ok(report)))
+                drop(reply.send(Ok(*report)))
             }
             (Ok(Acquired::Repeated(_)), Message::Request { .. }) => {
                 unreachable!("requests create nothing")

@@ -49,7 +49,10 @@ impl ActorContext {
             let last = tail.as_ref().map(|tail| &tail.record);
             if let Some(last) = last.filter(|last| last.machine().is_some()) {
                 self.machines.replica.observe(log.name(), last);
-                return answer_repeated_create(self, last, create).map(Acquired::Repeated).map(Ok);
+                return answer_repeated_create(self, last, create)
+                    .map(Box::new)
+                    .map(Acquired::Repeated)
+                    .map(Ok);
             }
             if let Some(tail) = &tail
                 && log.has_tombstone_of(create.call, tail, *since).await?
