@@ -66,9 +66,20 @@ On a full link, volume writes now give up to 56% of the bytes to the other class
 A guest that writes much to its root disk waits for the link. A sleep can cost one write more, and a crash between the two boots the
 machine with its newest disk, where it resumed older memory with an older disk. Saved memory expires more often on such a link.
 
+## The budget lapsed whenever a flush landed
+
+**Found by:** a tester of the fix
+
+On a steady link of 2 MiB/s that its host had just found full, a guest was answered 246 MiB in a second, and a power cut 62 s later lost the last of them.
+The link counted as full only while uploads queued, and the queue empties at the end of every flush. The budget now holds for a minute after that, at the
+highest rate that the link has shown since: `a_link_that_was_full_is_known_for_a_minute_after_its_queue_has_emptied`. So a burst of writes in that minute can be slowed.
+
+The tester also measured the cost beside heavy neighbours. A Linux guest took 62 s and not 4 s to write 24 MiB on a link of 3 MiB/s, and a probe up to 18 s and
+not 3 s for 4 MiB at 8 MiB/s.
+
 ## What is left
 
-The budget knows only a link that is full already. A write that was answered before that, because the link was idle or was
+The budget knows only a link that is full, or has been in the last minute. A write that was answered before that, because the link was idle or was
 wider then, can be more than it carries in the next minute. So can the first 256 KiB of each of very many disks, and a disk can
 wait behind its machine's memory if that set out earlier. The machine stops answering in time, but a crash loses the write.
 `testing/blackbox/known-bugs/L26-write-beyond-an-idle-links-minute.py` shows it with 80 MiB at 1 MiB/s.

@@ -47,7 +47,7 @@ impl FlushCharge {
         let FlushBudget { limiter, pages } = &self.budget;
         let is_held = |max_bytes| (pages.load(Relaxed) * PAGE_BYTES) as u64 >= max_bytes;
         self.pages >= UNBUDGETED_PAGES
-            && limiter.full_link_carries(FLUSH_BUDGET).is_some_and(is_held)
+            && limiter.lately_full_link_carries(FLUSH_BUDGET).is_some_and(is_held)
     }
 }
 

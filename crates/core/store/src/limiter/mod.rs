@@ -37,9 +37,9 @@ use self::concurrency::{Baseline, ConcurrencyLimit};
 pub use self::queue::Class;
 use self::queue::Priority;
 use crate::tuning::{
-    LINK_IS_FULL_AFTER, MAX_FAILURES, MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT,
-    MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES, OVERLOAD_LASTS, RATE_INTERVAL, TAKEOVERS,
-    TRANSFERS, WAKES,
+    FULL_LINK_LASTS, LINK_IS_FULL_AFTER, MAX_FAILURES, MAX_HEDGES, MAX_PREFETCH_BYTES,
+    MAX_REQUEST_WAIT, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES, OVERLOAD_LASTS, RATE_INTERVAL,
+    TAKEOVERS, TRANSFERS, WAKES,
 };
 
 /// A kind of work that is admitted whole. Each has its own adaptive concurrency limit.
@@ -94,9 +94,33 @@ struct State {
     /// Until this time the bucket counts as overloaded, because work has been shed. In a long
     /// overload a host's queues are often empty for a moment, which means nothing.
     overloaded_until: Instant,
+    /// When the link was last full, and the most bytes a second that it has carried since.
+    last_full: Option<(Instant, f64)>,
 }
 
 impl State {
+    fn upload_limits(&self) -> [&ConcurrencyLimit; 2] {
+        [Work::Upload, Work::SmallUpload].map(|work| &self.work[work as usize])
+    }
+
+    fn upload_bytes_per_s(&self) -> Option<f64> {
+        let rates = self.upload_limits().into_iter().filter_map(ConcurrencyLimit::weight_per_s);
+        rates.reduce(|one, other| one + other)
+    }
+
+    fn is_link_full(&self, now: Instant) -> bool {
+        self.upload_limits().iter().any(|limit| limit.queued_for(now) >= LINK_IS_FULL_AFTER)
+            && self.calls.unanswered < MAX_FAILURES
+    }
+
+    fn note_upload_rate(&mut self, now: Instant) {
+        let Some(rate) = self.upload_bytes_per_s() else { return };
+        self.last_full = match self.is_link_full(now) {
+            true => Some((now, rate)),
+            false => self.last_full.map(|(at, before)| (at, before.max(rate))),
+        };
+    }
+
     fn has_headroom(&self, work: Work, now: Instant) -> bool {
         now >= self.overloaded_until && self.work[work as usize].has_headroom(now)
     }
@@ -127,6 +151,7 @@ impl Limiter {
             speculative_room: [MAX_HEDGES, MAX_PREFETCH_BYTES],
             baselines: Default::default(),
             overloaded_until: Instant::default(),
+            last_full: None,
         });
         Self(Arc::new(Shared { env, next_sequence: AtomicU64::new(0), state }))
     }
@@ -150,13 +175,19 @@ impl Limiter {
     /// How many bytes the link uploads in `time`, if it is full. An outage says nothing of that.
     pub fn full_link_carries(&self, time: Duration) -> Option<u64> {
         let (state, now) = self.lock();
-        let limits = [Work::Upload, Work::SmallUpload].map(|work| &state.work[work as usize]);
-        let is_full = limits.iter().any(|limit| limit.queued_for(now) >= LINK_IS_FULL_AFTER);
-        if !is_full || state.calls.unanswered >= MAX_FAILURES {
-            return None;
-        }
-        let rates = limits.into_iter().filter_map(ConcurrencyLimit::weight_per_s);
-        Some((rates.reduce(|one, other| one + other)? * time.as_secs_f64()) as u64)
+        let rate = state.upload_bytes_per_s().filter(|_| state.is_link_full(now))?;
+        Some((rate * time.as_secs_f64()) as u64)
+    }
+
+    /// The same, if it is full or has lately been. Its queue empties at the end of every burst, which
+    /// does not make it any wider.
+    pub fn lately_full_link_carries(&self, time: Duration) -> Option<u64> {
+        self.full_link_carries(time).or_else(|| {
+            let (state, now) = self.lock();
+            let (at, rate) = state.last_full?;
+            let is_known = now - at < FULL_LINK_LASTS && state.calls.unanswered < MAX_FAILURES;
+            is_known.then_some((rate * time.as_secs_f64()) as u64)
+        })
     }
 
     /// How large an object should be at most, while larger ones would hold up the lease.
@@ -324,6 +355,7 @@ impl Drop for Permit {
                 self.limiter.start_calls(state, now);
             }
             Purpose::Work { work, priority, started } => {
+                state.note_upload_rate(now);
                 state.work[work as usize].remove(priority, self.weight, started, now);
             }
             Purpose::Speculative(kind) => state.speculative_room[kind as usize] += self.weight,

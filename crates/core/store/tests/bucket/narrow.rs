@@ -279,3 +279,18 @@ async fn flushes_get_half_of_a_link_that_volume_writes_fill() {
         outcome = flush => assert!(outcome.is_ok()),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_was_full_is_known_for_a_minute_after_its_queue_has_emptied() {
+    let (env, _, bucket) = Narrow::new(2 * MIB, 32 << 10).bucket();
+    let write = async |_| {
+        let body = vec![Bytes::from(vec![0; MIB])];
+        bucket.put("k", body, Condition::None, Class::Flush).await.unwrap();
+    };
+    join_all((0..40).map(write)).await;
+    env.sleep(ms(30_000)).await;
+    let carries = || bucket.limiter().lately_full_link_carries(ms(1000));
+    assert!(carries().is_some_and(|it| (MIB..4 * MIB).contains(&(it as usize))), "{:?}", carries());
+    env.sleep(ms(30_000)).await;
+    assert_eq!(carries(), None);
+}
