@@ -1,6 +1,6 @@
 # W22. Replicas kept the row of a lost log, and a token whose log was lost could not be revoked
 
-**State:** fixed
+**State:** partly fixed. An imported machine that loses all but its birth is still served.
 
 **Found by:** a tester of the operator's tools.
 
@@ -43,7 +43,7 @@ replicas had forgotten the withdrawn row, which took five minutes, and a public 
 So was a machine whose log had lost its last generations, and whose host had died. The log still held it, but ended before its row, so the
 row was withdrawn. The machine ran and answered, but its new rows came from before the withdrawn one, and lost.
 
-The fix has three parts.
+The fix has three parts. [The last section](#padding-hid-a-loss) takes them back for a log that has lost its end.
 
 - The reconciler replaces a row that is ahead of its log with what the log says, and withdraws it only if that is nothing. It still writes
   nothing to the bucket. The machine is then listed as an orphan, and is rescued like any other. A volume's row is also replaced
@@ -86,3 +86,33 @@ index looks it up, and then collects the tombstone's record.
 
 Each imported volume takes up to two more writes, and one lookup. The import of a volume is refused while any intent record shows
 that its log has been lost.
+
+## Padding hid a loss
+
+**Found by:** a tester of the fix for an import and for a log that loses only its end. That fix caused both.
+
+- A machine's log lost its last generations, and its volume still named the lost epoch. The padding raised the machine's epoch past that,
+  so it was served with its old root disk beside its new volume, and `fsck` stopped reporting the loss. The build before refused it.
+- An operator put a lost log back over 30 s. A host rescued the machine from its first entries, and padded over the positions of the rest. A
+  private machine was public again for good.
+
+The cause of both is that a row from past the log's end was taken for a stale hint, when it is evidence of a loss.
+
+- A taker, a lookup and the reconciler now all ask `Log::check_reaches`. It confirms the log's end with further listings, since a slow one
+  can miss an entry, and then refuses the machine as `damaged`. Nothing is written, and the row stays.
+- The operator can delete such a machine, like any other whose log is damaged. The tombstone takes the next position, and its epoch jumps past the
+  row's.
+- A log is still padded for a birth, for an import that has never had an owner, and by one entry for a log that was put back whole after its row had
+  been withdrawn. The claims are the same as before, so the model is unchanged.
+- A machine that a rescue found damaged is not rescued again for five minutes, unless it is asked for. A row shows nothing of the saves that
+  followed it, and those may still be on their way back.
+
+`a_machine_whose_log_has_lost_its_end_is_damaged_and_can_be_deleted`, `so_is_one_whose_log_now_ends_with_an_owner_that_is_alive` and
+`a_log_that_is_being_put_back_is_not_taken_over_half_way` failed without the fix, and both scripts now hold. The first two replace tests that required such a machine to be served.
+
+Such a machine is now unavailable until an operator acts. So is an import that was first taken by a host that had never had the lost
+row, for as long as other hosts keep that row. A sound log costs no more calls than before.
+
+What stays open is an imported machine with no volume whose log loses everything after its birth, or is put back only that far. A second import of
+the same export writes the same birth, and a row does not say which life it is from, so the machine is taken for a new import.
+`known_bug_an_imported_machine_that_loses_all_but_its_birth_is_damaged` shows it.

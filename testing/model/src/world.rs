@@ -22,7 +22,7 @@ pub enum Op {
     Fork,
     /// Take it over, claim its volume and wake it.
     TakeOver,
-    /// Move its log on by two generations, as for a replica's row that is ahead of it.
+    /// Move its log on by two generations, as for the row of a lost life that is ahead of it.
     Pad,
     /// Take a new lease because the last has ended, and claim it again with its guest.
     Reclaim,

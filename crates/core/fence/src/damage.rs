@@ -8,6 +8,8 @@
 //! - a *progress mark*, an empty object that a writer leaves now and then, past the log's end;
 //! - a pack that the last entry refers to, and that is not there;
 //! - an intent record in the index that says that its birth landed, with no such entry.
+//!
+//! A host has a fourth for a machine: a row in its replica from past the log's end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,13 +19,13 @@ use parking_lot::Mutex;
 use roost_chunks::PackId;
 use roost_store::{Class, Condition, Part, StoreError};
 use roost_types::codec::DecodeError;
-use roost_types::{Epoch, Instant, Kind, Position};
+use roost_types::{Epoch, Instant, Kind, LogName, Position, Row, Value};
 
 use crate::entry::{FILLER, IS_FILLER};
 use crate::index::Intent;
 use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG};
 use crate::log::{Fenced, Log, Tail};
-use crate::record::{Birth, Record, Share, State, Tombstone};
+use crate::record::{Birth, Machine, Record, Share, State, Tombstone};
 use crate::tuning::{
     CLAIM_ATTEMPTS, CONTROL_READS, FIRST_READ_BYTES, LOGS_AT_ONCE, MAX_WARNINGS, OBJECT_FAILURES,
     WARN_INTERVAL,
@@ -142,6 +144,8 @@ pub struct Remains {
     /// The entries after it, last first, and whether each is a filler.
     unreadable: Vec<(Position, bool)>,
     objects: Vec<PackId>,
+    /// The replica's row, if that is from an entry which has been lost.
+    lost: Option<Row>,
 }
 
 impl Remains {
@@ -160,7 +164,11 @@ impl Remains {
         let lengths: BTreeMap<_, _> =
             since.filter(|it| it.generation >= known).map(|it| (it.generation, it.index)).collect();
         let entries = lengths.values().map(|index| 2 * index.max(&FIRST_REGULAR_MARK) + 1);
-        Epoch(epoch.0 + entries.sum::<u64>())
+        // The generations up to a lost row's have left no marks, and count as short ones.
+        let lost = self.lost.as_ref();
+        let unmarked = lost.map_or(0, |row| row.stamp.generation.saturating_sub(known) + 1);
+        let epoch = lost.and_then(Row::machine).map_or(epoch, |row| row.epoch.max(epoch));
+        Epoch(epoch.0 + entries.sum::<u64>() + u64::from(unmarked) * (2 * FIRST_REGULAR_MARK + 1))
     }
 }
 
@@ -231,6 +239,81 @@ impl Log {
         Ok(())
     }
 
+    /// Fails if the machine in `last` has lost the entry behind `row`, which the replica had before
+    /// the tail was read. Returns `Fenced` if the log has only gone on since it was listed.
+    ///
+    /// This calls the bucket only if the row is from past `last`.
+    pub async fn check_reaches(
+        &self,
+        last: &Record,
+        row: &Row,
+        class: Class,
+    ) -> Result<Result<(), Fenced>, FenceError> {
+        let Some(machine) = last.machine().filter(|_| row.stamp > last.position) else {
+            return Ok(Ok(()));
+        };
+        // A row that was withdrawn, and perhaps listed again, has a stamp just past its entry's.
+        // That may be past a fence entry, where no other row can be.
+        let is_withdrawal = row.value == Value::Gone && row.stamp.index == last.stamp.index + 1;
+        if row.stamp.generation == last.stamp.generation
+            && (is_withdrawal || last.is_fence || row.value == last.row(self.name()).value)
+        {
+            return Ok(Ok(()));
+        }
+        if self.is_fresh_import(last, machine, class).await? {
+            return Ok(Ok(()));
+        }
+        if !self.ends_at(last.position, class).await? {
+            return Ok(Err(Fenced));
+        }
+        let (end, stamp) = (last.position, row.stamp);
+        Err(self.incomplete(format!("its log ends at {end}, but the hosts have seen {stamp}")))
+    }
+
+    /// Whether the `machine` in `last` has never had an owner, as far as its log and its volume's
+    /// show. Only an import is born so, and a row from past it is then a lost life's.
+    async fn is_fresh_import(
+        &self,
+        last: &Record,
+        machine: &Machine,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        // A taker may have begun to pad the log, with one entry in each generation.
+        let mut entry = Some(last.clone());
+        loop {
+            let is_unowned = |it: &Record| it.machine().is_some_and(|it| it.owner.is_none());
+            let Some(position) = entry.filter(is_unowned).map(|it| it.position) else {
+                return Ok(false);
+            };
+            if position == machine.birth.position {
+                break;
+            }
+            let generation = position.generation.checked_sub(1).filter(|_| position.index == 0);
+            let Some(generation) = generation else { return Ok(false) };
+            entry = self.read(Position { generation, index: 0 }, class).await?;
+        }
+        let Some(volume) = &machine.settings.volume else { return Ok(true) };
+        let tail = self.fence.log(LogName::volume(volume)).tail(class).await?;
+        Ok(tail.is_none_or(|tail| tail.record.epoch <= machine.receipt.epoch))
+    }
+
+    /// What is left of a machine's log that can be read, or None unless [`Log::check_reaches`] finds
+    /// that it has lost the entry behind `row`.
+    pub async fn remains_before(
+        &self,
+        row: &Row,
+        class: Class,
+    ) -> Result<Option<Remains>, FenceError> {
+        let Some(Tail { record, objects }) = self.tail(class).await? else { return Ok(None) };
+        match self.check_reaches(&record, row, class).await {
+            Err(FenceError::Incomplete { .. }) => {
+                let (readable, lost) = (Some(record), Some(row.clone()));
+                Ok(Some(Remains { readable, unreadable: Vec::new(), objects, lost }))
+            }
+            checked => checked.map(|_| None),
+        }
+    }
+
     /// The record at `position`, or None if there is none or it is damaged.
     pub async fn read_if_sound(
         &self,
@@ -247,7 +330,7 @@ impl Log {
     /// Roost wrote is not damaged, and stays an error.
     pub async fn remains(&self, class: Class) -> Result<Option<Remains>, FenceError> {
         let objects = self.objects(Position::default(), class).await?;
-        let mut remains = Remains { readable: None, unreadable: Vec::new(), objects };
+        let mut remains = Remains { readable: None, unreadable: Vec::new(), objects, lost: None };
         for entry in remains.objects.iter().rev().filter(|object| object.side.is_none()) {
             // An entry that is kept only for its pages may have outlived its base. Its checkpoints
             // are of no use now, and the pins say which shares are.

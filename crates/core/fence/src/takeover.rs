@@ -132,8 +132,9 @@ impl Log {
     /// had before the tail was read. If not, it adds claims that leave the machine without an owner
     /// and returns `Fenced`, so that the caller reads the tail again.
     ///
-    /// This is [`Log::pad_past`] for a log that has lost its end, or was imported in place of a lost
-    /// one. Each claim raises the epoch, as the lost ones may have.
+    /// This is [`Log::pad_past`] for a machine that was imported in place of a lost log, or whose row
+    /// was withdrawn before its log was put back. Each claim raises the epoch, as the lost ones may
+    /// have. That would hide any other loss, so [`Log::check_reaches`] must have passed.
     pub async fn pad_machine_past(
         &self,
         Vacancy(last): &Vacancy<'_>,

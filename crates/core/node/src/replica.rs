@@ -4,6 +4,7 @@
 //! and only the bucket can say that a name does not exist.
 
 use roost_fence::Fence;
+use roost_fence::log::Fenced;
 use roost_fence::record::Record;
 use roost_gossip::Gossip;
 use roost_store::Class;
@@ -87,9 +88,18 @@ impl Replica {
     pub async fn read(&self, log: &LogName, deadline: Instant) -> Result<Record> {
         let (known, log) = (self.gossip.get(log), self.fence.log(log.clone()));
         let hint = known.as_ref().map(|row| row.stamp).unwrap_or_default();
-        let tail = self.env.timeout_at(deadline, log.tail_near(hint, Class::Waiting)).await;
+        let read = async {
+            let record = log.tail_near(hint, Class::Waiting).await?.map(|tail| tail.record);
+            // An owner that is running carries on, whatever its log has lost.
+            let unowned = known.as_ref().filter(|it| it.value == Value::Gone || self.is_orphan(it));
+            if let Some((last, row)) = record.as_ref().zip(unowned) {
+                let (Ok(()) | Err(Fenced)) =
+                    Box::pin(log.check_reaches(last, row, Class::Waiting)).await?;
+            }
+            Ok::<_, Error>(record)
+        };
         let late = |_| Code::Unavailable.because("the bucket did not answer in time");
-        let record = tail.map_err(late)??.map(|tail| tail.record);
+        let record = self.env.timeout_at(deadline, read).await.map_err(late)??;
         if let Some(record) = &record {
             let row = self.observe(log.name(), record);
             if let Some(lost) = known.filter(|it| record.volume().is_some() && is_lost(it, &row))

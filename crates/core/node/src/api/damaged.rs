@@ -47,7 +47,12 @@ async fn write_tombstone(
 ) -> Result<Epoch> {
     let changed = || Code::Interrupted.because(format!("{name} changed meanwhile"));
     let log = local.fence.log(name.clone());
-    let remains = log.remains(Class::Waiting).await?.ok_or_else(changed)?;
+    let known = local.gossip().get(&name).filter(|_| name.kind == Kind::Machine);
+    let remains = match (log.remains(Class::Waiting).await?, &known) {
+        (None, Some(row)) => log.remains_before(row, Class::Waiting).await?,
+        (remains, _) => remains,
+    };
+    let remains = remains.ok_or_else(changed)?;
     super::volumes::check_in_time(&local.env, deadline)?;
     match name.kind {
         Kind::Machine => check_nobody_answers(&local, &name.name, &remains, deadline).await?,
@@ -56,7 +61,11 @@ async fn write_tombstone(
     }
     let tombstone = log.delete_damaged(&remains, Class::Waiting).await?.map_err(|_| changed())?;
     tracing::warn!(log = %name, "deleted a damaged log");
-    local.gossip().publish(tombstone.row(&name));
+    let row = tombstone.row(&name);
+    match known.filter(|known| known.stamp >= row.stamp) {
+        Some(lost) => local.replica.overrule(lost, row.value),
+        None => local.gossip().publish(row),
+    }
     collect_deleted(&local.env, &local.fence, name.clone(), remains.birth().position);
     Ok(tombstone.epoch)
 }

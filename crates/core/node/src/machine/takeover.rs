@@ -2,7 +2,7 @@
 
 use roost_fence::gc::garbage;
 use roost_fence::log::{Fenced, Log, Writer};
-use roost_fence::record::{Machine, Snapshot, State};
+use roost_fence::record::{Machine, Record, Snapshot, State};
 use roost_store::{Class, Work};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, Incarnation, Instant, Row, Settings};
@@ -98,7 +98,9 @@ impl ActorContext {
         let moved = || RouteError::Moved(Some(machines.replica.observe(log.name(), last)));
         let machine = last.machine().ok_or_else(moved)?;
         let ahead = known.filter(|row| row.stamp > last.stamp);
-        self.check_no_later_owner(ahead.as_ref()).await?;
+        if let Err(fenced) = Box::pin(self.check_row(log, last, ahead.as_ref())).await? {
+            return Ok(Err(fenced));
+        }
         let vacancy = |class| machines.fence.vacancy(last, &self.lease, class);
         let vacancy = self.read_for(message, vacancy).await?.ok_or_else(moved)?;
         if let Some(owner) =
@@ -156,15 +158,22 @@ impl ActorContext {
     }
 
     /// Sends the call to the live owner, if there is one, in a row that is `ahead` of its log. The
-    /// entry that made it the owner has been lost, so no claim would fence it.
-    async fn check_no_later_owner(&self, ahead: Option<&Row>) -> Result<(), RouteError> {
-        let owner = ahead.and_then(|row| row.machine()?.owner);
+    /// entry that made it the owner has been lost, so no claim would fence it. Otherwise this
+    /// refuses a machine that the row shows to be damaged.
+    async fn check_row(
+        &self,
+        log: &Log,
+        last: &Record,
+        ahead: Option<&Row>,
+    ) -> Result<Result<(), Fenced>, RouteError> {
+        let Some(row) = ahead else { return Ok(Ok(())) };
+        let owner = row.machine().and_then(|machine| machine.owner);
         if let Some(owner) = owner.filter(|&owner| owner != self.lease.incarnation().id)
             && self.machines.fence.lease_end(owner, Class::Waiting).await?.is_none()
         {
-            return Err(RouteError::Moved(ahead.cloned()));
+            return Err(RouteError::Moved(Some(row.clone())));
         }
-        Ok(())
+        Ok(log.check_reaches(last, row, Class::Waiting).await?)
     }
 
     /// The owner checks too, but a refused caller must not make the machine move. Its last host may

@@ -9,6 +9,7 @@ use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use roost_fence::FenceError;
 use roost_fence::index::{BirthOutcome, Intent, Shard};
+use roost_fence::log::Fenced;
 use roost_fence::record::Record;
 use roost_store::Class;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
@@ -240,7 +241,7 @@ impl Reconciler {
 
     /// Replaces a row whose entry has been lost with what the log says in its `last`, once the index
     /// shows no lost birth. The bucket is left alone, so a whole log can still be put back. A machine
-    /// that is left is rescued like any orphan, and its taker moves the log past the row.
+    /// that has lost its log's end keeps its row, which is all that shows the damage.
     async fn replace_lost(
         &self,
         row: Row,
@@ -256,6 +257,19 @@ impl Reconciler {
             return Ok(());
         }
         local.fence.check_births(&row.key, class).await?;
+        if let Some(last) = last {
+            match local.fence.log(row.key.clone()).check_reaches(last, &row, class).await {
+                Ok(Ok(())) => {}
+                Ok(Err(Fenced)) => return Ok(()),
+                Err(error) => {
+                    // A row needs a live author, or it would be forgotten.
+                    if error.is_damage() && row.machine().is_some() {
+                        local.gossip().publish(row);
+                    }
+                    return Err(error);
+                }
+            }
+        }
         if let Some(owner) = last.and_then(|last| last.machine()?.owner.as_ref()) {
             if local.fence.lease_end(owner.id, class).await?.is_none() {
                 self.have_taken_again(row.name(), owner).await;
@@ -270,7 +284,7 @@ impl Reconciler {
         Ok(())
     }
 
-    /// Has the live `owner` of a machine whose log is behind its row give it up and take it again,
+    /// Has the live `owner` of a machine whose log has been put back behind its withdrawn row give it up and take it again,
     /// which moves the log past the row. Until then every row that it publishes loses. If this fails,
     /// the row is as doubtful as before, and is looked up again.
     async fn have_taken_again(&self, name: &Name, owner: &Incarnation) {

@@ -6,14 +6,18 @@
 //! A host whose lease was ended may only have been stopped, and then keeps whatever nobody else has
 //! claimed. So its machines are left alone for a while, unless they are asked for. A host that has
 //! resigned claims nothing again, and its lease says so.
+//!
+//! A machine that was refused as damaged is left alone too. Its log may be on its way back, and
+//! nothing shows when the last entry has arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use roost_store::{Class, Work};
-use roost_types::{IncarnationId, Instant, Name, Row, Task};
+use roost_types::{Code, IncarnationId, Instant, Name, Position, Row, Task};
 
 use super::reconciler::{Lookup, Reconciler};
 use crate::api::Node;
@@ -22,13 +26,14 @@ use crate::local::LocalIncarnation;
 use crate::rate_limit::{RateLimit, give_way};
 use crate::tuning::reconcile::{
     FLEET_RESCUES_PER_S, HOST_RESCUES_PER_S, LEASE_READ_TIMEOUT, LEASE_READS_AT_ONCE,
-    LOOKUPS_AT_ONCE, POLL_INTERVAL, RESCUE_DEADLINE, RESCUE_DELAY, RESCUE_INTERVAL_PER_ROW,
+    LOOKUPS_AT_ONCE, POLL_INTERVAL, REPAIR_DELAY, RESCUE_DEADLINE, RESCUE_DELAY,
+    RESCUE_INTERVAL_PER_ROW,
 };
 
 /// Rescues this host's share of the orphans, for as long as the incarnation lasts.
 pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler>) {
     let (mut waiting, mut delays) = (BTreeSet::new(), Delays::default());
-    let mut adoption = Adoption::default();
+    let (mut adoption, damaged) = (Adoption::default(), Damaged::default());
     loop {
         local.env.sleep_coarsely(local.env.jitter(POLL_INTERVAL)).await;
         give_way(&local.env).await;
@@ -47,12 +52,13 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
         let unwanted = BTreeSet::from_iter(unwanted.into_iter().map(|row| row.key));
         reconciler.enqueue(unwanted.difference(&waiting).cloned());
         waiting = unwanted;
+        damaged.lock().retain(|_, until| local.env.now() < *until);
         let in_fleet = of_dead_authors.max(local.gossip().unowned());
         let (mut delayed, rows): (Vec<_>, _) =
             rows.into_iter().partition(|row| delays.holds_back(row, local.env.now()));
         delayed.retain(|row| delays.is_unchecked(row));
         let limit = rate_limit(&local, rows.len() + delayed.len(), in_fleet);
-        let rescue = |row| rescue(&node, &local, &reconciler, &delays, row);
+        let rescue = |row| rescue(&node, &local, &reconciler, &delays, &damaged, row);
         let at_once = if local.env.stretch() > 1 { 1 } else { LOOKUPS_AT_ONCE / 2 };
         limit.for_each(&local.env, rows, at_once, rescue).await;
         // An owner may have deleted a machine and told nobody, and that should not wait as long.
@@ -105,6 +111,9 @@ impl Adoption {
         }));
     }
 }
+
+/// The rows whose machines were refused as damaged, and until when they are left alone.
+type Damaged = Mutex<BTreeMap<(Name, Position), Instant>>;
 
 /// The owners whose leases have ended, and whose machines are left alone for a while.
 #[derive(Default)]
@@ -238,6 +247,7 @@ async fn rescue(
     local: &Arc<LocalIncarnation>,
     reconciler: &Reconciler,
     delays: &Delays,
+    damaged: &Damaged,
     row: Row,
 ) {
     give_way(&local.env).await;
@@ -245,11 +255,17 @@ async fn rescue(
     if !is_current(local, &row) || !has_headroom(local) {
         return;
     }
-    let is_due = local.replica.is_orphan(&row) && delays.is_over(&row, local.env.now());
+    let id = (row.name().clone(), row.stamp);
+    let is_due = local.replica.is_orphan(&row)
+        && delays.is_over(&row, local.env.now())
+        && !damaged.lock().contains_key(&id);
     if is_due && local.ranking().takers(row.name()).next().is_some() {
         let take = Command::Take { from: None, even_if_awake: false };
         if let Err(error) = node.command(row.name().into(), take).await {
             tracing::debug!(machine = %row.name(), %error, "cannot rescue yet");
+            if error.code == Code::Damaged {
+                damaged.lock().insert(id, local.env.now() + REPAIR_DELAY);
+            }
         }
     }
     // If no new owner has replaced the row, this host becomes its author, so that it stays listed.

@@ -44,7 +44,7 @@ fn assert_found(problems: &[String], what: &str) {
 }
 
 #[track_caller]
-fn assert_damaged<T: std::fmt::Debug>(result: Result<T, CallError>) {
+pub fn assert_damaged<T: std::fmt::Debug>(result: Result<T, CallError>) {
     let Err(CallError::Refused(answer)) = result else { panic!("not refused: {result:?}") };
     assert_eq!((error_status(&answer), answer.error_code()), (503, Some("damaged")), "{answer}");
 }

@@ -1,9 +1,10 @@
 //! The bucket loses entries that the replicas have rows for, and the log still holds something, or
-//! does again. The bucket is the fact, so the rows have to give way.
+//! does again. A machine that has lost its end is damaged. Any other row has to give way.
 
-use roost_store::Backend;
+use bytes::Bytes;
+use roost_store::{Backend, Condition, Part};
 
-use crate::damage::{births_noted, lose};
+use crate::damage::{assert_damaged, births_noted, lose};
 use crate::fsck::fsck;
 use crate::harness::processes::{freeze, succeeds};
 use crate::harness::*;
@@ -31,8 +32,8 @@ async fn move_to(lab: &Lab, host: usize) {
 }
 
 /// Moves the machine to each of `hosts`, and makes it private. Then the last of them crashes, and
-/// the bucket loses every object of the machine's but those that are `kept`.
-async fn move_on_and_lose(lab: &Lab, hosts: &[usize], kept: &[String]) {
+/// the bucket loses every object of the machine's but those that are `kept`. Returns what was lost.
+async fn move_on_and_lose(lab: &Lab, hosts: &[usize], kept: &[String]) -> Vec<(String, Bytes)> {
     for &host in hosts {
         move_to(lab, host).await;
     }
@@ -43,10 +44,39 @@ async fn move_on_and_lose(lab: &Lab, hosts: &[usize], kept: &[String]) {
     freeze(lab.pid(owner).unwrap()).await;
     let mut lost = keys(lab).await;
     lost.retain(|key| !kept.contains(key));
+    let mut copy = Vec::new();
+    for key in &lost {
+        // The other host may still be collecting.
+        let object = lab.store.get(key, Part::Whole).await;
+        copy.extend(object.map(|object| (key.clone(), object.bytes)));
+    }
     lab.store.delete(&lost).await.unwrap();
     lab.kill(owner).await;
     lab.restart(owner).await.unwrap();
     retried(async || lab.client(1 - owner).call(&undrain(lab, 1 - owner)).await).await;
+    copy
+}
+
+async fn put_back(lab: &Lab, objects: &[(String, Bytes)]) {
+    for (key, bytes) in objects {
+        lab.store.put(key, vec![bytes.clone()], Condition::None).await.unwrap();
+    }
+}
+
+/// Every host refuses the machine as damaged, goes on listing it as private, and adds nothing to
+/// its log.
+async fn check_is_damaged(lab: &Lab) {
+    let before = keys(lab).await;
+    for client in lab.clients() {
+        until("it is woken, or refused for good", async || match client.wake("vole").await {
+            Err(CallError::Refused(answer)) => answer.error_code() == Some("damaged"),
+            outcome => outcome.is_ok(),
+        })
+        .await;
+        assert_damaged(client.wake("vole").await);
+    }
+    listed_as(lab, Some(false)).await;
+    assert!(keys(lab).await.iter().all(|key| before.contains(key)));
 }
 
 async fn keys(lab: &Lab) -> Vec<String> {
@@ -78,10 +108,17 @@ async fn check_rows_follow_the_log(lab: &Lab) {
 }
 
 #[tokio::test]
-async fn a_machine_whose_log_has_lost_its_end_is_listed_as_it_is() {
+async fn a_machine_whose_log_has_lost_its_end_is_damaged_and_can_be_deleted() {
     let lab = Lab::start(2).await;
     make_public_vole(&lab).await;
     move_on_and_lose(&lab, &[1, 0, 1, 0], &keys(&lab).await).await;
+    check_is_damaged(&lab).await;
+    retried(async || lab.client(0).call(&delete("/v1/machines/vole")).await).await;
+    listed_as(&lab, None).await;
+
+    let machine = post("/v1/machines").json(&json!({"name": "vole", "public": true}));
+    retried(async || lab.client(0).call(&machine).await).await;
+    assert!(lab.client(0).machine("vole").await.unwrap().epoch > 30);
     check_rows_follow_the_log(&lab).await;
 }
 
@@ -91,7 +128,50 @@ async fn so_is_one_whose_log_now_ends_with_an_owner_that_is_alive() {
     let lab = Lab::start(2).await;
     make_public_vole(&lab).await;
     move_on_and_lose(&lab, &[1, 0, 1], &keys(&lab).await).await;
-    check_rows_follow_the_log(&lab).await;
+    check_is_damaged(&lab).await;
+    retried(async || lab.client(1).call(&delete("/v1/machines/vole")).await).await;
+    listed_as(&lab, None).await;
+}
+
+#[tokio::test]
+async fn a_log_that_is_being_put_back_is_not_taken_over_half_way() {
+    let lab = Lab::start(2).await;
+    make_public_vole(&lab).await;
+    let mut lost = move_on_and_lose(&lab, &[1, 0, 1], &[]).await;
+    // The intent record comes first, and then the birth.
+    lost.sort();
+    let birth = lost.iter().position(|(key, _)| key.starts_with("machines/")).unwrap();
+    put_back(&lab, &lost[..=birth]).await;
+    until("it is not taken for deleted", async || {
+        let Err(CallError::Refused(answer)) = lab.client(0).wake("vole").await else { return true };
+        answer.error_code() == Some("damaged")
+    })
+    .await;
+    assert_damaged(lab.client(0).wake("vole").await);
+    put_back(&lab, &lost[birth + 1..]).await;
+    retried(async || lab.client(0).wake("vole").await).await;
+    listed_as(&lab, Some(false)).await;
+    succeeds(&mut fsck(&lab)).await;
+}
+
+/// W22. The bucket is then just as if the machine had been imported again.
+#[tokio::test]
+#[should_panic(expected = "not refused")]
+async fn known_bug_an_imported_machine_that_loses_all_but_its_birth_is_damaged() {
+    let lab = Lab::start(2).await;
+    make_public_vole(&lab).await;
+    let backup = lab.dir().join("vole.tar");
+    succeeds(&mut lab.on_bucket(&["export", backup.to_str().unwrap()])).await;
+    retried(async || lab.client(0).call(&delete("/v1/machines/vole")).await).await;
+    // No host may take it before the keys of its birth have been noted.
+    freeze(lab.pid(0).unwrap()).await;
+    freeze(lab.pid(1).unwrap()).await;
+    succeeds(&mut lab.on_bucket(&["import", backup.to_str().unwrap()])).await;
+    let birth = keys(&lab).await;
+    (0..2).for_each(|host| lab.signal(host, Signal::CONT));
+    retried(async || lab.client(0).wake("vole").await).await;
+    move_on_and_lose(&lab, &[1, 0, 1], &birth).await;
+    check_is_damaged(&lab).await;
 }
 
 #[tokio::test]
