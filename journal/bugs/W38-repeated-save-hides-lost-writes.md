@@ -45,3 +45,11 @@ No test has a save that is still in the owner's mailbox when its lease ends. Tha
 - A checkpoint that gets this 502 exists, in the later epoch, and a repeat with its key is given it with that epoch.
 - The command line makes one more call for each save. It cannot tell a move from a crash, so it fails if it has to repeat a save and the machine
   has also moved meanwhile.
+
+## A host that had left with everything saved
+
+**Found by:** the simulator, in seed 245390430506728
+
+A host exited on SIGTERM with a machine that it had saved but not handed over. A checkpoint reached it just after it had ended its lease, was told to wait, and
+then got 502 because the log showed no release. Such a host has lost nothing, so it now only sends the save on.
+`a_save_that_meets_a_host_which_has_left_with_everything_saved_succeeds` failed without that.

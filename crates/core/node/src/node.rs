@@ -220,6 +220,9 @@ impl Node {
             }
         };
         self.state.has_left.store(true, SeqCst);
+        if outcome.is_ok() {
+            self.local().machines.note_all_saved();
+        }
         background::resign(&self.local()).await;
         outcome
     }

@@ -106,3 +106,28 @@ fn a_save_that_an_exiting_owner_never_answers_follows_its_machine() {
         });
     }
 }
+
+/// Nobody takes the machine over while its host leaves, so the log shows no release.
+#[test]
+fn a_save_that_meets_a_host_which_has_left_with_everything_saved_succeeds() {
+    for after_ms in (0..200).step_by(5) {
+        scenario_times(1, hosts(2), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, others) = owner_and_others(world, name);
+            world.call(Ask::Suspend.of(name)).await.expect("all is well");
+            world.drain(&others[0], true).await;
+            world.pass_ms(2000).await;
+            let _shortage = world.trouble(roost_sim::Trouble::Shortage);
+            let save = async {
+                world.pass_ms(after_ms).await;
+                world.call_at(&others[0], Ask::Checkpoint.of(name)).await
+            };
+            let take_again = async {
+                world.terminate(&owner).await;
+                world.drain(&others[0], false).await;
+            };
+            let (outcome, ()) = join(save, take_again).await;
+            assert_ne!(code(&outcome), Some(Code::Interrupted), "{outcome:?}");
+        });
+    }
+}

@@ -64,7 +64,11 @@ impl Machines {
         preconditions: Preconditions,
         deadline: Instant,
     ) -> Result<Answer, RouteError> {
-        let lease = self.live_lease()?;
+        // A save that is told to wait is taken to have met a host which may yet lose its guest.
+        let lease = match self.live_lease() {
+            Err(_) if command.is_save() && self.has_saved_all() => Err(RouteError::Moved(None)),
+            lease => lease,
+        }?;
         let _unanswered =
             (command.priority() > Priority::Ordinary).then(|| self.unanswered.clone());
         let may_repeat = command.may_repeat();
@@ -120,7 +124,7 @@ impl Machines {
             Ok(Some(Ok(report))) if is_live().await => Ok(Answer::Report(Box::new(report))),
             Ok(Some(Err(error))) => Err(error),
             // Its sender must know that it reached the owner, whose guest may now be lost.
-            Ok(None) if !has_begun && is_clients_save => Err(lapsed()),
+            Ok(None) if !has_begun && is_clients_save && !self.has_saved_all() => Err(lapsed()),
             Ok(None) if !has_begun => Err(RouteError::Moved(None)),
             Ok(_) => Err(RouteError::Unanswered),
             Err(_) if lease.is_live() && is_moving() => {

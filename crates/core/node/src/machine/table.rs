@@ -81,6 +81,8 @@ struct Inner {
     leaving: bool,
     /// The process is about to exit: nothing may be woken.
     closing: bool,
+    /// The host has saved all its machines, and is about to end its lease and exit.
+    has_saved_all: bool,
     /// How many machines with unsaved state other hosts have taken since this one began to leave.
     taken_while_leaving: usize,
     /// How many machines have gone back since then, because a commit failed for good.
@@ -385,6 +387,14 @@ impl Machines {
 
     pub fn close(&self) {
         self.inner.lock().closing = true;
+    }
+
+    pub fn note_all_saved(&self) {
+        self.inner.lock().has_saved_all = true;
+    }
+
+    pub(super) fn has_saved_all(&self) -> bool {
+        self.inner.lock().has_saved_all
     }
 
     pub fn is_closing(&self) -> bool {
