@@ -722,3 +722,29 @@ for lack of disk space, and were not compared with the old build. The changed te
 | `upgrade.rs` | As strict. Only the newest format's number changed. It still begins at format 1, so it never holds a fleet at 3. |
 | The script for H1 | As strict for what stays open. The case that it showed before is now tested only in virtual time. |
 | The script for L26 | **Not as strict in one respect.** The test that replaces it has a tighter deadline, but one disk where the script had four. A budget for each disk, in place of one for the host, would pass it. The new script has no control. |
+
+## The fixes for H2, P30, H27 and W40 to W44
+
+A tester who had written none of them read `266a46a9`, `6919ecce`, `cfd6f5c1`, `d0dbb4a8`, `c2c22748`, `2016fb08`, `b4f66dee` and `7df064f8`, and attacked a release
+build of `f08ee21a` as separate processes, on a busy computer. The old build is `821b80c3`. Each attack ran once unless a count is given. Two regressions were found.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| P30, H27, W40 to W43 | The scripts that showed the bugs. | Held. |
+| P30 | The bucket is away for 18 to 30 s, and the host is signalled again before it has logged that it waits. | **Broken.** In all 9 runs it exited with 1 without trying for 45 s, since a lapsed lease refuses its one command to end the guests. In 4 of them healthy guests lost their state, which the old build kept in all 6 runs. The cause is older: after a signal that follows that line, the old build lost a disk too. |
+| P30 | A second signal meets a slow link, a backlog of disk writes, uploads of 35 and 90 s, or seven busy Linux guests on one core. | Held in all 7 runs. Each host exited with 0, and no guest lost its memory. |
+| P30 | The mix `last-resorts`, with the seed 362494079. | Held. |
+| W40 | A command ends after its client has left, and twenty more then write 40 kB each, which is all read. | **Broken** in both runs. The first was not found, where the old build gave its output and exit code. That is the stated cost, but it takes only plain use. |
+| H2 | Under load, hosts are stopped for 0.3 to 2.5 s, with 36 WebSockets open. | Held. None of 12,632 requests and calls failed, and no stream was cut. |
+| H2 | Two of those hosts are cut off from each other for 1 to 4 s. | As in the old build. Seven streams ended at the cut of 3.3 s in both, and none at a shorter one. |
+| H2 | A busy host is stopped for 1.5 s, 14 times, while a slow bucket makes calls take 3 to 6 s. | Held. All 169 calls succeeded. |
+| W41 | A guest answers at once and never reads bodies of 30 to 400 kB. The client then sends another request. | No answer was held back, chunked or not, and none failed that the old build gave. |
+| W43 | Two uploads and two downloads of a linked file race for 10 s. Uploads replace set-id files of their own user and of root. | Held. Of 288 downloads, 20 broke off and none was a mixture. The old build gave 26 mixtures. Root's files lost their bits with their owner. |
+| W44 | A program takes and drops the lock 25 times under a command with `--keep-awake`. | Held. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `a_host_that_lags_leaves_itself_more_time_to_refuse` | As strict. It still demands exact times, and of one more lag. Its last time follows the new limit. |
+| The mix `last-resorts` | Stricter about an early signal, with the same 55 s and exit status. It no longer makes sure of a signal that follows the line in the log. Neither form has an outage, or demands that the disks are saved. |
