@@ -748,3 +748,18 @@ The changed tests were judged by reading. No bug was planted.
 | --- | --- |
 | `a_host_that_lags_leaves_itself_more_time_to_refuse` | As strict. It still demands exact times, and of one more lag. Its last time follows the new limit. |
 | The mix `last-resorts` | Stricter about an early signal, with the same 55 s and exit status. It no longer makes sure of a signal that follows the line in the log. Neither form has an outage, or demands that the disks are saved. |
+
+## Excuses that were narrowed
+
+Each of these makes a checker stricter, and a reading that was made separately found no verdict milder.
+
+| Checker | It excused | It now excuses |
+| --- | --- | --- |
+| Trials | Lost state after a SIGTERM in an outage. | Nothing. |
+| Trials | A wait of any length beside a fault. | A wait until 10 s after that fault's end, or 20 s after a kill. A fault of any host still counts. |
+| Trials | A boot of a Linux machine after a fault of another machine's guest. | Only after a fault of its own guest, or of hosts or the bucket. |
+| `--however-slow` | `all-answer` and `linux-crash`. | Only `failover` and `answer-in-time`. |
+| `--expect` | Whatever else broke. | Only promises that a missing safeguard can break. |
+| The simulator | Any retryable error after any trouble anywhere. | For a machine with a steady owner, only trouble of that owner, the host that was asked, its own guest, the whole bucket or the network. |
+
+The last of these found a fault in [the fix for W38](bugs/W38-repeated-save-hides-lost-writes.md). `scripts/test overloaded` still demands only safety, since [H2](bugs/H02-fleet-short-of-cpu-collapses.md) is not wholly fixed.

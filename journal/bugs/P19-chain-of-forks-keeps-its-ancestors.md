@@ -27,7 +27,7 @@ To have a fork copy what it inherits would not help Linux machines, which inheri
 ## Tests
 
 In the simulator, `a_chain_of_forks_keeps_of_its_deleted_ancestors_only_what_the_living_were_born_with` failed without the fix. The model has the
-rule, in the world `a_chain_of_forks`, and loses a pack without either of its two new safeguards. RERUN
+rule, in the world `a_chain_of_forks`, and loses a pack without either of its two new safeguards. The first reproduction now leaves 19 MiB, where it left 170.
 
 ## Cost
 

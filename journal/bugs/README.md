@@ -4,7 +4,7 @@ Directed faults found most of these in `8c13f9e`. Testers, the simulator and the
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 170 below, 152 are fixed, 17 are partly fixed and 1 is open. The README's
+Of the 170 below, 151 are fixed, 18 are partly fixed and 1 is open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -47,10 +47,10 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | L28 | [Over TLS, a failed upload from the JavaScript SDK replaced a file with its fragment](L28-failed-upload-in-http2-replaces-a-file.md) | fixed | yes |
 | L30 | [A deleted machine's collection deleted a pack before its volume's next writer had let go of it](L30-collection-deletes-a-pack-too-early.md) | fixed | by reading |
 | L31 | [A host made machines from an image whose log was lost, after another had been imported under its name](L31-host-remembers-a-lost-image.md) | fixed | by reading |
-| L35 | [After a reboot had been refused for want of CPU, the next one dropped a healthy guest's files](L35-refused-reboot-uses-up-the-next-ones-wait.md) | fixed |  |
-| L36 | [The remedy for a machine's lost log destroyed a healthy fork of it](L36-lost-log-frees-a-forks-packs.md) | fixed | no |
-| L37 | [One rotten bit made `roost bucket` drop up to 255 other objects at its next start](L37-rot-taken-for-a-torn-write.md) | fixed | no |
-| L38 | [`roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine](L38-damaged-checkpoint-is-restored.md) | partly fixed | no |
+| L35 | [After a reboot had been refused for want of CPU, the next one dropped a healthy guest's files](L35-refused-reboot-uses-up-the-next-ones-wait.md) | fixed | yes |
+| L36 | [The remedy for a machine's lost log destroyed a healthy fork of it](L36-lost-log-frees-a-forks-packs.md) | fixed | yes |
+| L37 | [One rotten bit made `roost bucket` drop up to 255 other objects at its next start](L37-rot-taken-for-a-torn-write.md) | fixed | yes |
+| L38 | [`roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine](L38-damaged-checkpoint-is-restored.md) | partly fixed | yes |
 | L39 | [A save of a Linux machine that had not been woken since a crash lacked files that the machine had](L39-save-after-a-crash-lacks-files.md) | fixed | no |
 
 ## Security
@@ -115,29 +115,29 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | W19 | [Output was skipped in silence when the host that an SDK talked to crashed](W19-crashed-entry-host-skips-output.md) | fixed | yes |
 | W20 | [An ended command was forgotten while its `roost exec` was on its way back](W20-ended-command-evicted-too-soon.md) | fixed | by reading |
 | W21 | [An upload was cut short, under a 2xx, if its guest answered before it had read all](W21-early-answer-cuts-an-upload.md) | fixed | yes |
-| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | fixed | yes |
+| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | partly fixed | yes |
 | W25 | [A repeat of E2B's create or fork woke a sandbox that had been paused since](W25-repeat-wakes-a-paused-sandbox.md) | fixed | by reading |
 | W26 | [After a suspend, `roost exec` advised an attachment that ended a slow pipe's input early](W26-advice-ends-a-slow-pipe.md) | fixed | by reading |
 | W27 | [After a crash, a lost command's or watcher's id named another](W27-ids-are-given-out-twice.md) | fixed | by reading |
 | W28 | [A body crossed a host without its transfer coding](W28-transfer-coding-is-dropped.md) | fixed | by reading |
-| W29 | [A sandbox whose host had died was shown as paused, and then destroyed at its timeout](W29-orphan-past-its-timeout-is-shown-as-paused.md) | fixed |  |
-| W35 | [A Linux machine with a damaged pack of memory was refused as unavailable, and not as damaged](W35-damaged-linux-machine-says-try-again.md) | fixed |  |
-| W36 | [The loss of an imported machine's log went unreported](W36-import-does-not-note-its-last-birth.md) | fixed | no |
-| W37 | [A machine of a new image got the sizes of a deleted image of that name](W37-machine-gets-a-deleted-images-sizes.md) | fixed | no |
-| W38 | [A save whose owner died under it was repeated on the machine that had gone back, and succeeded](W38-repeated-save-hides-lost-writes.md) | fixed | no |
+| W29 | [A sandbox whose host had died was shown as paused, and then destroyed at its timeout](W29-orphan-past-its-timeout-is-shown-as-paused.md) | fixed | yes |
+| W35 | [A Linux machine with a damaged pack of memory was refused as unavailable, and not as damaged](W35-damaged-linux-machine-says-try-again.md) | fixed | yes |
+| W36 | [The loss of an imported machine's log went unreported](W36-import-does-not-note-its-last-birth.md) | fixed | yes |
+| W37 | [A machine of a new image got the sizes of a deleted image of that name](W37-machine-gets-a-deleted-images-sizes.md) | fixed | by reading |
+| W38 | [A save whose owner died under it was repeated on the machine that had gone back, and succeeded](W38-repeated-save-hides-lost-writes.md) | fixed | yes |
 | W39 | [`roost exec` took an idle sleep for a suspend, and failed in a rolling restart](W39-exec-takes-idle-sleep-for-suspend.md) | fixed | no |
-| W40 | [A command whose end was still in a buffer was "not found"](W40-buffered-end-is-not-found.md) | fixed | no |
-| W41 | [An upload that a Linux guest answered early lost its last bytes](W41-early-answer-loses-an-uploads-end.md) | fixed | no |
-| W42 | [A watcher dropped changes in silence while its directory went on changing](W42-watcher-hides-a-gap.md) | fixed | no |
-| W43 | [Two uploads at once tore a file that has a hard link, and an upload dropped set-id bits](W43-two-uploads-tear-a-linked-file.md) | fixed | no |
-| W44 | [A machine could sleep under a command that was to keep it awake](W44-machine-sleeps-as-its-lock-changes-hands.md) | fixed | no |
+| W40 | [A command whose end was still in a buffer was "not found"](W40-buffered-end-is-not-found.md) | fixed | yes |
+| W41 | [An upload that a Linux guest answered early lost its last bytes](W41-early-answer-loses-an-uploads-end.md) | fixed | yes |
+| W42 | [A watcher dropped changes in silence while its directory went on changing](W42-watcher-hides-a-gap.md) | fixed | by reading |
+| W43 | [Two uploads at once tore a file that has a hard link, and an upload dropped set-id bits](W43-two-uploads-tear-a-linked-file.md) | fixed | yes |
+| W44 | [A machine could sleep under a command that was to keep it awake](W44-machine-sleeps-as-its-lock-changes-hands.md) | fixed | yes |
 
 ## Hangs
 
 | Bug | What | State | Attacked |
 | --- | --- | --- | --- |
 | H1 | [On a bucket that was short of bandwidth, nothing was ever saved](H01-narrow-bucket-never-saves.md) | partly fixed | yes |
-| H2 | [A fleet that was short of CPU collapsed at a fault](H02-fleet-short-of-cpu-collapses.md) | partly fixed | by reading |
+| H2 | [A fleet that was short of CPU collapsed at a fault](H02-fleet-short-of-cpu-collapses.md) | partly fixed | yes |
 | H3 | [A host that was killed during a Linux machine's cold wake never exited](H03-killed-host-never-exits.md) | fixed | by reading |
 | H4 | [Two refused suspends left a running Linux machine unreachable](H04-refused-suspends-close-network.md) | fixed | yes |
 | H5a | [Making a token could take 13 s](H05a-token-takes-two-deadlines.md) | fixed | yes |
@@ -161,8 +161,8 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | H20 | [In HTTP/2, a body in many small pieces ended its connection](H20-small-frames-end-the-connection.md) | fixed | yes |
 | H21 | [The command line hung when one of its hosts lost power](H21-command-line-hangs-on-a-dead-host.md) | fixed | yes |
 | H25 | [Unread bodies outlived their connection, and a stranger filled a host's memory with them](H25-unread-bodies-outlive-their-connection.md) | fixed | yes |
-| H26 | [One 503 from the bucket, on a link that had turned narrow, cost a host's guests their memory](H26-one-refusal-ends-the-wait-for-a-narrow-link.md) | fixed | no |
-| H27 | [128 commands that had yet to read their input shut everyone out of the agent](H27-unread-input-shuts-the-agent.md) | fixed | no |
+| H26 | [One 503 from the bucket, on a link that had turned narrow, cost a host's guests their memory](H26-one-refusal-ends-the-wait-for-a-narrow-link.md) | fixed | yes |
+| H27 | [128 commands that had yet to read their input shut everyone out of the agent](H27-unread-input-shuts-the-agent.md) | fixed | by reading |
 | H28 | [A machine's own flushes overtook its saves and its move, with no bound](H28-flushes-overtake-saves.md) | fixed | no |
 
 ## Other broken promises
@@ -190,15 +190,15 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | P14 | [`roost doctor` passed a host whose `ROOST_MAX_FORMAT` kept it from starting](P14-doctor-ignores-max-format.md) | fixed | yes |
 | P15 | [An SDK that read nothing for a minute lost its command's output](P15-paused-sdk-is-dropped.md) | fixed | by reading |
 | P16 | [Kept output filled a guest's memory, and every new command was killed](P16-kept-output-fills-the-guest.md) | partly fixed | by reading |
-| P17 | [After a pause, all of a steady command's output came again](P17-steady-output-comes-again.md) | partly fixed | by reading |
+| P17 | [After a pause, all of a steady command's output came again](P17-steady-output-comes-again.md) | partly fixed | yes |
 | P18 | [A damaged pack was reported as a crashing guest, and was not counted](P18-damaged-pack-looks-like-a-crash.md) | fixed | yes |
-| P19 | [A chain of forks keeps the memory of every deleted ancestor](P19-chain-of-forks-keeps-its-ancestors.md) | partly fixed |  |
+| P19 | [A chain of forks keeps the memory of every deleted ancestor](P19-chain-of-forks-keeps-its-ancestors.md) | partly fixed | yes |
 | P20 | [An attached `roost exec` undid a suspend that took over 10 s](P20-exec-undoes-a-slow-suspend.md) | fixed | by reading |
 | P21 | [A guest that was slow to say that it was busy was put to sleep](P21-slow-guest-counts-as-idle.md) | fixed | by reading |
-| P25 | [A timeout that came before a wake still ended that run on the next host](P25-spent-timeout-ends-a-later-run.md) | fixed |  |
-| P26 | [A flipped bit in a closing mark stopped all forks of a machine, and nothing said why](P26-damaged-closing-mark-goes-unreported.md) | fixed | no |
-| P27 | [A parent that was forked often could no longer be forked, and kept its deleted forks' data](P27-shares-are-released-too-slowly.md) | fixed | no |
+| P25 | [A timeout that came before a wake still ended that run on the next host](P25-spent-timeout-ends-a-later-run.md) | fixed | by reading |
+| P26 | [A flipped bit in a closing mark stopped all forks of a machine, and nothing said why](P26-damaged-closing-mark-goes-unreported.md) | fixed | yes |
+| P27 | [A parent that was forked often could no longer be forked, and kept its deleted forks' data](P27-shares-are-released-too-slowly.md) | fixed | yes |
 | P28 | [A damaged pack of a root disk or a volume was reported as a crashing guest, or not at all](P28-damaged-disk-looks-like-a-crash.md) | fixed | no |
-| P29 | [An imported image whose `/etc/passwd` lacked its last newline had no `user`](P29-account-joins-the-last-line.md) | fixed | no |
-| P30 | [A second SIGTERM was dropped in silence for 65 s](P30-second-signal-is-dropped.md) | fixed | no |
+| P29 | [An imported image whose `/etc/passwd` lacked its last newline had no `user`](P29-account-joins-the-last-line.md) | fixed | by reading |
+| P30 | [A second SIGTERM was dropped in silence for 65 s](P30-second-signal-is-dropped.md) | fixed | yes |
 | P31 | [Deleting a parent and then its forks cost a million listings, and freed nothing for minutes](P31-forks-collect-their-parent-again-and-again.md) | fixed | no |

@@ -25,5 +25,13 @@ One of the last 16 commands to end is now forgotten only if its end counts as he
 
 ## Cost
 
-Attaching to an ended command whose stream carried over 32 KiB gives output again, even if the first client read it all. Sixteen such
-commands push out an earlier one that nobody has attached to. Images must be made again.
+Attaching to an ended command whose stream carried over 32 KiB gives output again, even if the first client read it all.
+Images must be made again.
+
+## Ordinary commands pushed out a result that nobody was sent
+
+**Found by:** a tester of the fix
+
+After 20 commands of 40 kB each, all read to their ends, an earlier background command was not found. The fix had brought that. The last 16 ends that were never sent
+are now kept whatever else is, so up to 32 ended commands may be. `the_commands_whose_ends_are_likeliest_to_be_wanted_are_kept` has that case, and expects one more
+command to be kept wherever the two kinds meet.

@@ -102,6 +102,8 @@ impl Commands {
         // One of the last to end gives way to an earlier one only if its own end has been told.
         let excess = ended.len().saturating_sub(MAX_ENDED);
         ended.sort_by_key(|command| command.output_log.ended_at());
+        let unsent = ended.iter().rev().filter(|it| it.output_log.heard() == Heard::No);
+        let spared: Vec<_> = unsent.take(MAX_ENDED).cloned().collect();
         let mut ended: Vec<_> = ended.into_iter().enumerate().collect();
         ended.sort_by_cached_key(|(place, command)| match command.output_log.heard() {
             Heard::Yes => 0,
@@ -109,7 +111,10 @@ impl Commands {
             Heard::Probably => 2,
             Heard::Perhaps | Heard::No => 3,
         });
-        commands.retain(|command| !ended[..excess].iter().any(|it| Arc::ptr_eq(&it.1, command)));
+        commands.retain(|command| {
+            spared.iter().any(|it| Arc::ptr_eq(it, command))
+                || !ended[..excess].iter().any(|it| Arc::ptr_eq(&it.1, command))
+        });
         Ok(())
     }
 

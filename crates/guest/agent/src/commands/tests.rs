@@ -82,6 +82,7 @@ async fn the_commands_whose_ends_are_likeliest_to_be_wanted_are_kept() {
         (long, unsent, false),
         (short, long, false),
         (unsent, short, true),
+        (unsent, long, true),
     ] {
         let commands = Commands::default();
         let first = add(&commands, 0);
@@ -100,7 +101,9 @@ async fn the_commands_whose_ends_are_likeliest_to_be_wanted_are_kept() {
             end_after(&first, kept.0, kept.1).await;
         }
         commands.make_room().unwrap();
-        assert_eq!(commands.known.lock().len(), MAX_ENDED);
+        // An end that was never sent is kept besides the last, if it is among the last of its kind.
+        let besides = usize::from([(long, unsent), (unsent, long)].contains(&(kept, others)));
+        assert_eq!(commands.known.lock().len(), MAX_ENDED + besides);
         assert!(commands.find(&Which::Pid(0), |_| true).is_ok(), "{kept:?} among {others:?}");
     }
 }
