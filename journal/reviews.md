@@ -763,3 +763,31 @@ Each of these makes a checker stricter, and a reading that was made separately f
 | The simulator | Any retryable error after any trouble anywhere. | For a machine with a steady owner, only trouble of that owner, the host that was asked, its own guest, the whole bucket or the network. |
 
 The last of these found a fault in [the fix for W38](bugs/W38-repeated-save-hides-lost-writes.md). `scripts/test overloaded` still demands only safety, since [H2](bugs/H02-fleet-short-of-cpu-collapses.md) is not wholly fixed.
+
+## The fixes for W38, W39, L39, H28, P28 and P31, and the corrections to L38 and L8
+
+A tester who had written none of them read them, and attacked a release build of `f08ee21a` as separate processes, on a busy computer. The old build is `821b80c3`.
+Two regressions were found, and one old bug. Each attack ran once unless a count is given.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| All | The scripts that showed the bugs, and those that broke the first fixes for L38, L8 and P19. | Held, but for the flipped bit of L38 and the hung writer of L8, which are known issues. |
+| W38 | Eight clients flush, suspend, checkpoint and fork, by the API and the command line, through 33 restarts and 44 drains. | Held. None of 16,797 saves failed. |
+| W38 | Saves wait behind an upload of 17 s, and the owner is drained or gets a SIGTERM. | **Broken by the fix,** in 5 of 5 runs: a command said that the machine may have lost its writes, though it had only moved. The old build held in both of its runs. |
+| W38 | The same saves, by the API. | **Broken in both builds,** now and then: one that gets its room in the last 250 ms of a round gets 502, which calls an idle guest busy. The command line's repeat of that is what fails above. |
+| W38 | Under 25 saves, the owner is frozen, cut off from the bucket or killed while it leaves, or the guest is killed. | Held. Each save got 502, or had its page. |
+| W39 | A machine is suspended under two commands, once while the other host is killed. | Held. Both commands ended, and it stayed asleep. |
+| L39 | After a power cut, four machines with flushed memory are rebooted, suspended, restored and deleted. | Held, in under 4 s, with every file. |
+| L39 | A checkpoint and forks are made while a command runs. They are restored, saved, rebooted, moved and forked, and their image is deleted. | Held. Memory was kept. |
+| P31, L38 | Of a tree of 160 forks, 130 are deleted. The rest are restored from cold caches and deleted, once with a power cut of both hosts. | Held, in 2 runs. No restore was refused, `fsck` found nothing, and all was collected in 8 s. |
+| L8 | A delete or a restore is refused in a pause of the bucket. The sync moves data for 54 s, and a second call meets a second pause. | **Broken by the correction,** in 4 of 5 runs: the volume lacked up to 130 MiB, since progress between attempts is not counted. `ca56cd2e` kept everything, and so did a run with no first call. |
+
+H28 and P28 were only read and rerun. The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `a_restore_that_has_begun_lets_its_guest_acknowledge_nothing_more` | As strict. The restore still begins and cannot commit, and the demands are the same. |
+| `they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever` | As strict for a delete. **Milder for a restore,** whose writes now fail at once where they used to hang. A symptom that swallows only writes would be as strict. Neither test shows that a restore which cannot list is refused in time, with no effect. |
+| `a_call_that_may_have_had_effect_is_repeated_only_if_that_can_undo_nothing` | As strict, since it still counts every save that is sent. But its host names no epoch, so it never sees a repeat with `Roost-If-Epoch`, as that of a running machine now is. |
+| The oracle's time for a restore or a delete | Stricter: it needs a volume, and takes the longest gap. Writes to the root disk, and those of another call's sync, still count as progress. |
+| The oracle's 503 for an orphan's epoch | Stricter, with a bound of 40 s. But any trouble anywhere lifts that bound, and a host that has resigned is still excused. |
