@@ -43,8 +43,7 @@ No test has a save that is still in the owner's mailbox when its lease ends. Tha
 - A save can fail though nothing was lost: if it had landed, if the machine was asleep, or if the machine was saved but not released, as when
   its host resigns or claims it again under a new lease.
 - A checkpoint that gets this 502 exists, in the later epoch, and a repeat with its key is given it with that epoch.
-- The command line makes one more call for each save. It cannot tell a move from a crash, so it fails if it has to repeat a save and the machine
-  has also moved meanwhile.
+- The command line makes one more call for each save.
 
 ## A host that had left with everything saved
 
@@ -53,3 +52,23 @@ No test has a save that is still in the owner's mailbox when its lease ends. Tha
 A host exited on SIGTERM with a machine that it had saved but not handed over. A checkpoint reached it just after it had ended its lease, was told to wait, and
 then got 502 because the log showed no release. Such a host has lost nothing, so it now only sends the save on.
 `a_save_that_meets_a_host_which_has_left_with_everything_saved_succeeds` failed without that.
+
+## The first fix took a move for a crash
+
+A tester of this fix found that a drain or a SIGTERM made `roost fork` and `roost suspend` fail with "lost its latest writes", though nothing was
+lost. It happened to 2 of 45 forks that waited behind an upload of 17 s. There were two causes.
+
+A save that got its turn at the very end of an attempt was begun with its time already past, and a healthy guest was said to be busy. That is
+older than this fix, and the command line's repeat used to hide it. Now a client's save that has waited while data moved is left in the mailbox
+if it has under 1.5 s left. Its caller is told to send it again, with a new deadline.
+
+The command line also held every repeat to the first epoch, which a move raises. Now, when the epoch has changed, it reads the machine's status with
+`Roost-Moved-From`. The host reads the log, and gives in `Roost-Moved-To` the latest epoch that was reached by releases alone. The save is
+repeated in that epoch, and fails only if there is no such later epoch. An attempt that was never sent no longer holds the next to any epoch. One that
+got 503 still does, because it may have waited for an owner that was then lost.
+
+`a_save_that_waits_behind_another_is_not_begun_with_its_time_already_past` in the simulator, and
+`command_line::a_save_that_is_repeated_follows_a_machine_that_has_only_moved`, each fail without their half.
+
+A save may wait up to 1.5 s longer. The API has two more headers, and no encoding has changed. An older host does not give `Roost-Moved-To`,
+so through one the command line still takes a move for a crash.

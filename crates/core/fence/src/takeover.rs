@@ -3,7 +3,7 @@
 //! Gossip and listings say which lease is worth reading, and nothing more. The proofs here can be
 //! made only by this crate, and [`Log::take_over`] and [`Fence::remove_lease`] ask for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use parking_lot::Mutex;
@@ -126,6 +126,29 @@ impl Log {
             }
         }
         Ok(next >= epochs.end)
+    }
+
+    /// The latest epoch that the machine has reached from `from` by moves alone, with nothing lost.
+    pub async fn moved_to(&self, from: Epoch, class: Class) -> Result<Epoch, FenceError> {
+        let Some(tail) = self.tail_from(Position::default(), class).await? else { return Ok(from) };
+        let Some(birth) = tail.record.machine().map(|it| it.birth.position) else {
+            return Ok(from);
+        };
+        let mut released = BTreeSet::new();
+        for &position in fence_entries(&tail.objects).range(birth..).rev() {
+            let Some(record) = self.read(position, class).await? else { continue };
+            if record.epoch < from {
+                break;
+            }
+            if record.machine().is_some_and(|it| it.owner.is_none()) {
+                released.insert(record.epoch);
+            }
+        }
+        let mut reached = from;
+        while reached < tail.record.epoch && released.contains(&reached) {
+            reached = reached.next();
+        }
+        Ok(reached)
     }
 
     /// Makes sure that a takeover would land in a later generation than `stamp`, which the replica

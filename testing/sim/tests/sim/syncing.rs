@@ -52,6 +52,27 @@ fn a_save_or_a_reboot_waits_for_a_sync_for_as_long_as_that_makes_progress() {
     }
 }
 
+/// The flush takes about 12 s, so some of these get their turn at the very end of an attempt.
+#[test]
+fn a_save_that_waits_behind_another_is_not_begun_with_its_time_already_past() {
+    for after_ms in (2500..4500).step_by(100) {
+        scenario_times(1, hosts(2), async |world| {
+            let (name, _slow) = (&name("m"), world.trouble(Trouble::Guest));
+            let settings = Settings { memory_mib: 128, idle_timeout_ms: 0, ..Settings::default() };
+            let create = Ask::Create { settings, is_named: true };
+            world.call(create.of(name)).await.expect("it is free");
+            count(world, name).await.expect("all is well");
+            world.guests()[0].cache(Work::Bulk, 24, BULK_TIME);
+            let second = async {
+                world.pass_ms(after_ms).await;
+                world.call(Ask::Checkpoint.of(name)).await
+            };
+            let (first, second) = futures::join!(world.call(Ask::Flush.of(name)), second);
+            assert!(first.is_ok() && second.is_ok(), "{after_ms}: {first:?}, {second:?}");
+        });
+    }
+}
+
 #[test]
 fn a_guest_whose_sync_waits_for_the_bucket_is_neither_saved_nor_rebooted_and_answers_on() {
     scenario(hosts(2), async |world| {

@@ -22,6 +22,16 @@ pub(super) struct Unfinished {
 }
 
 impl Node {
+    /// The latest epoch that a machine has reached from `from` by moves alone. A client that repeats
+    /// a save asks this, since no host knows of all its attempts.
+    pub async fn moved_to(&self, name: &Name, from: Epoch) -> Result<Epoch> {
+        let log = self.local().fence.log(LogName::machine(name));
+        match self.env().timeout_at(self.deadline(), log.moved_to(from, Class::Waiting)).await {
+            Ok(Ok(epoch)) => Ok(epoch),
+            _ => Err(Code::Unavailable.because(format!("the log of machine {name} was not read"))),
+        }
+    }
+
     /// Fails unless the save in `report` has all that the `first` attempt would have saved.
     pub(super) async fn check_repeated_save(
         &self,

@@ -41,6 +41,8 @@ pub const MARK_TIMEOUT: Duration = Duration::from_secs(2);
 pub const ASK_BUSY_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long an idle guest has to pause. For any sleep, requests in flight have half as long to end.
 pub const IDLE_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 2, 3);
+/// A save that has waited for an upload is left to its next attempt if it has less time than this.
+pub const MIN_TIME_TO_SAVE: Duration = fraction(REQUEST_DEADLINE, 1, 6);
 /// How long a captured guest has to freeze. One that takes longer is killed, and loses nothing.
 pub const FREEZE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 6);
 /// How long a thaw may take if the machine has no volume. It is then resumed in a new guest.

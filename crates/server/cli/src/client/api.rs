@@ -96,7 +96,7 @@ impl Api {
     /// A machine, and whether a client has suspended it, if its host says.
     pub async fn machine(&self, name: &Name) -> anyhow::Result<(Value, Option<bool>)> {
         let (path, key) = (format!("/v1/machines/{name}"), new_key());
-        let request = |host: &Entrance| self.request(host, &Method::GET, &path, &key, None);
+        let request = |host: &Entrance, _| self.request(host, &Method::GET, &path, &key, None);
         let (answer, _) = self.final_answer(InDoubt::Repeat, request).await?;
         let is_suspended = answer.headers().get("roost-suspended").map(|it| it == "true");
         Ok((json_of(&answer)?, is_suspended))
@@ -105,7 +105,8 @@ impl Api {
     /// Posts a call that saves the machine `name` as it is now.
     ///
     /// If the machine goes back between two attempts, the second would save it without the writes
-    /// that the first was for. So a repeat succeeds only in the epoch in which the call began.
+    /// that the first was for. So a repeat succeeds only in the epoch in which the call began, or
+    /// in one that the machine has reached from there by moves alone.
     pub async fn save(
         &self,
         name: &Name,
@@ -116,30 +117,48 @@ impl Api {
         // In any other state, each earlier write is either durable or lost already.
         let may_lose = matches!(machine["state"].as_str(), Some("running" | "unknown"));
         let began_in = machine["epoch"].as_u64().filter(|_| may_lose);
-        let (key, attempts) = (new_key(), Cell::new(0));
-        let pinned = || began_in.filter(|_| attempts.get() > 1);
-        let request = |host: &Entrance| {
-            attempts.update(|it| it + 1);
-            let mut request = self.request(host, &Method::POST, path, &key, body.as_ref())?;
-            if let Some(epoch) = pinned() {
-                request.headers_mut().insert("roost-if-epoch", epoch.into());
-            }
-            Ok(request)
-        };
-        let (answer, _) = self.final_answer(InDoubt::Repeat, request).await?;
-        if let Some(epoch) = pinned() {
+        let (key, pinned) = (new_key(), Cell::new(None));
+        loop {
+            let request = |host: &Entrance, was_sent: bool| {
+                // Even a 503 counts, since that attempt may have waited for an owner that was lost.
+                pinned.update(|it| it.or(began_in.filter(|_| was_sent)));
+                let mut request = self.request(host, &Method::POST, path, &key, body.as_ref())?;
+                if let Some(epoch) = pinned.get() {
+                    request.headers_mut().insert("roost-if-epoch", epoch.into());
+                }
+                Ok(request)
+            };
+            let (answer, _) = self.final_answer(InDoubt::Repeat, request).await?;
+            let Some(epoch) = pinned.get() else { return json_of(&answer) };
             let is_refused =
                 answer.headers().get("roost-error").is_some_and(|it| it == "epoch_mismatch");
             // A checkpoint or a fork that an earlier attempt made is given whatever its epoch.
             let is_later = answer.status().is_success() && epoch_of(&answer) > Some(epoch);
+            if !is_refused && !is_later {
+                return json_of(&answer);
+            }
             let made = if is_later { ", and what the call has made is of a later one" } else { "" };
-            ensure!(
-                !is_refused && !is_later,
+            let doubt = format!(
                 "{name} may have gone back to saved state while it was being saved, and lost its \
                  latest writes: it is no longer in epoch {epoch}{made}"
             );
+            let moved_to = self.moved_to(name, epoch).await.context(doubt.clone())?;
+            ensure!(moved_to > Some(epoch), doubt);
+            pinned.set(moved_to);
         }
-        json_of(&answer)
+    }
+
+    /// The latest epoch that a machine has reached from `from` by moves alone, if its host says.
+    async fn moved_to(&self, name: &Name, from: u64) -> anyhow::Result<Option<u64>> {
+        let (path, key) = (format!("/v1/machines/{name}"), new_key());
+        let request = |host: &Entrance, _| {
+            let mut request = self.request(host, &Method::GET, &path, &key, None)?;
+            request.headers_mut().insert("roost-moved-from", from.into());
+            Ok(request)
+        };
+        let (answer, _) = self.final_answer(InDoubt::Repeat, request).await?;
+        json_of(&answer)?;
+        Ok(answer.headers().get("roost-moved-to").and_then(|it| it.to_str().ok()?.parse().ok()))
     }
 
     fn request(
@@ -165,7 +184,7 @@ impl Api {
         body: Option<Value>,
     ) -> anyhow::Result<Value> {
         let key = new_key();
-        let request = |host: &Entrance| self.request(host, &method, path, &key, body.as_ref());
+        let request = |host: &Entrance, _| self.request(host, &method, path, &key, body.as_ref());
         let (answer, maybe_done_before) = self.final_answer(in_doubt, request).await?;
         let status = answer.status();
         let deleted_before =
@@ -190,17 +209,20 @@ impl Api {
     }
 
     /// The first answer that is not "try again", and whether an earlier attempt may have had
-    /// effect.
+    /// effect. `request` is told whether an earlier attempt was sent.
     async fn final_answer(
         &self,
         in_doubt: InDoubt,
-        request: impl Fn(&Entrance) -> http::Result<Request<Body>>,
+        request: impl Fn(&Entrance, bool) -> http::Result<Request<Body>>,
     ) -> anyhow::Result<(Response<Bytes>, bool)> {
         let started = Instant::now();
         let (mut reached, mut maybe_done, mut attempts) = (false, false, 0);
+        let mut was_sent = false;
         loop {
             let (host, mut pause) = (self.entrance()?.0, MIN_RETRY_PAUSE);
-            let problem = match exchange(host, request(host)?).await {
+            let outcome = exchange(host, request(host, was_sent)?).await;
+            was_sent |= !outcome.as_ref().is_err_and(is_unsent);
+            let problem = match outcome {
                 Ok(answer) if !is_retryable(&answer) => return Ok((answer, maybe_done)),
                 Ok(answer) => {
                     reached = true;

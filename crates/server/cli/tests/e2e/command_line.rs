@@ -192,6 +192,48 @@ async fn a_save_whose_owner_dies_under_it_says_that_its_writes_may_be_lost() {
 }
 
 #[tokio::test]
+async fn a_save_that_is_repeated_follows_a_machine_that_has_only_moved() {
+    let check = async |words: &str| {
+        let lab = Lab::start(3).await;
+        text(&lab, "create vole --idle-timeout-ms 0").await;
+        lab.converged(1).await;
+        let owner = lab.owner("vole").await;
+        lab.client(owner).put_pages("vole", Disk, 0, vec![1; 4096]).await.unwrap();
+        // The first host says that the machine runs, and drops the save once the machine has moved.
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = format!(
+            "http://{},http://{}",
+            listener.local_addr().unwrap(),
+            lab.besides(owner).addr()
+        );
+        let first_host = async {
+            let status = text(&lab, "show vole --json").await;
+            let (mut stream, _) = listener.accept().await.unwrap();
+            let _ = stream.read(&mut [0; 4096]).await;
+            let length = status.len();
+            let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {length}");
+            stream.write_all(format!("{head}\r\n\r\n{status}").as_bytes()).await.unwrap();
+            let (mut stream, _) = listener.accept().await.unwrap();
+            let _ = stream.read(&mut [0; 4096]).await;
+            drop(listener);
+            text(&lab, &format!("drain {}", lab.name(owner))).await;
+            let host = async || lab.besides(owner).machine("vole").await.unwrap().host;
+            while host().await.is_none_or(|it| it == lab.name(owner)) {
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+        };
+        let mut save = command(&lab, words);
+        tokio::join!(succeeds(save.env("ROOST_URL", urls)), first_host);
+    };
+    tokio::join!(
+        check("flush vole"),
+        check("suspend vole"),
+        check("checkpoint create vole"),
+        check("fork vole wren"),
+    );
+}
+
+#[tokio::test]
 async fn a_mistake_gets_one_clear_line() {
     let lab = Lab::start(1).await;
     text(&lab, "create vole").await;

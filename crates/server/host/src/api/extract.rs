@@ -171,13 +171,15 @@ pub struct IfEpoch(
 
 impl IfEpoch {
     fn read(headers: &HeaderMap) -> Reply<Self> {
-        let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
-        let epoch = headers.get("roost-if-epoch").map(parse);
-        epoch
-            .map(|epoch| epoch.ok_or_else(|| bad("Roost-If-Epoch must be a number")))
-            .transpose()
-            .map(Self)
+        epoch_in(headers, "Roost-If-Epoch").map(Self)
     }
+}
+
+/// The epoch in the header `name`, if there is such a header.
+pub fn epoch_in(headers: &HeaderMap, name: &str) -> Reply<Option<u64>> {
+    let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+    let epoch = headers.get(name).map(parse);
+    epoch.map(|epoch| epoch.ok_or_else(|| bad(format!("{name} must be a number")))).transpose()
 }
 
 impl FromRequestParts<Arc<Api>> for MachineCall {

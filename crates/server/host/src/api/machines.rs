@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 use roost_node::{Extras, MachineInfo, MachineState, Transition};
 use roost_types::{Code, Epoch, FleetFormat, Name, Ports, Settings, Update};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -14,7 +14,7 @@ use utoipa::{PartialSchema, ToSchema};
 
 use super::Api;
 use super::extract::{
-    Call, IdempotencyKey, IfEpoch, Input, MachineCall, Named, Page, Reply, Search,
+    Call, IdempotencyKey, IfEpoch, Input, MachineCall, Named, Page, Reply, Search, epoch_in,
 };
 use crate::error::ErrorBody;
 
@@ -275,10 +275,17 @@ pub async fn list(
 
 /// Read a machine's status, which does not count as activity
 #[utoipa::path(get, path = "/v1/machines/{name}", operation_id = "show_machine", tag = "machines",
-    params(Named, IfEpoch),
+    params(Named, IfEpoch,
+        ("Roost-Moved-From" = Option<u64>, Header, nullable = false, format = "uint64", maximum = 18446744073709551615u64, description = "An epoch. It asks for `Roost-Moved-To`, which is read from the bucket.")),
     responses((status = 200, description = "From its owner, if that can be reached", body = Machine,
-        headers(("Roost-Suspended" = bool, description = "Whether a client has suspended it, or is stopping it. An idle sleep is no suspend. Absent if that is not known.")))))]
-pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
+        headers(("Roost-Suspended" = bool, description = "Whether a client has suspended it, or is stopping it. An idle sleep is no suspend. Absent if that is not known."),
+            ("Roost-Moved-To" = u64, description = "The latest epoch that it has reached from `Roost-Moved-From` by moves alone, which lose nothing.")))))]
+pub async fn show(
+    State(api): State<Arc<Api>>,
+    call: MachineCall,
+    headers: HeaderMap,
+) -> Reply<Response> {
+    let moved_from = epoch_in(&headers, "Roost-Moved-From")?.map(Epoch);
     // An owner tells of a suspend that is under way only from this format on.
     let tells_transitions = api.env.formats().current() >= FleetFormat::TRANSITIONS;
     let machine = call.node.machine(call.target()).await?;
@@ -289,7 +296,12 @@ pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Respo
         MachineState::Orphaned | MachineState::Unknown => None,
     };
     let header = is_suspended.map(|it| [("roost-suspended", it.to_string())]);
-    Ok((header, api.present(StatusCode::OK, machine)).into_response())
+    let moved_to = match moved_from {
+        Some(from) => Some(call.node.moved_to(&machine.name, from).await?),
+        None => None,
+    };
+    let moved_to = moved_to.map(|it| [("roost-moved-to", it.to_string())]);
+    Ok((header, moved_to, api.present(StatusCode::OK, machine)).into_response())
 }
 
 /// Change a machine's settings, which does not wake it

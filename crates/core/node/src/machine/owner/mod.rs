@@ -50,6 +50,7 @@ use super::ownership::{Claim, Ownership};
 use crate::admission::{PausedGuest, WakeHistory};
 use crate::calls::{Command, Detail, Priority, Report, RouteError};
 use crate::machine::log_writer::{self};
+use crate::tuning::machine::MIN_TIME_TO_SAVE;
 
 /// Whether the machine is still this host's.
 type Step = ControlFlow<()>;
@@ -221,7 +222,10 @@ impl<'a> Owner<'a> {
             // pages.
             let is_running = matches!(guest, Guest::Running { .. });
             let room = [true, false].map(|it| !is_running || context.status.commits.has_room(it));
-            let is_ready = |message: &Message| save_has_room(message, room) != Some(false);
+            let is_ready = |message: &Message| {
+                save_has_room(message, room) != Some(false)
+                    && !(is_running && awaits_next_attempt(context, message))
+            };
             // Each request would begin another start, so commands that need no guest go first.
             let goes_first = |message: &Message| matches!(message, Message::Command { command, .. } if !matches!(command, Command::Wake));
             let message = async {
@@ -363,6 +367,17 @@ fn save_has_room(message: &Message, [may_move, may_copy]: [bool; 2]) -> Option<b
         },
         _ => None,
     }
+}
+
+/// Whether `message` is a client's save that has waited for an upload until it has too little time
+/// left. If it is not begun, its caller is told to send it again, with a new deadline.
+fn awaits_next_attempt(context: &ActorContext, message: &Message) -> bool {
+    let Message::Command { command, envelope, .. } = message else { return false };
+    command.is_save()
+        && envelope.preconditions.call.is_some()
+        && !message.is_abandoned()
+        && context.status.progress.moved_at() > envelope.arrived
+        && context.machines.env.now() + MIN_TIME_TO_SAVE > envelope.deadline
 }
 
 /// Completes when the machine is to be deleted, unless a pause is waiting to remove its timeout.
