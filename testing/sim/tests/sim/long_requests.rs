@@ -236,3 +236,41 @@ fn a_second_signal_costs_a_healthy_guest_neither_its_long_request_nor_its_memory
         });
     }
 }
+
+#[test]
+fn a_second_signal_in_an_outage_costs_no_disk_and_no_healthy_guest_its_memory() {
+    for (count, hangs) in [(1, false), (2, false), (1, true), (2, true)] {
+        scenario(hosts(count), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, _) = owner_and_others(world, name);
+            if hangs {
+                let guest = world.guests().remove(0);
+                guest.hang();
+                guest.excuse_its_end();
+            }
+            let outage = world.break_bucket(bucket(None, Symptom::Refused));
+            world.pass_ms(8_000).await;
+            let mend = async {
+                world.pass_ms(25_000).await;
+                drop(outage);
+            };
+            let (complaint, ()) = join(signal_twice(world, &owner), mend).await;
+            assert_eq!(complaint.is_some(), hangs, "{complaint:?}");
+            assert!(complaint.is_none_or(|it| it.contains("their disks are saved")));
+        });
+    }
+}
+
+#[test]
+fn a_host_that_is_signalled_again_waits_45_s_for_the_bucket_and_no_longer() {
+    scenario(hosts(1), async |world| {
+        populate(world, "m", 1, 0).await;
+        world.guests().remove(0).excuse_its_end();
+        let _outage = world.break_bucket(bucket(None, Symptom::Refused));
+        world.pass_ms(8_000).await;
+        let began = world.now();
+        let complaint = signal_twice(world, &world.hosts().remove(0)).await;
+        assert!(complaint.is_some_and(|it| it.contains("did not take it in time")));
+        assert!(world.now() - began >= seconds(55), "it gave up early");
+    });
+}

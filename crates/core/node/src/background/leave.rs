@@ -76,10 +76,7 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
     await_transfers(local).await;
     let (unsaved, never_paused) = loop {
         if save_all(local, stop).await.is_break() {
-            let never_paused = local.machines.summary().running as usize;
-            // Guests die with their host. One that is killed here first keeps what it wrote to disk.
-            let deadline = local.env.now() + SAVE_FOR;
-            command_each(local, &local.machines.unsaved(), Command::Kill, deadline).await;
+            let never_paused = save_disks(local, stop).await;
             await_transfers(local).await;
             break (local.machines.unsaved().len(), never_paused);
         }
@@ -188,6 +185,28 @@ async fn save_all(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> ControlF
         }
     }
     Continue(())
+}
+
+/// Ends the guests that have not paused, since they would die with their host and lose what they
+/// wrote to disk. Tries until all is saved or time is up, and returns how many guests there were.
+async fn save_disks(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> usize {
+    let (env, machines) = (&local.env, &local.machines);
+    let (deadline, mut never_paused) = (env.now() + SAVE_FOR, 0);
+    loop {
+        // Every command is refused during a lapse, so healthy guests have yet to be asked to pause.
+        // They get half of the time that is left, and the rest is kept for the disks.
+        if !local.lease.is_live() && machines.await_lease(deadline).await {
+            let _ = env.timeout((deadline - env.now()) / 2, save_all(local, stop)).await;
+        }
+        if local.lease.is_live() {
+            never_paused = never_paused.max(machines.summary().running as usize);
+            command_each(local, &machines.unsaved(), Command::Kill, deadline).await;
+        }
+        if machines.unsaved().is_empty() || env.now() >= deadline {
+            return never_paused;
+        }
+        env.sleep(SHORT_PAUSE).await;
+    }
 }
 
 async fn command_each(
