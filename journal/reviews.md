@@ -791,3 +791,6 @@ H28 and P28 were only read and rerun. The changed tests were judged by reading. 
 | `a_call_that_may_have_had_effect_is_repeated_only_if_that_can_undo_nothing` | As strict, since it still counts every save that is sent. But its host names no epoch, so it never sees a repeat with `Roost-If-Epoch`, as that of a running machine now is. |
 | The oracle's time for a restore or a delete | Stricter: it needs a volume, and takes the longest gap. Writes to the root disk, and those of another call's sync, still count as progress. |
 | The oracle's 503 for an orphan's epoch | Stricter, with a bound of 40 s. But any trouble anywhere lifts that bound, and a host that has resigned is still excused. |
+
+After a reviewer had found it milder, the restore in `they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever` meets writes that vanish again, and not
+writes that are refused. Only its listings get through.

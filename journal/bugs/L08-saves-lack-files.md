@@ -194,3 +194,7 @@ Both showed with real guests, and each has a test in `last_sync` that failed wit
 The tester also showed what the wait costs. A guest of 1 GiB, with its init stopped and a program writing 3 MiB a second, had not been deleted after 200 s. Its
 pages now count over all the attempts, so even one that outlasts the longest call is deleted in the end. To count only the volume's pages would lose files,
 since the guest may sync its root disk first. The wait was kept, because it only delays a way out, and the old bug lost data. No test covers that count.
+
+A tester of that correction lost files with it. A delete was refused in a pause of the bucket, the sync then moved data for 54 s while nobody waited, and a second
+delete met a second pause and went ahead. What has moved between two attempts now counts too: `nor_is_the_time_in_which_it_does_so_between_two_attempts` failed
+without that.

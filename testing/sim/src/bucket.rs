@@ -57,13 +57,15 @@ pub enum Symptom {
     Late(u64),
     /// If it is a write to a log, it cannot be sent.
     NoLogWrites,
+    /// If it is a write to a log, it vanishes.
+    SwallowedLogWrites,
     /// If it is a listing of a log, it takes this many milliseconds longer.
     SlowLogListings(u64),
 }
 
 impl Symptom {
     fn is_of_logs(self) -> bool {
-        matches!(self, Self::NoLogWrites | Self::SlowLogListings(_))
+        matches!(self, Self::NoLogWrites | Self::SwallowedLogWrites | Self::SlowLogListings(_))
     }
 
     fn is_slowness(self) -> bool {
@@ -179,8 +181,8 @@ impl Remote {
                 back += Duration::from_millis(back_ms);
             }
             Some(Symptom::Late(ms)) => lateness = Some(world.chance.millis(0..ms)),
-            Some(Symptom::AnswerLost | Symptom::NoLogWrites | Symptom::SlowLogListings(_))
-            | None => {}
+            Some(Symptom::NoLogWrites | Symptom::SwallowedLogWrites) => {}
+            Some(Symptom::AnswerLost | Symptom::SlowLogListings(_)) | None => {}
         }
         if symptom.is_some_and(Symptom::is_slowness) {
             self.note_hindrance(key, Hindrance::Delay { there, back });
@@ -232,6 +234,9 @@ impl Backend for Remote {
     ) -> Result<ETag, StoreError> {
         if is_in_a_log(key) && self.symptom_of_logs() == Some(Symptom::NoLogWrites) {
             return Err(StoreError::Unreachable("connection refused".into()));
+        }
+        if is_in_a_log(key) && self.symptom_of_logs() == Some(Symptom::SwallowedLogWrites) {
+            return std::future::pending().await;
         }
         let (owned, writer) = (key.to_owned(), self.process);
         if !key.starts_with("leases/") {

@@ -111,7 +111,7 @@ fn they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever() {
             let (name, guest, ask) = about_to_end(world, is_delete).await;
             guest.cache(Work::Volume, 1, Duration::ZERO);
             // A restore does not begin unless it can list its checkpoint's packs.
-            let symptom = if is_delete { Symptom::Swallowed } else { Symptom::NoLogWrites };
+            let symptom = if is_delete { Symptom::Swallowed } else { Symptom::SwallowedLogWrites };
             let held =
                 world.break_bucket(BucketFault { spares_leases: true, ..bucket(None, symptom) });
             assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
@@ -199,6 +199,29 @@ fn the_time_in_which_a_sync_moves_data_is_no_part_of_its_minute() {
             }
         };
         futures::join!(deleting, pause_of_the_bucket);
+        assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+    });
+}
+
+#[test]
+fn nor_is_the_time_in_which_it_does_so_between_two_attempts() {
+    scenario_times(1, hosts(2), async |world| {
+        let _slow = world.trouble(Trouble::Guest);
+        let (name, guest, ask) = about_to_end(world, true).await;
+        guest.cache(Work::Volume, 1, Duration::ZERO);
+        guest.cache(Work::Bulk, 28, Duration::from_millis(2100));
+        guest.cache(Work::Volume, 1, MOMENT);
+        let pause_the_bucket = || world.break_bucket(bucket(None, Symptom::SwallowedLogWrites));
+        let paused = pause_the_bucket();
+        assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
+        drop(paused);
+        world.pass_ms(55_000).await;
+        let paused = pause_the_bucket();
+        world.pass_ms(15_000).await;
+        assert_eq!(guest.syncs_done(), 0, "the sync must still be waiting");
+        let _ = world.call(ask.clone().of(&name)).await;
+        drop(paused);
+        insist(world, &ask, &name, seconds(60)).await;
         assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
     });
 }

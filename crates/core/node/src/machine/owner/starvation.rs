@@ -11,10 +11,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use roost_driver::CoreTime;
-use roost_types::{Env, Instant, Task};
+use roost_types::{Env, Instant, PAGES_PER_MIB, Task};
 
 use super::sync_progress::Sample;
-use crate::tuning::machine::{MAX_STARVED_SYNC, MIN_SYNCED_PAGES_PER_S, STARVED_SYNC_CPU_TIME};
+use crate::tuning::machine::{
+    MAX_STARVED_SYNC, MIN_SYNCED_PAGES_PER_S, STARVED_SYNC_CPU_TIME, SYNC_STALLED_AFTER,
+};
 
 /// The attempts to end a guest since it started or last synced, or else the attempts to resume it.
 #[derive(Default)]
@@ -27,6 +29,8 @@ pub(super) struct Starvation {
     has_given_up: bool,
     /// How many pages have counted as the progress of those syncs.
     counted_pages: u64,
+    /// The last look that any of the attempts had at its sync.
+    last_look: Option<Sample>,
     /// The task that waits for a sync which was given up, and whether that sync has ended.
     abandoned_sync: Option<(Task, Arc<AtomicBool>)>,
 }
@@ -53,9 +57,24 @@ impl Starvation {
     }
 
     /// Notes that a sync has moved so many `pages`, which puts the end of the attempts off by `time`.
-    pub fn note_progress(&mut self, now: Instant, pages: u64, time: Duration) {
-        self.counted_pages += pages;
-        self.first_attempt = self.first_attempt.map(|first| now.min(first + time));
+    pub fn note_progress(&mut self, now: Sample, pages: u64, time: Duration) {
+        (self.counted_pages, self.last_look) = (self.counted_pages + pages, Some(now));
+        self.first_attempt = self.first_attempt.map(|first| now.at.min(first + time));
+    }
+
+    /// Does the same for what has moved while no call was waiting, up to `max_pages` in all.
+    pub fn catch_up(&mut self, now: Sample, max_pages: u64) {
+        let Some(last) = self.last_look else { return };
+        let written = now.written_pages.saturating_sub(last.written_pages);
+        let pages = written.min(max_pages.saturating_sub(self.counted_pages));
+        // The bucket may have set the pace. Small packs are only those of a program that logs.
+        let packs = now.packs_uploaded.saturating_sub(last.packs_uploaded);
+        let paced = SYNC_STALLED_AFTER * packs.min(pages / PAGES_PER_MIB) as u32;
+        self.note_progress(
+            now,
+            pages,
+            paced.max(Duration::from_secs(pages) / MIN_SYNCED_PAGES_PER_S),
+        );
     }
 
     pub fn counted_pages(&self) -> u64 {

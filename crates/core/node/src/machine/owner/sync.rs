@@ -150,6 +150,7 @@ impl Owner<'_> {
             let mut starvation = self.starvation.lock();
             let starvation = starvation.get_or_insert_default();
             starvation.begin(first.at);
+            starvation.catch_up(first, progress.pages_left());
             progress.carry_on_after(starvation.counted_pages());
             had.into_iter().for_each(|had| starvation.note(first, had));
         }
@@ -157,12 +158,13 @@ impl Owner<'_> {
             env.sleep(SYNC_CHECK_INTERVAL).await;
             let now = env.now();
             let is_late = now + SYNC_CHECK_INTERVAL > by;
-            let state = progress.note(self.sample());
+            let look = self.sample();
+            let state = progress.note(look);
             if let Some(starvation) =
                 self.starvation.lock().as_mut().filter(|_| purpose.drops_caches())
             {
                 let (pages, time) = progress.last_step();
-                starvation.note_progress(now, pages, time);
+                starvation.note_progress(look, pages, time);
             }
             match (state, purpose) {
                 (_, SyncFor::Idleness) if is_late || !self.context.mailbox.is_empty() => break,

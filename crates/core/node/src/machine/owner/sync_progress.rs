@@ -55,6 +55,10 @@ impl SyncProgress {
         }
     }
 
+    pub fn pages_left(&self) -> u64 {
+        self.pages_left
+    }
+
     /// Takes off the `pages` that earlier attempts at the same sync have had counted.
     pub fn carry_on_after(&mut self, pages: u64) {
         self.pages_left = self.pages_left.saturating_sub(pages);
