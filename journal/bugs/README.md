@@ -1,10 +1,10 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 72 more in later builds.
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 73 more in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 170 below, 151 are fixed, 18 are partly fixed and 1 is open. The README's
+Of the 171 below, 152 are fixed, 18 are partly fixed and 1 is open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -51,7 +51,8 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | L36 | [The remedy for a machine's lost log destroyed a healthy fork of it](L36-lost-log-frees-a-forks-packs.md) | fixed | yes |
 | L37 | [One rotten bit made `roost bucket` drop up to 255 other objects at its next start](L37-rot-taken-for-a-torn-write.md) | fixed | yes |
 | L38 | [`roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine](L38-damaged-checkpoint-is-restored.md) | partly fixed | yes |
-| L39 | [A save of a Linux machine that had not been woken since a crash lacked files that the machine had](L39-save-after-a-crash-lacks-files.md) | fixed | no |
+| L39 | [A save of a Linux machine that had not been woken since a crash lacked files that the machine had](L39-save-after-a-crash-lacks-files.md) | fixed | yes |
+| L40 | [A host that was signalled again during an outage of the bucket exited at once, and lost its guests' disks](L40-second-signal-in-an-outage-loses-disks.md) | fixed | no |
 
 ## Security
 
@@ -125,7 +126,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | W36 | [The loss of an imported machine's log went unreported](W36-import-does-not-note-its-last-birth.md) | fixed | yes |
 | W37 | [A machine of a new image got the sizes of a deleted image of that name](W37-machine-gets-a-deleted-images-sizes.md) | fixed | by reading |
 | W38 | [A save whose owner died under it was repeated on the machine that had gone back, and succeeded](W38-repeated-save-hides-lost-writes.md) | fixed | yes |
-| W39 | [`roost exec` took an idle sleep for a suspend, and failed in a rolling restart](W39-exec-takes-idle-sleep-for-suspend.md) | fixed | no |
+| W39 | [`roost exec` took an idle sleep for a suspend, and failed in a rolling restart](W39-exec-takes-idle-sleep-for-suspend.md) | fixed | yes |
 | W40 | [A command whose end was still in a buffer was "not found"](W40-buffered-end-is-not-found.md) | fixed | yes |
 | W41 | [An upload that a Linux guest answered early lost its last bytes](W41-early-answer-loses-an-uploads-end.md) | fixed | yes |
 | W42 | [A watcher dropped changes in silence while its directory went on changing](W42-watcher-hides-a-gap.md) | fixed | by reading |
@@ -163,7 +164,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | H25 | [Unread bodies outlived their connection, and a stranger filled a host's memory with them](H25-unread-bodies-outlive-their-connection.md) | fixed | yes |
 | H26 | [One 503 from the bucket, on a link that had turned narrow, cost a host's guests their memory](H26-one-refusal-ends-the-wait-for-a-narrow-link.md) | fixed | yes |
 | H27 | [128 commands that had yet to read their input shut everyone out of the agent](H27-unread-input-shuts-the-agent.md) | fixed | by reading |
-| H28 | [A machine's own flushes overtook its saves and its move, with no bound](H28-flushes-overtake-saves.md) | fixed | no |
+| H28 | [A machine's own flushes overtook its saves and its move, with no bound](H28-flushes-overtake-saves.md) | fixed | by reading |
 
 ## Other broken promises
 
@@ -198,7 +199,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | P25 | [A timeout that came before a wake still ended that run on the next host](P25-spent-timeout-ends-a-later-run.md) | fixed | by reading |
 | P26 | [A flipped bit in a closing mark stopped all forks of a machine, and nothing said why](P26-damaged-closing-mark-goes-unreported.md) | fixed | yes |
 | P27 | [A parent that was forked often could no longer be forked, and kept its deleted forks' data](P27-shares-are-released-too-slowly.md) | fixed | yes |
-| P28 | [A damaged pack of a root disk or a volume was reported as a crashing guest, or not at all](P28-damaged-disk-looks-like-a-crash.md) | fixed | no |
+| P28 | [A damaged pack of a root disk or a volume was reported as a crashing guest, or not at all](P28-damaged-disk-looks-like-a-crash.md) | fixed | by reading |
 | P29 | [An imported image whose `/etc/passwd` lacked its last newline had no `user`](P29-account-joins-the-last-line.md) | fixed | by reading |
 | P30 | [A second SIGTERM was dropped in silence for 65 s](P30-second-signal-is-dropped.md) | fixed | yes |
-| P31 | [Deleting a parent and then its forks cost a million listings, and freed nothing for minutes](P31-forks-collect-their-parent-again-and-again.md) | fixed | no |
+| P31 | [Deleting a parent and then its forks cost a million listings, and freed nothing for minutes](P31-forks-collect-their-parent-again-and-again.md) | fixed | yes |
