@@ -116,3 +116,12 @@ row, for as long as other hosts keep that row. A sound log costs no more calls t
 What stays open is an imported machine with no volume whose log loses everything after its birth, or is put back only that far. A second import of
 the same export writes the same birth, and a row does not say which life it is from, so the machine is taken for a new import.
 `known_bug_an_imported_machine_that_loses_all_but_its_birth_is_damaged` shows it.
+
+## The next machine of a deleted name was called damaged
+
+**Found by:** a tester of the fix
+
+A machine that had lost its end was deleted, and its name was used again through a host that lacked the lost row. A host that still had that row, or the one that
+withdrew it, then refused the new machine as damaged. The refusal had brought that. The delete now adds tombstones until the log has passed the row, at one write for
+each lost generation. `a_machine_whose_log_has_lost_its_end_is_damaged_and_can_be_deleted` now demands that, and failed without it. If the deleting host crashes among
+those writes, the log stays behind as before.

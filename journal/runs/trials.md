@@ -565,3 +565,20 @@ machines, and 883264, 19193, 319049, 819401, 579190 and 447893 for probes.
 The 114 reproductions of the bugs of `8c13f9e` were run once each, on three cores. Those of wrong answers ran on `a3ad8b9a`, and the rest on `9576bf3d`.
 All held but three. Two showed what is left of [P7](../bugs/P07-failover-with-a-boot-is-late.md) and [H2](../bugs/H02-fleet-short-of-cpu-collapses.md).
 That of [H7a](../bugs/H07a-failing-boots-starve-patch-and-drain.md) can no longer be set up, and a test with the same load and limits has replaced it.
+
+## Seeds and trials after the fixes that followed `821b80c3`
+
+These ran with [narrower excuses](../reviews.md#excuses-that-were-narrowed).
+
+| Build | Fresh seeds | Failed | Why |
+| --- | ---: | ---: | --- |
+| A draft of `c5844605` | 2,500 | 1 | The narrowed oracle took a dead host for a steady owner |
+| `ca56cd2e` | 4,000 | 0 | |
+| `f08ee21a` | 6,000 | 2 | A fault in the fix for W38, which is mended |
+| just after `12d0d5b0` | 20,000 | 1 | Seed 13963622104296, which is not settled |
+
+In that seed a reboot got 502 after 14.7 s, on a slow and flaky bucket, while its machine was deleted. By reading, its host took the answer to a commit for progress, and
+the oracle does not. Neither has been changed, so about one CI run in 30 may meet such a seed.
+
+On `f08ee21a` the trial `late-writes` (seed 619259809) broke `failover`. After the whole fleet had been killed, two of 181 machines answered up to 0.3 s too late. The leases were
+ended after the usual 7.6 s, and those two cold wakes took 1.4 and 3.1 s. The computer's load average was about 75, which is the likely cause, but that was not shown.

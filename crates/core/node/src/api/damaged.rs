@@ -62,11 +62,18 @@ async fn write_tombstone(
     let tombstone = log.delete_damaged(&remains, Class::Waiting).await?.map_err(|_| changed())?;
     tracing::warn!(log = %name, "deleted a damaged log");
     let row = tombstone.row(&name);
-    match known.filter(|known| known.stamp >= row.stamp) {
+    let lost = known.filter(|known| known.stamp >= row.stamp);
+    let lost_stamp = lost.as_ref().map(|row| row.stamp);
+    match lost {
         Some(lost) => local.replica.overrule(lost, row.value),
         None => local.gossip().publish(row),
     }
     collect_deleted(&local.env, &local.fence, name.clone(), remains.birth().position);
+    // The name's next creator may not have the lost row. Wherever that is still kept, it would then
+    // be ahead of a sound log, and make it look damaged.
+    if let Err(error) = log.pad_past(Some(&tombstone), lost_stamp, Class::Waiting).await {
+        tracing::warn!(log = %name, %error, "cannot move a deleted log past its lost entries");
+    }
     Ok(tombstone.epoch)
 }
 

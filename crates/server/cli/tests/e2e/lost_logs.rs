@@ -111,10 +111,15 @@ async fn check_rows_follow_the_log(lab: &Lab) {
 async fn a_machine_whose_log_has_lost_its_end_is_damaged_and_can_be_deleted() {
     let lab = Lab::start(2).await;
     make_public_vole(&lab).await;
-    move_on_and_lose(&lab, &[1, 0, 1, 0], &keys(&lab).await).await;
+    let lost = move_on_and_lose(&lab, &[1, 0, 1, 0], &keys(&lab).await).await;
     check_is_damaged(&lab).await;
     retried(async || lab.client(0).call(&delete("/v1/machines/vole")).await).await;
     listed_as(&lab, None).await;
+    // Whoever uses the name next may not have the lost row, which another host still has.
+    let generation = |key: &String| key.strip_prefix("machines/vole/").map(|it| it[..8].to_owned());
+    let last_lost = lost.iter().filter_map(|(key, _)| generation(key)).max();
+    let last = keys(&lab).await.iter().filter_map(generation).max();
+    assert!(last >= last_lost, "the log ends in generation {last:?}, before {last_lost:?}");
 
     let machine = post("/v1/machines").json(&json!({"name": "vole", "public": true}));
     retried(async || lab.client(0).call(&machine).await).await;
