@@ -794,3 +794,33 @@ H28 and P28 were only read and rerun. The changed tests were judged by reading. 
 
 After a reviewer had found it milder, the restore in `they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever` meets writes that vanish again, and not
 writes that are refused. Only its listings get through.
+
+## The corrections to W22, P17, W4, L26 and W38
+
+A tester who had written none of them read `12d0d5b0`, `1fb9ac4b`, `0ef97437`, `8411c801` and `f76c36b9`, and attacked a release build of `f76c36b9` as separate
+processes, on a busy computer. The old builds are `f08ee21a` and `821b80c3`. Each attack ran once unless a count is given. Two regressions were found, with one cause:
+the delete of a damaged machine leaves its log short of the lost row.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| W22, P17, W4, L26 | The five scripts that showed the bugs. | Held. |
+| W22 | A damaged machine is deleted while a host is stopped or cut off. Its name is used again after 335 s, and that host comes back. | **Broken** in all 4 runs that were set up. Its old row spread, and the new machine was `damaged` on every host once its owner had restarted. Both old builds served it. Four other runs, on all three builds, failed together to write to the new machine, which is unexplained. |
+| W22 | Just after such a delete, a host starts while cut off from its peers, and the name is created or imported through it. | **Broken** in all 5 runs. The other hosts refused the new machine as `damaged`, though its owner was alive, for five minutes. Both old builds served it. |
+| W22 | The same through a host that has only just joined. | Held, for a create and for an import. |
+| W22 | The guide's export, delete and import: at once, after 45 s, with a volume, and through three hosts together. A fork takes the name. | Held. The volume must be deleted too, which only the import's refusal says. |
+| W22 | A log's end, or a whole log, is put back in reverse order while the machine is asked for. | Held. It was refused, or served with its last write. |
+| W22 | Listings take up to 2.5 s, during 19 drains, restarts and kills, and about 100 imports and 100 creates of used names. | Held. None of 2,306 calls got `damaged`. |
+| W22 | Listings leave out what is under 1.5 s old, which the store's requirements forbid. | Twelve of 5,792 calls got `damaged`, and none in the old builds. Nothing was harmed. |
+| L26 | A guest writes 100 MiB just after the bucket has held or refused writes for 7 to 20 s, or carried 0.2 to 3 MiB/s. | Held in all 8 runs. That took at most 1.3 s, and 1.5 s in `f08ee21a`. No write took over 0.5 s. |
+| P17 | An SDK disconnects and attaches again five times in a command, through a relay, with and without stalls of 1.5 s. | Nothing was skipped. Nothing came twice without stalls, and 23 of 40 lines did with them. |
+| W38 | Six clients write and save while two hosts get eight SIGTERMs, six of them with nobody to take their machines. | Held. None of 1,491 saves got 502, and no write was lost. `f08ee21a` held too, so the bug's instant was not met. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `a_machine_whose_log_has_lost_its_end_is_damaged_and_can_be_deleted` | Stricter. It has the same fault, and ends with all the old checks, on a new machine. |
+| `so_is_one_whose_log_now_ends_with_an_owner_that_is_alive` | **Not as strict in two respects.** It no longer runs `fsck` or checks that later rows win. The old one also drove `have_taken_again`, which is still there, and no other test of that was found. |
+| The tests of the agent's output log | As strict. Their old demands are unchanged, and one has gained a case. |
+| `a_stream_that_is_cut_short_at_a_half_close_has_nothing_like_a_last_chunk` | Stricter, since it allows no byte at all. It needs no kill, because the stream now ends at the half-close. |
+| The test of a quiet stream in `roost-host` | As strict for HTTP/1.0 and for a broken stream. Its demand that HTTP/1.1 gets the rest is now expected to fail, as the README says. |
