@@ -824,3 +824,27 @@ The changed tests were judged by reading. No bug was planted.
 | The tests of the agent's output log | As strict. Their old demands are unchanged, and one has gained a case. |
 | `a_stream_that_is_cut_short_at_a_half_close_has_nothing_like_a_last_chunk` | Stricter, since it allows no byte at all. It needs no kill, because the stream now ends at the half-close. |
 | The test of a quiet stream in `roost-host` | As strict for HTTP/1.0 and for a broken stream. Its demand that HTTP/1.1 gets the rest is now expected to fail, as the README says. |
+
+## The fix for L40, and the corrections to W38, L8 and W40
+
+A tester who had written none of them read them, and attacked a release build of `40eb872b` as separate processes, on a busy computer. The build before is `f76c36b9`.
+Each attack ran once unless a count is given.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| All | The scripts that showed L40 and broke the earlier fixes, and the delete that is tried every 70 s. | Held, in 9 runs. |
+| L40 | A host is signalled twice in outages of 30 to 52 s that refuse, hang, flap or spare the leases, with one host or two, and with a stopped guest or none. | Held, in 10 runs. Every disk was kept, and every healthy guest's memory. |
+| L40 | The outage does not end, or only the leaving host is cut off and its peer takes over. | It exited with 1 after 49 s and 19 s, and named the loss. |
+| W38 | A flush, a suspend, a checkpoint and a fork are repeated after one or two drains or restarts, also with suspends, 40 commits or a wait of 40 s. | Held. All 32 succeeded, with disk and memory. |
+| W38 | The same after a power cut, a killed guest, a reboot or a delete and a create, alone or beside a move. | Held. All 36 failed. The 8 whose crash followed the move had lost nothing. |
+| W40 | 20 commands end unheard with 100 kB each, 24 of 40 kB are read, and the sandbox is paused. | Held. The last 16 of each kind were found. |
+| L8 | Between two deletes a program rewrites twice the guest's memory on the root disk. The sync then goes on, on a slow or a fast bucket. | Held. |
+| L8 | The same, and the bucket pauses for 18 s when the second delete has waited a minute. | **Broken by the correction,** in 3 of 3 runs: the volume lacked up to 108 MiB, since those pages had used up all that may count as progress. The build before kept everything, and so did a run with no first delete. |
+| L8 | The bucket refuses a volume's data, and a program logs a line a second to the root disk. | **Broken by the first fix,** in 2 of 2 runs: a delete was unanswered after up to 301 s, since any page counts as movement. It took 60 s with no such program, and 5 s on `821b80c3`. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `the_commands_whose_ends_are_likeliest_to_be_wanted_are_kept` | As strict. It has one more case, and its count is still exact, though one higher in one old case, as the new rule demands. No case reaches the bound of 32. |
+| `they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever` | As strict for writes, which hang again, with the same demands. Reads now get through to a restore, as well as listings. No part of it shows that a restore which cannot list is refused in time. |
