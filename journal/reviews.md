@@ -848,3 +848,4 @@ The changed tests were judged by reading. No bug was planted.
 | --- | --- |
 | `the_commands_whose_ends_are_likeliest_to_be_wanted_are_kept` | As strict. It has one more case, and its count is still exact, though one higher in one old case, as the new rule demands. No case reaches the bound of 32. |
 | `they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever` | As strict for writes, which hang again, with the same demands. Reads now get through to a restore, as well as listings. No part of it shows that a restore which cannot list is refused in time. |
+After a reviewer had found it milder, `so_is_one_whose_log_now_ends_with_an_owner_that_is_alive` again ends with `roost fsck` and the check that later rows win.

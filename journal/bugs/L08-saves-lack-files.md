@@ -198,3 +198,12 @@ since the guest may sync its root disk first. The wait was kept, because it only
 A tester of that correction lost files with it. A delete was refused in a pause of the bucket, the sync then moved data for 54 s while nobody waited, and a second
 delete met a second pause and went ahead. What has moved between two attempts now counts too: `nor_is_the_time_in_which_it_does_so_between_two_attempts` failed
 without that.
+
+## A logger puts off a delete while the bucket refuses the volume
+
+**Found by:** a tester of the fix. It is open, and the wait caused it.
+
+The bucket refused one volume's data, and a program wrote a line a second to the root disk. A delete had no answer after 300 s, where it took 60 s without that program,
+and 5 s before the wait. Any page of either disk counts as progress, and the minute is consulted only for a sync that has stalled. No fix has been tried. One would go ahead
+once the volume's own commit has lasted a minute. The wait was kept, since the old bug lost files with no fault at all.
+`testing/blackbox/known-bugs/L08-logger-puts-off-a-delete.py` is expected to fail.

@@ -136,6 +136,10 @@ async fn so_is_one_whose_log_now_ends_with_an_owner_that_is_alive() {
     check_is_damaged(&lab).await;
     retried(async || lab.client(1).call(&delete("/v1/machines/vole")).await).await;
     listed_as(&lab, None).await;
+
+    let machine = post("/v1/machines").json(&json!({"name": "vole", "public": true}));
+    retried(async || lab.client(0).call(&machine).await).await;
+    check_rows_follow_the_log(&lab).await;
 }
 
 #[tokio::test]
