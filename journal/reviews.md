@@ -793,7 +793,7 @@ H28 and P28 were only read and rerun. The changed tests were judged by reading. 
 | The oracle's 503 for an orphan's epoch | Stricter, with a bound of 40 s. But any trouble anywhere lifts that bound, and a host that has resigned is still excused. |
 
 After a reviewer had found it milder, the restore in `they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever` meets writes that vanish again, and not
-writes that are refused. Only its listings get through.
+writes that are refused. Its reads and listings get through.
 
 ## The corrections to W22, P17, W4, L26 and W38
 
@@ -849,3 +849,6 @@ The changed tests were judged by reading. No bug was planted.
 | `the_commands_whose_ends_are_likeliest_to_be_wanted_are_kept` | As strict. It has one more case, and its count is still exact, though one higher in one old case, as the new rule demands. No case reaches the bound of 32. |
 | `they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever` | As strict for writes, which hang again, with the same demands. Reads now get through to a restore, as well as listings. No part of it shows that a restore which cannot list is refused in time. |
 After a reviewer had found it milder, `so_is_one_whose_log_now_ends_with_an_owner_that_is_alive` again ends with `roost fsck` and the check that later rows win.
+
+The API's fuzzer demanded that a machine's status refuse an unknown header, once `Roost-Moved-From` was declared as a second header of that call. HTTP ignores unknown
+headers, so that one is now described with the answer's `Roost-Moved-To`, and is not declared. The fuzzer's checks are the same, but it does not send that header.

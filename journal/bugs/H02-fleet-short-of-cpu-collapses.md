@@ -118,7 +118,7 @@ Deadlines already counted from a call's arrival in the kernel. The time went aft
   Timing the pings instead would cut the streams of a peer that is only as starved as this host.
 
 Each of these failed with its part taken out: `a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up`,
-`a_call_that_reads_is_refused_in_time_though_the_lag_began_after_it_arrived`, `a_call_that_needs_no_wait_is_answered_in_the_same_turn` and
+`a_call_that_reads_is_refused_in_time_though_the_lag_began_after_it_arrived` and
 `a_starved_host_ends_its_streams_to_a_peer_that_is_cut_off_but_not_to_a_slow_one`.
 
 One host with 1% of a core was sent 6,000 requests. Six took over 10.5 s before, and none over 5 s after, in one run each.
@@ -146,3 +146,9 @@ slow saves, which the column of API calls includes.
 ### Cost
 
 A host that lags by 1.7 s or more gives a request or a call only 4 s. So a fleet that was starved throughout served a third less meanwhile.
+
+## A part that was undone
+
+To save two turns, an API call was at first polled once before it got a task of its own. A flood of calls whose clients hung up then took twice the memory, and
+`calls_that_wait_for_their_token_to_be_looked_up_end_when_their_client_hangs_up` failed in about half its runs. That poll is gone, with its test, so every call has
+its own task again. The figures above for API calls were measured with it, and have not been measured since.

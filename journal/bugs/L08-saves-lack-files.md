@@ -207,3 +207,11 @@ The bucket refused one volume's data, and a program wrote a line a second to the
 and 5 s before the wait. Any page of either disk counts as progress, and the minute is consulted only for a sync that has stalled. No fix has been tried. One would go ahead
 once the volume's own commit has lasted a minute. The wait was kept, since the old bug lost files with no fault at all.
 `testing/blackbox/known-bugs/L08-logger-puts-off-a-delete.py` is expected to fail.
+
+## Writes between two attempts used up the second one's pages
+
+**Found by:** a tester of the fix
+
+A delete was refused, and a program then rewrote twice the guest's memory on the root disk. Those pages were counted against the next delete, whose progress so earned no
+time, and a short pause of the bucket cost a third of the files. They now have a bound of their own: `what_is_written_between_two_attempts_leaves_the_second_its_pages`.
+By reading, as much rewriting while a call waits still has that effect.

@@ -1,7 +1,6 @@
 //! Gives each request to the ingress if it is for a machine's address, and otherwise to the API.
 
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
 
 use axum::Router;
 use futures::FutureExt;
@@ -140,11 +139,6 @@ async fn see_through<T: Send + 'static>(
     arrived: Instant,
     call: impl Future<Output = T> + Send + 'static,
 ) -> Result<T> {
-    // The way to another task and back takes two turns, and a starved host's turns take seconds.
-    let mut call = Box::pin(call);
-    if let Poll::Ready(response) = futures::poll!(&mut call) {
-        return Ok(response);
-    }
     // A step that began before the host lagged has left it no time to refuse. Only a call that reads
     // is given up, since another may be moving data, or may take effect after the client's next.
     let overdue = async {
@@ -186,11 +180,5 @@ mod tests {
             });
             assert_eq!((outcome.is_ok(), (env.now() - arrived).as_secs()), expected);
         }
-    }
-
-    #[tokio::test]
-    async fn a_call_that_needs_no_wait_is_answered_in_the_same_turn() {
-        let env = Env::new(TokioTimeRuntime::seeded(1));
-        assert!(see_through(&env, &Method::POST, env.now(), async {}).now_or_never().is_some());
     }
 }

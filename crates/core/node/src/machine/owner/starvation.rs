@@ -29,6 +29,8 @@ pub(super) struct Starvation {
     has_given_up: bool,
     /// How many pages have counted as the progress of those syncs.
     counted_pages: u64,
+    /// How many have counted between the attempts. They take nothing from a call that waits.
+    caught_up_pages: u64,
     /// The last look that any of the attempts had at its sync.
     last_look: Option<Sample>,
     /// The task that waits for a sync which was given up, and whether that sync has ended.
@@ -66,15 +68,12 @@ impl Starvation {
     pub fn catch_up(&mut self, now: Sample, max_pages: u64) {
         let Some(last) = self.last_look else { return };
         let written = now.written_pages.saturating_sub(last.written_pages);
-        let pages = written.min(max_pages.saturating_sub(self.counted_pages));
+        let pages = written.min(max_pages.saturating_sub(self.caught_up_pages));
+        self.caught_up_pages += pages;
         // The bucket may have set the pace. Small packs are only those of a program that logs.
         let packs = now.packs_uploaded.saturating_sub(last.packs_uploaded);
         let paced = SYNC_STALLED_AFTER * packs.min(pages / PAGES_PER_MIB) as u32;
-        self.note_progress(
-            now,
-            pages,
-            paced.max(Duration::from_secs(pages) / MIN_SYNCED_PAGES_PER_S),
-        );
+        self.note_progress(now, 0, paced.max(Duration::from_secs(pages) / MIN_SYNCED_PAGES_PER_S));
     }
 
     pub fn counted_pages(&self) -> u64 {
@@ -111,5 +110,26 @@ impl Starvation {
         self.has_time_left(now.at)
             && had.used.saturating_sub(had_first.used) < due
             && had.awaited.saturating_sub(had_first.awaited) > elapsed / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_written_between_two_attempts_leaves_the_second_its_pages() {
+        let sample = |written_pages| Sample {
+            at: Instant::default(),
+            written_pages,
+            packs_uploaded: 0,
+            fetches: 0,
+            are_writes_held: false,
+            is_reading: false,
+        };
+        let mut starvation = Starvation::default();
+        starvation.note_progress(sample(10), 10, Duration::ZERO);
+        starvation.catch_up(sample(5000), 1000);
+        assert_eq!(starvation.counted_pages(), 10);
     }
 }
