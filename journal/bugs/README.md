@@ -52,7 +52,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | L37 | [One rotten bit made `roost bucket` drop up to 255 other objects at its next start](L37-rot-taken-for-a-torn-write.md) | fixed | yes |
 | L38 | [`roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine](L38-damaged-checkpoint-is-restored.md) | partly fixed | yes |
 | L39 | [A save of a Linux machine that had not been woken since a crash lacked files that the machine had](L39-save-after-a-crash-lacks-files.md) | fixed | yes |
-| L40 | [A host that was signalled again during an outage of the bucket exited at once, and lost its guests' disks](L40-second-signal-in-an-outage-loses-disks.md) | fixed | no |
+| L40 | [A host that was signalled again during an outage of the bucket exited at once, and lost its guests' disks](L40-second-signal-in-an-outage-loses-disks.md) | fixed | yes |
 
 ## Security
 
