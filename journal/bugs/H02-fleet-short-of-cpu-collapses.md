@@ -113,7 +113,7 @@ Deadlines already counted from a call's arrival in the kernel. The time went aft
 ### Fix
 
 - API calls and requests share one margin, `time_to_refuse`, of three times the lag and up to 5 s. Each step of a call takes it anew.
-- A call gets a task only once it has to wait. A host that lags refuses a GET whose time is up, whatever step it has reached.
+- A call got a task only once it had to wait, which was [undone](#a-part-that-was-undone). A host that lags refuses a GET whose time is up, whatever step it has reached.
 - A connection with streams also ends when the kernel has heard nothing for 5 s and has retransmitted four times. No stall can cause that.
   Timing the pings instead would cut the streams of a peer that is only as starved as this host.
 
