@@ -582,3 +582,6 @@ the oracle does not. Neither has been changed, so about one CI run in 30 may mee
 
 On `f08ee21a` the trial `late-writes` (seed 619259809) broke `failover`. After the whole fleet had been killed, two of 181 machines answered up to 0.3 s too late. The leases were
 ended after the usual 7.6 s, and those two cold wakes took 1.4 and 3.1 s. The computer's load average was about 75, which is the likely cause, but that was not shown.
+
+The 114 reproductions were run again, 104 of them on `40eb872b` with one core each, and ten on `acbb027a`. Two of those ten could not be set up on one core. All held but
+the same three as before: those of P7 and H2 were broken, and that of H7a cannot be set up. Every stage of `scripts/test` passed on `acbb027a`, in three parts that ran side by side.
