@@ -150,7 +150,7 @@ impl Machines {
             inner: Mutex::default(),
             given_up: Mutex::default(),
             commits: HostCommits::default(),
-            flush_budget: FlushBudget::new(host.parts.bucket.limiter().clone()),
+            flush_budget: FlushBudget::new(&host.parts.bucket),
             fetching_ahead_since: Mutex::default(),
             uploads: SaveProgress::default(),
             awake_changed: Default::default(),

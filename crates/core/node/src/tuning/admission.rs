@@ -88,6 +88,8 @@ pub const MAX_DEFERRED_BYTES: usize = 24 << 20;
 pub const FLUSH_BUDGET: Duration = fraction(FLUSH_AFTER, 1, 2);
 /// A disk may always hold this many pages (256 KiB).
 pub const UNBUDGETED_PAGES: usize = 64;
+/// The disks may together hold this many pages (8 MiB) before the link is measured.
+pub const UNMEASURED_LINK_PAGES: usize = 2048;
 /// How often a write that waits looks for room.
 pub const FLUSH_BUDGET_INTERVAL: Duration = Duration::from_secs(1);
 /// A sleep's root disk goes ahead of its memory if more is waiting than the link carries in this

@@ -1,6 +1,6 @@
-//! Volume writes fill the link to the bucket, and root disks are flushed in time all the same.
+//! The link to the bucket is narrow, or volume writes fill it, and root disks are flushed in time all the same.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use roost_client::probe::{Work, Write};
@@ -55,6 +55,63 @@ async fn a_write_to_a_root_disk_is_answered_only_if_it_can_be_flushed_within_a_m
     lab.replace_every_host().await;
     retried(async || lab.client(0).status("vole").await).await;
     lab.client(0).check("vole", Disk, pages.end - 16..pages.end, Some(1)).await;
+}
+
+/// Waits until the bucket has `mib` of the machine, for a minute at most.
+async fn is_stored_within_a_minute(lab: &Lab, name: &str, mib: u64) {
+    until_within(MINUTE, "the write is in the bucket", async || {
+        let objects = lab.objects(&format!("machines/{name}/")).await;
+        objects.iter().map(|it| it.1).sum::<u64>() >= mib << 20
+    })
+    .await;
+}
+
+/// Each of these writes would fit in the budget alone.
+#[tokio::test]
+async fn the_root_disks_of_a_host_share_one_budget() {
+    let (lab, names, pages) = (Lab::start(1).await, ["a", "b", "c", "d"], 0..16 << 8);
+    let (client, turn) =
+        (lab.client(0).with_timeout(2 * TEST_TIMEOUT), tokio::sync::Mutex::new(()));
+    for name in names {
+        client.create(&sleepless(name)).await.unwrap();
+    }
+    let write = async |(seed, name)| {
+        let turn = turn.lock().await;
+        client.fill(name, Disk, pages.clone(), seed).await;
+        drop(turn);
+        is_stored_within_a_minute(&lab, name, 16).await;
+    };
+    beside_busy_volumes(&lab, async {
+        join_all((1..).zip(names).map(write)).await;
+        until("it is committed", async || lab.total("roost_unsaved_bytes").await == 0.0).await;
+        lab.cut_power(0).await;
+    })
+    .await;
+    lab.replace_every_host().await;
+    for (seed, name) in (1..).zip(names) {
+        retried(async || lab.client(0).status(name).await).await;
+        lab.client(0).check(name, Disk, pages.end - 16..pages.end, Some(seed)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_burst_is_answered_only_as_far_as_an_idle_link_has_been_shown_to_carry_it() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    client.create(&NewMachine { disk_mib: Some(128), ..sleepless("vole") }).await.unwrap();
+    lab.tap.set(Mode::Narrow(1));
+    let (began, mut mib) = (Instant::now(), 0);
+    while mib == 0 || mib < 80 && began.elapsed() < Duration::from_secs(10) {
+        client.fill("vole", Disk, mib << 8..(mib + 1) << 8, mib + 1).await;
+        mib += 1;
+    }
+    is_stored_within_a_minute(&lab, "vole", mib).await;
+    until("it is committed", async || lab.total("roost_unsaved_bytes").await == 0.0).await;
+    lab.cut_power(0).await;
+    lab.tap.set(Mode::Normal);
+    lab.replace_every_host().await;
+    retried(async || lab.client(0).status("vole").await).await;
+    lab.client(0).check("vole", Disk, (mib << 8) - 16..mib << 8, Some(mib)).await;
 }
 
 #[tokio::test]
