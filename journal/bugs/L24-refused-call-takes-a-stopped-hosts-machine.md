@@ -61,12 +61,25 @@ These are now refused before a claim too:
 `a_request_that_cannot_reach_the_guest_does_not_take_a_stopped_hosts_machine`, `nor_does_a_fork_whose_environment_is_too_large` and
 `nor_does_a_fork_under_a_name_that_the_replica_lacks` failed without that.
 
+## A fork that finds no slot for its child
+
+A fork's child is placed after its parent has been asked. With one free slot, the parent took that slot and the fork got 507.
+
+If the parent's owner is silent or its lease has ended, the host that is called now counts the slots that the orphans would leave. If none seems to be left, it asks
+the parent in its present epoch only. An owner that is alive serves that as ever, and nobody takes an orphan over for it. To reserve the child's slot first would not
+have been enough: the reservation would have to be refused with 507 while a slot was free, or else keep that slot from the orphan.
+
+`nor_does_a_fork_that_finds_no_slot_for_its_child` failed without that. The cost is that such a fork gets 503, or 502 if its call went unanswered, until its parent has
+returned or been rescued, and only then 507. `a_fork_of_a_dead_hosts_machine_is_made_at_once_or_gets_507_after_the_rescue` bounds that, and shows that two free slots are enough.
+
 ## What is left
 
 Some refusals cannot be told from any record, and come only after the claim.
 
-- Only a running Linux guest can say that it does not listen on a port. To run it takes the claim, and a request that waited for the stopped host
-  instead would break `failover`, since that host may be dead.
-- A fork's child is placed after its parent has been asked, so it may then find no slot, or find that its name has just been taken. A fork that began
-  before the parent's owner fell silent has also made neither lookup. `known_bug_nor_does_a_fork_that_finds_no_slot_for_its_child` shows the first,
-  and is expected to fail.
+- Only a running Linux guest can say that it does not listen on a port. No list of ports in the record could, since a guest may open one at any moment after it was
+  saved, and a guest that boots opens all of them anew. To run it takes the claim, and a request that waited for the stopped host instead would break `failover`, since
+  that host may be dead. So no fix is possible.
+- The count of slots is a hint, and another call may take the last slot or the child's name after the parent has been asked.
+- A fork that begins before its host has missed the parent's owner makes none of these checks, and it may be the very call that shows the owner to be silent.
+  `known_bug_nor_does_such_a_fork_that_begins_before_the_host_is_missed` shows that, and is expected to fail. Every fork could name its parent's epoch. But a call that
+  names an epoch is not repeated when its answer is lost, so healthy fleets that are half full would give 502 for forks that now succeed. That was not built.

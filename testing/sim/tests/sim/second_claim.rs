@@ -496,15 +496,47 @@ fn nor_does_a_fork_under_a_name_that_the_replica_lacks() {
     });
 }
 
+/// It cannot get 507 yet, since the slot that its parent would take is still free.
 #[test]
-#[should_panic(expected = "a refused call took the machine")]
-fn known_bug_nor_does_a_fork_that_finds_no_slot_for_its_child() {
-    scenario_times(1, Setup { slots: 1, ..hosts(2) }, async |world| {
+fn nor_does_a_fork_that_finds_no_slot_for_its_child() {
+    scenario_times(4, Setup { slots: 1, ..hosts(2) }, async |world| {
         let fork = Ask::Fork { child: name("child"), checkpoint: None };
         let name = &populate(world, "m", 1, 0).await[0];
         let refused = async |at: &Arc<Host>| {
             code(&Err(world.call_at(at, fork.of(name)).await.expect_err("there is one slot")))
         };
-        is_kept_through(world, name, Code::FleetFull, refused).await;
+        is_kept_through(world, name, Code::Unavailable, refused).await;
+    });
+}
+
+#[test]
+fn a_fork_of_a_dead_hosts_machine_is_made_at_once_or_gets_507_after_the_rescue() {
+    for (slots, expected, within_s) in [(2, None, 10), (1, Some(Code::FleetFull), 30)] {
+        scenario_times(4, Setup { slots, is_crowded: slots == 1, ..hosts(2) }, async |world| {
+            let fork = Ask::Fork { child: name("child"), checkpoint: None };
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (began, (owner, others)) = (world.now(), owner_and_others(world, name));
+            world.kill(&owner);
+            await_lease_end(world, &owner).await;
+            while code(&world.call_at(&others[0], fork.clone().of(name)).await) != expected {
+                assert!(world.now() - began < seconds(within_s));
+                world.pass_ms(500).await;
+            }
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "a refused call took the machine")]
+fn known_bug_nor_does_such_a_fork_that_begins_before_the_host_is_missed() {
+    scenario_times(1, Setup { slots: 1, is_crowded: true, ..hosts(2) }, async |world| {
+        let fork = Ask::Fork { child: name("child"), checkpoint: None };
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (host, others) = owner_and_others(world, name);
+        let stopped = world.pause(&host);
+        world.call_at(&others[0], fork.of(name)).await.expect_err("there is one slot");
+        drop(stopped);
+        world.pass_ms(3000).await;
+        assert_eq!(world.oracle().counted("guests kept"), 1, "a refused call took the machine");
     });
 }

@@ -12,7 +12,7 @@ use super::command::strange_answer;
 use super::profiles::Extras;
 use super::status::{MachineInfo, MachineState};
 use super::{Node, Target, names};
-use crate::calls::{Command, Create, Detail, Forked};
+use crate::calls::{Command, Create, Detail, Forked, Report};
 use crate::replica::name_taken;
 use crate::tuning::api::PLACE_WITHIN;
 
@@ -190,6 +190,39 @@ impl Node {
         extras.apply(&inherited, &mut Settings::default(), self.unix_time_ms()).map(drop)
     }
 
+    /// Asks `parent` for what its child starts from. If it is an orphan and the child would find no
+    /// slot, the call names its epoch, so that it is not taken over for a fork that is refused.
+    async fn share(
+        &self,
+        parent: Target<'_>,
+        checkpoint: &Option<String>,
+        deadline: Instant,
+    ) -> Result<Report> {
+        let share = || Command::Share { checkpoint: checkpoint.clone() };
+        let mut if_epoch = parent.if_epoch;
+        if if_epoch.is_none() && self.may_be_orphan(parent.name) {
+            if_epoch = self.epoch_if_short_of_slots(parent.name).await;
+        }
+        loop {
+            match self.command_by(Target { if_epoch, ..parent }, share(), deadline).await {
+                // Something else has taken it over.
+                Err(error) if error.code == Code::EpochMismatch && if_epoch != parent.if_epoch => {
+                    if_epoch = parent.if_epoch;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The machine's epoch, if its owner's death would seem to leave no slot for a fork of it.
+    async fn epoch_if_short_of_slots(&self, name: &Name) -> Option<Epoch> {
+        let local = self.local();
+        let row = local.gossip().get(&LogName::machine(name))?;
+        let machine = row.machine()?;
+        let has_slot = local.machines.has_slot_without(machine.owner?, machine.settings.needs());
+        (!has_slot.await).then_some(machine.epoch)
+    }
+
     async fn share_and_place(
         &self,
         naming: &Naming,
@@ -199,8 +232,7 @@ impl Node {
     ) -> Result<Made> {
         let share_by = self.deadline() - PLACE_WITHIN;
         loop {
-            let share = Command::Share { checkpoint: checkpoint.clone() };
-            let report = self.command_by(parent, share, share_by).await?;
+            let report = self.share(parent, &checkpoint, share_by).await?;
             let (Some(row), Detail::Shared(forked, inherited)) =
                 (report.row.machine(), report.detail)
             else {

@@ -21,16 +21,37 @@ pub(super) struct OrphanCount {
 impl Machines {
     /// Whether the orphans can do without the slot that has just been taken here for a new machine.
     pub(super) async fn is_slot_spare(&self) -> bool {
-        let (gossip, own) = (self.gossip(), self.summary());
-        if !gossip.is_caught_up() {
-            return false;
-        }
+        self.gossip().is_caught_up() && self.are_slots_spare(self.summary().drivers, 0, None).await
+    }
+
+    /// Whether a new machine that `needs` these drivers would find a slot if `owner` were dead.
+    pub async fn has_slot_without(&self, owner: IncarnationId, needs: Drivers) -> bool {
+        self.are_slots_spare(needs, 1, Some(owner)).await
+    }
+
+    /// Whether the orphans leave `wanted` slots on hosts with these `drivers`. The machines of a
+    /// `suspect` count as orphans.
+    async fn are_slots_spare(
+        &self,
+        drivers: Drivers,
+        mut wanted: usize,
+        suspect: Option<IncarnationId>,
+    ) -> bool {
+        let gossip = self.gossip();
         let replaced = replaced(gossip);
+        let mut absent = replaced.clone();
+        if let Some(suspect) = suspect.filter(|&id| !gossip.has_ended(id) && absent.insert(id)) {
+            wanted += gossip.owned_by(suspect);
+        }
         let at_most =
             gossip.unowned() + replaced.iter().map(|&id| gossip.owned_by(id)).sum::<usize>();
         // The replica is gone through only if the answer may be no.
-        if at_most == 0 || at_most <= self.free_slots(own.drivers, &replaced) {
+        if at_most + wanted == 0 {
             return true;
+        }
+        let free = self.free_slots(drivers, &absent);
+        if at_most + wanted <= free || wanted > free {
+            return wanted <= free;
         }
         let mut count = self.orphan_count.lock().await;
         if count.as_ref().is_none_or(|count| self.env.now() > count.at + ORPHAN_COUNT_TTL) {
@@ -39,19 +60,19 @@ impl Machines {
             *count = Some(OrphanCount { at: self.env.now(), by_needs });
         }
         let by_needs = &count.as_ref().expect("it has just been made").by_needs;
-        by_needs.iter().filter(|(needs, _)| own.drivers.covers(*needs)).all(|&(needs, _)| {
+        by_needs.iter().filter(|(needs, _)| drivers.covers(*needs)).all(|&(needs, _)| {
             let rivals = by_needs.iter().filter(|(it, _)| it.covers(needs));
             // Orphans that this host cannot run take no more than the slots that they can have.
-            let waiting = rivals.map(|&(it, count)| match own.drivers.covers(it) {
+            let waiting = rivals.map(|&(it, count)| match drivers.covers(it) {
                 true => count,
-                false => count.min(self.free_slots(it, &replaced)),
+                false => count.min(self.free_slots(it, &absent)),
             });
-            waiting.sum::<usize>() <= self.free_slots(needs, &replaced)
+            waiting.sum::<usize>() + wanted <= self.free_slots(needs, &absent)
         })
     }
 
     /// The free slots of the hosts that take machines and have these drivers.
-    fn free_slots(&self, needs: Drivers, replaced: &BTreeSet<IncarnationId>) -> usize {
+    fn free_slots(&self, needs: Drivers, absent: &BTreeSet<IncarnationId>) -> usize {
         let (gossip, me) = (self.gossip(), self.lease().incarnation().id);
         let free = gossip.members().into_iter().filter_map(|member| {
             let id = member.incarnation.id;
@@ -61,7 +82,7 @@ impl Machines {
                 false => (member.summary, gossip.owned_by(id)),
             };
             let is_there =
-                member.status != Status::Dead && !gossip.has_ended(id) && !replaced.contains(&id);
+                member.status != Status::Dead && !gossip.has_ended(id) && !absent.contains(&id);
             (is_there && !summary.draining && summary.drivers.covers(needs))
                 .then(|| (summary.slots as usize).saturating_sub(taken))
         });
