@@ -19,7 +19,11 @@ The agent has a lock of its own, which only root can open, and init looks at bot
 
 ## Tests
 
-The test above has a program hold the lock while such a command starts. It meets the gap only by chance, and no test forces that.
+The test above has a program hold the lock while such a command starts. It meets the gap only by chance.
+
+`a_command_keeps_its_machine_awake_while_a_programs_lock_changes_hands` forces it. Its command stops the agent for 3 s, and the program gives up the lock meanwhile.
+With the agent on the programs' lock again, the machine was paused under the command. That shows that the gap was real and is closed. It cannot show that the
+one failure had no other cause.
 
 ## Cost
 

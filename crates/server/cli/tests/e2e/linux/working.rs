@@ -192,6 +192,19 @@ async fn a_detached_command_keeps_its_machine_awake_only_if_asked_to() {
     succeeds(&mut script(&lab, "", &format!("test -e /tmp/done && kill -0 {plain}"))).await;
 }
 
+/// The command stops the agent, which so cannot take over the lock that a program then gives up.
+#[tokio::test]
+async fn a_command_keeps_its_machine_awake_while_a_programs_lock_changes_hands() {
+    let lab = lab("--idle-timeout-ms 200").await;
+    let holds = "mkfifo /tmp/go; exec 3</run/roost/awake; flock 3; cat /tmp/go >/dev/null 2>&1 &";
+    succeeds(&mut script(&lab, "", holds)).await;
+    let works = "sleep 1; kill -STOP $PPID; : >/tmp/go; sleep 3; kill -CONT $PPID; sleep 2; touch /tmp/done";
+    succeeds(&mut script(&lab, "--detach --keep-awake --user root", works)).await;
+    until("it sleeps", async || lab.client(0).machine("vole").await.unwrap().state == "paused")
+        .await;
+    succeeds(&mut script(&lab, "", "test -e /tmp/done")).await;
+}
+
 #[tokio::test]
 async fn a_shell_gets_a_terminal_if_it_is_run_on_one() {
     use rustix::pty::{self, OpenptFlags};
