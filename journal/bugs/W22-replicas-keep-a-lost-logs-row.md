@@ -110,7 +110,10 @@ The cause of both is that a row from past the log's end was taken for a stale hi
 `a_machine_whose_log_has_lost_its_end_is_damaged_and_can_be_deleted`, `so_is_one_whose_log_now_ends_with_an_owner_that_is_alive` and
 `a_log_that_is_being_put_back_is_not_taken_over_half_way` failed without the fix, and both scripts now hold. The first two replace tests that required such a machine to be served.
 
-Such a machine is now unavailable until an operator acts. So is an import that was first taken by a host that had never had the lost
+The reconciler still has a live owner release a machine and take it again, if its log is put back just behind a row that says it is gone.
+`a_log_that_is_put_back_behind_its_row_with_an_owner_that_is_alive_is_listed_again` fails without that step.
+
+A damaged machine is now unavailable until an operator acts. So is an import that was first taken by a host that had never had the lost
 row, for as long as other hosts keep that row. A sound log costs no more calls than before.
 
 What stays open is an imported machine with no volume whose log loses everything after its birth, or is put back only that far. A second import of

@@ -163,6 +163,30 @@ async fn a_log_that_is_being_put_back_is_not_taken_over_half_way() {
     succeeds(&mut fsck(&lab)).await;
 }
 
+/// The hosts' row is just past the log's end, and only the owner that the log names may move it on.
+#[tokio::test]
+async fn a_log_that_is_put_back_behind_its_row_with_an_owner_that_is_alive_is_listed_again() {
+    let lab = Lab::start(2).await;
+    make_public_vole(&lab).await;
+    // The tombstone then has the same generation as the entry before it.
+    for is_public in [false, true] {
+        lab.client(0).call(&update("vole", json!({"public": is_public}))).await.unwrap();
+    }
+    let mut copy = Vec::new();
+    for key in keys(&lab).await {
+        let object = lab.store.get(&key, Part::Whole).await;
+        copy.extend(object.map(|object| (key, object.bytes)));
+    }
+    retried(async || lab.client(0).call(&delete("/v1/machines/vole")).await).await;
+    listed_as(&lab, None).await;
+    until("it is collected", async || lab.objects("index/").await.is_empty()).await;
+    // The intent record comes last, so that no scan finds half of the log.
+    lab.store.delete(&keys(&lab).await).await.unwrap();
+    copy.sort_by_key(|(key, _)| key.starts_with("index/"));
+    put_back(&lab, &copy).await;
+    check_rows_follow_the_log(&lab).await;
+}
+
 /// W22. The bucket is then just as if the machine had been imported again.
 #[tokio::test]
 #[should_panic(expected = "not refused")]
