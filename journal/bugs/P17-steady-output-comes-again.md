@@ -1,6 +1,6 @@
 # P17. After a pause, all of a steady command's output came again
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the clients.
 
@@ -36,7 +36,7 @@ Both are in `roost-agent`.
 The agent keeps up to 512 times and offsets for each command. Images must be made again, after the hosts have been upgraded.
 
 If a client behind a proxy loses its network, and its sandbox is paused or moved before the proxy notices, it no longer gets again the steady output
-between the two. That is within what is left of W3. So is a client of a host of an earlier build.
+between the two. That is within [what is left of W3](W03-attaching-skips-output.md#a-pause-loses-what-a-proxy-held), which has its test. So is a client of a host of an earlier build.
 
 ## A correction: output was skipped when the owner itself stalled
 
@@ -61,6 +61,36 @@ The tests are in `roost-agent`:
 
 The cost is that timer, and that a client which disconnects within 2 s of a stall gets again what was sent since 2 s before it. Images must be made again.
 
-What is left is older than this bug's fix. A host may acknowledge output, stall before it has passed that on, and lose its lease. If the command writes nothing more for 2 s, the agent
-sees no stall, and that output is skipped (`known_bug_output_that_a_host_acknowledged_just_as_it_stalled_comes_again`). It has not been seen on real processes. The cure is for the host
-to send the agent a word for each confirmation, and for the agent to believe nothing else. That has not been tried.
+## Output that a host took just as it stalled was skipped
+
+**Found by:** reading, when the correction above was made
+
+A host could acknowledge output in TCP, and stall before that had reached the client or the host had doubted it. If the command wrote nothing more for 2 s,
+the agent saw no stall, and an SDK that attached again did not get that output or the exit code. This was older than the first fix. On real processes, the host that
+the SDK talked to was stopped, the command ended, and the owner was stopped for 8 s just afterwards. The SDK then found no such command.
+
+The agent still took silence for confirmation. The owner now says how many bytes of the stream's body have reached the client's computer, each time that it
+learns so (`crates/server/host/src/ingress/delivery.rs`). Output that has waited 1 s for that word counts as a stall until the word comes, so no time that
+passes makes it count as received. An answer that the owner reads only after a stall of its own is not passed on, and it asks again.
+
+The owner offers confirmations in a header of the request, and the agent accepts them in a header of the answer. So an older agent is sent none, and a new
+agent expects none from an older host. Either keeps this bug.
+
+One thing is still believed without a confirmation. A client that closes its connection in an orderly way is taken to have the last second's output.
+Otherwise a program that disconnects as soon as it has read a line would get that line again. That is [what is left of W3](W03-attaching-skips-output.md).
+
+These tests failed without the fix:
+
+- `linux::silent_clients::output_and_an_end_that_a_host_took_just_before_it_stalled_are_sent_again`
+- `output_that_a_host_acknowledged_just_as_it_stalled_comes_again`, in `roost-agent`, which was the expected failure
+- `an_answer_is_in_doubt_until_all_of_it_is_confirmed_however_that_is_split`, in `roost-agent`
+
+These guard against the fix's own dangers:
+
+- `a_client_that_leaves_gets_nothing_again_though_its_last_confirmation_is_on_its_way`
+- `an_older_host_is_not_expected_to_confirm_and_can_still_doubt`
+- `a_request_that_follows_a_confirmation_is_read_whole`
+- `only_an_agent_that_has_accepted_confirmations_is_sent_them` and `only_what_was_sent_before_a_timely_answer_is_confirmed`, in `roost-host`
+
+The cost is nine bytes from the host to the guest, up to 20 times a second while a command writes. A client that disconnects while a confirmation is over 1 s late
+gets again what was sent since 2 s before that output. Images must be made again.

@@ -75,3 +75,19 @@ The first program must not get the second line again, and the other must. No ser
 A reset tells a little more: that some of the stream was unread, but not how much. To send the whole stream again after every reset would lose nothing
 in the script's case. It was not done, because it repeats all that a program has read whenever a keepalive was unread, or a proxy ends its connections
 with resets. `roost exec` acknowledges what it has written, and loses nothing.
+
+## A pause loses what a proxy held
+
+**Found by:** reading, when [P17](P17-steady-output-comes-again.md) was fixed. That fix caused it for steady output.
+
+A client behind a proxy loses its network, and its sandbox is paused or moved before the proxy notices. When it attaches again, it misses what the proxy took
+from the host meanwhile, except for the last 2 s. `testing/blackbox/known-bugs/W03-pause-loses-what-a-proxy-held.py` shows it: 30 lines were missing
+after about 8 s without a network. With no proxy nothing is.
+
+It is the case above, with a pause in place of the disconnect. The script has a second client behind the same proxy, which keeps its network and reads every line. The
+proxy reads and acknowledges both streams alike, so the hosts see the same for both. The first client must get those lines again, and the second must not.
+
+So one can only choose which of the two gets a wrong answer. Before P17's fix it was the second: after every pause, with no fault at all, each client got up to 75 s of
+steady output again. The first was not safe then either. It lost all output that a silence of 2 s had followed, and all that the proxy held once the proxy had closed the
+connection. The longer margin was therefore not brought back. Nor was it brought back for requests that name a proxy in a header: that would give P17 back to every
+client of such a load balancer, and a TCP proxy adds no header.

@@ -3,31 +3,68 @@
 use std::io::{self, IoSlice};
 use std::os::fd::RawFd;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
-use http::{HeaderValue, Response};
+use http::{HeaderMap, HeaderValue};
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::commands::{Progress, Reset};
-use crate::protocol::{DOUBT, HEARS_DOUBT_HEADER};
+use crate::protocol::{CONFIRMATION, CONFIRMS_HEADER, DOUBT, HEARS_DOUBT_HEADER};
+use crate::server::Answer;
 
 /// What the calls on a connection share with its socket.
 #[derive(Default)]
 pub struct Connection {
     pub reset: Reset,
-    /// Whether nothing has been read since a command's stream began.
-    is_streaming: AtomicBool,
+    /// What has come of the host's next report, from a command's stream until the next request.
+    report: Mutex<Option<Vec<u8>>>,
     written_bytes: AtomicU64,
 }
 
 impl Connection {
     /// The request has been read to its end, and is answered with a command's output.
-    pub fn begin_stream<B>(&self, mut answer: Response<B>) -> Response<B> {
-        self.is_streaming.store(true, Relaxed);
+    pub fn begin_stream(&self, request: &HeaderMap, mut answer: Answer) -> Answer {
+        *self.report.lock() = Some(Vec::new());
         answer.headers_mut().insert(HEARS_DOUBT_HEADER, HeaderValue::from_static("1"));
-        answer
+        if !request.contains_key(CONFIRMS_HEADER) {
+            return answer;
+        }
+        answer.headers_mut().insert(CONFIRMS_HEADER, HeaderValue::from_static("1"));
+        let (reset, mut sent_bytes) = (self.reset.clone(), 0);
+        answer.map(|body| {
+            let counted = body.map_frame(move |frame| {
+                sent_bytes += frame.data_ref().map_or(0, |data| data.len() as u64);
+                reset.expect_confirmation(sent_bytes);
+                frame
+            });
+            counted.boxed_unsync()
+        })
+    }
+
+    /// Acts on the host's reports at the start of `bytes`, and says how many bytes those were.
+    fn take_reports(&self, bytes: &[u8]) -> usize {
+        let mut expected = self.report.lock();
+        let Some(report) = &mut *expected else { return 0 };
+        for (taken, &byte) in bytes.iter().enumerate() {
+            report.push(byte);
+            match report[..] {
+                [DOUBT] => self.reset.set(),
+                [CONFIRMATION, ref count @ ..] => match count.try_into() {
+                    Ok(count) => self.reset.confirm(u64::from_be_bytes(count)),
+                    Err(_) => continue,
+                },
+                _ => {
+                    *expected = None;
+                    return taken;
+                }
+            }
+            report.clear();
+        }
+        bytes.len()
     }
 
     /// How far the host has got with what was written to `socket`, which is this connection's.
@@ -40,7 +77,7 @@ impl Connection {
     }
 }
 
-/// A socket that takes the host's [`DOUBT`] for a reset, although the stream goes on.
+/// A socket that takes each [`DOUBT`] and [`CONFIRMATION`] out of what the host sends.
 pub struct Socket<'a>(pub &'a mut TcpStream, pub &'a Connection);
 
 impl AsyncRead for Socket<'_> {
@@ -52,11 +89,16 @@ impl AsyncRead for Socket<'_> {
         loop {
             let before = buffer.filled().len();
             ready!(Pin::new(&mut *self.0).poll_read(context, buffer))?;
-            if !self.1.is_streaming.swap(false, Relaxed) || buffer.filled()[before..] != [DOUBT] {
+            let read = &mut buffer.filled_mut()[before..];
+            let taken = self.1.take_reports(read);
+            let left = read.len() - taken;
+            if taken > 0 {
+                read.copy_within(taken.., 0);
+                buffer.set_filled(before + left);
+            }
+            if taken == 0 || left > 0 {
                 return Poll::Ready(Ok(()));
             }
-            buffer.set_filled(before);
-            self.1.reset.set();
         }
     }
 }
@@ -90,5 +132,69 @@ impl AsyncWrite for Socket<'_> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.0).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use http_body_util::Full;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::tuning::DELIVERY_TIME;
+
+    /// A connection that has sent an answer of three bytes, some time ago.
+    async fn answered(is_offered: bool) -> Connection {
+        let (connection, mut request) = (Connection::default(), HeaderMap::new());
+        if is_offered {
+            request.insert(CONFIRMS_HEADER, HeaderValue::from_static("1"));
+        }
+        let body = Full::new(Bytes::from("abc")).map_err(|never| match never {});
+        let answer = connection.begin_stream(&request, Answer::new(body.boxed_unsync()));
+        assert_eq!(answer.headers().contains_key(CONFIRMS_HEADER), is_offered);
+        answer.into_body().collect().await.unwrap();
+        tokio::time::sleep(DELIVERY_TIME).await;
+        connection
+    }
+
+    fn confirmation(bytes: u64) -> Vec<u8> {
+        [&[CONFIRMATION][..], &bytes.to_be_bytes()].concat()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_older_host_is_not_expected_to_confirm_and_can_still_doubt() {
+        let connection = answered(false).await;
+        assert!(connection.reset.get().is_none());
+        assert_eq!(connection.take_reports(&[DOUBT]), 1);
+        assert!(connection.reset.get().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_is_in_doubt_until_all_of_it_is_confirmed_however_that_is_split() {
+        let connection = answered(true).await;
+        for byte in [confirmation(2), confirmation(3)].concat() {
+            assert!(connection.reset.get().is_some());
+            assert_eq!(connection.take_reports(&[byte]), 1);
+        }
+        assert!(connection.reset.get().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_follows_a_confirmation_is_read_whole() {
+        let connection = answered(true).await;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut host = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut stream, _) = listener.accept().await.unwrap();
+        let mut socket = Socket(&mut stream, &connection);
+        let request = [b'P', DOUBT, CONFIRMATION];
+        host.write_all(&[&confirmation(3)[..], &request].concat()).await.unwrap();
+        let mut read = [0; 64];
+        let length = socket.read(&mut read).await.unwrap();
+        assert_eq!(read[..length], request);
+        host.write_all(&[DOUBT]).await.unwrap();
+        assert_eq!(socket.read_u8().await.unwrap(), DOUBT);
+        assert!(connection.reset.get().is_none());
     }
 }

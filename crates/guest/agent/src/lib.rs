@@ -6,7 +6,7 @@
 //! | [`protocol`] | the messages and their framing, which Roost's command line uses too |
 //! | `server` | takes connections, and sorts their requests |
 //! | `commands` | starts processes and terminals, and keeps their output for whoever attaches |
-//! | `connection` | hears from the host that output may not have arrived |
+//! | `connection` | hears from the host whether output has arrived |
 //! | `files` | reads, writes, lists and watches |
 //!
 //! It checks no token: the host does, and the agent takes connections from nobody else. It has

@@ -40,7 +40,7 @@ use crate::protocol::{
 use crate::tuning::KEEPALIVE_S;
 use roost_init::accounts::{Accounts, User};
 
-type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
+pub type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
 
 #[derive(Default)]
 struct Agent {
@@ -126,11 +126,11 @@ impl Agent {
                 let start = only(body).await?;
                 let events =
                     commands.start(start, &user(headers)?, &environment(headers), reset)?;
-                connection.begin_stream(streamed(headers, events, idle))
+                connection.begin_stream(headers, streamed(headers, events, idle))
             }
             "Connect" => {
                 let events = commands.attach(only(body).await?, reset)?;
-                connection.begin_stream(streamed(headers, events, idle))
+                connection.begin_stream(headers, streamed(headers, events, idle))
             }
             "Acknowledge" => json(&commands.acknowledge(unary(body).await?)?),
             "List" => unary::<Empty>(body).await.map(|_| json(&commands.list()))?,

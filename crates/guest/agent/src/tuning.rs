@@ -31,9 +31,12 @@ pub const RETURN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long output may take to reach a client's computer, if there is room for it there.
 pub const DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// A host that acknowledges nothing for this long is stalled, or the guest is. After a shorter stall
-/// the host's doubt still comes within [`DELIVERY_TIME`].
+/// the host's doubt still comes within [`DELIVERY_TIME`]. Output that has had no confirmation for this
+/// long is in doubt too, until it has.
 pub const STALL_TIME: Duration = Duration::from_secs(1);
 pub const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// Output that is sent within this time waits for its confirmation as one, which bounds the record of it.
+pub const CONFIRMATION_GRAIN: Duration = Duration::from_millis(50);
 /// How long a client may have lost its network before a host notices, which takes a minute.
 pub const UNNOTICED_TIME: Duration = Duration::from_secs(75);
 /// How much output there is room for at a client's computer, even if the client reads none.

@@ -3,7 +3,11 @@
 //! The host resets a connection to cut it off, whereas it closes that of a client that has left. A
 //! doubt from the host counts as a reset. But a host that is stalled can send neither, and a guest
 //! that is stalled hears neither. So a reset during a stall, or soon after, dates from its beginning.
+//!
+//! A host may also stall with output that its TCP has acknowledged. So a host says how much it has
+//! passed on, unless it is an older one, and output that waits for that word counts as a stall too.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -11,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::tuning::{DELIVERY_TIME, STALL_CHECK_INTERVAL, STALL_TIME};
+use crate::tuning::{CONFIRMATION_GRAIN, DELIVERY_TIME, STALL_CHECK_INTERVAL, STALL_TIME};
 
 #[derive(Clone, Default)]
 pub struct Reset(Arc<(Mutex<State>, Notify)>);
@@ -21,6 +25,8 @@ struct State {
     at: Option<Instant>,
     is_watched: bool,
     watch: Option<Watch>,
+    /// When each part of the answer that the host has yet to confirm was sent, and where it ends.
+    unconfirmed: VecDeque<(Instant, u64)>,
 }
 
 /// It lasts for as long as a reset could cast doubt on the last output.
@@ -60,7 +66,10 @@ impl Watch {
 
 impl State {
     fn get(&self) -> Option<Instant> {
-        self.at.or_else(|| self.watch.as_ref()?.stalled_at())
+        let oldest = self.unconfirmed.front().map(|&(sent_at, _)| sent_at);
+        let overdue = oldest.filter(|sent_at| sent_at.elapsed() > STALL_TIME);
+        let stalled_at = self.watch.as_ref().and_then(Watch::stalled_at);
+        self.at.or(overdue.into_iter().chain(stalled_at).min())
     }
 }
 
@@ -91,6 +100,24 @@ impl Reset {
             state.watch = Some(Watch { sent_at: now, checked_at: now, stall: None });
             self.0.1.notify_one();
         }
+    }
+
+    /// Notes that the host is to confirm the answer's body, of which so many `bytes` have now been sent.
+    pub fn expect_confirmation(&self, bytes: u64) {
+        let mut state = self.0.0.lock();
+        if state.at.is_some() {
+            return;
+        }
+        match state.unconfirmed.back_mut() {
+            Some((sent_at, end)) if sent_at.elapsed() < CONFIRMATION_GRAIN => *end = bytes,
+            _ => state.unconfirmed.push_back((Instant::now(), bytes)),
+        }
+    }
+
+    /// The host says that so many `bytes` of the answer's body have reached its client's computer.
+    pub fn confirm(&self, bytes: u64) {
+        let unconfirmed = &mut self.0.0.lock().unconfirmed;
+        while unconfirmed.pop_front_if(|(_, end)| *end <= bytes).is_some() {}
     }
 
     /// Looks for stalls while there is recent output. [`Self::close`] must follow.

@@ -26,6 +26,12 @@ pub const DOUBT: u8 = 0;
 /// The header with which an agent says that it expects [`DOUBT`] during this answer. An agent from an
 /// older image would keep the byte for its next request, and so not notice when its client leaves.
 pub const HEARS_DOUBT_HEADER: &str = "roost-hears-doubt";
+/// A host sends this byte during a command's stream, and then eight more in big-endian order. They say
+/// how many bytes of the answer's body have reached its client's computer. No request begins with it.
+pub const CONFIRMATION: u8 = 1;
+/// The header with which a host offers to send a [`CONFIRMATION`] for all of an answer, and with which
+/// an agent accepts that. An older host makes no offer, and an older agent accepts none.
+pub const CONFIRMS_HEADER: &str = "roost-confirms";
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 

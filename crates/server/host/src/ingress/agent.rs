@@ -14,7 +14,7 @@ use http::header::{
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
-use roost_agent::protocol::{BASE64, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER};
+use roost_agent::protocol::{BASE64, CONFIRMS_HEADER, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER};
 use roost_node::{INTERRUPTION_TTL, MachineInfo, MachineState, Node, Target, Transition};
 use roost_peer::{Content, Recipient};
 use roost_types::{Code, Env, Instant, Name, Pairs, Result, Settings};
@@ -48,11 +48,20 @@ pub fn sandbox_addressed<B>(request: &Request<B>) -> Option<Result<Name>> {
 
 /// Whether a response is a command's stream, from an agent that may be told of doubts about it.
 pub fn hears_doubt(port: Option<u16>, head: &Head) -> bool {
+    is_stream_with(HEARS_DOUBT_HEADER, port, head)
+}
+
+/// Whether a response is a command's stream, from an agent that waits for confirmations of it.
+pub fn hears_confirmations(port: Option<u16>, head: &Head) -> bool {
+    is_stream_with(CONFIRMS_HEADER, port, head)
+}
+
+fn is_stream_with(header: &'static str, port: Option<u16>, head: &Head) -> bool {
     port == PORT
         && head.rest == Rest::ChunkLine
         && matches!(
             Parsed::from(&head.bytes, &mut header_room()),
-            Ok(Some(parsed)) if parsed.items(HEARS_DOUBT_HEADER).next().is_some()
+            Ok(Some(parsed)) if parsed.items(header).next().is_some()
         )
 }
 
@@ -250,7 +259,16 @@ pub fn with_environment(
         return head.clone();
     }
     let json = serde_json::to_vec(environment).expect("it is plain data");
-    let last = format!("\r\n{ENVIRONMENT_HEADER}: {}\r\n\r\n", BASE64.encode(json));
+    with_header(head, ENVIRONMENT_HEADER, &BASE64.encode(json))
+}
+
+/// The head of a call for a command's output, with the offer to confirm what is passed on of that.
+pub fn offering_confirmations(head: &[u8]) -> Bytes {
+    with_header(head, CONFIRMS_HEADER, "1")
+}
+
+fn with_header(head: &[u8], name: &str, value: &str) -> Bytes {
+    let last = format!("\r\n{name}: {value}\r\n\r\n");
     [head.strip_suffix(b"\r\n\r\n").unwrap_or(head), last.as_bytes()].concat().into()
 }
 
@@ -278,5 +296,18 @@ mod tests {
         };
         let line = format!("{HEARS_DOUBT_HEADER}: 1\r\n");
         assert_eq!([hears(PORT, &line), hears(PORT, ""), hears(None, &line)], [true, false, false]);
+    }
+
+    #[test]
+    fn only_an_agent_that_has_accepted_confirmations_is_sent_them() {
+        let hears = |name: &str| {
+            let head =
+                format!("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n{name}: 1\r\n\r\n");
+            hears_confirmations(
+                PORT,
+                &Head::take(&mut head.as_str().into(), false).unwrap().unwrap(),
+            )
+        };
+        assert_eq!([hears(CONFIRMS_HEADER), hears(HEARS_DOUBT_HEADER)], [true, false]);
     }
 }

@@ -1,15 +1,13 @@
-//! Tells an agent when the output of a command may not have reached its client's computer.
+//! Tells an agent whether the output of a command has reached its client's computer.
 //!
-//! E2B's SDKs acknowledge nothing, so the agent takes output for received once its client has left,
-//! or some time has passed. Only the hosts can see that one of them, or the client's computer, has
-//! crashed or fallen silent.
+//! E2B's SDKs acknowledge nothing, and only the hosts can see that one of them, or the client's
+//! computer, has crashed or fallen silent. An agent doubts what is not confirmed in time, since a host
+//! that has stalled can say nothing. An older agent takes output for received unless it is sent a doubt.
 
-use std::future::pending;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
-use roost_peer::Recipient;
+use roost_peer::{Piece, Recipient};
 use roost_types::Env;
 
 use super::guest_connection::GuestConnection;
@@ -18,43 +16,70 @@ use crate::tuning::CONFIRM_TIMEOUT;
 /// What is known of a command's stream.
 pub struct Delivery {
     recipient: Arc<dyn Recipient>,
+    /// Whether the agent waits for confirmations, and not only for a doubt.
+    confirms: bool,
+    sent_bytes: u64,
     /// Whether more has been sent since the recipient was last asked to confirm.
     has_news: bool,
-    /// Tells whether the recipient has confirmed in time.
-    question: Option<BoxFuture<'static, bool>>,
+    question: Option<BoxFuture<'static, Report>>,
     is_in_doubt: bool,
 }
 
+/// What has come of asking the recipient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Report {
+    /// It has so many bytes of the body.
+    Confirmed(u64),
+    /// This host stalled meanwhile, and may have asked before it had written the last piece.
+    Stale,
+    Doubted,
+}
+
 impl Delivery {
-    pub fn new(recipient: Arc<dyn Recipient>) -> Self {
-        Self { recipient, has_news: false, question: None, is_in_doubt: false }
+    pub fn new(recipient: Arc<dyn Recipient>, confirms: bool) -> Self {
+        let (sent_bytes, has_news, question, is_in_doubt) = Default::default();
+        Self { recipient, confirms, sent_bytes, has_news, question, is_in_doubt }
     }
 
-    /// Notes a piece, which is sent before anything else here is called.
-    pub fn note_piece(&mut self) {
+    /// Notes a piece, or the end, which is sent before anything else here is called.
+    pub fn note_piece(&mut self, piece: Option<&Piece>) {
+        if let Some(Piece::Data(bytes)) = piece {
+            self.sent_bytes += bytes.len() as u64;
+        }
         self.has_news = true;
     }
 
-    /// Completes if the recipient fails to confirm a piece, and only once. This is cancel-safe.
-    pub async fn doubted(&mut self, env: &Env) {
-        if self.is_in_doubt || self.is_confirmed(env).await {
-            pending().await
+    /// The next report, unless all is confirmed or a doubt has been reported. This is cancel-safe.
+    pub async fn next_report(&mut self, env: &Env) -> Option<Report> {
+        if self.is_in_doubt || !self.has_news && self.question.is_none() {
+            return None;
         }
+        let question = self.question.get_or_insert_with(|| {
+            self.has_news = false;
+            let (env, answer, bytes) = (env.clone(), self.recipient.confirm(), self.sent_bytes);
+            let due = env.now() + CONFIRM_TIMEOUT;
+            Box::pin(async move {
+                match env.timeout_at(due, answer).await {
+                    Ok(Ok(())) if env.now() <= due => Report::Confirmed(bytes),
+                    Ok(Ok(())) => Report::Stale,
+                    _ => Report::Doubted,
+                }
+            })
+        });
+        let report = question.await;
+        self.question = None;
+        self.has_news |= report == Report::Stale;
+        self.is_in_doubt = report == Report::Doubted;
+        Some(report)
     }
 
-    /// Whether the recipient has all that was sent. This is cancel-safe.
-    pub async fn is_confirmed(&mut self, env: &Env) -> bool {
-        while !self.is_in_doubt && (self.has_news || self.question.is_some()) {
-            let question = self.question.get_or_insert_with(|| {
-                self.has_news = false;
-                let (env, answer) = (env.clone(), self.recipient.confirm());
-                async move { matches!(env.timeout(CONFIRM_TIMEOUT, answer).await, Ok(Ok(()))) }
-                    .boxed()
-            });
-            self.is_in_doubt = !question.await;
-            self.question = None;
+    /// Tells the agent as much of a report as it can hear.
+    pub fn pass_on(&self, report: Report, connection: &mut GuestConnection) {
+        match report {
+            Report::Confirmed(bytes) if self.confirms => connection.send_confirmation(bytes),
+            Report::Confirmed(_) | Report::Stale => {}
+            Report::Doubted => connection.send_doubt(),
         }
-        !self.is_in_doubt
     }
 
     /// The stream is given up. Unless it is told otherwise, the agent takes it that its client has left.
@@ -83,8 +108,11 @@ impl<F: Fn()> Drop for Unanswered<'_, F> {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::future::pending;
 
+    use futures::FutureExt;
     use roost_peer::Broken;
+    use roost_types::TokioTimeRuntime;
 
     use super::*;
 
@@ -99,6 +127,35 @@ mod tests {
 
         fn is_lost(&self) -> bool {
             self.is_lost
+        }
+    }
+
+    /// A recipient that takes a third of the time that it may.
+    struct Prompt;
+
+    impl Recipient for Prompt {
+        fn confirm(&self) -> BoxFuture<'static, Result<(), Broken>> {
+            tokio::time::sleep(CONFIRM_TIMEOUT / 3).map(Ok).boxed()
+        }
+
+        fn is_lost(&self) -> bool {
+            false
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_what_was_sent_before_a_timely_answer_is_confirmed() {
+        let env = Env::new(TokioTimeRuntime::seeded(0));
+        let (mut delivery, piece) =
+            (Delivery::new(Arc::new(Prompt), true), Piece::Data("abc".into()));
+        delivery.note_piece(Some(&piece));
+        assert_eq!(delivery.next_report(&env).now_or_never(), None);
+        delivery.note_piece(Some(&piece));
+        assert_eq!(delivery.next_report(&env).await, Some(Report::Confirmed(3)));
+        assert_eq!(delivery.next_report(&env).now_or_never(), None);
+        tokio::time::advance(2 * CONFIRM_TIMEOUT).await;
+        for report in [Some(Report::Stale), Some(Report::Confirmed(6)), None] {
+            assert_eq!(delivery.next_report(&env).await, report);
         }
     }
 

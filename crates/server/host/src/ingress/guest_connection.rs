@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use roost_agent::protocol::DOUBT;
+use roost_agent::protocol::{CONFIRMATION, DOUBT};
 use roost_driver::Stream;
 use roost_driver::panics::contain;
 use roost_peer::{Broken, Content, ContentStream, Piece};
@@ -212,6 +212,15 @@ impl GuestConnection {
         if std::mem::take(&mut self.may_keep) {
             // The agent has read the whole request, so there is room.
             let _ = self.socket.write(&[DOUBT][..]).now_or_never();
+        }
+    }
+
+    /// Tells an agent that so many `bytes` of the body which it sends have reached its client's computer.
+    pub fn send_confirmation(&mut self, bytes: u64) {
+        if self.may_keep {
+            // Nothing may follow a part of one. The agent then doubts the rest by itself.
+            let report = [&[CONFIRMATION][..], &bytes.to_be_bytes()].concat();
+            self.may_keep = self.socket.write(&report[..]).now_or_never() == Some(true);
         }
     }
 

@@ -76,7 +76,9 @@ pub async fn call_guest(
         None => permit.hold_moves_up_for(FINISH_STREAMS_FOR),
     }
     tracing::debug!(request = %request.id, machine = %request.machine, "the guest answered");
-    let delivery = recipient.filter(|_| agent::hears_doubt(request.port, &head)).map(Delivery::new);
+    let delivery = recipient
+        .filter(|_| agent::hears_doubt(request.port, &head))
+        .map(|it| Delivery::new(it, agent::hears_confirmations(request.port, &head)));
     let head = ResponseHead {
         bytes: head.bytes,
         host: permit.host().clone(),
@@ -141,7 +143,10 @@ async fn send_request(
                 }
             }
         };
-        let head = agent::with_environment(request, permit.environment());
+        let mut head = agent::with_environment(request, permit.environment());
+        if recipient.is_some() {
+            head = agent::offering_confirmations(&head);
+        }
         let within = deadline - env.now();
         if within.is_zero() {
             return Err(too_late());
@@ -232,18 +237,20 @@ impl ResponseStream {
             }
         }
         let mut piece = loop {
-            let doubted =
-                OptionFuture::from(self.delivery.as_mut().map(|it| it.doubted(&self.env)));
+            let report =
+                OptionFuture::from(self.delivery.as_mut().map(|it| it.next_report(&self.env)));
             tokio::select! {
                 biased;
                 // The host that the client came to looks for this too, but its replica may lag.
                 () = self.permit.made_private() => return Err(Broken),
-                Some(()) = doubted => connection.send_doubt(),
+                Some(Some(report)) = report => {
+                    self.delivery.iter().for_each(|it| it.pass_on(report, connection));
+                }
                 piece = connection.next() => break piece?,
                 () = self.permit.closed() => return Err(Broken),
             }
         };
-        self.delivery.iter_mut().for_each(Delivery::note_piece);
+        self.delivery.iter_mut().for_each(|it| it.note_piece(piece.as_ref()));
         let has_more_to_do = self.delivery.is_some() || connection.is_owed_body();
         let goes_on = !self.has_ended && connection.is_done() && has_more_to_do;
         if goes_on && piece.is_none() {
@@ -267,15 +274,18 @@ impl ResponseStream {
     /// more can be said about that once it is in the pool. The client does not wait for this.
     async fn finish_delivery(mut self) {
         let Some(delivery) = &mut self.delivery else { return };
-        let is_confirmed = tokio::select! {
-            biased;
-            is_confirmed = delivery.is_confirmed(&self.env) => is_confirmed,
-            () = self.permit.closed() => false,
-        };
-        let Some(mut connection) = self.connection.take() else { return };
-        if !is_confirmed {
-            connection.send_doubt();
+        let Some(connection) = &mut self.connection else { return };
+        loop {
+            tokio::select! {
+                biased;
+                report = delivery.next_report(&self.env) => match report {
+                    Some(report) => delivery.pass_on(report, connection),
+                    None => break,
+                },
+                () = self.permit.closed() => break connection.send_doubt(),
+            }
         }
+        let Some(connection) = self.connection.take() else { return };
         self.permit.attachment::<GuestPool>().put(&self.env, &self.permit, self.port, connection);
     }
 

@@ -173,7 +173,8 @@ impl Watched {
         Self { output_log, reader, reset, progress }
     }
 
-    /// Sends one byte, which the host acknowledges unless it is an `s`, for a stall.
+    /// Sends one byte, which the host acknowledges unless it is an `s`, for a stall. The host is an
+    /// older one, which confirms nothing.
     fn send(&mut self, byte: u8) {
         write(&self.output_log, &[byte]);
         drain(&mut self.reader);
@@ -243,10 +244,45 @@ async fn a_stall_that_the_stream_has_outlived_repeats_nothing() {
     }
 }
 
+impl Watched {
+    /// Sends bytes that the host acknowledges. It confirms all but an `a`, with which it stalls.
+    async fn send_to_be_confirmed(&mut self, bytes: &str, pause: Duration) {
+        for byte in bytes.bytes() {
+            self.send(byte);
+            let written = self.progress.lock().written;
+            self.reset.expect_confirmation(written);
+            tokio::time::sleep(pause / 2).await;
+            if byte != b'a' {
+                self.reset.confirm(written);
+            }
+            tokio::time::sleep(pause / 2).await;
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was skipped")]
-async fn known_bug_output_that_a_host_acknowledged_just_as_it_stalled_comes_again() {
-    let mut stream = Watched::new().await;
-    stream.send_slowly("a", 3 * DELIVERY_TIME).await;
-    assert_eq!(stream.repeated_after(Reset::set), "a", "it was skipped");
+async fn output_that_a_host_acknowledged_just_as_it_stalled_comes_again() {
+    for end in [Reset::set, Reset::close] {
+        for has_ended in [false, true] {
+            let mut stream = Watched::new().await;
+            stream.send_to_be_confirmed("01", 3 * DELIVERY_TIME).await;
+            if has_ended {
+                write(&stream.output_log, b"last ");
+                stream.output_log.finish(crate::commands::end_of(Ok(Default::default())));
+            }
+            stream.send_to_be_confirmed("a", 3 * DELIVERY_TIME).await;
+            let expected = if has_ended { "last a" } else { "a" };
+            assert_eq!(stream.repeated_after(end), expected, "it was skipped");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_leaves_gets_nothing_again_though_its_last_confirmation_is_on_its_way() {
+    for pause in [DELIVERY_TIME / 100, DELIVERY_TIME / 2, 3 * DELIVERY_TIME] {
+        let mut stream = Watched::new().await;
+        stream.send_to_be_confirmed(&".".repeat(200), pause).await;
+        stream.send_to_be_confirmed("a", DELIVERY_TIME / 4).await;
+        assert_eq!(stream.repeated_after(Reset::close), "");
+    }
 }

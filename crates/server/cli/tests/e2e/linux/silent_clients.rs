@@ -103,6 +103,34 @@ async fn output_and_an_end_that_a_clients_network_lost_are_sent_again() {
     }
 }
 
+/// The host has taken the output from the guest, and stalls before it can doubt that it has arrived.
+#[tokio::test]
+async fn output_and_an_end_that_a_host_took_just_before_it_stalled_are_sent_again() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "mkfifo go stop").await;
+    // At first the guest waits for pages from its stalled host, and notices the stall by that.
+    for round in 0..3 {
+        let (tags, mut streams) = ([format!("ends{round}"), format!("runs{round}")], Vec::new());
+        for (tag, last) in tags.iter().zip(["true", "read _ < stop"]) {
+            let words = format!("exec 3<>go; touch {tag}; read _ <&3; echo lost; {last}");
+            streams.push(start(&lab, 0, tag, &words).await);
+        }
+        lab.sh("vole", &format!("{}; {}", wait_for(&tags[0]), wait_for(&tags[1]))).await;
+        let drop_all = [socket2::SockFilter::new(BPF_RET, 0, 0, 0)];
+        streams.iter().for_each(|it| socket2::SockRef::from(it).attach_filter(&drop_all).unwrap());
+        lab.sh("vole", "printf '\\n\\n' > go; sleep 0.2").await;
+        freeze(lab.pid(0).unwrap()).await;
+        // The stall is longer than the agent allows for output to arrive.
+        sleep(Duration::from_millis(2500)).await;
+        lab.signal(0, Signal::CONT);
+        lab.sh("vole", ": > stop; sleep 1").await;
+        for tag in tags {
+            assert_eq!(output(attach(&lab, &tag).await).await, b"lost\n", "{tag}");
+        }
+    }
+}
+
 /// The first output is too large for the buffers on its way, and the second fits in them.
 #[tokio::test]
 async fn a_client_with_a_token_may_read_nothing_for_longer_than_a_minute() {
