@@ -119,4 +119,4 @@ loses the write. `testing/blackbox/known-bugs/L26-link-narrows-after-a-write.py`
 Only a root disk whose every write waits for the bucket would, and that is a volume.
 
 A link that does not carry 256 KiB in 3 s cannot be told from an outage, and has no budget until uploads fill it. The first 256 KiB of each of very many disks
-are not held back either, and a disk can wait behind its machine's memory if that set out earlier.
+are not held back either, and a disk can wait behind its machine's memory if that set out earlier: see [L45](L45-root-disk-waits-behind-a-checkpoint.md).

@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use roost_store::{Bucket, Limiter, LinkGauge};
 use roost_types::PAGE_BYTES;
 
-use crate::tuning::admission::{FLUSH_BUDGET, UNBUDGETED_PAGES, UNMEASURED_LINK_PAGES};
+use crate::tuning::admission::{
+    FLUSH_BUDGET, UNBUDGETED_PAGES, UNMEASURED_CAPTURE_PAGES, UNMEASURED_LINK_PAGES,
+};
 
 /// The unflushed pages of all this host's root disks. Clones share the count.
 #[derive(Clone)]
@@ -40,6 +42,16 @@ impl FlushBudget {
         if disk_pages >= UNBUDGETED_PAGES && pages >= UNMEASURED_LINK_PAGES {
             Box::pin(self.gauge.measure((pages * PAGE_BYTES) as u64, FLUSH_BUDGET)).await;
         }
+    }
+
+    /// Whether a capture of this size is more than the whole budget. The link is measured only for
+    /// a large one, so that ordinary saves wait for no sample.
+    pub async fn is_exceeded_by(&self, pages: usize) -> bool {
+        let bytes = (pages * PAGE_BYTES) as u64;
+        if pages >= UNMEASURED_CAPTURE_PAGES {
+            Box::pin(self.gauge.measure(bytes, FLUSH_BUDGET)).await;
+        }
+        self.limiter.lately_full_link_carries(FLUSH_BUDGET).is_some_and(|budget| bytes > budget)
     }
 
     pub fn charge(&self) -> FlushCharge {

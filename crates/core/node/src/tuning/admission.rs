@@ -90,9 +90,11 @@ pub const FLUSH_BUDGET: Duration = fraction(FLUSH_AFTER, 1, 2);
 pub const UNBUDGETED_PAGES: usize = 64;
 /// The disks may together hold this many pages (8 MiB) before the link is measured.
 pub const UNMEASURED_LINK_PAGES: usize = 2048;
+/// The same for a capture that has writes to a root disk in it.
+pub const UNMEASURED_CAPTURE_PAGES: usize = COMMIT_AT_PAGES;
 /// How often a write that waits looks for room.
 pub const FLUSH_BUDGET_INTERVAL: Duration = Duration::from_secs(1);
-/// A sleep's root disk goes ahead of its memory if more is waiting than the link carries in this
+/// A capture's root disk goes ahead of its memory if more is waiting than the link carries in this
 /// time. Sleeps may get only a tenth of the link.
 pub const SLEEP_BUDGET: Duration = fraction(FLUSH_AFTER, 1, 10);
 

@@ -140,3 +140,32 @@ async fn the_root_disk_of_a_machine_that_goes_to_sleep_does_not_wait_for_its_mem
     retried(async || lab.client(0).status("vole").await).await;
     lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
 }
+
+#[tokio::test]
+async fn nor_does_it_wait_for_the_memory_of_any_other_save_though_the_link_was_idle() {
+    let save = async |action| {
+        let lab = Lab::start(1).await;
+        let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+        client.create(&NewMachine { memory_mib: Some(128), ..sleepless("vole") }).await.unwrap();
+        client.fill("vole", Memory, 100..80 << 8, 1).await;
+        lab.tap.set(Mode::Narrow(1));
+        client.fill("vole", Disk, 0..4, 2).await;
+        let is_flushed = until_within(MINUTE, "the write is in the bucket", async || {
+            let metrics = client.metrics().await.unwrap();
+            metrics.sum("roost_commits_total", "flush").is_some_and(|count| count > 0.0)
+        });
+        let saving = async {
+            drop(client.call(&post(format!("/v1/machines/vole/{action}"))).await);
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = is_flushed => lab.cut_power(0).await,
+            () = saving => {}
+        }
+        lab.tap.set(Mode::Normal);
+        lab.replace_every_host().await;
+        retried(async || lab.client(0).status("vole").await).await;
+        lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
+    };
+    join_all(["checkpoints", "fork", "suspend"].map(save)).await;
+}

@@ -109,11 +109,10 @@ impl Contents {
         }
     }
 
-    /// The root disk of a sleep, if it has pages to save.
-    pub(super) fn disk_of_sleep(&self) -> Option<Self> {
+    /// The root disk of a capture, if it has pages to save.
+    pub(super) fn disk_of_capture(&self) -> Option<Self> {
         let Self::All(capture) = self else { return None };
-        let is_wanted = capture.is_sleep && capture.disk.unsaved_pages() > 0;
-        is_wanted.then(|| Self::Disk(capture.disk.clone()))
+        (capture.disk.unsaved_pages() > 0).then(|| Self::Disk(capture.disk.clone()))
     }
 
     pub(super) fn label(&self) -> &'static str {

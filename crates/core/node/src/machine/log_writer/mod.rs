@@ -245,8 +245,9 @@ impl WriterTask {
         Code::Interrupted.because(format!("machine {} goes back to saved state: {why}", self.name))
     }
 
-    /// Writes a job's entry. A sleep that will wait long for the link has its root disk flushed
-    /// first, since those writes must be in the bucket within a minute and its memory need not.
+    /// Writes a job's entry. A capture that will wait long for the link has its root disk flushed
+    /// first, since those writes must be in the bucket within a minute and its memory need not. A
+    /// periodic flush is not split, because that would void the memory that it is meant to keep.
     async fn save(
         &self,
         writer: &mut Writer,
@@ -255,8 +256,11 @@ impl WriterTask {
         class: Class,
     ) -> Result<Result<Detail, Error>, CommitError> {
         let limiter = self.machines.host.parts.bucket.limiter();
-        if let Some(disk) = contents.disk_of_sleep()
-            && self.status.commits.outlast(SLEEP_BUDGET, limiter)
+        let is_too_large = || self.machines.flush_budget.is_exceeded_by(contents.unsaved_pages());
+        if class != Class::Flush
+            && let Some(disk) = contents.disk_of_capture()
+            && (self.status.commits.outlast(SLEEP_BUDGET, limiter)
+                || self.unless_deleted(is_too_large()).await?)
         {
             drop(Box::pin(self.commit(writer, &disk, Edit::None, Class::Flush)).await?);
         }
