@@ -368,3 +368,86 @@ For [P30](../bugs/P30-second-signal-is-dropped.md), `last-resorts` again sends i
 | `last-resorts` | 621883814 | broken | `F4` (1). The signal was remembered, but the hand-overs were not yet cut short. |
 | `last-resorts` | 621883814 | held | The host exited 56 s after the first signal. |
 | `last-resorts` | 444677742 | held | The same, twice. |
+
+## `f9b1cd6e`
+
+All 47 mixes ran, four at a time on eight cores, in 29 minutes. No run lost data or gave a wrong answer. `selftest.py` caught 28 of 28 on the
+history of `slow-link`.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `disks` | 315723932 | held |  |
+| `saves` | 877897384 | held |  |
+| `linux-cache` | 298938525 | held |  |
+| `linux-gentle` | 910285857 | held |  |
+| `linux` | 688738445 | held |  |
+| `linux-with-backup` | 174621766 | held |  |
+| `commands-moves` | 449438433 | held |  |
+| `commands` | 845481691 | held |  |
+| `streams-moves` | 462220412 | held |  |
+| `streams` | 807824156 | held |  |
+| `interruptions` | 449871471 | held |  |
+| `awake` | 709169500 | held |  |
+| `deadlines` | 399882447 | held |  |
+| `sandboxes` | 430637469 | held |  |
+| `storm` | 292115016 | held |  |
+| `crashes` | 841980736 | held |  |
+| `bucket` | 869111155 | held |  |
+| `zombies` | 545319232 | held |  |
+| `gentle` | 131960652 | held |  |
+| `moves` | 805644760 | held |  |
+| `single` | 103310477 | held |  |
+| `starve` | 406566879 | held |  |
+| `slow-link` | 955770895 | held |  |
+| `cache` | 354772131 | held |  |
+| `narrow-link` | 300060618 | held |  |
+| `minute` | 397964873 | held |  |
+| `sick-cache` | 826857093 | held |  |
+| `clocks` | 102525515 | held |  |
+| `short-of-cpu` | 795724360 | broken | `answer-in-time` (71). A starved host refused late, after up to 13 s (bug H2). All were beside 16 busy loops, and none beside 1 or 4. |
+| `rolling` | 8646638 | held |  |
+| `tight` | 59849376 | held |  |
+| `rolling-crashes` | 320386437 | held |  |
+| `last-resorts` | 791407572 | held |  |
+| `collected` | 263378381 | held |  |
+| `http2` | 724847291 | held |  |
+| `long-ride-out` | 197874108 | broken | `idle-sleep` (8), `lists` (3). This was the checker's error, as told below. |
+| `http2-moves` | 559560349 | held |  |
+| `retries` | 389100415 | held |  |
+| `damage` | 47856678 | held |  |
+| `breakages` | 498762740 | held |  |
+| `lineage` | 488645915 | held |  |
+| `linux-damage` | 16071575 | held |  |
+| `all-short-of-cpu` | 334491238 | held |  |
+| `listings` | 535191287 | held |  |
+| `imports` | 941023753 | held |  |
+| `backups` | 410079702 | held |  |
+| `floods` | 556554361 | held |  |
+
+A script with only the starved host, 16 busy loops and 50 requests a second broke `answer-in-time` in three runs of three. From 263 to 330 of
+its 1,000 requests were refused late, after up to 17 s. With one loop it held.
+
+In `long-ride-out` all hosts lost their power just before the faults ended. The clients stopped asking before the old leases had run out, and
+37 s after the loss the check expected every machine to have an owner. F6 and F7 let a machine that nobody asks for be `orphaned` for 53.5 s there.
+The clients now go on for as much longer as the ride-out puts a takeover off. The verdict is unchanged.
+
+`damage` no longer waits for 11 s after a repair. It reads all the while, and judges every answer, for its bytes and its time. The only refusal
+that it allows is `damaged`, for 10 s, of a machine that was refused so before the repair. B10 allows a retryable refusal, and neither `all-answer`
+nor F12 names a time. In the run above there were 75, the last 8.4 s after the repair. Five wrong answers were planted in those seconds of its
+history, and all were caught. `linux-damage` too now judges the files that it reads in those seconds, and allows no `damaged` after them.
+
+A probe's delete is still held to 10 s. I9 excuses only a call that moves data, and the documents give a delete data to move only if it is of a Linux
+machine with a volume, which `judge.py` never sees. `queued-saves` lets a delete wait for a commit, but gives it no more time for that.
+
+These runs followed, on the same build. The two with no mix are of `run.py --mix storm --faults blackout --seconds 20`, with the fleet of `long-ride-out`.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `long-ride-out` | 708809519 | held | Before the correction. |
+| `long-ride-out` | 964376744 | held | The same. |
+| `long-ride-out` | 197874108 | held | After it. The timing differed, and no fault took every host. |
+| none | 1 | broken | Before the correction. `idle-sleep` (3), `lists` (3), as above. |
+| none | 1 | held | After it. |
+| `damage` | 61969770 | held |  |
+| `damage` | 232207770 | held |  |
+| `damage` | 405417056 | held |  |

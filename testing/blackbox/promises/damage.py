@@ -11,6 +11,7 @@ from rig import BUCKET, PORT, SECRETS, given, in_parallel, now
 from trial import Trial, Verdict, main
 
 FAMILIES, FIRST = 16, 16
+IN_TIME_S = 10.5  # For any answer, and for refusals to end after a fault. It includes the slack.
 HARMS = "flip", "flip_end", "cut", "empty", "junk", "lose", "swap"
 
 
@@ -85,14 +86,23 @@ class Damage(Trial):
 
     def read(self, name):
         for space in ["volume"] * name.startswith("m") + ["disk", "memory"]:
-            deadline, ask = now() + 25, lambda: self.fleet.call("GET", f"/{space}/{FIRST}?count=600", to=name)
-            while (reply := ask()).retryable and reply.headers.get("roost-error") != "damaged" and now() < deadline:
-                time.sleep(1)
-            pages = {FIRST + at // 4096: reply.body[at:at + 4096] for at in range(0, len(reply.body), 4096)} if reply.status == 200 else {}
-            right = lambda number: page(seed, number) if (seed := self.given[name].get((space, number))) else bytes(4096)
-            wrong = [number for number in pages if pages[number] != right(number)]
-            self.record("read", name, reply, space=space, phase=self.phase, wrong=len(wrong), blank=bool(pages) and not any(reply.body),
-                        error=reply.headers.get("roost-error"))
+            deadline, final = now() + 25, False
+            while not final:
+                reply = self.fleet.call("GET", f"/{space}/{FIRST}?count=600", to=name)
+                error = reply.headers.get("roost-error")
+                final = not reply.retryable or error == "damaged" or now() > deadline
+                pages = {FIRST + at // 4096: reply.body[at:at + 4096] for at in range(0, len(reply.body), 4096)} if reply.status == 200 else {}
+                right = lambda number: page(seed, number) if (seed := self.given[name].get((space, number))) else bytes(4096)
+                wrong = [number for number in pages if pages[number] != right(number)]
+                self.record("read", name, reply, space=space, phase=self.phase, wrong=len(wrong), blank=bool(pages) and not any(reply.body),
+                            error=error, final=final)
+                final or time.sleep(1)
+
+    def watch(self, name, until):
+        """Reads a machine again and again, the last time after `until`."""
+        while now() < until:
+            self.read(name), time.sleep(0.5)
+        self.read(name)
 
     def replace_hosts(self, meanwhile):
         with self.faults.fault("power", self.faults.hosts):
@@ -117,9 +127,10 @@ class Damage(Trial):
         in_parallel(self.read, list(self.given))
         for number in victims[::2]:
             s3(self.fleet, "PUT", spoiled[number][0], body=spoiled[number][1])
-        time.sleep(11)  # A host refuses a machine for 10 s before it reads a damaged pack again.
+        self.phase, repaired = "put back", now()
+        self.write_down(note="repairs", put_back=victims[::2], deleted=victims[1::2], at=repaired)
+        in_parallel(lambda name: self.watch(name, repaired + IN_TIME_S), [name for name in self.given if int(name[1:]) not in victims[1::2]])
         self.phase = "repaired"
-        self.write_down(note="repairs", put_back=victims[::2], deleted=victims[1::2])
         in_parallel(self.begin_again, victims[1::2], 4)
         in_parallel(self.read, list(self.given))
         in_parallel(lambda name: self.api("suspend", name, "POST", f"/v1/machines/{name}/suspend"), list(self.given))
@@ -140,7 +151,15 @@ class DamageVerdict(Verdict):
             if op.ok:  # Memory that cannot be read is lost, and then the machine boots.
                 booted = op.space == "memory" and op.blank and harm and not harm.key.startswith("volumes")
                 self.expect({"volume": "volume-durable", "disk": "disk-flushed", "memory": "memory-resumed"}[op.space], not op.wrong or booted, op, harm)
-            if harm and op.phase == "damaged":
+            self.expect("answer-in-time", op.done - op.sent <= IN_TIME_S, op)
+            if op.phase == "put back":  # Every try counts. Only a machine that the damage had refused may still be, and only for 10 s.
+                earlier = [x for x in self.of(op.name, "read") if x.done <= op.sent and x.final]
+                lingers = harm and op.error == "damaged" and op.sent < self.notes["repairs"][0].at + IN_TIME_S and any(
+                    x.error == "damaged" for x in earlier) and not any(x.ok and x.phase == op.phase and x.space == op.space for x in earlier)
+                self.expect("F12", op.ok or lingers, "a machine was refused though its objects are whole", op, harm)
+            elif not op.final:
+                continue
+            elif harm and op.phase == "damaged":
                 self.expect("damage", op.ok or op.error == "damaged", "a damaged machine was refused for another reason", op, harm)
             else:
                 self.expect("F12", op.ok, "a machine that is sound was not served", op, harm)

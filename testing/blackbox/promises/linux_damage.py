@@ -4,8 +4,8 @@
 A program may fail to read a file meanwhile, but may not read other bytes. Afterwards every file that was ever synced must be there.
 """
 import itertools, re, time
-from damage import s3
-from rig import given, in_parallel
+from damage import IN_TIME_S, s3
+from rig import given, in_parallel, now
 from trial import Trial, Verdict, main
 
 WRITE = "for f in {0} /volume/{0}; do head -c 600000 /dev/urandom > $f && sync $f $(dirname $f) && md5sum $f; done; true"
@@ -58,6 +58,10 @@ class LinuxDamage(Trial):
         reply = self.insist(lambda: self.shell("look", name, LOOK, **facts), seconds)
         self.write_down(note="answered", name=name, held=reply.status == 200, error=reply.headers.get("roost-error"), last=repr(reply), **facts)
 
+    def watch(self, name, until):
+        while now() < until:
+            self.look(name, 0, whole=False), time.sleep(0.5)
+
     def finish(self):
         time.sleep(3)
         packs = self.replace_hosts(lambda: {key: body for name in self.names for key, body in self.spoil(name).items()})
@@ -67,7 +71,8 @@ class LinuxDamage(Trial):
         for key, body in packs.items():
             if s3(self.fleet, "GET", key).status == 200:
                 s3(self.fleet, "PUT", key, body=body)
-        time.sleep(11)  # A host refuses a machine for 10 s before it reads a damaged pack again.
+        self.write_down(note="repairs", at=(repaired := now()))
+        in_parallel(lambda name: self.watch(name, repaired + IN_TIME_S), self.names)
         in_parallel(lambda name: (self.look(name, 60, whole=False), self.ask(name, "reboot"), self.look(name, 90, whole=True), self.ask(name, "suspend")), self.names)
         self.replace_hosts(lambda: None)
         in_parallel(lambda name: self.look(name, 90, whole=True), self.names)
@@ -82,6 +87,9 @@ class LinuxDamageVerdict(Verdict):
             written = {file: sum for write in self.of(op.name, "write") if write.ok and write.done < op.sent for file, sum in sums(write).items()}
             for file, sum in written.items():
                 self.expect("linux-disks", sums(op).get(file, None if op.whole else sum) == sum, file, op)
+        for repairs in self.notes["repairs"]:
+            for op in (op for op in self.of(None, "look") if op.sent > repairs.at + IN_TIME_S):
+                self.expect("F12", (op.json or {}).get("error", {}).get("code") != "damaged", "a machine was called damaged though its packs are back", op)
         for note in self.notes["answered"]:
             note.whole and self.expect("F12", note.held, "a machine did not answer once its packs were back", note)
             if note.damaged and not note.held:

@@ -522,7 +522,9 @@ def record(arguments, path):
             [process.start() for process in clients], steps.wait()
             deadline = now() + ARGS.seconds
             in_parallel(nemesis.lane, [deadline] * lanes)
-            time.sleep(max(deadline - now(), 15)), stop.set(), steps.wait()
+            flags = ARGS.host_flags.split()  # Clients must still be asking at a takeover, which F7 puts off by the ride-out less 4 s.
+            longer_s = int(flags[flags.index("--ride-out-s") + 1]) - 4 if "--ride-out-s" in flags else 0
+            time.sleep(max(deadline - now(), 15 + longer_s)), stop.set(), steps.wait()
             [nemesis.revive(host) for host in range(ARGS.hosts)], replicas()
             nemesis.blackout(None), steps.wait()
             [process.join(400) for process in clients], [nemesis.revive(host) for host in range(ARGS.hosts)], replicas()
