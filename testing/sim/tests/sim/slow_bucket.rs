@@ -4,7 +4,7 @@ use std::slice::from_ref;
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_sim::{Ask, BucketFault, Symptom, World, name};
+use roost_sim::{Ask, BucketFault, Symptom, Work, World, name};
 
 use crate::script::*;
 
@@ -220,5 +220,47 @@ fn machines_are_handed_over_while_only_one_host_in_five_is_prompt() {
         assert!(count_at(world, &others[0], &names[0]).await.is_ok(), "machines are stranded");
         assert!(names.iter().all(|name| is_on(world, name, &others[0])));
         assert_eq!(memories_lost(world), 0);
+    });
+}
+
+/// The oracle demands the answer within 10 s of when the bucket took the pack.
+#[test]
+fn a_save_that_stalls_after_a_pack_whose_answer_was_slow_is_refused_in_time() {
+    scenario_times(5, hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        world.call(Ask::Request(Work::Bulk).of(name)).await.expect("all is well");
+        let slow = bucket(Some(&owner), Symptom::Delayed(0, 1800));
+        let _slow = world.break_bucket(BucketFault { spares_leases: true, ..slow });
+        let packs = || world.oracle().counted("side packs");
+        let before = packs();
+        let stall = async {
+            assert!(world.until(seconds(5), || packs() > before).await);
+            world.break_bucket(bucket(Some(&owner), Symptom::SwallowedLogWrites))
+        };
+        let (flushed, _stalled) = tokio::join!(world.call(Ask::Flush.of(name)), stall);
+        assert!(flushed.is_err());
+    });
+}
+
+/// H29. The caller's host is told that the save is moving, and not when it last did.
+#[test]
+#[should_panic(expected = "answer-in-time")]
+fn known_bug_a_save_that_stalls_and_then_loses_its_owner_is_refused_in_time() {
+    scenario_times(1, hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        world.call(Ask::Request(Work::Bulk).of(name)).await.expect("all is well");
+        let slow = bucket(None, Symptom::Delayed(2500, 0));
+        let _slow = world.break_bucket(BucketFault { spares_leases: true, ..slow });
+        let stall = async {
+            // Its first pack is on its way by then, and lands.
+            world.pass_ms(1000).await;
+            let stalled = world.break_bucket(bucket(None, Symptom::SwallowedLogWrites));
+            world.pass_ms(8300).await;
+            world.kill(&owner);
+            stalled
+        };
+        drop(tokio::join!(world.call_at(&others[0], Ask::Flush.of(name)), stall));
     });
 }
