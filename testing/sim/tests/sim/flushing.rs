@@ -347,6 +347,25 @@ fn a_save_leaves_a_sync_owing_only_if_a_request_came_during_its_own() {
 }
 
 #[test]
+fn a_fork_is_not_woken_to_be_forked_though_a_request_came_during_its_parents_sync() {
+    scenario_times(2, fleet(), async |world| {
+        let (parent, template) = (&create_idle(world, false).await, name("template"));
+        world.pass_ms(100).await;
+        world.guests()[0].cache(Work::Disk, 1, seconds(1));
+        world.guests()[0].churn(1);
+        let fork = |child| Ask::Fork { child, checkpoint: None };
+        let (forked, ()) = futures::join!(world.call(fork(template.clone()).of(parent)), async {
+            world.pass_ms(500).await;
+            count(world, parent).await.expect("a sync holds no request up");
+        });
+        forked.expect("all is well");
+        for ask in [fork(name("copy")), Ask::Checkpoint, Ask::Suspend] {
+            assert_eq!(resumes_and_syncs(world, &template, &ask).await, (0, false), "{ask:?}");
+        }
+    });
+}
+
+#[test]
 fn no_guest_is_started_to_sync_memory_that_its_volume_has_left_behind() {
     for ask in [Ask::Checkpoint, Ask::Reboot, Ask::Delete] {
         scenario_times(2, fleet(), async |world| {

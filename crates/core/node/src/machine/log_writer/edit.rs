@@ -115,7 +115,13 @@ impl Edit {
     }
 
     fn share(machine: &mut Machine, id: Option<&str>, writer: &Writer) -> Result<Detail, Error> {
-        let (snapshot, share) = share_for(machine, id, writer.log().name(), writer.last().next())?;
+        let (mut snapshot, share) =
+            share_for(machine, id, writer.log().name(), writer.last().next())?;
+        // Its disk has all that was written before it was asked for. So a fork owes no sync, and
+        // is not woken for one when it is forked in its turn.
+        if let Some(resume) = &mut snapshot.resume {
+            resume.devices = resume.devices.unmarked();
+        }
         let origin = Origin {
             parent: writer.log().name().clone(),
             parent_birth: machine.birth.position,
