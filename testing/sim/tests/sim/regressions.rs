@@ -472,3 +472,32 @@ fn a_volume_is_not_listed_after_its_deleter_and_then_its_collector_died_without_
         world.settle(false).await;
     });
 }
+
+#[test]
+fn a_fork_whose_host_has_begun_to_lag_until_too_late_for_it_does_not_spin() {
+    scenario_times(5, hosts(1), async |world| {
+        let (parent, host) = (&populate(world, "m", 1, 0).await[0], world.hosts().remove(0));
+        world.call(Ask::Suspend.of(parent)).await.expect("all is well");
+        let fork = || world.call(Ask::Fork { child: name("child"), checkpoint: None }.of(parent));
+        let slow = bucket(None, Symptom::Delayed(0, 2500));
+        let slow = world.break_bucket(BucketFault { spares_leases: true, ..slow });
+        let lag = async {
+            world.pass_ms(100).await;
+            drop(slow);
+            let paused = world.pause(&host);
+            world.pass_ms(5000).await;
+            drop(paused);
+            let keep_lagging = async {
+                for _ in 0..2000 {
+                    host.env.set_lag(seconds(3));
+                    world.pass_ms(1).await;
+                }
+            };
+            tokio::join!(fork(), keep_lagging)
+        };
+        let before = host.env.polls();
+        drop(tokio::join!(fork(), lag));
+        let polls = host.env.polls() - before;
+        assert!(polls < 5000, "its host polled {polls} tasks");
+    });
+}

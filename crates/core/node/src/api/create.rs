@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use roost_fence::record::{Machine, Receipt, RequestId};
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{
     Code, Epoch, FleetFormat, Instant, Life, LogName, Name, Profile, Purpose, Result, Settings,
 };
@@ -249,7 +250,14 @@ impl Node {
             let create = naming.create(settings, profile, Some(*forked));
             match self.place_under_a_name(naming, create, self.deadline()).await {
                 // The share closed before it was pinned. The parent opens another, or is gone.
-                Err(error) if error.code == Code::Unavailable && self.env().now() < share_by => {}
+                // The deadline comes nearer if this host has begun to lag meanwhile.
+                Err(error)
+                    if error.code == Code::Unavailable
+                        && self.env().now() < share_by.min(self.deadline() - PLACE_WITHIN) =>
+                {
+                    tracing::debug!(machine = %naming.name, %error, "a fork is begun again");
+                    self.env().sleep(SHORT_PAUSE).await;
+                }
                 placed => return placed,
             }
         }
