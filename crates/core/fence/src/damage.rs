@@ -180,25 +180,34 @@ impl Log {
         error
     }
 
-    /// Leaves a progress mark after `record`, which has been committed, if one is due.
+    /// Whether to leave a lasting progress mark after `record`.
     ///
     /// One is due when the generation's first entry is `dropped`, since the log could then pass for
     /// one that this writer never wrote to. That is not so if the entry `is_marked_early`. The
     /// others are so far apart that they cost next to nothing.
-    pub(crate) fn mark_progress(&self, record: &Record, dropped: &[PackId], is_marked_early: bool) {
+    pub(crate) fn is_mark_due(
+        &self,
+        record: &Record,
+        dropped: &[PackId],
+        is_marked_early: bool,
+    ) -> bool {
         let Position { generation, index } = record.position;
         let first = self.entry(Position { generation, index: 0 });
         let drops_first = dropped.contains(&first) && !is_marked_early;
-        if drops_first || index >= FIRST_REGULAR_MARK && index.is_power_of_two() {
-            let key = PackId { side: Some(PROGRESS_TAG), ..self.entry(record.next()) }.key();
-            self.fence.leave_evidence(move |fence| {
-                let key = key.clone();
-                async move {
-                    let written = fence.bucket.put(&key, vec![], Condition::None, Class::Suspend);
-                    written.await.map(drop)
-                }
-            });
-        }
+        drops_first || index >= FIRST_REGULAR_MARK && index.is_power_of_two()
+    }
+
+    /// Begins to leave a progress mark after `record`, which has been committed, and returns it.
+    pub(crate) fn mark_progress(&self, record: &Record) -> PackId {
+        let mark = PackId { side: Some(PROGRESS_TAG), ..self.entry(record.next()) };
+        let key = mark.key();
+        self.fence.leave_evidence(move |fence| {
+            let key = key.clone();
+            async move {
+                fence.bucket.put(&key, vec![], Condition::None, Class::Suspend).await.map(drop)
+            }
+        });
+        mark
     }
 
     /// Makes one attempt to leave a progress mark after `record`, which has been committed.

@@ -213,6 +213,20 @@ impl Fence {
         })
     }
 
+    /// Whether a birth was aimed at `intent` from a log that has since been lost, and given up.
+    ///
+    /// A birth is aimed only at the place after a log's end where nothing lives. So a log that has
+    /// no such place there, and does not reach it, is not the one that was read.
+    pub async fn is_given_up(&self, intent: &Intent, class: Class) -> Result<bool, FenceError> {
+        self.check_birth(intent, class).await?;
+        let log = self.log(intent.log.clone());
+        let Some(Tail { record: last, .. }) = log.tail(class).await? else {
+            return Ok(intent.position != Position::default());
+        };
+        let is_next = last.birth().is_none() && last.next() == intent.position;
+        Ok(!is_next && last.position < intent.position && log.ends_at(last.position, class).await?)
+    }
+
     /// Makes sure that a birth at `intent` is no longer pending, by putting a tombstone in its
     /// place unless it has landed meanwhile. A creator that was only slow tries the next position.
     ///

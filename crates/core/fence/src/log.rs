@@ -275,7 +275,8 @@ impl Log {
         if record.birth().is_some_and(|birth| birth.position == position) {
             self.fence.note_birth(self.name.clone(), position);
         }
-        Ok(Writer { log: self.clone(), last: record, is_hedged: false, is_marked_early: false })
+        let (log, share_mark) = (self.clone(), None);
+        Ok(Writer { log, last: record, is_hedged: false, is_marked_early: false, share_mark })
     }
 
     /// Creates an entry. A write with no clear answer is sent again, unchanged, until there is one.
@@ -347,6 +348,8 @@ pub struct Writer {
     is_hedged: bool,
     /// Whether [`Writer::mark_progress_early`] has left a mark in the last entry's generation.
     is_marked_early: bool,
+    /// The progress mark that was left only for the latest share, and goes with the next.
+    share_mark: Option<PackId>,
 }
 
 impl Writer {
@@ -407,9 +410,16 @@ impl Writer {
         let before = std::mem::replace(&mut self.last, record);
         let owns = |pack: &PackId| before.birth().is_some_and(|birth| birth.owns(name, pack));
         dropped.retain(|pack| owns(pack) && !kept.contains(pack));
-        let dropped = Vec::from_iter(dropped);
+        let mut dropped = Vec::from_iter(dropped);
         self.is_marked_early &= position.index > 0;
-        self.log.mark_progress(&self.last, &dropped, self.is_marked_early);
+        // If this entry were lost unnoticed, the packs that its forks read would be collected.
+        let opens_share =
+            self.last.machine().is_some_and(|it| it.shares.iter().any(|it| it.id == position));
+        if self.log.is_mark_due(&self.last, &dropped, self.is_marked_early) {
+            self.log.mark_progress(&self.last);
+        } else if opens_share {
+            dropped.extend(self.share_mark.replace(self.log.mark_progress(&self.last)));
+        }
         Ok(dropped)
     }
 

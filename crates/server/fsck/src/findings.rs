@@ -28,6 +28,8 @@ pub enum Problem {
     ClosingMark(String),
     /// The key that its pin should have, if that is known.
     NoPin(Option<String>),
+    /// The key of the pin that a deleted machine must keep for its forks.
+    NoPinForForks(String),
     /// Its volume, and what shows that the volume lacks entries.
     VolumeBehind(LogName, String),
     /// Its volume, and the later epoch in which it wrote to that.
@@ -95,6 +97,10 @@ pub fn explain(log: &LogName, record: Option<&Record>, problems: Vec<Problem>) -
             "{log} reads its parent's packs, but has no pin on them, so they may be collected. {}.",
             key.map_or("Copy its data out".into(), |key| format!("Write an empty object at {key}"))
         ),
+        Problem::NoPinForForks(key) => format!(
+            "{log} was deleted, and its forks read its parent's packs. It has no pin on those, so \
+             they may be collected. Write an empty object at {key}."
+        ),
         Problem::VolumeBehind(volume, evidence) => format!(
             "{volume}, which {log} uses, has lost data: {evidence}. Hosts refuse to start the \
              machine. {PUT_BACK}, or delete both."
@@ -126,7 +132,8 @@ pub fn unusable(log: &LogName, error: &FenceError) -> String {
 /// The finding for an object whose key Roost never writes.
 pub fn foreign(key: &str) -> String {
     format!(
-        "{key} is not Roost's, but is among its objects, where it may hold up collection. Delete it."
+        "{key} is not Roost's, but is among its objects, where it may hold up collection. Delete \
+         it, once you have written any pin or intent record that another finding asks for."
     )
 }
 

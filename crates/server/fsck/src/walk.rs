@@ -266,21 +266,35 @@ impl Walker {
         }
         problems.extend(self.check_volume(record).await?);
         let mut needed = if record.birth().is_some() { record.packs(log) } else { BTreeSet::new() };
-        needed.extend(self.kept_for_forks(log, &tail).await?);
+        needed.extend(self.kept_for_forks(log, &tail, &mut problems).await?);
         Ok(Checked { record: Some(tail.record), needed, problems })
     }
 
-    /// The packs of this name's earlier lives that some fork still has a pin on.
-    async fn kept_for_forks(&self, log: &LogName, tail: &Tail) -> Result<Vec<PackId>, FenceError> {
+    /// The packs of this name's earlier lives that some fork still has a pin on. If such a fork
+    /// reads an ancestor's packs too, it relies on that life's own pin.
+    async fn kept_for_forks(
+        &self,
+        log: &LogName,
+        tail: &Tail,
+        problems: &mut Vec<Problem>,
+    ) -> Result<Vec<PackId>, FenceError> {
         let living = tail.record.birth().map(|birth| birth.position);
         let mut kept = Vec::new();
         for (intent, _) in self.intents_of(log) {
             if Some(intent.position) != living
-                && let Some((_, _, tombstone)) = self.fence.find_tombstone(intent, tail).await?
+                && let Some((_, birth, tombstone)) = self.fence.find_tombstone(intent, tail).await?
             {
+                let mut inherits = false;
                 for share in &tombstone.shares {
                     if self.fence.has_pins(log, share.id, CLASS).await? {
                         kept.extend(share.packs(log));
+                        inherits |= share.inherits;
+                    }
+                }
+                if let Some(origin) = tombstone.origin.as_ref().filter(|_| inherits) {
+                    let pin = pin_key(origin, &log.name, birth);
+                    if !self.exists(&pin).await? {
+                        problems.push(Problem::NoPinForForks(pin));
                     }
                 }
             }

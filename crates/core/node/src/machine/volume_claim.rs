@@ -89,9 +89,11 @@ impl Machines {
                     return Err(Code::VolumeAttached.because(why));
                 }
                 BirthOutcome::Pending if pending.lock().replace(birth) == Some(birth) => {
-                    self.fence
-                        .abort_birth(&Intent { log: holder, position: birth.position }, class)
-                        .await?;
+                    let intent = Intent { log: holder, position: birth.position };
+                    if self.fence.is_given_up(&intent, class).await? {
+                        return Ok(Ok((tail, volume)));
+                    }
+                    self.fence.abort_birth(&intent, class).await?;
                 }
                 BirthOutcome::Pending => self.env.sleep(self.env.jitter(BIRTH_TAKES)).await,
             }

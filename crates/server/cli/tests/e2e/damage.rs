@@ -210,6 +210,74 @@ async fn what_is_made_in_place_of_a_lost_log_is_listed_as_it_is() {
 }
 
 #[tokio::test]
+async fn the_volume_of_a_lost_log_is_freed_though_its_name_had_been_used_before() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    for name in ["vole", "wren"] {
+        client.make(name).await;
+        client.delete(name).await.unwrap();
+        client.make_with_volume(name, &format!("{name}s")).await;
+        client.suspend(name).await.unwrap();
+    }
+    births_noted(&lab).await;
+    lab.kill(0).await;
+    lose(&lab, "machines/", "").await;
+    lose(&lab, "index/", "machine.").await;
+    lose(&lab, "registers/", "").await;
+    lab.restart(0).await.unwrap();
+    // One name has a new life, at an earlier place than the one that was lost.
+    let client = lab.client(0);
+    let create = |body| post("/v1/machines").json(&body);
+    retried(async || client.call(&create(json!({"name": "wren"}))).await).await;
+    client.call(&create(json!({"name": "shrew", "volume": "voles"}))).await.unwrap();
+    client.call(&delete("/v1/volumes/wrens")).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_lost_pin_of_a_deleted_fork_is_reported_while_its_own_forks_rely_on_it() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.mark("vole", 1).await;
+    for (parent, child) in [("vole", "wren"), ("wren", "shrew")] {
+        let fork = post(format!("/v1/machines/{parent}/fork")).json(&json!({"name": child}));
+        client.call(&fork).await.unwrap();
+    }
+    client.delete("wren").await.unwrap();
+    let pins = async || lab.objects("forks/vole/").await;
+    until("the pin is noted", async || pins().await[0].1 > 0).await;
+    succeeds(&mut fsck(&lab)).await;
+    let (pin, _) = pins().await.remove(0);
+    lose(&lab, &pin, "").await;
+    assert_found(&problems(&lab).await, &pin);
+    put(&lab, &pin, b"").await;
+    succeeds(&mut fsck(&lab)).await;
+}
+
+#[tokio::test]
+async fn a_parent_that_has_lost_the_entry_of_a_share_does_not_take_its_forks_packs_with_it() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    for (round, child) in ["wren", "shrew", "stoat"].into_iter().enumerate() {
+        client.mark("vole", round as _).await;
+        client.suspend("vole").await.unwrap();
+        client.call(&post("/v1/machines/vole/fork").json(&json!({"name": child}))).await.unwrap();
+    }
+    let last = entries(&lab, "machines/vole/").await.pop().unwrap();
+    let keys =
+        async || Vec::from_iter(lab.objects("machines/vole/").await.into_iter().map(|it| it.0));
+    until("a mark follows the entry", async || keys().await.last() > Some(&last)).await;
+    lab.kill(0).await;
+    lab.store.delete(&[last]).await.unwrap();
+    assert_found(&problems(&lab).await, "vole");
+    lab.restart(0).await.unwrap();
+    retried(async || lab.client(0).delete("vole").await).await;
+    succeeds(&mut fsck(&lab)).await;
+    retried(async || lab.client(0).count("stoat").await).await;
+}
+
+#[tokio::test]
 async fn a_machine_that_the_bucket_has_no_trace_of_leaves_the_list() {
     let lab = fleet_with_lost_logs().await;
     for client in lab.clients() {
