@@ -21,7 +21,7 @@ or before a quote is an escape. Any other stands for itself. Browsers and Node e
 that has one of their boundaries every backslash does.
 
 Both SDKs send a quote in such a name as `%22`, and leave a `%22` as it is, so no server can tell the two
-apart. The agent takes it literally, as before.
+apart. The agent took it literally until [W47](W47-escaped-name-writes-another-file.md), and now refuses it.
 
 ## Tests
 

@@ -56,7 +56,8 @@ and no change to collection. It takes a slot.
 - They take a 404 from the agent's port for a missing file. A missing sandbox has to be a 502 with
   the words "was not found".
 - They repeat a create after a 502, which could make two machines. The host says `Should-Retry: false`
-  unless the request has an idempotency key.
+  unless the request has an idempotency key, and says so for any save. JavaScript's SDK does not read
+  that, so [it gets a 500](../bugs/W51-sdks-repeat-a-lost-save.md).
 
 ## Output that nobody is reading
 

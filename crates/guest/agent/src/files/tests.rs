@@ -266,6 +266,18 @@ async fn the_name_of_a_file_in_a_form_is_unquoted() {
 }
 
 #[tokio::test]
+async fn a_name_in_a_form_that_may_stand_for_another_is_refused() {
+    for (name, is_plain) in
+        [("a%09b", false), ("c%0Ad", false), ("%22e%22", false), ("f%20g", true), ("100%", true)]
+    {
+        let home = Home::new();
+        let parameters = format!(r#"name="file"; filename="{name}""#);
+        let sent = home.send_form(&parameters, "new\r\n--edge--\r\n").await;
+        assert_eq!((sent.is_ok(), home.names().contains(&name.into())), (is_plain, is_plain));
+    }
+}
+
+#[tokio::test]
 async fn a_form_from_javascript_keeps_every_backslash() {
     let (home, name) = (Home::new(), r"\\server\share\\");
     for boundary in ["----formdata-undici-012345678901", "----WebKitFormBoundary0123456789abcdef"] {

@@ -115,6 +115,12 @@ pub async fn upload(
     while let Some(field) = parts.next_field().await.map_err(bad)? {
         if field.name() == Some("file") {
             let name = form::file_name(field.headers(), &boundary);
+            if let Some(name) = name.as_ref().filter(|it| path.is_none() && form::is_ambiguous(it))
+            {
+                return Err(bad(format!(
+                    "{name} may be an escaped name, so write that file alone"
+                )));
+            }
             let path =
                 path.or(name.as_deref().map(Path::new)).ok_or_else(|| bad("a file has no name"))?;
             let path = user.resolve(path);

@@ -14,7 +14,7 @@ use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use axum::routing::{any, delete, get, post};
 use http::header::AUTHORIZATION;
-use http::{HeaderValue, StatusCode};
+use http::{HeaderValue, Method, StatusCode};
 use roost_node::MachineInfo;
 use roost_types::{Code, Error, Profile, Result};
 
@@ -70,15 +70,21 @@ async fn translate(mut request: Request, next: Next) -> Response {
     if let Some(Ok(bearer)) = bearer {
         headers.insert(AUTHORIZATION, bearer);
     }
-    let would_make_another = !headers.contains_key("idempotency-key")
-        && ["/sandboxes", "/fork", "/snapshots"]
-            .iter()
-            .any(|end| request.uri().path().ends_with(end));
-    let mut response = add_e2b_error_fields(next.run(request).await, Into::into);
-    if would_make_another && response.status() == StatusCode::BAD_GATEWAY {
+    let (path, headers) = (request.uri().path(), request.headers());
+    // A repeat would make another sandbox, or save one that has gone back and say that all is well.
+    let must_not_repeat = request.method() == Method::POST
+        && (["/pause", "/fork", "/snapshots"].iter().any(|end| path.ends_with(end))
+            || path.ends_with("/sandboxes") && !headers.contains_key("idempotency-key"));
+    let is_javascript = headers.get("lang").is_some_and(|it| it == "js");
+    let mut response = next.run(request).await;
+    if must_not_repeat && response.status() == StatusCode::BAD_GATEWAY {
         response.headers_mut().insert("should-retry", HeaderValue::from_static("false"));
+        // That SDK does not read the header, and repeats every 502.
+        if is_javascript {
+            *response.status_mut() = StatusCode::INTERNAL_SERVER_ERROR;
+        }
     }
-    response
+    add_e2b_error_fields(response, Into::into)
 }
 
 fn unsupported(what: &str) -> Error {
@@ -94,4 +100,33 @@ fn refuse_any<const N: usize>(options: [(bool, &str); N]) -> Result<()> {
 fn profile_of(machine: &MachineInfo) -> Result<&Profile> {
     let why = || format!("neither the host of {} nor the bucket can be reached", machine.name);
     machine.profile.as_deref().ok_or_else(|| Code::Unavailable.because(why()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tower_service::Service;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn neither_sdk_is_left_to_repeat_a_call_whose_repeat_would_mislead() {
+        let mut router =
+            Router::new().fallback(async || StatusCode::BAD_GATEWAY).layer(from_fn(translate));
+        for (path, may_repeat) in [
+            ("/sandboxes", false),
+            ("/sandboxes/vole/pause", false),
+            ("/sandboxes/vole/fork", false),
+            ("/sandboxes/vole/snapshots", false),
+            ("/sandboxes/vole/timeout", true),
+        ] {
+            for language in ["python", "js"] {
+                let request = Request::post(path).header("lang", language);
+                let answer = router.call(request.body(String::new()).unwrap()).await.unwrap();
+                let is_forbidden =
+                    language != "js" && answer.headers().contains_key("should-retry");
+                let is_repeated = answer.status() == StatusCode::BAD_GATEWAY && !is_forbidden;
+                assert_eq!(is_repeated, may_repeat, "{path} from {language}");
+            }
+        }
+    }
 }
