@@ -2,17 +2,18 @@
 //!
 //! `tar --xattrs` cannot: under `fakeroot` the files that have any are left without a type. Nor can
 //! the `tar` crate, which ends a value at its first newline. So they are read here, and `debugfs`
-//! sets them in the finished filesystem.
+//! sets them in the finished filesystem. So are dates after 2038, which `mke2fs` would wrap.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, BufReader, Read};
+use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Stdio;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use roost_init::HOME;
 
 use crate::tuning::{MAX_ATTRIBUTE_BYTES, MAX_TAR_HEADER_BYTES};
@@ -29,6 +30,10 @@ const MAX_NAME_BYTES: usize = 255;
 /// It reads 8 KiB of a line, and takes the rest for another command. Quotes may double a length.
 const MAX_PATH_BYTES: usize = 3072;
 
+/// The times, in seconds since 1970, that ext4 can hold and `mke2fs` does not keep.
+const LATE_TIMES: RangeInclusive<u64> = 1 << 31..=(7 << 31) - 1;
+const MTIME: &[u8] = b"mtime";
+
 /// The keys and values of a pax header.
 type Records = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -44,14 +49,16 @@ pub fn copy(workspace: &Path) -> anyhow::Result<Option<String>> {
     let folder = workspace.join("attributes");
     fs::create_dir(&folder)?;
     let (mut script, mut values, mut dropped) = (Vec::new(), BTreeMap::new(), Vec::new());
-    let files = files.context("cannot read its extended attributes")?;
+    let files = files.context("cannot read its headers")?;
     for (path, key, value) in
         files.iter().flat_map(|(path, it)| it.iter().map(move |(key, value)| (path, key, value)))
     {
         let name = key.strip_prefix(b"SCHILY.xattr.").unwrap_or_default();
         let is_kept = NAMESPACES.iter().any(|it| name.starts_with(it.as_bytes()));
         let quoted = (quoted(path, MAX_PATH_BYTES), quoted(name, MAX_NAME_BYTES));
-        if let (true, (Some(path), Some(name))) = (is_kept, quoted) {
+        if let (MTIME, Some(path)) = (&key[..], &quoted.0) {
+            script.extend([b"sif ", &path[..], b" mtime @", value, b"\n"].concat());
+        } else if let (true, (Some(path), Some(name))) = (is_kept, quoted) {
             let next = values.len();
             let number = *values.entry(value).or_insert(next);
             if number == next {
@@ -92,15 +99,19 @@ fn quoted(text: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
     is_one_line.then(|| [&b"\""[..], &parts.join(&b"\"\""[..]), b"\""].concat())
 }
 
-/// The attributes and access lists of each file that has any, by its absolute path.
+/// The attributes, access lists and late date of each file that has any, by its absolute path.
 fn read(mut archive: impl Read) -> anyhow::Result<BTreeMap<Vec<u8>, Records>> {
     let (mut files, mut records, mut total_bytes) = (BTreeMap::new(), Records::new(), 0);
     let mut header = tar::Header::new_old();
     loop {
         match archive.read_exact(header.as_mut_bytes()) {
             Ok(()) if header.as_bytes().iter().any(|&byte| byte != 0) => {}
-            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error.into()),
-            _ => return Ok(files),
+            Ok(()) => return Ok(files),
+            // GNU tar takes this for the end.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                bail!("it is not a whole tar file, since it lacks the zeros that end one")
+            }
+            Err(error) => return Err(error.into()),
         }
         let (kind, mut size) = (header.entry_type(), header.entry_size()?);
         let mut data = Vec::new();
@@ -119,9 +130,14 @@ fn read(mut archive: impl Read) -> anyhow::Result<BTreeMap<Vec<u8>, Records>> {
             size = take("size").map_or(Some(size), |it| number(&it)).context("a size is odd")?;
             let path = take("GNU.sparse.name").or(take("path"));
             let path = absolute(path.as_deref().unwrap_or(&header.path_bytes()));
+            let seconds = |time: Vec<u8>| number(time.split(|&byte| byte == b'.').next()?);
+            let mtime = take("mtime").map_or(header.mtime().ok(), seconds);
             records.retain(|key, _| {
                 key.starts_with(b"SCHILY.xattr.") || key.starts_with(b"SCHILY.acl.")
             });
+            if let Some(mtime) = mtime.filter(|it| LATE_TIMES.contains(it)) {
+                records.insert(MTIME.into(), mtime.to_string().into());
+            }
             // A later member replaces an earlier one of its name.
             files.remove(&path);
             if !records.is_empty() && !Path::new(OsStr::from_bytes(&path)).starts_with(HOME) {

@@ -161,8 +161,12 @@ async fn what_cannot_become_an_image_gets_a_clear_error_and_leaves_the_name_free
         assert!(expected.split(": ").all(|part| complaint.contains(part)), "{complaint}");
     }
     let tar = std::fs::File::options().write(true).open(lab.dir().join("root.tar")).unwrap();
-    tar.set_len(100_000).unwrap();
-    assert!(import().await.contains("not a whole tar file"));
+    // The second cut is between two members.
+    for length in [100_000, 512] {
+        tar.set_len(length).unwrap();
+        let complaint = import().await;
+        assert!(complaint.contains("not a whole tar file"), "{complaint}");
+    }
     assert_eq!(refusal(lab.client(0).call(&get("/v1/images/bad")).await), 404);
 }
 
@@ -215,6 +219,16 @@ async fn a_file_that_not_even_its_owner_may_read_keeps_its_contents_and_its_mode
     succeeds(&mut lab.image_command("import odd root.tar --memory-mib 128 --disk-mib 200")).await;
     succeeds(&mut lab.cli("create vole --image odd")).await;
     assert_eq!(lab.sh("vole", "/bin/stat -c '%u %a %s' /shadow").await, "0 0 7");
+}
+
+#[tokio::test]
+async fn an_import_keeps_a_date_after_2038() {
+    let lab = Lab::with_linux(1).await;
+    let tools = "/bin/stat $(ldd /bin/stat | grep -o '/[^ ]*')";
+    make_tar(&lab, &format!("cp -nL --parents {tools} . ; touch -d @4102444800 late")).await;
+    succeeds(&mut lab.image_command("import odd root.tar --memory-mib 128 --disk-mib 200")).await;
+    succeeds(&mut lab.cli("create vole --image odd")).await;
+    assert_eq!(lab.sh("vole", "/bin/stat -c %Y /late").await, "4102444800");
 }
 
 /// The capabilities are `CAP_DAC_OVERRIDE` and `CAP_FOWNER`, whose bits make a newline.
