@@ -18,7 +18,7 @@ Linux applies a socket's timeout of 60 s to a client that has no room, as well a
 Every 10 s a host looks at each connection that has shown a token, and lifts that timeout for as long as the client has no room
 and answers the kernel's window probes. It keeps the socket until the kernel has sent all of the last response. The limits of
 [S1](S01-clients-fill-memory.md) and the limit on connections apply as before, and a client with no token still has a minute.
-So does a WebSocket, and a client of HTTP/2 must still answer pings.
+So does a WebSocket. A client of HTTP/2 had to answer pings until [P32](P32-ping-cuts-a-slow-download.md).
 
 ## Tests
 

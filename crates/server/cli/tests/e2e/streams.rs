@@ -179,6 +179,26 @@ async fn a_websocket_ends_with_whatever_let_it_in() {
     check_echo(&mut sockets[0], Message::text("still here")).await;
 }
 
+#[tokio::test]
+async fn a_download_that_is_not_being_read_ends_with_its_token() {
+    let (lab, entry) = drowsy_machine().await;
+    let token = entry.create_token(&["vole"], 3600).await.unwrap();
+    let io = connect(&lab.client(lab.owner("vole").await)).await;
+    let mut settings = http2::Builder::new(TokioExecutor::new());
+    let (mut sender, connection) =
+        settings.initial_stream_window_size(4096).handshake(io).await.unwrap();
+    tokio::spawn(connection);
+    let request = http::Request::get("http://vole.localhost/disk/0?count=1000");
+    let request = request.header("roost-token", &token.token).body(Full::<Bytes>::default());
+    let unread = sender.send_request(request.unwrap()).await.unwrap();
+    let is_running = async || entry.machine("vole").await.unwrap().state == "running";
+    tokio::time::sleep(5 * IDLE_TIMEOUT).await;
+    assert!(is_running().await, "the download does not hold the guest");
+    entry.call(&delete(format!("/v1/tokens/{}", token.id))).await.unwrap();
+    until("the machine sleeps", async || !is_running().await).await;
+    assert!(unread.collect().await.is_err());
+}
+
 /// The host that the client came to may be wrong about `public`, and the owner saw a good token.
 #[tokio::test]
 async fn a_websocket_that_came_with_a_token_ends_with_it_though_the_machine_seems_public() {

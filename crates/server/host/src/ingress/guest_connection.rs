@@ -168,9 +168,12 @@ impl GuestConnection {
             }
         };
         let ended = poll_fn(|context| {
+            let read = self.socket.poll_read(context, &mut self.input, HEAD_READ_BYTES);
+            // A guest that has only shut down its sending half still reads. One that has closed
+            // answers the next byte with a reset.
             let is_sound = self.poll_upload(context).is_ok()
-                && self.socket.poll_read(context, &mut self.input, HEAD_READ_BYTES).is_pending();
-            self.may_keep &= is_sound;
+                && matches!(read, Poll::Pending | Poll::Ready(Ok(0)));
+            self.may_keep &= is_sound && read.is_pending();
             match (is_sound, &self.upload) {
                 (false, _) => Poll::Ready(()),
                 (true, Some(_)) => Poll::Pending,
@@ -202,7 +205,11 @@ impl GuestConnection {
                 return Ok(piece);
             }
             if self.fill(BODY_READ_BYTES).await? == 0 {
-                return if self.rest == Rest::UntilClose { Ok(None) } else { Err(Broken) };
+                if self.rest != Rest::UntilClose {
+                    return Err(Broken);
+                }
+                (self.rest, self.may_keep) = (Rest::NOTHING, false);
+                return Ok(None);
             }
         }
     }

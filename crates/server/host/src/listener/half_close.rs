@@ -18,6 +18,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::kept_bodies::{BodyGuard, KeptBodies};
 use crate::body::{Body, is_open_ended, keep_until_end};
@@ -28,6 +30,8 @@ use crate::tuning::{HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOS
 /// How far a connection's current request in HTTP/1 has got.
 #[derive(Default)]
 pub struct Exchange {
+    /// The requests' bodies that somebody may still read.
+    bodies: TaskTracker,
     stage: Mutex<Stage>,
     reading: Mutex<Reading>,
     body_reader: AtomicWaker,
@@ -81,6 +85,13 @@ impl Stage {
 pub struct Owed(Arc<Exchange>);
 
 impl Exchange {
+    /// Waits until nobody needs more of a request's body. Told to finish once its last response
+    /// has ended, hyper would close the connection with that body unread.
+    pub async fn until_bodies_are_taken(&self) {
+        self.bodies.close();
+        self.bodies.wait().await;
+    }
+
     pub fn begin(self: &Arc<Self>) -> Owed {
         *self.stage.lock() = Stage::Unanswered;
         Owed(self.clone())
@@ -108,13 +119,15 @@ impl Drop for Owed {
 pub struct ClientBody {
     incoming: Incoming,
     exchange: Option<Arc<Exchange>>,
+    _counted: Option<TaskTrackerToken>,
     guard: Option<BodyGuard>,
 }
 
 impl ClientBody {
     pub fn wrap(request: Request<Incoming>, owed: Option<&Owed>) -> Request<Self> {
         let exchange = owed.filter(|_| !request.body().is_end_stream()).map(|it| it.0.clone());
-        request.map(|incoming| Self { incoming, exchange, guard: None })
+        let _counted = exchange.as_ref().map(|it| it.bodies.token());
+        request.map(|incoming| Self { incoming, exchange, _counted, guard: None })
     }
 
     /// Has it counted in `bodies` for as long as it is kept.

@@ -108,6 +108,19 @@ async fn a_connection_is_not_idle_until_its_streams_have_ended() {
     }
 }
 
+/// It reads nothing meanwhile, so it sees no PING either.
+#[tokio::test(start_paused = true)]
+async fn a_client_that_answers_no_ping_keeps_its_stream_but_not_an_idle_connection() {
+    let mut client = connect(MAX_RECEIVED_BYTES);
+    let get = frame(1, 5, 1, b"\x82\x86\x04\x06/quiet\x01\x01x");
+    client.write_all(&[PREFACE, &get].concat()).await.unwrap();
+    sleep(LONG + KEPT).await;
+    let mut output = Vec::new();
+    timeout(LONG, client.read_to_end(&mut output)).await.expect("it was kept open").unwrap();
+    let data = frame(0, 0, 1, b"0");
+    assert!(output.windows(data.len()).any(|it| it == data), "its stream was cut");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stream_whose_head_never_ends_does_not_keep_a_new_connection_open() {
     let mut client = connect(MAX_RECEIVED_BYTES);

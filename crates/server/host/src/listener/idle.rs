@@ -39,4 +39,15 @@ impl Activity {
             is_used = self.has_request.swap(false, Relaxed) || self.had_streams.load(Relaxed);
         }
     }
+
+    /// Completes once no stream has been open for a period.
+    pub async fn without_streams(&self) {
+        loop {
+            self.had_streams.store(self.has_streams.load(Relaxed), Relaxed);
+            sleep(IDLE_TIMEOUT).await;
+            if !self.had_streams.load(Relaxed) {
+                return;
+            }
+        }
+    }
 }

@@ -146,6 +146,7 @@ async fn serve_http(
     };
     let closing = async {
         stop.run_until_cancelled(activity.idle()).await;
+        exchange.until_bodies_are_taken().await;
     };
     let mut serving = pin!(protocols::serve(stream, meter, respond, closing));
     // Each poll hands every request that it has parsed to `respond` before it returns.

@@ -18,21 +18,22 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response};
 use hyper::body::Incoming;
 use hyper::rt::{Sleep, Timer};
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::meter::Meter;
 use super::pings;
 use crate::connection::AccountedBody;
 use crate::tuning::{
-    CONNECTION_WINDOW_BYTES, HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES,
-    MAX_STREAMS_PER_CONNECTION, STREAM_WINDOW_BYTES,
+    CONNECTION_WINDOW_BYTES, HEAD_READ_BYTES, MAX_HEAD_BYTES, MAX_STREAMS_PER_CONNECTION,
+    STREAM_WINDOW_BYTES,
 };
 
 /// Has `respond` answer the requests on `io`. Once `closing` has completed, the responses that are
@@ -83,6 +84,7 @@ pub async fn serve<I, F>(
         }
     }
     stream.meter.begin_http2();
+    let activity = stream.meter.activity();
     let pings = stream.meter.pings().cloned().expect("HTTP/2 has begun");
     let service = service_fn(|mut request: Request<Incoming>| {
         // Only where no length is stated can a body that is cut short pass for a whole one.
@@ -93,14 +95,20 @@ pub async fn serve<I, F>(
     });
     let mut connection =
         Box::new(http2_settings().serve_connection(TokioIo::new(stream), &service));
-    progress.drive(&mut *connection, closing, http2::Connection::graceful_shutdown).await;
+    let closing = closing.shared();
+    let (also_closing, finish) = (pin!(closing.clone()), http2::Connection::graceful_shutdown);
+    tokio::select! {
+        biased;
+        _ = progress.drive(&mut *connection, also_closing, finish) => {}
+        // After a GOAWAY hyper waits for the answer to a PING, which may never come.
+        () = closing.then(|()| activity.without_streams()) => {}
+    }
 }
 
 fn http2_settings() -> http2::Builder<TokioExecutor> {
     let mut settings = http2::Builder::new(TokioExecutor::new());
+    // No keep-alive is set. Its PING would wait behind all that a slow client has yet to read.
     settings
-        .timer(TokioTimer::new())
-        .keep_alive_interval(IDLE_TIMEOUT)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_header_list_size(MAX_HEAD_BYTES as u32)
@@ -279,7 +287,6 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
 mod tests {
     use std::future::pending;
 
-    use futures::FutureExt;
     use futures::future::join;
     use http_body_util::BodyExt;
     use tokio::io::{AsyncReadExt, DuplexStream, duplex};

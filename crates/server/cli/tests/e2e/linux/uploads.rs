@@ -151,6 +151,8 @@ ANSWERS = {
     "/none": b"204 OK\r\n\r\n",
     "/length": b"200 OK\r\nContent-Length: 4\r\n\r\nhi\r\n",
     "/chunks": b"200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n",
+    "/shut": b"200 OK\r\nContent-Length: 4\r\n\r\nhi\r\n",
+    "/shut-to-end": b"200 OK\r\n\r\nhi",
 }
 class Handler(h.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
@@ -158,6 +160,8 @@ class Handler(h.BaseHTTPRequestHandler):
         self.wfile.write(b"HTTP/1.1 " + ANSWERS["/length"])
     def do_POST(self):
         self.wfile.write(b"HTTP/1.1 " + ANSWERS[self.path])
+        if self.path.startswith("/shut"):
+            self.connection.shutdown(1)
         got = len(self.rfile.read(int(self.headers.get("Content-Length", 0))))
         while self.headers["Transfer-Encoding"] and (size := int(self.rfile.readline() or "0", 16)):
             got += len(self.rfile.read(size + 2)) - 2
@@ -179,6 +183,8 @@ async fn a_guest_that_accepts_an_upload_before_reading_it_gets_all_of_it() {
         ("none", "\r\n\r\n"),
         ("length", "hi\r\n"),
         ("chunks", "\n0\r\n\r\n"),
+        ("shut", "hi\r\n"),
+        ("shut-to-end", "\n0\r\n\r\n"),
     ];
     let mut sockets = Vec::new();
     for (client, (path, end)) in lab.clients().iter().flat_map(|it| ends.map(|end| (it, end))) {
@@ -203,7 +209,37 @@ async fn a_guest_that_accepts_an_upload_before_reading_it_gets_all_of_it() {
     }
     let stored = async || lab.sh("vole", "cat /tmp/stored").await;
     until("every body has ended", async || stored().await.lines().count() == sockets.len()).await;
-    assert_eq!(Vec::from_iter(stored().await.lines()), ["1000000"; 8]);
+    assert_eq!(Vec::from_iter(stored().await.lines()), ["1000000"; 12]);
+}
+
+/// A host that leaves finishes its connections as it does those that it takes for idle.
+#[tokio::test]
+async fn an_upload_that_was_accepted_with_its_connections_last_answer_is_not_closed_on() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "--idle-timeout-ms 0").await;
+    succeeds(lab.cli("exec vole -d -- python3 -c").arg(EARLY_SERVER)).await;
+    let owner = lab.owner("vole").await;
+    let entry = lab.besides(owner);
+    retried(async || entry.call(&Request::machine("vole", Method::GET, "/")).await).await;
+    let mut socket = TcpStream::connect(entry.addr()).await.unwrap();
+    let head = format!(
+        "POST /length HTTP/1.1\r\nHost: vole.localhost\r\nRoost-Token: {}\r\n\
+         Connection: close\r\nContent-Length: 1000000\r\n\r\nx",
+        lab.spec().token
+    );
+    socket.write_all(head.as_bytes()).await.unwrap();
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"hi\r\n") {
+        answer.push(socket.read_u8().await.unwrap());
+    }
+    lab.signal(1 - owner, Signal::TERM);
+    until("it takes no connections", async || TcpStream::connect(entry.addr()).await.is_err())
+        .await;
+    socket.write_all(&vec![0; 999_999]).await.expect("it was closed on");
+    let url = format!("http://{}", lab.client(owner).addr());
+    let mut read = lab.cli("exec vole -- sh -c");
+    read.arg("until [ -s /tmp/stored ]; do sleep 0.1; done; cat /tmp/stored").env("ROOST_URL", url);
+    assert_eq!(read.output().await.unwrap().stdout, b"1000000\n");
 }
 
 /// The client hangs up as soon as it has sent all of it.

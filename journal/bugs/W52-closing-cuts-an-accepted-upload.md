@@ -1,0 +1,25 @@
+# W52. With `Connection: close`, an upload that was accepted early was dropped after 85 s
+
+**State:** fixed
+
+**Found by:** a tester of the clients, on `f9b1cd6e`.
+
+## How it showed
+
+The client sent 2 MB with no error and got 202. Its guest read slowly, and got 1.1 MB. That broke `streams`. Python's `urllib` always sends that header.
+
+## Cause
+
+The connection counted as idle, and was told to finish. Once its last response has ended, hyper then closes at once. A SIGTERM of the client's host did the same at any time.
+
+## Fix
+
+A connection in HTTP/1 is told to finish only once nobody needs more of a request's body.
+
+## Tests
+
+`an_upload_that_was_accepted_with_its_connections_last_answer_is_not_closed_on` sends the SIGTERM, and failed without the fix.
+
+## Cost
+
+A leaving host waits for such an upload as it does for a response, and for no longer.
