@@ -21,6 +21,7 @@ mod map;
 mod pack;
 mod pages;
 pub mod prefetch;
+mod read_back;
 mod references;
 mod space;
 mod tuning;
@@ -34,6 +35,7 @@ pub use hash::{Hash, hash_pages};
 pub use manifest::Manifest;
 pub use pack::PackId;
 pub use pages::{PageRun, PageSet, runs_of};
+pub use read_back::{InUse, ReadBack};
 pub use space::{Frozen, Space};
 pub use verify::{PackUse, Problem, Verification, verify, verify_pages};
 

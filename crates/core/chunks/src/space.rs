@@ -15,7 +15,7 @@ use crate::map::{Found, MapReader, NodeCache};
 use crate::pack::Chunk;
 use crate::prefetch::{self, Background, Forecast, PageList};
 use crate::tuning::MAX_LOGGED_PACKS;
-use crate::{Chunks, Manifest, PackId, Page, PageRun, PageSet, ReadError, ZERO_PAGE};
+use crate::{Chunks, InUse, Manifest, PackId, Page, PageRun, PageSet, ReadError, ZERO_PAGE};
 
 /// A machine's memory, its root disk, or a volume. Clones share it.
 #[derive(Clone)]
@@ -110,6 +110,13 @@ impl Space {
     /// What was last committed.
     pub fn manifest(&self) -> Manifest {
         self.0.state.lock().manifest.clone()
+    }
+
+    /// What it depends on at this moment.
+    pub fn in_use(&self) -> InUse {
+        let (state, mut overwritten) = (self.0.state.lock(), PageSet::default());
+        state.unsaved.keys().for_each(|&page| overwritten.insert(page..page + 1));
+        InUse { manifest: state.manifest.clone(), overwritten }
     }
 
     /// Whether every page is zeros. This reads nothing.

@@ -61,6 +61,23 @@ pub const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// The estimate never falls below this.
 pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
 
+// Reading back.
+
+/// How much a host has in flight to see whether checkpoints are whole (64 MiB).
+pub const MAX_READ_BACK_CHUNKS: u32 = 4 * READ_BACK_READS * READ_BACK_CHUNKS;
+/// The longest such read (1 MiB), which must arrive in time on a narrow link too.
+pub const READ_BACK_CHUNKS: u32 = READ_CHUNKS / 2;
+/// The most of those that one checkpoint has in flight.
+pub const READ_BACK_READS: u32 = 16;
+/// That number rises after a read that took less than this beyond the bucket's latency.
+pub const QUICK_READ_BACK: Duration = Duration::from_millis(150);
+/// It falls after one that took more than this.
+pub const SLOW_READ_BACK: Duration = Duration::from_millis(750);
+/// How many nodes of a layer of the map it reads at a time, which is enough for 42 MiB of pages.
+pub const READ_BACK_NODES: usize = 128;
+/// How often each read is tried, so that one failure seldom wastes all that was read before it.
+pub const READ_BACK_ATTEMPTS: u32 = 5;
+
 // Shared packs.
 
 /// A pack's home reads it in whole blocks, since its peers' reads are alike but seldom the same.

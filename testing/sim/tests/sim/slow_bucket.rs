@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roost_sim::{Ask, BucketFault, Symptom, Work, World, name};
+use roost_types::Code;
 
 use crate::script::*;
 
@@ -262,5 +263,29 @@ fn known_bug_a_save_that_stalls_and_then_loses_its_owner_is_refused_in_time() {
             stalled
         };
         drop(tokio::join!(world.call_at(&others[0], Ask::Flush.of(name)), stall));
+    });
+}
+
+/// The checkpoint cannot be read back and restored by the call's first deadline.
+#[test]
+fn a_restore_goes_on_while_its_checkpoint_is_being_read_and_no_longer() {
+    scenario_times(3, hosts(2), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Request(Work::Disk).of(machine)).await.expect("all is well");
+        let made = world.call(Ask::Checkpoint.of(machine)).await.expect("all is well");
+        let restore = Ask::Restore(made.checkpoint.expect("it has an id"));
+        let slow = |symptom| BucketFault { spares_leases: true, ..bucket(None, symptom) };
+
+        let (fault, began) = (world.break_bucket(slow(Symptom::Delayed(0, 2400))), world.now());
+        world.call(restore.clone().of(machine)).await.expect("its reads get done");
+        assert!(world.now() - began > seconds(9));
+        drop(fault);
+
+        let (fault, before) = (world.break_bucket(slow(Symptom::Swallowed)), epoch(world, machine));
+        assert_eq!(code(&world.call(restore.clone().of(machine)).await), Some(Code::Unavailable));
+        drop(fault);
+        world.pass_ms(60_000).await;
+        assert_eq!(epoch(world, machine), before);
+        world.call(restore.of(machine)).await.expect("all is well");
     });
 }

@@ -23,7 +23,7 @@ impl Node {
         deadline: Instant,
     ) -> Result<Report> {
         let (name, began) = (target.name, self.env().now());
-        let mut is_under_way = false;
+        let (mut is_under_way, is_restore) = (false, matches!(command, Command::Restore { .. }));
         let attempt = AttemptId { call: self.env().random(), unanswered: 0, last_epoch: None };
         let mut routed = RoutedCommand {
             node: self,
@@ -47,11 +47,14 @@ impl Node {
                     (is_under_way, routed.deadline) = (true, self.put_off_deadline())
                 }
                 Ok(_) => return Err(strange_answer()),
+                // All that a restore has done by then is to read its checkpoint.
+                Err(error) if is_restore && error.code == Code::Damaged => return Err(error),
                 Err(error) if is_under_way => return Err(error.after_possible_effect()),
                 Err(error) => return Err(error),
             }
         }
-        Err(Code::Interrupted.because(format!("machine {name} is still being uploaded")))
+        let work = if is_restore { "read or synced" } else { "uploaded" };
+        Err(Code::Interrupted.because(format!("machine {name} is still being {work}")))
     }
 }
 

@@ -10,6 +10,7 @@ use super::context::{ActorContext, lapsed};
 use super::gate::Permit;
 use super::long_calls::{LongCall, Posted};
 use super::message::{Envelope, Message, Preconditions};
+use super::restorable::Checked;
 use super::table::{Machines, NewActor};
 use crate::admission::Access;
 use crate::calls::{Answer, Command, Priority, RouteError};
@@ -69,6 +70,23 @@ impl Machines {
             Err(_) if command.is_save() && self.has_saved_all() => Err(RouteError::Moved(None)),
             lease => lease,
         }?;
+        match self.check_ahead(name, &command, preconditions, deadline).await? {
+            Checked::NotYet => Ok(Answer::Working),
+            checked => self.deliver(name, command, preconditions, deadline, lease, checked).await,
+        }
+    }
+
+    /// Posts a command that has arrived under `lease`, and waits for its outcome.
+    async fn deliver(
+        self: &Arc<Self>,
+        name: &Name,
+        command: Command,
+        preconditions: Preconditions,
+        deadline: Instant,
+        lease: Lease,
+        checked: Checked,
+    ) -> Result<Answer, RouteError> {
+        let is_checked = checked == Checked::Whole;
         let _unanswered =
             (command.priority() > Priority::Ordinary).then(|| self.unanswered.clone());
         let may_repeat = command.may_repeat();
@@ -84,7 +102,6 @@ impl Machines {
         let mut posted = match earlier.and_then(|call| call.begun) {
             Some(begun) if begun.incarnation == incarnation => begun,
             _ => {
-                let is_checked = self.check_ahead(name, &command, deadline).await?;
                 let (decided, (reply, replied)) = (Arc::new(OnceLock::new()), oneshot::channel());
                 let posted = Posted { incarnation, decided: decided.clone(), replied };
                 let envelope =

@@ -156,6 +156,10 @@ impl RequestGate {
         })
     }
 
+    pub fn disk_in_use(&self) -> roost_chunks::InUse {
+        self.spaces.disk.in_use()
+    }
+
     pub fn is_claimed_under(&self, lease: &Lease) -> bool {
         self.ownership.claim.lock().lease.incarnation().id == lease.incarnation().id
     }

@@ -43,7 +43,7 @@ pub(super) struct Envelope {
     /// Whether the command has begun. The actor sets this to true before the command has any
     /// effect, and the caller sets it to false as it gives up. The first to do so decides.
     pub decided: Arc<OnceLock<bool>>,
-    /// For a restore, whether its checkpoint has been found in the bucket already.
+    /// For a restore, whether its checkpoint has been read back and found whole.
     pub is_checked: bool,
 }
 

@@ -1,68 +1,276 @@
 //! The check that the bucket still has what a restore needs. A restore drops a state that may be
-//! whole, so one that could only fail is refused first.
+//! whole, so its checkpoint is read back first, and refused if it is damaged.
+//!
+//! That may outlast a call's deadline, so it is a task of its own, which the next attempt joins.
+//! The owner sees the restore only afterwards, and the guest carries on meanwhile.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_chunks::{InUse, Manifest, ReadBack, ReadError};
 use roost_fence::FenceError;
-use roost_fence::record::{Checkpoint, Record};
+use roost_fence::record::{Record, Snapshot};
 use roost_store::Class;
+use roost_types::tuning::TICK;
 use roost_types::{Code, Instant, LogName, Name};
+use tokio::sync::Notify;
 
+use super::message::Preconditions;
 use super::table::Machines;
 use crate::calls::{Command, RouteError};
+use crate::tuning::machine::{CHECK_KEPT_FOR, MAX_CHECKS_PER_MACHINE, MIN_TIME_TO_RESTORE};
+
+/// What has become of a command before its owner sees it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Checked {
+    /// It is no restore, or not one that this host could carry out as things stand.
+    No,
+    /// Its checkpoint is whole.
+    Whole,
+    /// Its checkpoint is being read, or has just been, and the call is to be sent again.
+    NotYet,
+}
+
+/// The checks that are under way or have lately passed, by machine and checkpoint.
+#[derive(Default)]
+pub(super) struct Checks(Mutex<BTreeMap<(Name, String), Arc<Check>>>);
+
+struct Check {
+    outcome: Mutex<Option<Result<Checked, RouteError>>>,
+    ended: Notify,
+    asked_at: Mutex<Instant>,
+    reader: ReadBack,
+    /// The calls that have been told that it passed. Any later one needs a check of its own.
+    passed: Mutex<BTreeSet<Option<u64>>>,
+}
+
+impl Check {
+    fn is_under_way(&self) -> bool {
+        self.outcome.lock().is_none()
+    }
+
+    fn end(&self, outcome: Result<Checked, RouteError>) {
+        *self.outcome.lock() = Some(outcome);
+        self.ended.notify_waiters();
+    }
+
+    fn serves(&self, call: Option<u64>) -> bool {
+        let passed = self.passed.lock();
+        passed.is_empty() || passed.contains(&call)
+    }
+}
 
 impl Machines {
     /// Checks a restore before its owner sees it. From then on it may cut other work short, and so
     /// begin, at any moment.
     pub(super) async fn check_ahead(
-        &self,
+        self: &Arc<Self>,
         name: &Name,
         command: &Command,
+        preconditions: Preconditions,
         deadline: Instant,
-    ) -> Result<bool, RouteError> {
-        let Command::Restore { id } = command else { return Ok(false) };
-        let late = |_| Code::Unavailable.because("the bucket did not answer in time");
-        let checked = self.env.timeout_at(deadline, Box::pin(self.check_restorable(name, id)));
-        checked.await.map_err(late).map_err(RouteError::Failed)?
+    ) -> Result<Checked, RouteError> {
+        let Command::Restore { id } = command else { return Ok(Checked::No) };
+        let is_refused = |record: Arc<Record>| {
+            find(&record, id).is_none()
+                || preconditions.only.is_some_and(|epoch| epoch < record.epoch)
+                || record.machine().is_some_and(|it| it.life().check(preconditions.life).is_err())
+        };
+        if self.record(name).is_some_and(is_refused) {
+            return Ok(Checked::No);
+        }
+        let check = self.join_check(name, id, preconditions.call)?;
+        let outcome = self.await_check(&check, preconditions.call, deadline).await;
+        *check.asked_at.lock() = self.env.now();
+        outcome
     }
 
-    /// Fails if checkpoint `id` has lost a pack. Returns false if this host knows no such
-    /// checkpoint. A checkpoint never changes, so the answer holds for as long as it exists.
-    pub(super) async fn check_restorable(&self, name: &Name, id: &str) -> Result<bool, RouteError> {
-        let Some(record) = self.record(name) else { return Ok(false) };
-        let Some(checkpoint) = find(&record, id) else { return Ok(false) };
-        let Some(pack) = self.lost_pack(&record, checkpoint).await? else { return Ok(true) };
-        // It may have been deleted meanwhile, and rightly collected.
-        if self.record(name).is_none_or(|record| find(&record, id).is_none()) {
-            return Ok(false);
+    /// A call is sent again only just after bytes have arrived, so that its new deadline counts from
+    /// its last progress.
+    async fn await_check(
+        &self,
+        check: &Check,
+        call: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Checked, RouteError> {
+        while self.env.now() < deadline {
+            let (before, look_at) = (check.reader.progress(), deadline.min(self.env.now() + TICK));
+            let ended = check.ended.notified();
+            if check.is_under_way() {
+                let _ = self.env.timeout_at(look_at, ended).await;
+            }
+            let needs_time = check.reader.progress() != before
+                && self.env.now() + MIN_TIME_TO_RESTORE > deadline;
+            let outcome = check.outcome.lock().clone();
+            match outcome {
+                Some(Ok(Checked::Whole)) => {
+                    check.passed.lock().insert(call);
+                    return Ok(if needs_time { Checked::NotYet } else { Checked::Whole });
+                }
+                Some(outcome) => return outcome,
+                None if needs_time => return Ok(Checked::NotYet),
+                None => {}
+            }
         }
-        tracing::warn!(machine = %name, checkpoint = id, pack, "a checkpoint has lost a pack");
+        Err(RouteError::Failed(Code::Unavailable.because("the bucket did not answer in time")))
+    }
+
+    fn join_check(
+        self: &Arc<Self>,
+        name: &Name,
+        id: &str,
+        call: Option<u64>,
+    ) -> Result<Arc<Check>, RouteError> {
+        let (key, mut checks) = ((name.clone(), id.to_owned()), self.checks.0.lock());
+        if let Some(check) = checks.get(&key).filter(|check| check.serves(call)) {
+            *check.asked_at.lock() = self.env.now();
+            return Ok(check.clone());
+        }
+        let its = checks.range((name.clone(), String::new())..).take_while(|it| it.0.0 == *name);
+        if its.filter(|(_, check)| check.is_under_way()).count() >= MAX_CHECKS_PER_MACHINE {
+            let why = format!("too many checkpoints of machine {name} are being restored");
+            return Err(RouteError::Failed(Code::Overloaded.because(why)));
+        }
+        let check = Arc::new(Check {
+            outcome: Mutex::default(),
+            ended: Notify::new(),
+            asked_at: Mutex::new(self.env.now()),
+            reader: ReadBack::new(&self.host.parts.chunks),
+            passed: Mutex::default(),
+        });
+        checks.insert(key.clone(), check.clone());
+        drop(checks);
+        self.env.spawn(self.clone().run_check(key, check.clone()));
+        Ok(check)
+    }
+
+    /// Carries `check` out, and keeps it if it passes, until nobody has asked for it for a while.
+    async fn run_check(self: Arc<Self>, key: (Name, String), check: Arc<Check>) {
+        let forgotten = async || {
+            let forget_at = || *check.asked_at.lock() + CHECK_KEPT_FOR;
+            while self.env.now() < forget_at() {
+                self.env.sleep_until(forget_at()).await;
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = Box::pin(self.check_restorable(&key.0, &key.1, &check.reader)) => outcome,
+            () = forgotten() => Ok(Checked::No),
+        };
+        if outcome == Ok(Checked::Whole) {
+            check.end(outcome.clone());
+            forgotten().await;
+        }
+        let mut checks = self.checks.0.lock();
+        if checks.get(&key).is_some_and(|it| Arc::ptr_eq(it, &check)) {
+            checks.remove(&key);
+        }
+        drop(checks);
+        check.end(outcome);
+    }
+
+    /// Fails if checkpoint `id` is damaged.
+    async fn check_restorable(
+        &self,
+        name: &Name,
+        id: &str,
+        reader: &ReadBack,
+    ) -> Result<Checked, RouteError> {
+        let log = self.fence.log(LogName::machine(name));
+        // An orphan is checked before it is taken, so that a refusal leaves it where it was.
+        let record = match self.record(name) {
+            Some(record) => record,
+            None => match log.tail(Class::Waiting).await?.map(|tail| tail.record) {
+                Some(last) if self.is_vacant(&last).await? => Arc::new(last),
+                _ => return Ok(Checked::No),
+            },
+        };
+        let Some(snapshot) = find(&record, id) else { return Ok(Checked::No) };
+        let Some(damage) = self.damage_of(name, &record, &snapshot.usable(), reader).await? else {
+            return Ok(Checked::Whole);
+        };
+        // It may have been deleted meanwhile, and rightly collected.
+        let last = match log.tail(Class::Waiting).await {
+            Err(error) if error.is_damage() => None,
+            tail => tail?.map(|tail| Arc::new(tail.record)),
+        };
+        let mut latest = last.into_iter().chain(self.record(name));
+        if latest.any(|it| it.position >= record.position && find(&it, id) != Some(snapshot)) {
+            return Ok(Checked::No);
+        }
+        tracing::warn!(machine = %name, checkpoint = id, %damage, "a checkpoint is damaged");
         Err(RouteError::Failed(Code::Damaged.because(format!(
-            "checkpoint {id} of machine {name} needs {pack}, which the bucket has lost. Nothing was \
-             restored, and `roost fsck` says what to do"
+            "checkpoint {id} of machine {name} cannot be read: {damage}. Nothing was restored, and \
+             `roost fsck` says what to do"
         ))))
     }
 
-    async fn lost_pack(
+    async fn is_vacant(&self, last: &Record) -> Result<bool, FenceError> {
+        Ok(self.fence.vacancy(last, &self.lease(), Class::Waiting).await?.is_some())
+    }
+
+    /// What is wrong with the part of `snapshot` that a restore would use, if anything.
+    async fn damage_of(
         &self,
+        name: &Name,
         record: &Record,
-        checkpoint: &Checkpoint,
-    ) -> Result<Option<String>, FenceError> {
-        let (snapshot, class) = (checkpoint.snapshot.usable(), Class::Waiting);
-        let Some(pack) = self.fence.first_missing(snapshot.packs().collect(), class).await? else {
-            return Ok(None);
-        };
+        snapshot: &Snapshot,
+        reader: &ReadBack,
+    ) -> Result<Option<ReadError>, FenceError> {
+        let (disk_in_use, nothing) = (self.disk_in_use(name, record), InUse::default());
+        let memory = [&snapshot.memory, &snapshot.devices];
+        let disk = [&snapshot.disk];
+        let (disk, memory) = futures::join!(
+            self.read_back(&disk, &disk_in_use, reader),
+            self.read_back(&memory, &nothing, reader)
+        );
+        let (disk, memory) = (disk?, memory?);
+        if disk.is_some() || memory.is_none() {
+            return Ok(disk);
+        }
         // Memory is not resumed once the volume has changed.
         if let Some(volume) = record.machine().and_then(|it| it.settings.volume.as_ref())
-            && let Some(tail) = self.fence.log(LogName::volume(volume)).tail(class).await?
+            && let Some(tail) = self.fence.log(LogName::volume(volume)).tail(Class::Waiting).await?
             && tail.record.volume().map(|it| it.writes)
                 != snapshot.resume.as_ref().map(|it| it.volume_writes)
         {
-            let lost = self.fence.first_missing(snapshot.disk.packs().collect(), class).await?;
-            return Ok(lost.map(|pack| pack.key()));
+            return Ok(None);
         }
-        Ok(Some(pack.key()))
+        Ok(memory)
+    }
+
+    async fn read_back(
+        &self,
+        manifests: &[&Manifest],
+        in_use: &InUse,
+        reader: &ReadBack,
+    ) -> Result<Option<ReadError>, FenceError> {
+        // A listing shows a lost pack at once, even one that is not going to be read.
+        let packs = manifests.iter().flat_map(|manifest| manifest.packs()).collect();
+        if let Some(pack) = self.fence.first_missing(packs, Class::Waiting).await? {
+            return Ok(Some(ReadError::Missing(pack)));
+        }
+        let reads = Vec::from_iter(manifests.iter().map(|it| reader.check(it, in_use)));
+        match futures::future::try_join_all(reads).await {
+            Err(ReadError::Unavailable(error)) => Err(error.into()),
+            read => Ok(read.err()),
+        }
+    }
+
+    /// What the root disk of the machine in `record` depends on now, as far as that is known.
+    fn disk_in_use(&self, name: &Name, record: &Record) -> InUse {
+        let status = self.status(name);
+        if let Some(gate) = status.as_ref().and_then(|status| status.gate.lock().clone()) {
+            return gate.disk_in_use();
+        }
+        let is_saved = status.is_none_or(|status| status.is_asleep());
+        let saved = record.machine().filter(|_| is_saved).map(|it| it.saved.disk.clone());
+        InUse { manifest: saved.unwrap_or_default(), ..InUse::default() }
     }
 }
 
-fn find<'a>(record: &'a Record, id: &str) -> Option<&'a Checkpoint> {
-    record.machine()?.checkpoints.iter().find(|checkpoint| checkpoint.id == id)
+fn find<'a>(record: &'a Record, id: &str) -> Option<&'a Snapshot> {
+    let mut checkpoints = record.machine()?.checkpoints.iter();
+    checkpoints.find(|checkpoint| checkpoint.id == id).map(|checkpoint| &checkpoint.snapshot)
 }

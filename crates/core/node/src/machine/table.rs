@@ -19,6 +19,7 @@ use super::gate::RequestGate;
 use super::long_calls::SaveProgress;
 use super::mailbox::{self, Mailbox};
 use super::message::Message;
+use super::restorable::Checks;
 use super::spare_slots::OrphanCount;
 use super::status::MachineStatus;
 use crate::admission::{
@@ -47,6 +48,7 @@ pub(crate) struct Machines {
     pub(super) orphan_count: tokio::sync::Mutex<Option<OrphanCount>>,
     /// Each delete, reboot and restore holds a copy until its answer has been checked against the lease.
     pub(super) unanswered: Arc<()>,
+    pub(super) checks: Checks,
     slots: u32,
     drivers: Drivers,
     inner: Mutex<Inner>,
@@ -145,6 +147,7 @@ impl Machines {
             reclaim_queue: Default::default(),
             orphan_count: Default::default(),
             unanswered: Arc::default(),
+            checks: Checks::default(),
             slots: host.config.slots,
             drivers: host.parts.driver.drivers(),
             inner: Mutex::default(),

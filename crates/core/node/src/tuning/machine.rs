@@ -204,3 +204,12 @@ pub const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 /// A wake boots the machine if it comes this soon after the last of those has failed. A later one
 /// offers the machine afresh, since the other hosts may have recovered.
 pub const FAILED_OFFER_COUNTS_FOR: Duration = Duration::from_secs(30);
+
+// Reading a checkpoint back before it is restored.
+
+/// A restore that has less time left when bytes arrive is sent again, with a new deadline.
+pub const MIN_TIME_TO_RESTORE: Duration = Duration::from_secs(5);
+/// For how long a check goes on, or is kept, for a client that has given up and may call again.
+pub const CHECK_KEPT_FOR: Duration = Duration::from_secs(30);
+/// How many of one machine's checkpoints may be being read back at once.
+pub const MAX_CHECKS_PER_MACHINE: usize = 32;

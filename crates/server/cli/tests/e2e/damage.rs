@@ -355,19 +355,40 @@ async fn one_that_has_lost_only_memory_which_would_not_be_resumed_is_restored() 
     client.restore("vole", &checkpoint).await.unwrap();
 }
 
-#[tokio::test]
-#[should_panic(expected = "not refused")]
-async fn known_bug_a_checkpoint_with_a_flipped_bit_is_not_restored() {
-    let lab = Lab::start(1).await;
-    let client = lab.client(0);
-    client.make("vole").await;
-    let pack = pack_of(&lab, "vole", Disk).await;
-    let damaged = client.checkpoint("vole").await.unwrap();
-    let mut bytes = lab.store.get(&pack, Part::Whole).await.unwrap().bytes.to_vec();
+/// Flips a bit in the middle of an object, or flips it back.
+async fn flip(lab: &Lab, key: &str) {
+    let mut bytes = lab.store.get(key, Part::Whole).await.unwrap().bytes.to_vec();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
-    put(&lab, &pack, &bytes).await;
-    assert_damaged(client.restore("vole", &damaged).await);
+    put(lab, key, &bytes).await;
+}
+
+#[tokio::test]
+async fn a_checkpoint_with_a_flipped_bit_is_not_restored() {
+    let case = async |space| {
+        let lab = Lab::start(1).await;
+        let client = lab.client(0);
+        client.make("vole").await;
+        let pack = pack_of(&lab, "vole", space).await;
+        let damaged = client.checkpoint("vole").await.unwrap();
+        // That it was whole a moment ago says nothing.
+        client.restore("vole", &damaged).await.unwrap();
+        flip(&lab, &pack).await;
+        assert_damaged(client.restore("vole", &damaged).await);
+        client.fill("vole", space, 100..356, 2).await;
+        assert_damaged(client.restore("vole", &damaged).await);
+        client.check("vole", space, 100..356, Some(2)).await;
+
+        // Nor is it restored by the call that would take its machine over.
+        client.suspend("vole").await.unwrap();
+        lab.kill(0).await;
+        lab.restart(0).await.unwrap();
+        assert_damaged(client.restore("vole", &damaged).await);
+        flip(&lab, &pack).await;
+        client.restore("vole", &damaged).await.unwrap();
+        client.check("vole", space, 100..356, Some(1)).await;
+    };
+    futures::join!(case(Disk), case(Memory));
 }
 
 #[tokio::test]

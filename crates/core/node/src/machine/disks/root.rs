@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use roost_chunks::{Frozen, PageRun, Space};
+use roost_chunks::{Frozen, InUse, PageRun, Space};
 use roost_driver::{Disk, DiskError};
 use roost_types::{Env, Instant};
 use tokio::sync::Notify;
@@ -63,6 +63,10 @@ impl RootDisk {
         let unflushed = self.unflushed.lock();
         let (writes, at) = (unflushed.writes, self.env.now());
         FrozenDisk { frozen: self.space.freeze(), disk: self.clone(), writes, at }
+    }
+
+    pub fn in_use(&self) -> InUse {
+        self.space.in_use()
     }
 
     pub fn is_dirty(&self) -> bool {

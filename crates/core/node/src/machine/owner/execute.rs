@@ -17,6 +17,10 @@ use crate::machine::log_writer::{self, Contents, Edit};
 use crate::machine::message::{Envelope, Message, Reply};
 use crate::tuning::routing::NETWORK_DELAY;
 
+/// Sends back a restore that came before this host had its machine or its checkpoint. Its checkpoint
+/// is read back when it comes again.
+const UNCHECKED: RouteError = RouteError::Moved(None);
+
 impl Owner<'_> {
     pub(super) async fn execute(
         &mut self,
@@ -97,12 +101,11 @@ impl Owner<'_> {
             if !envelope.has_begun() {
                 let earlier_commits = self.log_writer.commit(Edit::None);
                 let _ = self.unless_preempted(Priority::Restore, earlier_commits).await?;
-                if !envelope.is_checked {
-                    let check = self.context.machines.check_restorable(&self.context.name, id);
-                    self.unless_preempted(Priority::Restore, check).await??;
-                }
             }
             log_writer::checkpoint(machine_of(&self.record()), id).map_err(RouteError::Failed)?;
+            if !envelope.is_checked {
+                return Err(UNCHECKED);
+            }
         }
         self.begin(envelope)
     }
@@ -136,6 +139,9 @@ impl Owner<'_> {
         match command {
             Command::Release { even_if_awake: false } if self.report().is_awake => {
                 refuse(Code::Unavailable, format!("machine {name} is awake"))
+            }
+            Command::Restore { id } if !envelope.is_checked && self.keeps_checkpoint(id) => {
+                Err(UNCHECKED)
             }
             _ => Ok(()),
         }
