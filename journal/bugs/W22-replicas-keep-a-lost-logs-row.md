@@ -1,6 +1,6 @@
 # W22. Replicas kept the row of a lost log, and a token whose log was lost could not be revoked
 
-**State:** partly fixed. An imported machine that loses all but its birth is still served.
+**State:** partly fixed. A log that has lost its end is still served if nothing shows the loss, and no fix is possible for that.
 
 **Found by:** a tester of the operator's tools.
 
@@ -116,9 +116,9 @@ The reconciler still has a live owner release a machine and take it again, if it
 A damaged machine is now unavailable until an operator acts. So is an import that was first taken by a host that had never had the lost
 row, for as long as other hosts keep that row. A sound log costs no more calls than before.
 
-What stays open is an imported machine with no volume whose log loses everything after its birth, or is put back only that far. A second import of
-the same export writes the same birth, and a row does not say which life it is from, so the machine is taken for a new import.
-`known_bug_an_imported_machine_that_loses_all_but_its_birth_is_damaged` shows it.
+What stayed open was an imported machine with no volume whose log loses everything after its birth, or is put back only that far. A second import of
+the same export writes the same birth, and a row does not say which life it is from, so the machine was taken for a new import.
+[A later section](#an-import-that-loses-all-but-its-birth) fixes that.
 
 ## The next machine of a deleted name was called damaged
 
@@ -128,3 +128,46 @@ A machine that had lost its end was deleted, and its name was used again through
 withdrew it, then refused the new machine as damaged. The refusal had brought that. The delete now adds tombstones until the log has passed the row, at one write for
 each lost generation. `a_machine_whose_log_has_lost_its_end_is_damaged_and_can_be_deleted` now demands that, and failed without it. If the deleting host crashes among
 those writes, the log stays behind as before.
+
+## An import that loses all but its birth
+
+Nothing outside its log said that an imported machine had had an owner. Its first owner now writes `owned` in its intent record, where that said `born`. A row from
+past the birth is then a loss, and the machine is refused as damaged. A second import is told from that, since it is refused until the lost life's intent record has
+been deleted, and then writes a new one. Earlier builds ask only whether the record is empty, so the format has not changed.
+
+`an_imported_machine_that_loses_all_but_its_birth_is_damaged`, which was an expected failure, now passes. It costs one read and one write for each imported machine,
+in the background. If that write is lost too, or an earlier build was the first owner, the bucket is as after a second import.
+
+## A loss that no row shows
+
+**Found by:** the developer of the fix for W45.
+
+A machine's log lost its last epoch, or was put back only that far, and every host was restarted. Its volume's log still named that epoch, and `roost fsck` said so.
+A takeover used the epoch again, which the volume then accepted. The old root disk was served beside the new volume, and the claim took the place of the lost entries.
+
+A taker now reads the volume's last entry beside the machine's. If that is from a later epoch, and the end of the machine's log is confirmed, it refuses the machine as
+damaged and writes nothing. A delete still goes through. Only a read was added, so the model is unchanged.
+
+`nor_is_it_taken_over_though_no_row_shows_the_loss` failed without the fix. The takeover of a machine with a volume takes one more listing and one more read. They add
+to its time only if the taker has no row for it.
+
+## What is left
+
+A log that has lost its end, or is only partly back, is taken over as it stands if no row, progress mark, missing pack, intent record or volume shows the loss.
+The rest of it is of no use afterwards.
+
+No fix is possible. Take a machine that is saved, woken and saved again, after which its hosts crash and the bucket loses all that the second save wrote. Take another
+whose hosts crash after the first save. The two buckets hold the same of the machine, and hosts keep nothing across a crash that they may trust. The second machine must be
+served within 10 s, so the first is too. Any further evidence would be one more object, which can be lost or be put back last. A host that survives has only
+the row, and a save writes none. The guide therefore says to put a log back in the reverse order of its keys, or while the hosts are stopped.
+
+`known_bug_a_log_that_is_partly_back_is_not_taken_over_though_nothing_shows_the_loss` shows it.
+
+## Claims that pad a log count as releases
+
+`Log::moved_to` takes each entry without an owner for a release, and so it does the claims that pad a log. That was checked by reading, and left as it is.
+
+- It passes an epoch only if that very epoch has such an entry. A padding claim has an epoch of its own, so it never excuses an owner that crashed before it.
+- No guest runs in a padding epoch, so nothing is lost in one. A save that names one, or the first epoch of an import, is rightly followed to the next owner.
+- It can mislead only if a save names an epoch of a lost life, and is still being repeated once the operator has deleted the intent record and imported the machine.
+  The new life then uses the lost one's epochs again, with or without padding, so `Roost-If-Epoch` is misled just the same.

@@ -9,7 +9,8 @@
 //! - a pack that the last entry refers to, and that is not there;
 //! - an intent record in the index that says that its birth landed, with no such entry.
 //!
-//! A host has a fourth for a machine: a row in its replica from past the log's end.
+//! A machine has two more: its volume's log in a later epoch, and a row in a host's replica from past
+//! its log's end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +24,7 @@ use roost_types::{Epoch, Instant, Kind, LogName, Position, Row, Value};
 
 use crate::entry::{FILLER, IS_FILLER};
 use crate::index::Intent;
-use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG};
+use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG, last_entry};
 use crate::log::{Fenced, Log, Tail};
 use crate::record::{Birth, Machine, Record, Share, State, Tombstone};
 use crate::tuning::{
@@ -248,6 +249,39 @@ impl Log {
         Ok(())
     }
 
+    /// The last entry that one listing shows, unless it is damaged or has been collected since. That
+    /// is enough for evidence, and quicker than a tail.
+    pub async fn recent_entry(&self, class: Class) -> Result<Option<Record>, FenceError> {
+        let Some(last) = last_entry(&self.objects(Position::default(), class).await?) else {
+            return Ok(None);
+        };
+        match self.read(last, class).await {
+            Err(error) if error.is_damage() => Ok(None),
+            read => read,
+        }
+    }
+
+    /// Fails if the machine in `last` has lost an epoch in which it wrote `volume`, an entry of its
+    /// volume's log. A takeover would use that epoch again, and so hide the loss. Returns `Fenced`
+    /// if the log has only gone on since it was listed.
+    pub async fn check_reaches_volume(
+        &self,
+        last: &Record,
+        volume: &Record,
+        class: Class,
+    ) -> Result<Result<(), Fenced>, FenceError> {
+        let holder = volume.volume().and_then(|volume| volume.holder.as_ref());
+        if volume.epoch <= last.epoch || holder.is_none_or(|it| Some(it.birth) != last.birth()) {
+            return Ok(Ok(()));
+        }
+        if !self.ends_at(last.position, class).await? {
+            return Ok(Err(Fenced));
+        }
+        let epoch = volume.epoch;
+        Err(self
+            .incomplete(format!("its log ends before epoch {epoch}, in which it had its volume")))
+    }
+
     /// Fails if the machine in `last` has lost the entry behind `row`, which the replica had before
     /// the tail was read. Returns `Fenced` if the log has only gone on since it was listed.
     ///
@@ -279,8 +313,8 @@ impl Log {
         Err(self.incomplete(format!("its log ends at {end}, but the hosts have seen {stamp}")))
     }
 
-    /// Whether the `machine` in `last` has never had an owner, as far as its log and its volume's
-    /// show. Only an import is born so, and a row from past it is then a lost life's.
+    /// Whether the `machine` in `last` has never had an owner, as far as its log, its intent record
+    /// and its volume's log show. Only an import is born so, and a row from past it is then a lost life's.
     async fn is_fresh_import(
         &self,
         last: &Record,
@@ -300,6 +334,10 @@ impl Log {
             let generation = position.generation.checked_sub(1).filter(|_| position.index == 0);
             let Some(generation) = generation else { return Ok(false) };
             entry = self.read(Position { generation, index: 0 }, class).await?;
+        }
+        let intent = Intent { log: self.name().clone(), position: machine.birth.position };
+        if self.fence.has_had_owner(&intent, class).await? {
+            return Ok(false);
         }
         let Some(volume) = &machine.settings.volume else { return Ok(true) };
         let tail = self.fence.log(LogName::volume(volume)).tail(class).await?;

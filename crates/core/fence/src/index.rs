@@ -5,7 +5,9 @@
 //! replica has heard of it, and every tombstone that still has something to collect.
 //!
 //! An intent record is empty at first, and is given a body once its birth has landed. That tells a
-//! creation which was cut short from a log which has been lost.
+//! creation which was cut short from a log which has been lost. That of an imported machine is given
+//! another once the machine has had an owner, which tells a log that has lost all but its birth from
+//! a second import.
 
 use std::collections::BTreeSet;
 
@@ -15,6 +17,9 @@ use roost_types::{Epoch, Kind, LogName, Name, Position};
 use crate::log::{Fenced, Tail};
 use crate::record::{Birth, Record, State, Tombstone};
 use crate::{Fence, FenceError};
+
+/// The body of the intent record of an imported machine that has had an owner.
+const OWNED: &str = "owned";
 
 /// Says that something was, or is about to be, born at a position of a log.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -118,6 +123,37 @@ impl Fence {
         match noted.await {
             Err(StoreError::NotFound | StoreError::Refused) => Ok(()),
             noted => noted,
+        }
+    }
+
+    /// Notes in an intent record, in the background, that its machine has had an owner.
+    pub(crate) fn note_owner(&self, intent: Intent) {
+        self.leave_evidence(move |fence| {
+            let key = intent.key();
+            async move {
+                let found = fence.bucket.get(&key, Part::Whole, Class::Suspend).await?;
+                if found.bytes == OWNED {
+                    return Ok(());
+                }
+                let only = Condition::Matches(found.etag);
+                match fence.bucket.put(&key, vec![OWNED.into()], only, Class::Suspend).await {
+                    // The birth may have been noted meanwhile, so this is tried again.
+                    Err(StoreError::Refused) => Err(StoreError::Busy),
+                    written => written.map(drop),
+                }
+            }
+        });
+    }
+
+    /// Whether `intent` says that its imported machine has had an owner.
+    pub(crate) async fn has_had_owner(
+        &self,
+        intent: &Intent,
+        class: Class,
+    ) -> Result<bool, StoreError> {
+        match self.bucket.get(&intent.key(), Part::Whole, class).await {
+            Err(StoreError::NotFound) => Ok(false),
+            found => Ok(found?.bytes == OWNED),
         }
     }
 

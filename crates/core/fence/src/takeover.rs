@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use roost_store::Class;
 use roost_types::{Epoch, IncarnationId, Position};
 
+use crate::index::Intent;
 use crate::lease::{Lease, PREFIX};
 use crate::listing::fence_entries;
 use crate::log::{Fenced, Log, Writer};
@@ -188,6 +189,21 @@ impl Log {
         state: State,
         class: Class,
     ) -> Result<Writer, Fenced> {
-        self.write_claim(Some(last), last.epoch.next(), state, class).await
+        let writer = self.write_claim(Some(last), last.epoch.next(), state, class).await?;
+        if let Some(machine) = last.machine().filter(|machine| may_await_first_owner(last, machine))
+        {
+            let position = machine.birth.position;
+            self.fence.note_owner(Intent { log: self.name().clone(), position });
+        }
+        Ok(writer)
     }
+}
+
+/// True for an import that has yet to have an owner, and seldom for any other machine. Each entry
+/// that pads its log takes one generation and one epoch, while a release takes no epoch.
+fn may_await_first_owner(last: &Record, machine: &Machine) -> bool {
+    let generations = last.position.generation.saturating_sub(machine.birth.position.generation);
+    machine.owner.is_none()
+        && last.position.index == 0
+        && last.epoch.0 == machine.receipt.epoch.0 + u64::from(generations)
 }

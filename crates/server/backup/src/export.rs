@@ -164,6 +164,14 @@ impl Source {
             };
         };
         machine.check_volume(volume).map_err(|why| anyhow!("{name} is behind: {why}. {FSCK}"))?;
+        // A machine is claimed before its volume, so it may only have been taken over meanwhile.
+        if let Some(epoch) = record.as_ref().map(|it| it.epoch).filter(|&it| it > item.record.epoch)
+            && let Some(now) = self.last_record(log).await?
+            && now.birth() == Some(machine.birth)
+            && now.epoch < epoch
+        {
+            bail!("its log ends before epoch {epoch}, in which it had {name}. {FSCK}");
+        }
         Ok([item].into_iter().chain(record.and_then(|it| Item::new(name, it))).collect())
     }
 }

@@ -1,11 +1,13 @@
 //! Taking over a machine that has no owner, or whose owner's lease has ended.
 
+use futures::future::join3;
+use roost_fence::FenceError;
 use roost_fence::gc::garbage;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Machine, Record, Snapshot, State};
 use roost_store::{Class, Work};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, Incarnation, Instant, Row, Settings};
+use roost_types::{Code, Epoch, Incarnation, Instant, LogName, Name, Row, Settings};
 
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
@@ -82,17 +84,12 @@ impl ActorContext {
         needs_slot: bool,
     ) -> Result<Result<Takeover, Fenced>, RouteError> {
         let machines = self.machines.clone();
-        // The replica usually names the owner, so its lease can be read beside the log.
-        let read_lease = |class| async move {
-            let machines = &self.machines;
-            let owner = machines.gossip().get(log.name()).and_then(|row| row.machine()?.owner);
-            if let Some(owner) = owner.filter(|&owner| machines.gossip().has_ended(owner)) {
-                let _ = machines.fence.lease_end(owner, class).await;
-            }
-        };
-        let read = |class| futures::future::join(log.tail(class), read_lease(class));
         let known = machines.gossip().get(log.name());
-        let (tail, ()) = self.read_for(message, read).await;
+        let hint = known.as_ref().and_then(|row| row.machine()?.settings.volume.clone());
+        // The replica usually names the owner and the volume, so those can be read beside the log.
+        let read_volume = |class| self.read_volume(message, hint.as_ref(), class);
+        let read = |class| join3(log.tail(class), self.read_lease(log, class), read_volume(class));
+        let (tail, (), volume) = Box::pin(self.read_for(message, read)).await;
         let tail = tail?.ok_or(RouteError::Moved(None))?;
         let last = &tail.record;
         let moved = || RouteError::Moved(Some(machines.replica.observe(log.name(), last)));
@@ -111,6 +108,10 @@ impl ActorContext {
         self.check_before_claim(message, machine, last.epoch)
             .await
             .inspect_err(|_| drop(moved()))?;
+        let hinted = (hint == machine.settings.volume).then_some(volume);
+        if let Err(fenced) = Box::pin(self.check_volume(log, last, message, hinted)).await? {
+            return Ok(Err(fenced));
+        }
         // A restore and a delete have no use for the saved state, and are the ways out if it is
         // damaged.
         let replaces_state = matches!(
@@ -174,6 +175,47 @@ impl ActorContext {
             return Err(RouteError::Moved(Some(row.clone())));
         }
         Ok(log.check_reaches(last, row, Class::Waiting).await?)
+    }
+
+    /// Reads the lease of the owner that the replica names, if that is said to have ended.
+    async fn read_lease(&self, log: &Log, class: Class) {
+        let gossip = self.machines.gossip();
+        let owner = gossip.get(log.name()).and_then(|row| row.machine()?.owner);
+        if let Some(owner) = owner.filter(|&owner| gossip.has_ended(owner)) {
+            let _ = self.machines.fence.lease_end(owner, class).await;
+        }
+    }
+
+    /// A recent entry of the log of `volume`. A delete needs none, since it is the way out of any loss.
+    async fn read_volume(
+        &self,
+        message: &Message,
+        volume: Option<&Name>,
+        class: Class,
+    ) -> Result<Option<Record>, FenceError> {
+        match (volume, message) {
+            (None, _) | (_, Message::Command { command: Command::Delete, .. }) => Ok(None),
+            (Some(name), _) => {
+                self.machines.fence.log(LogName::volume(name)).recent_entry(class).await
+            }
+        }
+    }
+
+    /// Refuses a machine that its volume shows to be damaged. That may have been `read` already.
+    async fn check_volume(
+        &self,
+        log: &Log,
+        last: &Record,
+        message: &Message,
+        read: Option<Result<Option<Record>, FenceError>>,
+    ) -> Result<Result<(), Fenced>, FenceError> {
+        let name = last.machine().and_then(|machine| machine.settings.volume.as_ref());
+        let volume = match read {
+            Some(read) => read?,
+            None => self.read_for(message, |class| self.read_volume(message, name, class)).await?,
+        };
+        let Some(volume) = volume else { return Ok(Ok(())) };
+        log.check_reaches_volume(last, &volume, Class::Waiting).await
     }
 
     /// The owner checks too, but a refused caller must not make the machine move. Its last host may

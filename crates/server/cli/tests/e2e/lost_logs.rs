@@ -6,7 +6,7 @@ use roost_store::{Backend, Condition, Part};
 
 use crate::damage::{assert_damaged, births_noted, lose};
 use crate::fsck::fsck;
-use crate::harness::processes::{freeze, succeeds};
+use crate::harness::processes::{fails, freeze, succeeds};
 use crate::harness::*;
 
 /// Makes a public machine, on host 0.
@@ -187,10 +187,9 @@ async fn a_log_that_is_put_back_behind_its_row_with_an_owner_that_is_alive_is_li
     check_rows_follow_the_log(&lab).await;
 }
 
-/// W22. The bucket is then just as if the machine had been imported again.
+/// Its log is then just as if it had been imported again, but its intent record is not.
 #[tokio::test]
-#[should_panic(expected = "not refused")]
-async fn known_bug_an_imported_machine_that_loses_all_but_its_birth_is_damaged() {
+async fn an_imported_machine_that_loses_all_but_its_birth_is_damaged() {
     let lab = Lab::start(2).await;
     make_public_vole(&lab).await;
     let backup = lab.dir().join("vole.tar");
@@ -205,6 +204,82 @@ async fn known_bug_an_imported_machine_that_loses_all_but_its_birth_is_damaged()
     retried(async || lab.client(0).wake("vole").await).await;
     move_on_and_lose(&lab, &[1, 0, 1], &birth).await;
     check_is_damaged(&lab).await;
+}
+
+async fn copy_of_log(lab: &Lab) -> Vec<(String, Bytes)> {
+    let mut copy = Vec::new();
+    for (key, _) in lab.objects("machines/vole/").await {
+        let object = lab.store.get(&key, Part::Whole).await;
+        copy.extend(object.map(|object| (key, object.bytes)));
+    }
+    copy
+}
+
+/// Has the only host save the machine in two epochs, and leaves that host dead, so that no row is
+/// left. The log is then as it was after the first. Returns the whole log.
+async fn lose_the_last_epoch(lab: &Lab) -> Vec<(String, Bytes)> {
+    let client = lab.client(0);
+    client.mark("vole", 1).await;
+    client.suspend("vole").await.unwrap();
+    lab.kill(0).await;
+    let first = copy_of_log(lab).await;
+    lab.restart(0).await.unwrap();
+    retried(async || client.wake("vole").await).await;
+    client.mark("vole", 2).await;
+    client.suspend("vole").await.unwrap();
+    lab.kill(0).await;
+    let whole = copy_of_log(lab).await;
+    lose(lab, "machines/vole/", "").await;
+    lose(lab, "registers/", "").await;
+    put_back(lab, &first).await;
+    whole
+}
+
+#[tokio::test]
+async fn a_machine_that_is_behind_its_volume_is_not_exported() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make_with_volume("vole", "data").await;
+    let whole = lose_the_last_epoch(&lab).await;
+    let export = |file| lab.on_bucket(&["export", lab.dir().join(file).to_str().unwrap()]);
+    let complaint = fails(&mut export("first.tar")).await;
+    assert!(complaint.contains("machine vole: its log ends before epoch"), "{complaint}");
+    put_back(&lab, &whole).await;
+    succeeds(&mut export("second.tar")).await;
+}
+
+#[tokio::test]
+async fn nor_is_it_taken_over_though_no_row_shows_the_loss() {
+    let case = async |is_put_back| {
+        let lab = Lab::start(1).await;
+        let client = lab.client(0);
+        client.make_with_volume("vole", "data").await;
+        let whole = lose_the_last_epoch(&lab).await;
+        let before = keys(&lab).await;
+        lab.restart(0).await.unwrap();
+        assert_damaged(client.wake("vole").await);
+        assert_eq!(keys(&lab).await, before);
+        if is_put_back {
+            put_back(&lab, &whole).await;
+            retried(async || client.wake("vole").await).await;
+            client.check_mark("vole", 2).await;
+        } else {
+            retried(async || client.delete("vole").await).await;
+            client.delete_volume("data").await.unwrap();
+        }
+        succeeds(&mut fsck(&lab)).await;
+    };
+    futures::join!(case(true), case(false));
+}
+
+/// W22. The bucket and the hosts are then just as if the machine had never been woken again.
+#[tokio::test]
+#[should_panic(expected = "not refused")]
+async fn known_bug_a_log_that_is_partly_back_is_not_taken_over_though_nothing_shows_the_loss() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    lose_the_last_epoch(&lab).await;
+    lab.restart(0).await.unwrap();
+    assert_damaged(lab.client(0).wake("vole").await);
 }
 
 #[tokio::test]
