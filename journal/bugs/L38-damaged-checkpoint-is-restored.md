@@ -46,6 +46,8 @@ A restore now reads its checkpoint back from the bucket, and checks each chunk a
 - Only a missing pack or a wrong hash is damage. A bucket that does not answer gives a retryable error.
 - The reading is a task of its own. The call goes on for as long as bytes arrive, and a client that gives up and calls again within 30 s joins the same task.
   A check that has passed is not used for a later restore.
+- Restores of one checkpoint that come together share one check, and one that names another epoch gets none from the owner. Before, each listed the bucket, so that
+  a tenant could swamp it with restores that were then refused.
 - It holds a part of the map at a time, and a host has at most 64 MiB in flight. It begins with one read of 1 MiB. A first attempt began with eight of 2 MiB,
   which timed out behind one another on a link of 3 MiB/s, so that no restore got through.
 - It leaves out the pages of the root disk that are an image's, if the machine still uses them. If one of those is damaged, so is the state that is replaced.

@@ -74,7 +74,7 @@ impl Machines {
         let Command::Restore { id } = command else { return Ok(Checked::No) };
         let is_refused = |record: Arc<Record>| {
             find(&record, id).is_none()
-                || preconditions.only.is_some_and(|epoch| epoch < record.epoch)
+                || preconditions.only.is_some_and(|epoch| epoch != record.epoch)
                 || record.machine().is_some_and(|it| it.life().check(preconditions.life).is_err())
         };
         if self.record(name).is_some_and(is_refused) {

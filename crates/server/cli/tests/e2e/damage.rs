@@ -375,6 +375,9 @@ async fn a_checkpoint_with_a_flipped_bit_is_not_restored() {
         client.restore("vole", &damaged).await.unwrap();
         flip(&lab, &pack).await;
         assert_damaged(client.restore("vole", &damaged).await);
+        // It is not read for a restore that would be refused anyway.
+        let restore = post("/v1/machines/vole/restore").json(&json!({"checkpoint": damaged}));
+        assert_eq!(refusal(client.call(&restore.header("roost-if-epoch", "99")).await), 409);
         client.fill("vole", space, 100..356, 2).await;
         assert_damaged(client.restore("vole", &damaged).await);
         client.check("vole", space, 100..356, Some(2)).await;
