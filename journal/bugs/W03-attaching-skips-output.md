@@ -22,7 +22,7 @@ E2B's SDKs acknowledge nothing, so the agent judges (`crates/guest/agent/src/com
 agent's connections when it cuts them. Output and an exit code that were sent in the 2 s before a reset are sent again. So
 is all of a stream beyond 32 KiB, which can wait in hosts for as long as the client does not read.
 
-The last two sections say what was done later for a client that loses its network, and what is left.
+The last three sections say what was done later for a client that loses its network, and what is left.
 
 ## Tests
 

@@ -32,7 +32,7 @@ A connection ends cleanly only if its data ended.
   is sent something. So one that may have given up is sent the first byte of its answer early, which is
   always `H`, and one that has gone resets the connection.
 
-The last two sections are about a client that does so after an answer of no stated length has begun, and say what is left.
+The last three sections are about a client that does so after an answer of no stated length has begun, and say what is left.
 
 ## Tests
 
@@ -94,3 +94,25 @@ The tests are `a_stream_that_breaks_after_a_half_close_has_nothing_like_a_last_c
 
 What is left, which is also the cost: a stream in HTTP/1.1 ends at a late half-close, visibly (`known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest`).
 So does the stream of a command's output in either version, and the command runs on (`testing/blackbox/known-bugs/W04-late-half-close-cuts-a-stream.py`). That is how E2B's SDKs disconnect.
+
+## Two more probes, which were tried and dropped
+
+**A one in place of the zero.** The host sends `1` after 2 s of silence, and makes the next byte of the body a chunk of its own. No client takes that for a last chunk.
+This was built, and run in the virtual-time test of a quiet stream, but not on real processes:
+
+| After the half-close, the guest | The client gets | Outcome |
+| --- | --- | --- |
+| sends `rest` and ends | `1`, `r`, `3`, `est` and the last chunk | whole, which it is not today |
+| ends with no more data | `1` | visibly broken off, as today |
+| dies | `1` | visibly broken off, as it should be |
+
+So it mends only a stream that has more to say, since the one promises a byte. It was dropped because every client that simply closes a quiet stream would pay for that: its guest
+would go on for up to 4 s, where it is now told at once. It is no use for a command's output either. An SDK that has disconnected answers the probe with a reset, which is how the host
+knows a client that had not read everything, so each such SDK would get its last 2 s again.
+
+**TCP's urgent byte.** It is not part of the stream, so it promises nothing. In a trial with plain sockets on Linux, a client that had only shut down never saw it, and one that
+had gone answered with a reset. But a TCP proxy swallowed it, and a client that had gone then looked like one that waits. Behind a proxy, an abandoned quiet stream would keep its machine awake
+for as long as the proxy kept the connection.
+
+Between two chunks, the next byte is either a zero, which some clients take for the end, or another digit, which promises data that may never come. So no byte of the stream is safe
+in every case, and a proxy need pass on nothing else. A late half-close in a quiet stream therefore cannot be fixed in full without keeping abandoned streams open.
