@@ -173,11 +173,11 @@ The cost falls only on machines with a volume. Their restore or delete can take 
 much after its timeout. A guest that holds its init and writes 2 MiB a second puts them off by a second for each MiB of its memory, as it does
 a reboot. No request reaches it meanwhile. A delete that waits for a slow resume can get 502.
 
-## What is left
+## What that left
 
 A guest that cannot sync within a minute, for want of a core or of the bucket, loses its cache to a restore or a delete, and in the first
-case to a reboot too. The host cannot tell a starved guest from one that is hung, and to wait for ever would leave no way out. `known_bug_a_guest_that_is_starved_for_over_a_minute_keeps_its_files`
-shows it, and is expected to fail. A restore and a delete also go ahead if a guest that was saved unsynced cannot be resumed, and a
+case to a reboot too. The host cannot tell a starved guest from one that is hung, and to wait for ever would leave no way out. That was wrong for a starved guest,
+as a later section says. A restore and a delete also go ahead if a guest that was saved unsynced cannot be resumed, and a
 delete does not get 503 from a host that has no slot for the machine.
 
 ## Attempts that are far apart, and a minute that went on progress
@@ -201,12 +201,10 @@ without that.
 
 ## A logger puts off a delete while the bucket refuses the volume
 
-**Found by:** a tester of the fix. It is open, and the wait caused it.
+**Found by:** a tester of the fix. The wait caused it, and the section after the next has its fix.
 
 The bucket refused one volume's data, and a program wrote a line a second to the root disk. A delete had no answer after 300 s, where it took 60 s without that program,
-and 5 s before the wait. Any page of either disk counts as progress, and the minute is consulted only for a sync that has stalled. No fix has been tried. One would go ahead
-once the volume's own commit has lasted a minute. The wait was kept, since the old bug lost files with no fault at all.
-`testing/blackbox/known-bugs/L08-logger-puts-off-a-delete.py` is expected to fail.
+and 5 s before the wait. Any page of either disk counts as progress, and the minute is consulted only for a sync that has stalled.
 
 ## Writes between two attempts used up the second one's pages
 
@@ -214,4 +212,58 @@ once the volume's own commit has lasted a minute. The wait was kept, since the o
 
 A delete was refused, and a program then rewrote twice the guest's memory on the root disk. Those pages were counted against the next delete, whose progress so earned no
 time, and a short pause of the bucket cost a third of the files. They now have a bound of their own: `what_is_written_between_two_attempts_leaves_the_second_its_pages`.
-By reading, as much rewriting while a call waits still has that effect.
+As much rewriting while a call waited still had that effect.
+
+## The volume is judged by itself, and a starved guest by its own time
+
+**Found by:** testers of the fix
+
+Four faults had two causes. The pages of both disks were one count, so the root disk could stand in for a volume that was not moving, or use up the pages of one that was.
+And a starved guest's minute was on the clock, which says nothing about the guest.
+
+| With a real guest | Before | Now |
+| --- | --- | --- |
+| The bucket refuses the volume, and a program logs to the root disk. | A delete had no answer after 300 s. | It goes ahead after 60 s. |
+| Init is stopped, and a program writes 3 MiB a second to the root disk of a guest of 1 GiB. | A delete had not ended after 200 s. | It goes ahead after 61 s, and the volume has the 300 files that were written just before. |
+| A program rewrites twice the guest's memory on the root disk while a delete waits, and the bucket then pauses for 18 s. | The volume had 184 of 260 MiB. | It has them all. |
+| The guest has under a thousandth of a core for 85 s, and is rebooted. | None of 300 files was left. | All were kept. |
+
+- **The volume has bounds of its own.** Within them any write to it is progress, and the minute begins again whenever the bucket takes a pack of it. A restore or a delete goes
+  ahead once the bucket has taken nothing of the volume's commit for a minute, or once the guest has been free for a minute and has written next to nothing there. A sync may
+  wait for the root disk first, but Linux writes each disk back by itself, as the second row shows with no sync at all. Time in which either disk is held back is not counted.
+- **A starved guest has no minute.** A hung guest that waits for a core gets its 1 s of one in the end, and one that does not wait is not excused. The kernel counts a wait only when
+  it is over, so a thread that is runnable just now counts too. Pages earn such time only up to twice the guest's memory. A resume keeps its minute, since each start has a new process.
+  A first version of this lost files in 2 runs of 11. In the one that was watched, the load had ended and the guest spent its 1 s before its sync was done. A guest now has the usual 5 s from
+  when it was last seen to be starved.
+
+Each of these tests failed with its part of the fix taken out.
+
+- In `last_sync`, `a_logger_does_not_put_them_off_while_the_bucket_refuses_the_volume`, which replaces the script,
+  `a_hung_guest_that_writes_its_root_disk_puts_off_a_restore_or_a_delete_for_a_minute`, `a_program_that_rewrites_the_root_disk_takes_nothing_from_the_volumes_sync` and
+  `the_time_in_which_a_guest_is_starved_is_no_part_of_the_minute_that_the_bucket_has`.
+- `a_guest_that_is_starved_for_over_a_minute_keeps_its_files`, which was expected to fail, and the unit tests of `crates/core/node/src/machine/owner/starvation.rs`. Two of those are for the
+  pages that count between attempts, and had not been seen to fail before.
+- `they_wait_for_a_long_sync_of_the_volume_alone_whether_it_is_slow_or_fast` has the workload of the first expected failure, 100 small writes to the volume in 10 s. A reviewer had found
+  its replacement milder, and rightly: that workload still lost its files.
+
+Four tests demanded that a hung guest with a thousandth of a core be ended after a minute. For 100 s a host sees the same of that guest as of the healthy one in the expected failure, so
+they demanded the loss. Three now demand its end soon after it has had 1 s of a core, as was already so for larger shares, and two of them have a further hung guest, with a fiftieth, that must end within about a minute.
+`attempts_that_are_over_a_minute_apart_are_not_refused_for_ever` gives its guest a sixtieth, and
+`attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket` keeps its check of the minute.
+
+The cost is availability. A hung guest with a thousandth of a core holds a reboot, a restore, a delete or a kill off for 17 minutes, unless the load ends sooner. A hung guest that logs to its
+volume does so for a minute, where it was 5 s: `a_hung_guest_that_logs_to_its_volume_puts_them_off_for_a_minute`.
+
+## What is left
+
+In the first three a host sees the same of a guest that will sync as of one that never will, up to whatever bound is chosen. A larger bound loses fewer files and delays the way out
+for longer, and no bound does neither.
+
+- A restore or a delete drops the cache after a minute without the bucket, or without a resume:
+  `known_bug_a_delete_keeps_the_files_of_a_guest_whose_bucket_is_away_for_over_a_minute`.
+- A program that rewrites twice the guest's memory during the sync uses up the pages of the disk that it writes to:
+  `known_bug_a_reboot_keeps_the_files_of_a_guest_that_rewrites_twice_its_memory_meanwhile`.
+- A hung guest that writes 2 MiB a second to a disk that the call keeps is waited for until it has written that much:
+  `known_bug_a_hung_guest_that_keeps_writing_its_volume_is_deleted_within_about_a_minute`. By reading, a restore or a delete waits as long for one whose root disk the bucket holds back.
+- A sync counts as moving for 6 s after its last page, so a call that waits behind it is given a second attempt, and failed after 18 s when the bucket paused. Nothing is lost:
+  `known_bug_a_delete_that_waits_behind_another_is_refused_in_time_when_the_bucket_pauses`. By reading it is as old as the wait. No fix has been tried.

@@ -51,6 +51,8 @@ pub enum Work {
     Volume,
     /// Writes the volume, and does not wait.
     VolumeUnsynced,
+    /// Writes several mebibytes of the volume, and waits until that is durable.
+    VolumeBulk,
 }
 
 impl Work {
@@ -174,7 +176,7 @@ impl Driver for SimDriver {
 /// What a guest has had that always gets one part in so many of a core.
 fn core_time(env: &Env, parts: u32) -> CoreTime {
     let all = env.now() - roost_types::Instant::default();
-    CoreTime { used: all / parts, awaited: all - all / parts }
+    CoreTime { used: all / parts, awaited: all - all / parts, is_runnable: true }
 }
 
 /// Tells the oracle if the machine's guest has been dropped without being killed.
@@ -344,16 +346,15 @@ impl GuestIo {
             return Ok(done);
         }
         let (disks, mut page_write) = (&mut state.moment.disks, self.page_write());
+        if matches!(work, Work::Bulk | Work::VolumeBulk) {
+            (page_write.first, page_write.count) = (page_write.first % HOT_PAGES + 1, BULK_PAGES);
+        }
         match (work, &self.launch.volume) {
-            (Work::Volume | Work::VolumeUnsynced, Some(volume)) => {
+            (Work::Volume | Work::VolumeUnsynced | Work::VolumeBulk, Some(volume)) => {
                 disks.volume = self.write(&**volume, disks.volume, page_write).await?;
-                done.synced = (work == Work::Volume).then_some(disks.volume);
+                done.synced = (work != Work::VolumeUnsynced).then_some(disks.volume);
             }
             (Work::Disk | Work::Bulk, _) => {
-                if work == Work::Bulk {
-                    (page_write.first, page_write.count) =
-                        (page_write.first % HOT_PAGES + 1, BULK_PAGES);
-                }
                 disks.root = self.write(&*self.launch.disk, disks.root, page_write).await?;
             }
             _ => {}
@@ -532,6 +533,19 @@ impl SimGuest {
                 io.env.sleep(Duration::from_millis(2)).await;
                 let _running = state.lock().await;
                 disk.write(run * PAGES, &zeros).await.expect("its disk is well");
+            }
+        });
+    }
+
+    /// Has it write zeros over the same so many `pages` at the far end of its root disk, for ever.
+    pub fn keep_rewriting(&self, pages: u64, interval: Duration) {
+        let (io, state) = (self.io.clone(), self.state.clone());
+        self.scope.spawn(async move {
+            let (disk, zeros) = (&io.launch.disk, vec![0; pages as usize * PAGE_BYTES]);
+            loop {
+                io.env.sleep(interval).await;
+                let _running = state.lock().await;
+                disk.write(disk.pages() - pages, &zeros).await.expect("its disk is well");
             }
         });
     }

@@ -12,6 +12,8 @@ pub struct CoreTime {
     pub used: Duration,
     /// For how long they could have run, and had no core.
     pub awaited: Duration,
+    /// Whether any of them runs just now, or waits to. A wait is counted only once it is over.
+    pub is_runnable: bool,
 }
 
 /// A driver connects this once the guest has a process. Clones share it.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_sim::{Ask, BucketFault, Setup, SimGuest, Symptom, Trouble, Work, World};
-use roost_types::{Code, Epoch, Name};
+use roost_types::{Code, Epoch, Name, Settings};
 
 use crate::script::*;
 
@@ -14,7 +14,15 @@ const MOMENT: Duration = Duration::from_millis(100);
 
 /// A running machine with a volume, its guest, and a delete or else a restore of it.
 async fn about_to_end(world: &World, is_delete: bool) -> (Name, Arc<SimGuest>, Ask) {
-    let name = create_with_volume(world).await;
+    about_to_end_in(world, is_delete, Settings::default().memory_mib).await
+}
+
+async fn about_to_end_in(
+    world: &World,
+    is_delete: bool,
+    memory_mib: u32,
+) -> (Name, Arc<SimGuest>, Ask) {
+    let name = create_with_volume_and_memory(world, memory_mib).await;
     count(world, &name).await.expect("all is well");
     let checkpoint = world.call(Ask::Checkpoint.of(&name)).await.expect("all is well");
     let id = checkpoint.checkpoint.expect("it has made one");
@@ -57,8 +65,14 @@ fn a_restore_or_a_delete_waits_for_a_long_sync_that_is_making_progress() {
 
 #[test]
 fn a_kill_at_a_timeout_waits_for_a_long_sync_and_for_a_starved_guest_but_not_for_ever() {
-    for (parts, time) in [(None, None), (Some(50), Some(seconds(20))), (Some(1000), Some(FOR_EVER))]
-    {
+    let starved = [
+        (50, seconds(20), 72),
+        (50, FOR_EVER, 72),
+        (1000, seconds(100), 106),
+        (1000, FOR_EVER, 1038),
+    ];
+    let starved = starved.map(|(parts, time, longest_s)| (Some(parts), Some(time), longest_s));
+    for (parts, time, longest_s) in [(None, None, 72)].into_iter().chain(starved) {
         scenario_times(2, Setup { timeout_s: Some(3), ..hosts(2) }, async |world| {
             let _slow = world.trouble(Trouble::Guest);
             let (_, guest, _) = about_to_end(world, true).await;
@@ -69,7 +83,7 @@ fn a_kill_at_a_timeout_waits_for_a_long_sync_and_for_a_starved_guest_but_not_for
                     guest.cache(Work::Volume, 1, time);
                 }
             }
-            assert!(world.until(seconds(72), || !guest.is_alive()).await);
+            assert!(world.until(seconds(longest_s), || !guest.is_alive()).await);
             assert_eq!(guest.syncs_done(), u64::from(time != Some(FOR_EVER)));
         });
     }
@@ -89,7 +103,12 @@ fn a_guest_that_writes_and_never_ends_its_sync_cannot_put_them_off_for_ever() {
 
 #[test]
 fn they_are_refused_while_the_guest_gets_next_to_no_core_but_not_for_ever() {
-    let cases = [(50, seconds(20), 23), (1000, FOR_EVER, 69)];
+    let cases = [
+        (50, seconds(20), 23),
+        (50, FOR_EVER, 69),
+        (1000, seconds(100), 106),
+        (1000, FOR_EVER, 1035),
+    ];
     for (is_delete, (parts, time, longest_s)) in
         [true, false].into_iter().flat_map(|it| cases.map(|case| (it, case)))
     {
@@ -171,11 +190,11 @@ fn attempts_that_are_over_a_minute_apart_are_not_refused_for_ever() {
         scenario_times(1, hosts(2), async |world| {
             let _slow = world.trouble(Trouble::Guest);
             let (name, guest, ask) = about_to_end(world, is_delete).await;
-            guest.starve(1000);
+            guest.starve(60);
             guest.cache(Work::Volume, 1, FOR_EVER);
             assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
             world.pass_ms(70_000).await;
-            world.call(ask.of(&name)).await.expect("that sync has had its minute");
+            world.call(ask.of(&name)).await.expect("that sync has had its second of a core");
         });
     }
 }
@@ -224,4 +243,219 @@ fn nor_is_the_time_in_which_it_does_so_between_two_attempts() {
         insist(world, &ask, &name, seconds(60)).await;
         assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
     });
+}
+
+/// A delete, a restore or a reboot.
+async fn about_to_end_by(world: &World, which: u32) -> (Name, Arc<SimGuest>, Ask) {
+    let (name, guest, ask) = about_to_end(world, which == 0).await;
+    (name, guest, if which == 2 { Ask::Reboot } else { ask })
+}
+
+fn swallow_log_writes() -> BucketFault {
+    bucket(None, Symptom::SwallowedLogWrites)
+}
+
+/// Makes a call until it has ended the guest, and says how long that took, up to ten minutes.
+async fn time_to_end(world: &World, ask: &Ask, name: &Name, guest: &SimGuest) -> Duration {
+    let asked = world.now();
+    let asking = async {
+        loop {
+            let _ = world.call(ask.clone().of(name)).await;
+            world.pass_ms(10).await;
+        }
+    };
+    let ended = world.until(seconds(600), || !guest.is_alive());
+    futures::future::select(Box::pin(asking), Box::pin(ended)).await;
+    world.now() - asked
+}
+
+async fn assert_takes_a_minute(world: &World, ask: &Ask, name: &Name, guest: &SimGuest) {
+    let time = time_to_end(world, ask, name, guest).await;
+    assert!(time > seconds(58), "{ask:?} went ahead after {time:?}");
+    assert!(time < seconds(66), "it was put off for {time:?}");
+}
+
+#[test]
+fn they_wait_for_a_long_sync_of_the_volume_alone_whether_it_is_slow_or_fast() {
+    let syncs = [(Work::Volume, 100, MOMENT), (Work::VolumeBulk, 22, seconds(1))];
+    for (which, (work, count, time)) in (0..3).flat_map(|which| syncs.map(|it| (which, it))) {
+        scenario_times(1, hosts(2), async |world| {
+            let _slow = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(work, count, time);
+            world.call(ask.of(&name)).await.expect("data was moving");
+            assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+        });
+    }
+}
+
+#[test]
+fn a_hung_guest_that_logs_to_its_volume_puts_them_off_for_a_minute() {
+    for which in 0..3 {
+        scenario_times(1, hosts(2), async |world| {
+            let _hung = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(Work::Volume, 10_000, seconds(1));
+            assert_takes_a_minute(world, &ask, &name, &guest).await;
+        });
+    }
+}
+
+#[test]
+fn a_logger_does_not_put_them_off_while_the_bucket_refuses_the_volume() {
+    for (is_delete, pages) in [(true, 1), (false, 1), (true, 600)] {
+        scenario_times(1, hosts(2), async |world| {
+            let _slow = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end(world, is_delete).await;
+            guest.cache(Work::Volume, 1, Duration::ZERO);
+            guest.keep_rewriting(pages, seconds(1));
+            let _held = world.break_bucket(swallow_log_writes());
+            assert_takes_a_minute(world, &ask, &name, &guest).await;
+        });
+    }
+}
+
+#[test]
+fn a_hung_guest_that_writes_its_root_disk_puts_off_a_restore_or_a_delete_for_a_minute() {
+    for is_delete in [true, false] {
+        scenario_times(1, hosts(2), async |world| {
+            let _hung = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_in(world, is_delete, 256).await;
+            guest.cache(Work::Bulk, 10_000, seconds(2));
+            assert_takes_a_minute(world, &ask, &name, &guest).await;
+        });
+    }
+}
+
+/// The program rewrites twice the guest's memory in 2 s. The bucket pauses after a minute.
+#[test]
+fn a_program_that_rewrites_the_root_disk_takes_nothing_from_the_volumes_sync() {
+    for which in 0..3 {
+        scenario_times(1, hosts(2), async |world| {
+            let _slow = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(Work::Bulk, 32, Duration::from_millis(60));
+            guest.cache(Work::VolumeBulk, 25, seconds(3));
+            let pause_of_the_bucket = async {
+                world.pass_ms(62_000).await;
+                let _held = world.break_bucket(swallow_log_writes());
+                world.pass_ms(18_000).await;
+            };
+            let ending = async {
+                // Its client gives up after a minute.
+                let _ = world.call(ask.clone().of(&name)).await;
+                world.pass_ms(10_000).await;
+                time_to_end(world, &ask, &name, &guest).await;
+            };
+            futures::join!(ending, pause_of_the_bucket);
+            assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+        });
+    }
+}
+
+#[test]
+fn the_time_in_which_a_guest_is_starved_is_no_part_of_the_minute_that_the_bucket_has() {
+    scenario_times(1, hosts(2), async |world| {
+        let _slow = world.trouble(Trouble::Guest);
+        let (name, guest, ask) = about_to_end(world, true).await;
+        guest.starve(80);
+        guest.cache(Work::Volume, 1, seconds(75));
+        let pause_of_the_bucket = async {
+            world.pass_ms(74_000).await;
+            let _held = world.break_bucket(swallow_log_writes());
+            world.pass_ms(30_000).await;
+        };
+        futures::join!(time_to_end(world, &ask, &name, &guest), pause_of_the_bucket);
+        assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+    });
+}
+
+#[test]
+fn attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket() {
+    scenario_times(1, hosts(2), async |world| {
+        let (name, guest, ask) = about_to_end(world, true).await;
+        guest.cache(Work::Volume, 1, Duration::ZERO);
+        let _held = world.break_bucket(swallow_log_writes());
+        assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
+        world.pass_ms(70_000).await;
+        let _ = world.call(ask.of(&name)).await;
+        assert!(!guest.is_alive(), "that sync has had its minute");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the volume lacks some of its files")]
+fn known_bug_a_delete_keeps_the_files_of_a_guest_whose_bucket_is_away_for_over_a_minute() {
+    scenario_times(1, hosts(2), async |world| {
+        let (name, guest, ask) = about_to_end(world, true).await;
+        guest.cache(Work::Volume, 2, Duration::ZERO);
+        let outage = async {
+            let _held = world.break_bucket(swallow_log_writes());
+            world.pass_ms(80_000).await;
+        };
+        futures::join!(time_to_end(world, &ask, &name, &guest), outage);
+        assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+    });
+}
+
+#[test]
+#[should_panic(expected = "its disks lack some of its files")]
+fn known_bug_a_reboot_keeps_the_files_of_a_guest_that_rewrites_twice_its_memory_meanwhile() {
+    scenario_times(1, hosts(2), async |world| {
+        let _slow = world.trouble(Trouble::Guest);
+        let (name, guest, ask) = about_to_end_by(world, 2).await;
+        guest.keep_rewriting(1000, Duration::from_millis(60));
+        guest.cache(Work::Bulk, 12, seconds(1));
+        world.call(ask.of(&name)).await.expect("data was moving");
+        assert_eq!(guest.syncs_done(), 1, "its disks lack some of its files");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it was put off for")]
+fn known_bug_a_hung_guest_that_keeps_writing_its_volume_is_deleted_within_about_a_minute() {
+    scenario_times(1, hosts(2), async |world| {
+        let _hung = world.trouble(Trouble::Guest);
+        let (name, guest, ask) = about_to_end_in(world, true, 128).await;
+        guest.cache(Work::VolumeBulk, 10_000, seconds(2));
+        assert_takes_a_minute(world, &ask, &name, &guest).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "answer-in-time")]
+fn known_bug_a_delete_that_waits_behind_another_is_refused_in_time_when_the_bucket_pauses() {
+    scenario_times(1, hosts(2), async |world| {
+        let _slow = world.trouble(Trouble::Guest);
+        let (name, guest, ask) = about_to_end(world, true).await;
+        guest.cache(Work::Bulk, 32, Duration::from_millis(60));
+        guest.cache(Work::VolumeBulk, 25, seconds(3));
+        let pause_of_the_bucket = async {
+            world.pass_ms(62_000).await;
+            let _held = world.break_bucket(swallow_log_writes());
+            world.pass_ms(18_000).await;
+        };
+        futures::join!(time_to_end(world, &ask, &name, &guest), pause_of_the_bucket);
+    });
+}
+
+/// The request is in the guest before the call, and ends 2 s into its sync.
+#[test]
+fn a_request_that_ends_during_the_sync_is_answered_only_if_the_guest_carries_on() {
+    for (which, is_refused) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
+        scenario_times(2, hosts(2), async |world| {
+            let _slow = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.starve(1000);
+            guest.cache(Work::Volume, 1, seconds(if is_refused { 20 } else { 4 }));
+            guest.keep_busy(seconds(2));
+            let (answer, ended) = futures::join!(count(world, &name), async {
+                world.pass_ms(100).await;
+                world.call(ask.of(&name)).await
+            });
+            assert_eq!(ended.is_err(), is_refused);
+            assert!(is_refused || answer.is_err(), "the sync may have missed what it wrote");
+            assert!(!is_refused || count(world, &name).await.is_ok());
+        });
+    }
 }

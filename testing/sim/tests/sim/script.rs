@@ -47,9 +47,13 @@ pub fn create(idle_timeout_ms: u64) -> Ask {
 
 /// Creates a volume, and a machine that has it.
 pub async fn create_with_volume(world: &World) -> Name {
+    create_with_volume_and_memory(world, Settings::default().memory_mib).await
+}
+
+pub async fn create_with_volume_and_memory(world: &World, memory_mib: u32) -> Name {
     let (machine, volume) = (name("m"), name("v"));
     world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
-    let settings = Settings { volume: Some(volume), ..Settings::default() };
+    let settings = Settings { volume: Some(volume), memory_mib, ..Settings::default() };
     world.call(Ask::Create { settings, is_named: true }.of(&machine)).await.expect("it is free");
     machine
 }

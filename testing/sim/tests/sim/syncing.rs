@@ -377,7 +377,9 @@ fn a_restore_or_a_delete_resumes_a_guest_that_owes_its_volume_a_sync_but_does_no
 #[test]
 fn a_reboot_is_refused_while_the_guest_gets_next_to_no_core_but_not_for_ever() {
     // Each case has the guest's share of a core, its sync's time, and the longest wait in seconds.
-    let cases = [(50, seconds(20), 23), (2, FOR_EVER, 7), (20, FOR_EVER, 29), (1000, FOR_EVER, 69)];
+    // A hung guest is rebooted 5 s after it has had a core for 1 s. A host's clock may be 2% slow.
+    let cases =
+        [(50, seconds(20), 23), (2, FOR_EVER, 7), (20, FOR_EVER, 29), (1000, FOR_EVER, 1035)];
     for (parts, time, longest_s) in cases {
         scenario_times(2, hosts(2), async |world| {
             let name = &populate(world, "m", 1, 0).await[0];
@@ -414,8 +416,7 @@ fn a_refused_reboot_does_not_use_up_the_wait_of_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "its disks lack some of its files")]
-fn known_bug_a_guest_that_is_starved_for_over_a_minute_keeps_its_files() {
+fn a_guest_that_is_starved_for_over_a_minute_keeps_its_files() {
     scenario_times(1, hosts(2), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (guest, _slow) = (world.guests().remove(0), world.trouble(Trouble::Guest));

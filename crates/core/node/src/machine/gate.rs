@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_driver::Guest;
 use roost_fence::lease::Lease;
-use roost_types::tuning::{ACCESS_RECHECK_INTERVAL, REQUEST_DEADLINE};
+use roost_types::tuning::{ACCESS_RECHECK_INTERVAL, REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Code, Epoch, HostName, Instant, Pairs, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -74,6 +74,7 @@ pub(super) struct RequestGate {
     spaces: Spaces,
     start: Start,
     has_answered: AtomicBool,
+    are_answers_held: AtomicBool,
     activity: Mutex<Activity>,
     /// Notified, while the gate is closed or a move is waiting, when there is one request less to wait for.
     left: Notify,
@@ -113,6 +114,7 @@ impl RequestGate {
             spaces,
             start,
             has_answered: AtomicBool::new(false),
+            are_answers_held: AtomicBool::new(false),
             activity: Mutex::new(Activity {
                 is_open: true,
                 permits: VecDeque::new(),
@@ -233,8 +235,14 @@ impl RequestGate {
         }
     }
 
-    /// Lets requests in again, after a flush, or a sleep that was abandoned.
+    /// Lets no more of any answer leave until the gate is reopened.
+    pub fn hold_answers(&self) {
+        self.are_answers_held.store(true, SeqCst);
+    }
+
+    /// Lets requests in again, after a flush, or a sleep or a last sync that was abandoned.
     pub fn reopen(&self) {
+        self.are_answers_held.store(false, SeqCst);
         let mut activity = self.activity.lock();
         activity.is_open = !self.closed.is_cancelled();
     }
@@ -438,17 +446,27 @@ impl Permit {
     }
 
     /// Waits until bytes that the guest has already produced may leave the host, through a short
-    /// lapse of the lease or a late flush.
+    /// lapse of the lease, a late flush or a last sync that is given up.
     pub async fn cleared(&self) -> Result<()> {
         let RequestGate { ownership, spaces, .. } = &*self.gate;
         let env = &ownership.env;
+        let is_held = || self.gate.are_answers_held.load(SeqCst);
         let wait = async {
             let moved = || Code::Interrupted.because("the machine has moved on meanwhile");
-            ownership.cleared(&self.claim, &spaces.disk).await.then_some(()).ok_or_else(moved)
+            while ownership.cleared(&self.claim, &spaces.disk).await {
+                if !is_held() {
+                    return Ok(());
+                }
+                env.sleep(SHORT_PAUSE).await;
+            }
+            Err(moved())
         };
         let now = env.now();
         let deadline = if now < self.deadline { self.deadline } else { now + REQUEST_DEADLINE };
-        let late = |_| Code::Interrupted.because("the machine's host cannot reach the bucket");
+        let late = |_| match is_held() {
+            true => Code::Interrupted.because("the machine's guest is about to be ended"),
+            false => Code::Interrupted.because("the machine's host cannot reach the bucket"),
+        };
         env.timeout_at(deadline, wait).await.map_err(late)??;
         if !self.gate.has_answered.swap(true, SeqCst) {
             self.gate.activity.lock().wake_permit = None;

@@ -81,9 +81,12 @@ pub const REBOOT_SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 5, 9);
 /// A guest that mostly waits for a core is not hung for those until it has run for this long,
 /// which is several times what a usual sync needs under emulation.
 pub const STARVED_SYNC_CPU_TIME: Duration = Duration::from_secs(1);
-/// However little it gets, they are refused for no longer than this. Nor is a restore or a delete
-/// while the sync is stalled.
+/// They are refused for no longer than this while the guest is being resumed. Nor is a restore or a
+/// delete while the sync is stalled.
 pub const MAX_STARVED_SYNC: Duration = Duration::from_secs(60);
+/// They wait for this long for a guest that writes next to nothing to its volume. Linux writes a
+/// volume's cache back within some 10 s, whatever its root disk is doing.
+pub const MAX_SLOW_VOLUME_SYNC: Duration = Duration::from_secs(60);
 /// How much of its time a restore or a delete keeps for its commit, once it may not be refused.
 pub const TIME_AFTER_LAST_SYNC: Duration = fraction(REQUEST_DEADLINE, 4, 9);
 /// Fewer pages than this in a second are next to nothing. A program that logs writes fewer.

@@ -16,8 +16,9 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::retry::{CommitError, draft};
+use crate::machine::long_calls::SaveProgress;
 use crate::machine::table::Machines;
-use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR};
+use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR, LARGE_COMMIT_PAGES};
 
 /// An attached volume. Whatever is written while one commit is under way goes into the next.
 pub struct Volume {
@@ -25,6 +26,7 @@ pub struct Volume {
     pub(super) space: Space,
     tenure: Tenure,
     progress: Mutex<Progress>,
+    uploads: SaveProgress,
     wanted: Notify,
     committed: Notify,
     /// No commit will succeed any more.
@@ -70,6 +72,7 @@ impl Volume {
                 committing_since: None,
                 is_sealed: false,
             }),
+            uploads: machines.uploads.sibling(),
             wanted: Notify::new(),
             committed: Notify::new(),
             failed: CancellationToken::new(),
@@ -136,6 +139,11 @@ impl Volume {
         Some(self.env.now() - since)
     }
 
+    /// When a large commit last got further.
+    pub fn uploaded_at(&self) -> Instant {
+        self.uploads.moved_at()
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failed.is_cancelled()
     }
@@ -175,13 +183,17 @@ impl Volume {
         let mut record = writer.last().volume().expect("a volume's writer holds a volume").clone();
         let (mut pack, mut staged) = (Vec::new(), None);
         if let Some(frozen) = &frozen {
+            if frozen.unsaved_pages() >= LARGE_COMMIT_PAGES {
+                self.uploads.begin_large_commit(self.env.now());
+            }
             let (added, bytes, chunks) =
-                draft(machines, writer, &[frozen], class, &machines.uploads).await?;
+                draft(machines, writer, &[frozen], class, &self.uploads).await?;
             assert!(writes > record.writes, "a volume's count of writes must rise with its data");
             (record.data, record.writes) = (added[0].manifest.clone(), writes);
             (pack, staged) = (bytes, Some(chunks));
         }
         let dropped = writer.append(pack, epoch, State::Volume(Box::new(record)), class).await?;
+        self.uploads.end_commit(self.env.now());
         staged.into_iter().for_each(roost_chunks::Staged::committed);
         machines.host.delete_queue.discard_dropped(dropped, writer.last(), &self.tenure);
         metrics::counter!("roost_commits_total", "of" => "volume").increment(1);

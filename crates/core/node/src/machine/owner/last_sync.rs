@@ -3,8 +3,6 @@
 //! A long one outlasts its call, and the caller is told to ask again. None of the three may be done
 //! twice, so each is carried out only for a caller who is waiting when the sync ends.
 
-use std::time::Duration;
-
 use roost_types::Instant;
 use roost_types::tuning::REQUEST_DEADLINE;
 
@@ -13,6 +11,7 @@ use super::sync::SyncFor;
 use super::{Guest, Owner};
 use crate::calls::{Command, Report, RouteError};
 use crate::machine::message::{Message, Reply};
+use crate::tuning::routing::NETWORK_DELAY;
 
 impl Owner<'_> {
     /// Has the guest sync what outlives `command`. Returns whom to answer, if the command is to be
@@ -67,8 +66,9 @@ impl Owner<'_> {
         if !can_carry_on {
             by = by.max(gate.opened + REQUEST_DEADLINE);
         }
-        // The sync could miss what a later request wrote.
-        gate.close(Duration::ZERO).await;
+        // The sync could miss what a request writes from now on, so no client may hear of that.
+        gate.close(NETWORK_DELAY).await;
+        gate.hold_answers();
         match self.sync(gate, purpose, by).await {
             Err(Uncaptured::Refused(refusal)) if can_carry_on => {
                 gate.reopen();

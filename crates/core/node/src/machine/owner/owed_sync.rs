@@ -203,10 +203,9 @@ impl Owner<'_> {
             self.starvation.lock().get_or_insert_default().begin_with_new_process(env.now());
             loop {
                 // A guest that has no process yet is waiting for its host.
-                let is_starved = match cpu.has_process() {
-                    true => self.is_starved(cpu.core_time()),
-                    false => self.may_refuse_for_longer(),
-                };
+                // Each start has a new one, so only the clock can bound them all.
+                let is_starved = (!cpu.has_process() || self.is_starved(cpu.core_time()))
+                    && self.may_refuse_for_longer();
                 if progress.note(self.sample()) == Progress::Hung {
                     self.owed_sync.was_starved.store(is_starved, SeqCst);
                     if !is_starved {

@@ -16,8 +16,8 @@ use super::sync_progress::{Progress, Sample, SyncProgress};
 use crate::calls::{Priority, RouteError};
 use crate::machine::gate::RequestGate;
 use crate::tuning::machine::{
-    IDLE_PAUSE_TIMEOUT, MAX_SYNCED_CALLS, REBOOT_SYNC_HUNG_AFTER, SYNC_CHECK_INTERVAL,
-    SYNC_HUNG_AFTER, TIME_AFTER_LAST_SYNC,
+    IDLE_PAUSE_TIMEOUT, MAX_STARVED_SYNC, MAX_SYNCED_CALLS, REBOOT_SYNC_HUNG_AFTER,
+    SYNC_CHECK_INTERVAL, SYNC_HUNG_AFTER, TIME_AFTER_LAST_SYNC,
 };
 
 /// What a sync is for, which decides how long it is waited for.
@@ -149,9 +149,7 @@ impl Owner<'_> {
             let (first, had) = (self.sample(), gate.guest.core_time());
             let mut starvation = self.starvation.lock();
             let starvation = starvation.get_or_insert_default();
-            starvation.begin(first.at);
-            starvation.catch_up(first, progress.pages_left());
-            progress.carry_on_after(starvation.counted_pages());
+            starvation.begin_sync(first, &mut progress);
             had.into_iter().for_each(|had| starvation.note(first, had));
         }
         loop {
@@ -163,18 +161,29 @@ impl Owner<'_> {
             if let Some(starvation) =
                 self.starvation.lock().as_mut().filter(|_| purpose.drops_caches())
             {
-                let (pages, time) = progress.last_step();
-                starvation.note_progress(look, pages, time);
+                let uploaded_at = self.spaces.volume.as_ref().map(|it| it.uploaded_at());
+                starvation.note_look(look, &progress, uploaded_at.unwrap_or_default());
+            }
+            let is_starved = purpose.drops_caches() && self.is_starved(gate.guest.core_time());
+            // These keep only the volume, so the root disk cannot put them off for long.
+            if matches!(purpose, SyncFor::Restore | SyncFor::Delete) {
+                if self.is_volume_stuck() && now + TIME_AFTER_LAST_SYNC > by {
+                    return Ok(());
+                }
+                if progress.is_volume_quiet() && !is_starved {
+                    // The guest's own flush of the volume may be waiting for its root disk.
+                    let _ = env.timeout(SYNC_HUNG_AFTER, self.spaces.settle_volume()).await;
+                    return Ok(());
+                }
             }
             match (state, purpose) {
                 (_, SyncFor::Idleness) if is_late || !self.context.mailbox.is_empty() => break,
                 (_, SyncFor::Idleness) => {}
-                (Progress::Hung, _)
-                    if purpose.drops_caches() && self.is_starved(gate.guest.core_time()) =>
-                {
+                (Progress::Hung, _) if is_starved => {
                     if !is_late {
                         continue;
                     }
+                    self.starvation.lock().iter_mut().for_each(|it| it.restart_minute(now));
                     return Err(Uncaptured::Refused(self.short_of_cpu()));
                 }
                 (Progress::Hung, _) if is_patient || purpose == SyncFor::Move => {
@@ -182,7 +191,9 @@ impl Owner<'_> {
                     return Ok(());
                 }
                 (Progress::Stalled, SyncFor::Restore | SyncFor::Delete)
-                    if now + TIME_AFTER_LAST_SYNC > by && !self.may_refuse_for_longer() =>
+                    if now + TIME_AFTER_LAST_SYNC > by
+                        && !self.may_refuse_for_longer()
+                        && !is_starved =>
                 {
                     return Ok(());
                 }
@@ -207,7 +218,17 @@ impl Owner<'_> {
         let (now, mut starvation) = (self.sample(), self.starvation.lock());
         let (Some(starvation), Some(had)) = (starvation.as_mut(), had) else { return false };
         starvation.note(now, had);
-        starvation.excuses(now, had)
+        starvation.excuses(now, had, 2 * self.spaces.memory.pages())
+    }
+
+    /// Whether the bucket has taken nothing of the volume's commit in a minute of the attempts.
+    fn is_volume_stuck(&self) -> bool {
+        let now = self.context.machines.env.now();
+        let Some(volume) = &self.spaces.volume else { return false };
+        volume
+            .commit_time()
+            .is_some_and(|time| time.min(now - volume.uploaded_at()) >= MAX_STARVED_SYNC)
+            && self.starvation.lock().as_ref().is_some_and(|it| it.has_lasted_a_minute(now))
     }
 
     pub(super) fn may_refuse_for_longer(&self) -> bool {
@@ -223,6 +244,7 @@ impl Owner<'_> {
         Sample {
             at: self.context.machines.env.now(),
             written_pages: self.spaces.written_disk_pages(),
+            volume_pages: self.spaces.written_volume_pages(),
             packs_uploaded: self.ownership.chunks.packs_uploaded(),
             fetches: self.spaces.fetches(),
             are_writes_held: self.spaces.holds_writes_back(),

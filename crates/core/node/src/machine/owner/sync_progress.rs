@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use roost_types::Instant;
 
-use crate::tuning::machine::{MIN_SYNCED_PAGES_PER_S, SYNC_CHECK_INTERVAL, SYNC_STALLED_AFTER};
+use crate::tuning::machine::{
+    MAX_SLOW_VOLUME_SYNC, MIN_SYNCED_PAGES_PER_S, SYNC_CHECK_INTERVAL, SYNC_STALLED_AFTER,
+};
 
 /// What the host can see of a sync at one moment.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Sample {
     pub at: Instant,
     pub written_pages: u64,
+    /// Those of them that went to the volume.
+    pub volume_pages: u64,
     pub packs_uploaded: u64,
     pub fetches: u64,
     pub are_writes_held: bool,
@@ -37,6 +41,10 @@ pub(super) struct SyncProgress {
     moved_at: Option<Instant>,
     uploaded_at: Instant,
     last_step: (u64, Duration),
+    /// The same bounds for the volume alone, so that the root disk's writes have no say in them.
+    /// Within them, any write to the volume shows that the guest is not hung.
+    volume_time_left: Duration,
+    volume_pages_left: u64,
 }
 
 impl SyncProgress {
@@ -52,6 +60,8 @@ impl SyncProgress {
             moved_at: None,
             uploaded_at,
             last_step,
+            volume_time_left: MAX_SLOW_VOLUME_SYNC,
+            volume_pages_left: 0,
         }
     }
 
@@ -59,9 +69,20 @@ impl SyncProgress {
         self.pages_left
     }
 
-    /// Takes off the `pages` that earlier attempts at the same sync have had counted.
-    pub fn carry_on_after(&mut self, pages: u64) {
+    /// Makes this a sync after which the guest's cache is dropped. Earlier attempts at it have had
+    /// so many `pages` counted, and left the volume so many, if there were any attempts.
+    pub fn carry_on_after(&mut self, pages: u64, volume_pages_left: Option<u64>) {
+        self.volume_pages_left = volume_pages_left.unwrap_or(self.pages_left);
         self.pages_left = self.pages_left.saturating_sub(pages);
+    }
+
+    pub fn volume_pages_left(&self) -> u64 {
+        self.volume_pages_left
+    }
+
+    /// Whether the guest has long been free to write to its volume, and has written next to nothing.
+    pub fn is_volume_quiet(&self) -> bool {
+        self.volume_time_left.is_zero()
     }
 
     /// How many pages counted at the last look, and for how much time that progress accounts.
@@ -73,6 +94,8 @@ impl SyncProgress {
         let last = std::mem::replace(&mut self.last, now);
         let pages = (now.written_pages - last.written_pages).min(self.pages_left);
         self.pages_left -= pages;
+        let volume_pages = (now.volume_pages - last.volume_pages).min(self.volume_pages_left);
+        self.volume_pages_left -= volume_pages;
         if pages > 0 || now.are_writes_held && now.packs_uploaded != last.packs_uploaded {
             self.moved_at = Some(now.at);
         }
@@ -86,10 +109,17 @@ impl SyncProgress {
             }
         }
         self.time_left = (self.time_left + earned).min(self.hung_after);
+        let earned = Duration::from_secs(volume_pages) / MIN_SYNCED_PAGES_PER_S;
+        self.volume_time_left = (self.volume_time_left + earned).min(MAX_SLOW_VOLUME_SYNC);
+        if volume_pages > 0 {
+            self.time_left = self.time_left.max(self.volume_time_left.min(self.hung_after));
+            self.moved_at = Some(now.at);
+        }
         if !(now.are_writes_held || now.is_reading && now.fetches == last.fetches) {
             // If this look is late the host was not running, and perhaps nor was the guest.
             let spent = (now.at - last.at).min(2 * SYNC_CHECK_INTERVAL);
             self.time_left = self.time_left.saturating_sub(spent);
+            self.volume_time_left = self.volume_time_left.saturating_sub(spent);
         }
         match self.moved_at {
             _ if self.time_left.is_zero() => Progress::Hung,
@@ -107,11 +137,9 @@ mod tests {
     fn held_back(packs_per_look: u64) -> Progress {
         let sample = |look: u32| Sample {
             at: Instant::default() + look * SYNC_CHECK_INTERVAL,
-            written_pages: 0,
             packs_uploaded: packs_per_look * u64::from(look),
-            fetches: 0,
             are_writes_held: true,
-            is_reading: false,
+            ..Sample::default()
         };
         let mut progress = SyncProgress::new(sample(0), Duration::from_secs(3), 1000);
         (1..600).fold(Progress::Hung, |_, look| progress.note(sample(look)))
