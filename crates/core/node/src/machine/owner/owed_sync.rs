@@ -206,6 +206,7 @@ impl Owner<'_> {
                 // Each start has a new one, so only the clock can bound them all.
                 let is_starved = (!cpu.has_process() || self.is_starved(cpu.core_time()))
                     && self.may_refuse_for_longer();
+                progress.excuses_reads = self.may_refuse_for_longer();
                 if progress.note(self.sample()) == Progress::Hung {
                     self.owed_sync.was_starved.store(is_starved, SeqCst);
                     if !is_starved {

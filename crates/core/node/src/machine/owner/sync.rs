@@ -146,17 +146,14 @@ impl Owner<'_> {
         let hung_after = if is_patient { REBOOT_SYNC_HUNG_AFTER } else { SYNC_HUNG_AFTER };
         let mut progress = SyncProgress::new(self.sample(), hung_after, self.spaces.memory.pages());
         if purpose.drops_caches() {
-            let (first, had) = (self.sample(), gate.guest.core_time());
-            let mut starvation = self.starvation.lock();
-            let starvation = starvation.get_or_insert_default();
-            starvation.begin_sync(first, &mut progress);
-            had.into_iter().for_each(|had| starvation.note(first, had));
+            self.begin_attempt(gate, &mut progress);
         }
         loop {
             env.sleep(SYNC_CHECK_INTERVAL).await;
             let now = env.now();
             let is_late = now + SYNC_CHECK_INTERVAL > by;
             let look = self.sample();
+            progress.excuses_reads = purpose.drops_caches() && self.may_refuse_for_longer();
             let state = progress.note(look);
             if let Some(starvation) =
                 self.starvation.lock().as_mut().filter(|_| purpose.drops_caches())
@@ -211,6 +208,15 @@ impl Owner<'_> {
             true => self.not_saved("its guest's writes are waiting for the bucket"),
             false => self.too_busy(),
         }))
+    }
+
+    /// Notes that an attempt to end the guest begins, with a sync that has this `progress`.
+    fn begin_attempt(&self, gate: &RequestGate, progress: &mut SyncProgress) {
+        let (first, had) = (self.sample(), gate.guest.core_time());
+        let mut starvation = self.starvation.lock();
+        let starvation = starvation.get_or_insert_default();
+        starvation.begin_sync(first, progress);
+        had.into_iter().for_each(|had| starvation.note(first, had));
     }
 
     /// Whether a guest that has `had` so much of the cores has been kept from them.

@@ -45,6 +45,9 @@ pub(super) struct SyncProgress {
     /// Within them, any write to the volume shows that the guest is not hung.
     volume_time_left: Duration,
     volume_pages_left: u64,
+    /// Whether the guest is excused the time of reads that the bucket answers, as it always is that
+    /// of one which is stuck. A hung guest may read for ever, so whoever sets this must bound it.
+    pub excuses_reads: bool,
 }
 
 impl SyncProgress {
@@ -62,6 +65,7 @@ impl SyncProgress {
             last_step,
             volume_time_left: MAX_SLOW_VOLUME_SYNC,
             volume_pages_left: 0,
+            excuses_reads: false,
         }
     }
 
@@ -115,7 +119,8 @@ impl SyncProgress {
             self.time_left = self.time_left.max(self.volume_time_left.min(self.hung_after));
             self.moved_at = Some(now.at);
         }
-        if !(now.are_writes_held || now.is_reading && now.fetches == last.fetches) {
+        let awaits_read = now.is_reading && (self.excuses_reads || now.fetches == last.fetches);
+        if !(now.are_writes_held || awaits_read) {
             // If this look is late the host was not running, and perhaps nor was the guest.
             let spent = (now.at - last.at).min(2 * SYNC_CHECK_INTERVAL);
             self.time_left = self.time_left.saturating_sub(spent);
@@ -148,5 +153,21 @@ mod tests {
     #[test]
     fn a_guest_that_is_held_back_is_not_hung_and_is_waited_for_while_the_bucket_takes_packs() {
         assert_eq!([held_back(0), held_back(1)], [Progress::Stalled, Progress::Moving]);
+    }
+
+    #[test]
+    fn a_guest_that_waits_for_one_read_after_another_is_not_hung_while_that_is_excused() {
+        let after_a_minute = |excuses_reads| {
+            let sample = |look: u32| Sample {
+                at: Instant::default() + look * SYNC_CHECK_INTERVAL,
+                fetches: look.into(),
+                is_reading: true,
+                ..Sample::default()
+            };
+            let mut progress = SyncProgress::new(sample(0), Duration::from_secs(5), 1000);
+            progress.excuses_reads = excuses_reads;
+            (1..600).fold(Progress::Moving, |_, look| progress.note(sample(look)))
+        };
+        assert_eq!([true, false].map(after_a_minute), [Progress::Stalled, Progress::Hung]);
     }
 }
