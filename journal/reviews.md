@@ -852,3 +852,34 @@ After a reviewer had found it milder, `so_is_one_whose_log_now_ends_with_an_owne
 
 The API's fuzzer demanded that a machine's status refuse an unknown header, once `Roost-Moved-From` was declared as a second header of that call. HTTP ignores unknown
 headers, so that one is now described with the answer's `Roost-Moved-To`, and is not declared. The fuzzer's checks are the same, but it does not send that header.
+
+## The fixes for L46, L42, H29 to H31, W49 and W50
+
+A tester who had written none of them read them, and attacked a release build of `37c03656` as separate processes, on a busy computer. The build before is `f9b1cd6e`.
+Each attack ran once unless a count is given.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L46, L42, H30, W49 | The scripts that showed them. | Held. `roost fsck` reports the lost entry and the lost pin, the volume is attached, and the cut archive is refused. |
+| L46 | The parent is taken over after its host is killed, and then loses its last entry, the taker's claim. | **Still broken,** in 3 of 3 runs. The taker collects the share's entry and its mark. `fsck` passed, and deleting the parent destroyed the fork. It held after a drain, and with nothing lost. |
+| L46 | 2,900 forks and deletes in four runs, with slow and late writes. Three had kills, stops and drains, and in one two hosts of three had the older build. | Held. No answer was `damaged`, no fork read wrongly, and all 551 exports succeeded. |
+| L46 | The marks in those runs are counted. | A mark that lands after its delete stays: one parent had 33 when a fifth of them were late. Up to 10 empty marks outlived all machines in the runs with crashes. |
+| L42 | `fsck` runs throughout that load. | **A new false alarm** in 4 of about 390 walks if writes of pins land late, and in none of 402 otherwise. A directed case showed it in 2 of 2 runs, and it had passed 90 s later. |
+| L42 | A fork that has rightly dropped its pin is forked, loses its last entry and is deleted. | **A new false alarm,** in 2 of 2 runs. The rebuilt share only guesses that it inherits. |
+| H30 | Three creates race for a volume, while the birth of a reused name is held for up to 4 s. | Held. All 30 rounds had one holder. |
+| H30 | A running holder with a reused name loses its log, or its intent record too. | The first is refused. **In the second its volume is now given away,** and it reads old pages until a write of its own is fenced. The build before did so only in a name's first life. |
+| H30 | A fork with a reused name loses its log and its intent record, and its parent is deleted. | **Still broken,** in 2 of 2 runs: its pin and the parent's packs were there after 170 s. In a name's first life the pin goes. |
+| W49 | Archives of GNU tar in five formats, of `git archive` and of Python, with gzip, bzip2, xz or zstd, padded or in two streams. Six are cut. | Held. Only the cut ones were refused for their end. One with a GNU volume label is refused, as it was before. |
+| W50 | Late dates up to 2446 on folders, links, devices and 14 odd names, in the pax and GNU formats. | Held. A name with a newline still wraps, with a warning. |
+| W50 | Members that contradict each other. | A hard link's own late date replaces its file's, and so does that of a file which is overwritten by another path. An archive that replaces a link above a late file is now refused. |
+| H29 | A link drops from 4 MiB/s in a long suspend. | **It now gets 502 at 0.95 to 1.05 MiB/s,** where the build before succeeded. Both succeed at 1.15 and fail at 0.8, since packs are then 8 MiB. |
+| H29 | A link that is narrow from the start, or that drops from 1 MiB/s. | No difference beyond noise. Both builds fail below about 0.5 MiB/s, and below about 0.19 after the drop. |
+| H31 | A host is stopped for 3 to 7.5 s in 24 forks. | Held, with no spin. The build before held too, so the bug's instant was not met. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `what_cannot_become_an_image_gets_a_clear_error_and_leaves_the_name_free` | Stricter. It has the old cut with the same demand, and one more. |
+| `so_is_one_whose_log_now_ends_with_an_owner_that_is_alive` | As strict now. It again runs `fsck` and checks that later rows win, and `a_log_that_is_put_back_behind_its_row_with_an_owner_that_is_alive_is_listed_again` is aimed at `have_taken_again`. |
+| The API's fuzzer, without `Roost-Moved-From` | **Not as strict.** Its demand was wrong, but it no longer sends that header at all, and no other test sends an odd value. The API's reference no longer names it either. Ten odd values, sent by hand, got 200 or 400. |
