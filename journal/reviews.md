@@ -854,6 +854,7 @@ The API's fuzzer demanded that a machine's status refuse an unknown header, once
 headers, so that one is now described with the answer's `Roost-Moved-To`, and is not declared. The fuzzer's checks are the same, but it does not send that header.
 
 ## The fixes for L46, L42, H29 to H31, W49 and W50
+## The gauge of L26, the fix for L45, and L24's fork that finds no slot
 
 A tester who had written none of them read them, and attacked a release build of `37c03656` as separate processes, on a busy computer. The build before is `f9b1cd6e`.
 Each attack ran once unless a count is given.
@@ -883,3 +884,26 @@ The changed tests were judged by reading. No bug was planted.
 | `what_cannot_become_an_image_gets_a_clear_error_and_leaves_the_name_free` | Stricter. It has the old cut with the same demand, and one more. |
 | `so_is_one_whose_log_now_ends_with_an_owner_that_is_alive` | As strict now. It again runs `fsck` and checks that later rows win, and `a_log_that_is_put_back_behind_its_row_with_an_owner_that_is_alive_is_listed_again` is aimed at `have_taken_again`. |
 | The API's fuzzer, without `Roost-Moved-From` | **Not as strict.** Its demand was wrong, but it no longer sends that header at all, and no other test sends an odd value. The API's reference no longer names it either. Ten odd values, sent by hand, got 200 or 400. |
+| All | The scripts that showed L26's idle link, and L45 for a checkpoint and a fork. | Held. |
+| L26, L45 | A large checkpoint is made on a wide link, which narrows to 1 MiB/s while it is idle. A larger suspend follows. | **Broken by the fixes,** in 2 of 2 runs: a sample of up to 16 MiB cost the lease, and a neighbour its memory. The build before held twice, and so did a run with no sample. |
+| L26 | Every call takes 1 s longer for 3 s, while a Linux guest syncs 12 MiB on a wide link. The host then loses its power. | **Broken by the fix,** in 2 of 2 runs: the link was taken for full, the disk went alone, and the machine booted. The build before resumed it. |
+| L26 | A host loses its power during a sample, or the bucket fails for 3 s just then. | **Broken by the fix:** the sample was there after 320 s, against `collected`, and `fsck` counted no garbage. `export` and `doctor` do not mind one. |
+| L26 | A steady link of 1 MiB/s has a shaper with a burst of 512 KB, or stalls once for 3.5 s, or denies `selftest/`. | **Not fixed,** in 2 of 2 runs each: 80 MiB were answered, and lost 62 s later. It held with a burst of 16 KB, and with no stall. |
+| L26 | Eight hosts share 4 MiB/s, and each is written up to 36 MiB. | Held if they begin at once. **Not fixed** if they begin 2.5 s apart, in 2 of 2 runs, since each then measures the whole link. |
+| L26 | 12 MiB are written, or 66 MiB are checkpointed, over links of 32 to 1,024 KiB/s that carry calls in order. | As before. At 256 KiB/s and under, the write cost both builds their lease. |
+| L26 | 40 MiB are written in an outage of 4 s or of 15 s. | No memory was lost. In the longer one the write got 502, and the build before answered it. |
+| L45 | A Linux guest changes 70 MiB at the link's 5 MiB/s, and is checkpointed, forked or flushed. Its host loses its power 8 s into that. | **Broken by the fix,** in 4 of 4 runs: it booted, which `linux-crash` does not allow. The build before resumed it, and so did a run with no such call. |
+| L45 | A second checkpoint is queued behind one that is acknowledged, and a crash cuts it short. The disk is changed before it, after it, or to the same bytes. | Held. The probe booted only in the first case, and never had memory with another disk. |
+| L24 | A fork with no slot meets a stopped owner, or a dead one. | Held. It got 503 and the guest was kept, which the build before lost. With a dead owner 507 came after 22 s. |
+| L24 | A fork with few slots to spare follows a power cut, a restart or a partition. | Held. All 4 were made at the first try. |
+
+The changed tests were judged by reading, and the three scripts among them were run. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `L26-link-narrows-after-a-write.py` | As strict, for what is left. It has the same 62 s and the same verdict, breaks, and holds with its control. |
+| `a_burst_is_answered_only_as_far_as_an_idle_link_has_been_shown_to_carry_it` | **Not as strict as the script whose case it took over.** That cut the power after 62 s. This demands only that enough bytes are stored within the minute, and then gives the commit 90 s more. |
+| `the_root_disks_of_a_host_share_one_budget` | It replaces nothing, and is sound for what it is named for. It has the same gap, which the older test beside it does not have. |
+| `nor_does_a_fork_that_finds_no_slot_for_its_child` | As strict. It still demands the guest and an exact code, on four schedules. `slots` forbids 507 while a slot is free, and a new test demands 507 after the rescue. |
+| `record.py` | As strict for what is promised. Only `long-ride-out` changes, by the 26 s that F7 adds. That mix does not judge the rescue of a machine that nobody asks for. |
+| `damage.py`, `linux_damage.py` | Stricter. Every old demand stands, from 10.5 s after a repair and not 11 s, and the answers before then are judged too. Both held. |
