@@ -116,7 +116,7 @@ pub struct Receipt {
     pub request: RequestId,
     /// The first epoch.
     pub epoch: Epoch,
-    /// The first owner.
+    /// The first owner. An import has none at first, and [`Machine::mark_imported`] says so here.
     pub host: HostName,
     /// For a fork, the epoch that its parent was in.
     pub parent_epoch: Option<Epoch>,
@@ -444,7 +444,37 @@ pub(crate) fn follows(pack: &PackId, birth: Position) -> bool {
     pack.position > birth || pack.position == birth && pack.side.is_some()
 }
 
+/// Stands for the first owner of an import that has had none, followed by the import's date. It is
+/// a valid name, so that hosts of every format can read it.
+const IMPORTED_AT: &str = "_imported.";
+
 impl Machine {
+    /// Records that it is imported now. Its timeout stands still until [`Machine::begin_clock`].
+    pub fn mark_imported(&mut self, now_unix_ms: u64) {
+        let mark = format!("{IMPORTED_AT}{now_unix_ms}");
+        self.receipt.host = mark.parse().expect("it has only what a host's name may have");
+    }
+
+    /// When it was imported, if no host has taken it since.
+    pub fn imported_unix_ms(&self) -> Option<u64> {
+        self.receipt.host.as_str().strip_prefix(IMPORTED_AT)?.parse().ok()
+    }
+
+    /// If `owner` is the first of an imported machine, gives back the time that it has waited.
+    pub fn begin_clock(&mut self, owner: &HostName, now_unix_ms: u64) {
+        if let Some(imported_unix_ms) = self.imported_unix_ms() {
+            self.move_timeout(imported_unix_ms, now_unix_ms);
+            self.receipt.host = owner.clone();
+        }
+    }
+
+    /// Leaves it as much time at one date as it had at another.
+    pub fn move_timeout(&mut self, from_unix_ms: u64, to_unix_ms: u64) {
+        if let Some(timeout) = &mut Arc::make_mut(&mut self.profile).timeout_unix_ms {
+            *timeout = timeout.saturating_add(to_unix_ms).saturating_sub(from_unix_ms);
+        }
+    }
+
     /// Which of the machines that have had its name this is, as tokens tell it.
     pub fn life(&self) -> Life {
         Life::born(self.receipt.epoch, self.birth.nonce)

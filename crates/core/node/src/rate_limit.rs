@@ -73,6 +73,11 @@ impl RateLimit {
         is_allowed
     }
 
+    /// Whether it has its whole burst again, like a new one.
+    pub(crate) fn is_full(&self, now: Instant) -> bool {
+        *self.paid_until.lock() <= now
+    }
+
     /// Counts one more, and returns when it may begin at the steady rate.
     fn reserve(&self, now: Instant) -> Instant {
         let mut paid_until = self.paid_until.lock();

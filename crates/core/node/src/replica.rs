@@ -3,16 +3,19 @@
 //! The replica is a CRDT that gossip keeps, and it may lag by any amount. So it says where to look,
 //! and only the bucket can say that a name does not exist.
 
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
 use roost_fence::Fence;
 use roost_fence::log::Fenced;
 use roost_fence::record::Record;
 use roost_gossip::Gossip;
 use roost_store::Class;
-use roost_types::{Code, Env, Error, Instant, Kind, LogName, Position, Result, Row, Value};
+use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Position, Result, Row, Value};
 
 use crate::rate_limit::RateLimit;
 use crate::tuning::routing::{
-    ANONYMOUS_WAITS, FLEET_LOOKUPS, HOST_LOOKUPS, RECHECKS, RECHECKS_SHARED_BY,
+    ANONYMOUS_WAITS, FLEET_LOOKUPS, HOST_LOOKUPS, MOVE_LOOKUPS, RECHECKS, RECHECKS_SHARED_BY,
 };
 
 pub(crate) struct Replica {
@@ -28,6 +31,7 @@ pub(crate) struct LookupBudgets {
     fleet: RateLimit,
     rechecks: RateLimit,
     anonymous_waits: RateLimit,
+    moves: Mutex<BTreeMap<Name, RateLimit>>,
 }
 
 impl Replica {
@@ -37,6 +41,7 @@ impl Replica {
             fleet: FLEET_LOOKUPS.into(),
             rechecks: RECHECKS.into(),
             anonymous_waits: ANONYMOUS_WAITS.into(),
+            moves: Mutex::default(),
         };
         Self { env, gossip, fence, budgets }
     }
@@ -117,6 +122,18 @@ impl LookupBudgets {
     pub fn spend_host_lookup(&self, now: Instant) -> Result<()> {
         let flood = || Code::Overloaded.because("too many requests for names that are not known");
         self.host.spend(now).then_some(()).ok_or_else(flood)
+    }
+
+    /// Spends the budget for reading a machine's moves. The machine's own comes first, so that one
+    /// tenant's flood leaves the host's to the others.
+    pub fn spend_move_lookup(&self, name: &Name, now: Instant) -> Result<()> {
+        let mut moves = self.moves.lock();
+        if !moves.contains_key(name) {
+            moves.retain(|_, budget| !budget.is_full(now));
+        }
+        let budget = moves.entry(name.clone()).or_insert_with(|| MOVE_LOOKUPS.into());
+        let flood = || Code::Overloaded.because(format!("too many requests for the log of {name}"));
+        (budget.spend(now) && self.host.spend(now)).then_some(()).ok_or_else(flood)
     }
 
     /// Spends this host's share of the budget of a fleet of so many `hosts`.

@@ -18,13 +18,13 @@ use roost_fence::log::{Fenced, Log, Tail};
 use roost_fence::record::{Birth, Holder, Image, Machine, Record, RequestId, State, Volume};
 use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::{Bucket, Condition, Part};
-use roost_types::{Env, Epoch, FleetFormat, Kind, Life, LogName, Position};
+use roost_types::{Env, Epoch, FleetFormat, Kind, Life, LogName, Position, Purpose};
 
 use crate::backup::{Backup, Catalog};
 use crate::check::Checker;
 use crate::item::{self, Item};
 use crate::progress::Progress;
-use crate::tuning::{CLASS, PACKS_AT_ONCE};
+use crate::tuning::{CLAIM_TIMEOUT, CLASS, PACKS_AT_ONCE};
 
 /// Verifies the settings and every chunk of `items` in the backup.
 pub async fn check_backup(backup: &Backup, items: &[&Item]) -> anyhow::Result<()> {
@@ -59,6 +59,8 @@ pub async fn run(
     // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
     importer.fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
     importer.bucket.read_clock(roost_fence::fleet::KEY).await.context("cannot use the bucket")?;
+    let writable = crate::retried(async || importer.check_writable().await).await;
+    writable.context("cannot write to the fleet's bucket")?;
     let (machines, others): (Vec<&Item>, Vec<&Item>) =
         due.iter().partition(|item| item.log.kind == Kind::Machine);
     for (what, items) in [("Volumes and images", others), ("Machines", machines)] {
@@ -164,8 +166,9 @@ impl Importer<'_> {
                 Stage::Done => return Ok(()),
                 // `write_birth` needs a tombstone to lead the hosts to a volume.
                 Stage::Unborn(None) if item.log.kind == Kind::Volume => {
-                    let (Ok(()) | Err(Fenced)) =
-                        log.pad_past(None, Some(Position::default()), CLASS).await?;
+                    let (Ok(()) | Err(Fenced)) = self
+                        .in_time(log.pad_past(None, Some(Position::default()), CLASS))
+                        .await??;
                 }
                 Stage::Unborn(tail) => {
                     let moved = self.upload(&log, item, tail.as_ref()).await?;
@@ -180,7 +183,7 @@ impl Importer<'_> {
                     let image = last.image().expect("only an image is unready").clone();
                     let ready = State::Image(Box::new(Image { is_ready: true, ..image }));
                     let (Ok(_) | Err(Fenced)) =
-                        log.claim(Some(&last), last.epoch, ready, CLASS).await;
+                        self.in_time(log.claim(Some(&last), last.epoch, ready, CLASS)).await?;
                 }
             }
         }
@@ -282,7 +285,7 @@ impl Importer<'_> {
             State::Image(image) => (image.birth, image.is_ready) = (birth, false),
             _ => unreachable!("an item is a machine, a volume or an image"),
         }
-        Ok(log.claim(last, epoch, state, CLASS).await.map(drop))
+        Ok(self.in_time(log.claim(last, epoch, state, CLASS)).await?.map(drop))
     }
 
     /// The epoch that a machine begins with. If the fleet has lost the name's log, only the export
@@ -305,12 +308,33 @@ impl Importer<'_> {
                 resume.devices = resume.devices.unmarked();
             }
         }
-        // Its timeout stands still in the backup, or a sandbox would be deleted as it arrived.
-        if let Some(timeout) = &mut Arc::make_mut(&mut machine.profile).timeout_unix_ms {
-            let now_unix_ms = self.bucket.unix_time_ms();
-            *timeout =
-                timeout.saturating_add(now_unix_ms).saturating_sub(self.catalog.began_unix_ms);
+        if self.env.formats().current() < FleetFormat::SANDBOX_ORIGINS
+            && machine.profile.purpose.is_sandbox()
+        {
+            Arc::make_mut(&mut machine.profile).purpose = Purpose::Sandbox;
         }
+        // Its timeout stands still in the backup, and then until a host takes it. Otherwise a
+        // sandbox would be deleted as it arrived.
+        let stopped_unix_ms = machine.imported_unix_ms().unwrap_or(self.catalog.began_unix_ms);
+        let now_unix_ms = self.bucket.unix_time_ms();
+        machine.move_timeout(stopped_unix_ms, now_unix_ms);
+        machine.mark_imported(now_unix_ms);
+    }
+
+    /// A claim is repeated until its outcome is certain, which may be never. To give one up is no
+    /// worse than to be interrupted, so the rerun finds out.
+    async fn in_time<T>(&self, claim: impl Future<Output = T>) -> anyhow::Result<T> {
+        let outcome = self.env.timeout(CLAIM_TIMEOUT, claim).await.ok();
+        outcome.with_context(|| format!("the bucket took no write to its log in {CLAIM_TIMEOUT:?}"))
+    }
+
+    /// Finds out at once, and with the store's own words, that the keys may not write.
+    async fn check_writable(&self) -> anyhow::Result<()> {
+        let key = format!("selftest/{:016x}", self.env.random());
+        self.bucket.put(&key, vec!["import".into()], Condition::None, CLASS).await?;
+        // An import seldom deletes, so its keys need not be allowed to.
+        let _ = self.bucket.delete(&[key], CLASS).await;
+        Ok(())
     }
 
     async fn reserve_volume(
@@ -328,7 +352,8 @@ impl Importer<'_> {
             _ => {}
         }
         let state = State::Volume(Box::new(Volume { holder: Some(holder), ..volume }));
-        Ok(self.fence.log(name.clone()).claim(Some(&last), epoch, state, CLASS).await.map(drop))
+        let log = self.fence.log(name.clone());
+        Ok(self.in_time(log.claim(Some(&last), epoch, state, CLASS)).await?.map(drop))
     }
 
     /// The end of the log of the volume that `machine` needs, if that is still as it was imported

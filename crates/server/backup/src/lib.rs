@@ -22,7 +22,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use roost_fence::FenceError;
 use roost_store::{Backend, Bucket, S3Backend, StoreError};
-use roost_types::{Env, Kind, LogName, SystemRuntime};
+use roost_types::{Env, FleetFormat, Kind, LogName, SystemRuntime};
 
 use self::backup::{Backup, Place};
 use self::tar_file::{Access, TarFile};
@@ -56,6 +56,9 @@ pub struct ImportArgs {
     /// Import nothing; verify every chunk in the backup that an import would need
     #[arg(long, env = "ROOST_CHECK")]
     check: bool,
+    /// The newest format to read or write, and so that of a fleet that this founds
+    #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
+    max_format: FleetFormat,
 }
 
 #[derive(Debug, clap::Args)]
@@ -90,9 +93,10 @@ pub fn export(ExportArgs { common }: ExportArgs) -> anyhow::Result<()> {
 }
 
 /// Runs `roost import`.
-pub fn import(ImportArgs { common, export, list, check }: ImportArgs) -> anyhow::Result<()> {
+pub fn import(args: ImportArgs) -> anyhow::Result<()> {
+    let ImportArgs { common, export, list, check, max_format } = args;
     tokio::runtime::Runtime::new()?.block_on(async {
-        let env = Env::new(SystemRuntime::current());
+        let env = Env::new(SystemRuntime::current()).with_max_format(max_format);
         let backup = Backup::open(common.backup_place(&env, Access::Read)?).await;
         let backup = backup.with_context(|| format!("cannot use {}", common.backup))?;
         let last = backup.last_export().context("no export has finished. Run it again")?;

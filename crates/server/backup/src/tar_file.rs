@@ -3,10 +3,10 @@
 //! A later member replaces an earlier one of the same name, as it does for `tar` itself.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io;
 use std::ops::{Bound, Range};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -44,7 +44,7 @@ impl TarFile {
     /// Opens the archive. To append, it is created if it is missing, and a last member that was
     /// cut short is dropped.
     pub fn open(path: &Path, access: Access) -> anyhow::Result<Self> {
-        let appends = access == Access::Append;
+        let (appends, existed) = (access == Access::Append, path.exists());
         let file =
             File::options().read(true).write(appends).create(appends).mode(MODE).open(path)?;
         let locked = if appends { file.try_lock() } else { file.try_lock_shared() };
@@ -56,6 +56,10 @@ impl TarFile {
         ensure!(is_ours, "it is not a backup. A new backup needs a new file");
         if appends {
             file.set_len(end)?;
+            if existed && end == 0 && file.metadata()?.permissions().mode() & 0o077 != 0 {
+                let private = file.set_permissions(Permissions::from_mode(MODE));
+                private.context("others may read it. Name a file that does not exist yet")?;
+            }
             let folder = path.canonicalize()?.parent().map(File::open).transpose()?;
             folder.map_or(Ok(()), |folder| folder.sync_all())?;
         }
@@ -194,6 +198,16 @@ mod tests {
         put(&file, &format!("machines/{}/{}", "a".repeat(63), "1".repeat(60)), &[7; 1500]).await;
         put(&file, MARKER_KEY, b"later").await;
         std::fs::read(path).unwrap()
+    }
+
+    #[tokio::test]
+    async fn an_empty_file_that_becomes_a_backup_is_readable_only_by_its_owner() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("backup.tar");
+        let mode = Permissions::from_mode(0o644);
+        File::create(&path).unwrap().set_permissions(mode).unwrap();
+        sample(&path).await;
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, MODE);
     }
 
     #[tokio::test]

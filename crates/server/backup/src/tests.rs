@@ -16,7 +16,7 @@ use roost_store::{
     Backend, Bucket, Condition, ETag, MemoryBackend, Object, Page, Part, StoreError,
 };
 use roost_types::{
-    Env, Epoch, FleetFormat, LogName, Position, Profile, Settings, TokioTimeRuntime,
+    Env, Epoch, FleetFormat, LogName, Position, Profile, Purpose, Settings, TokioTimeRuntime,
 };
 
 use crate::backup::{Backup, Place};
@@ -34,6 +34,8 @@ struct Store {
     ahead_ms: u64,
     /// The writes whose keys hold this text are answered after this long.
     slow: Option<(&'static str, Duration)>,
+    /// The writes whose keys begin with this text fail.
+    denied: Option<&'static str>,
 }
 
 #[async_trait]
@@ -43,6 +45,9 @@ impl Backend for Store {
     }
 
     async fn put(&self, key: &str, body: Vec<Bytes>, when: Condition) -> Result<ETag, StoreError> {
+        if self.denied.is_some_and(|prefix| key.starts_with(prefix)) {
+            return Err(StoreError::Unreachable("access denied".into()));
+        }
         let written = self.objects.put(key, body, when).await;
         if let (Some((_, delay)), Ok(_)) = (self.slow.filter(|it| key.contains(it.0)), &written) {
             self.env.sleep(delay).await;
@@ -70,6 +75,7 @@ fn stores<const N: usize>() -> [Store; N] {
         objects: Default::default(),
         ahead_ms: 0,
         slow: None,
+        denied: None,
     })
 }
 
@@ -247,5 +253,54 @@ async fn an_import_has_noted_every_birth_in_the_index_when_it_returns() {
         let position = empty.last(log.clone()).await.birth().unwrap().position;
         let key = Intent { log, position }.key();
         assert!(index.iter().any(|intent| intent.key == key && intent.size > 0), "{index:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sandbox_that_no_host_has_taken_since_its_import_is_exported_with_its_time_left() {
+    let [fleet, backup, second, later_backup, third] = stores();
+    let timeout_unix_ms = fleet.last_date_unix_ms().map(|now| now + 40_000);
+    fleet.found(Settings::default(), Profile { timeout_unix_ms, ..Profile::default() }).await;
+    fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
+    second.import(&backup).await.unwrap();
+
+    second.env.sleep(Duration::from_secs(600)).await;
+    second.export(Place::Bucket(later_backup.bucket())).await.unwrap();
+    third.import(&later_backup).await.unwrap();
+    let timeout = third.last(vole()).await.machine().unwrap().profile.timeout_unix_ms.unwrap();
+    let error_ms = timeout.abs_diff(third.last_date_unix_ms().unwrap() + 40_000);
+    assert!(error_ms <= 2000, "it is out by {error_ms} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_whose_writes_are_denied_ends_and_a_rerun_finishes_it() {
+    for (denied, limit_s) in [("", 60), ("volumes/", 300), ("machines/", 300)] {
+        let [fleet, backup, empty] = stores();
+        fleet.found(Settings::default(), Profile::default()).await;
+        fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
+        empty.fence().join_fleet(|_| Vec::new()).await.unwrap();
+
+        let read_only = Store { denied: Some(denied), ..empty.clone() };
+        let ended = empty.env.timeout(Duration::from_secs(limit_s), read_only.import(&backup));
+        ended.await.expect("it has not ended").unwrap_err();
+        empty.import(&backup).await.unwrap();
+        assert!(empty.last(vole()).await.machine().is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_names_a_sandboxs_snapshot_only_in_a_fleet_whose_hosts_can_read_that() {
+    let purpose = Purpose::SandboxFrom("snapshot".parse().unwrap());
+    for (format, expected) in
+        [(FleetFormat::OLDEST, Purpose::Sandbox), (FleetFormat::SANDBOX_ORIGINS, purpose.clone())]
+    {
+        let [fleet, backup, mut empty] = stores();
+        let profile = Profile { purpose: purpose.clone(), ..Profile::default() };
+        fleet.found(Settings::default(), profile).await;
+        fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
+
+        empty.env = empty.env.with_max_format(format);
+        empty.import(&backup).await.unwrap();
+        assert_eq!(empty.last(vole()).await.machine().unwrap().profile.purpose, expected);
     }
 }

@@ -1,5 +1,7 @@
 //! The tunables of exports and imports.
 
+use std::time::Duration;
+
 use roost_store::Class;
 
 /// This process has a limiter of its own, and nothing else in it competes for the bucket.
@@ -13,6 +15,8 @@ pub const PACKS_AT_ONCE: usize = 8;
 pub const MAX_ROUNDS: usize = 50;
 /// How often an item is tried while a bucket fails. Each call within an attempt has retries too.
 pub const ATTEMPTS: usize = 3;
+/// For how long an import repeats one write to a log.
+pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(120);
 /// A deleted name keeps a few entries for ever, which are smaller than this. An export does not read
 /// a log that has nothing larger, unless the index has it.
 pub const MAX_TOMBSTONE_BYTES: u64 = 128;

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use roost_qemu::{Accel, BOOT_AREA_MIB, QemuDriver};
 use roost_store::S3Backend;
-use roost_types::{Name, Settings};
+use roost_types::{FleetFormat, Name, Settings};
 use serde::{Deserialize, Serialize};
 
 use self::snapshot::Builder;
@@ -76,6 +76,9 @@ pub struct Flags {
     /// ones
     #[arg(long, env = "ROOST_DOWNLOADS", value_name = "DIR")]
     downloads: Option<PathBuf>,
+    /// The newest format to read or write, and so that of a fleet that this founds
+    #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
+    max_format: FleetFormat,
 }
 
 /// The bucket that an image goes into.
@@ -125,7 +128,8 @@ impl Make {
         };
 
         let scratch = tempfile::Builder::new().prefix("roost-image-").tempdir()?;
-        let mut builder = Builder::begin(backend, driver, settings, scratch.path()).await?;
+        let mut builder =
+            Builder::begin(backend, flags.max_format, driver, settings, scratch.path()).await?;
         let built = tokio::select! {
             built = self.fill(&mut builder, scratch.path()) => built,
             _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),

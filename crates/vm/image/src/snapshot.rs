@@ -18,7 +18,7 @@ use roost_fence::record::{DeviceState, Image, Resume, State};
 use roost_qemu::{BOOT_AREA_MIB, Boot, QemuDriver, as_image, run_a_command};
 use roost_store::{Backend, Bucket, Class};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Env, PAGE_BYTES, PAGES_PER_MIB, Settings, SystemRuntime};
+use roost_types::{Env, FleetFormat, PAGE_BYTES, PAGES_PER_MIB, Settings, SystemRuntime};
 use rustix::fs::SeekFrom;
 
 use crate::tools::Progress;
@@ -40,11 +40,12 @@ pub struct Builder {
 impl Builder {
     pub async fn begin(
         backend: Arc<dyn Backend>,
+        max_format: FleetFormat,
         driver: QemuDriver,
         settings: Settings,
         scratch: &Path,
     ) -> anyhow::Result<Self> {
-        let env = Env::new(SystemRuntime::current());
+        let env = Env::new(SystemRuntime::current()).with_max_format(max_format);
         let bucket = Bucket::new(env.clone(), backend);
         let cache = Cache::on_disk(scratch.join("cache"), CACHE_BYTES)?;
         let chunks = Chunks::new(env.clone(), bucket.clone(), cache);

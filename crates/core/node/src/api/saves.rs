@@ -25,7 +25,9 @@ impl Node {
     /// The latest epoch that a machine has reached from `from` by moves alone. A client that repeats
     /// a save asks this, since no host knows of all its attempts.
     pub async fn moved_to(&self, name: &Name, from: Epoch) -> Result<Epoch> {
-        let log = self.local().fence.log(LogName::machine(name));
+        let local = self.local();
+        local.replica.budgets.spend_move_lookup(name, self.env().now())?;
+        let log = local.fence.log(LogName::machine(name));
         match self.env().timeout_at(self.deadline(), log.moved_to(from, Class::Waiting)).await {
             Ok(Ok(epoch)) => Ok(epoch),
             _ => Err(Code::Unavailable.because(format!("the log of machine {name} was not read"))),

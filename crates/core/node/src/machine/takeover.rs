@@ -139,9 +139,8 @@ impl ActorContext {
             return Ok(Err(Fenced));
         }
 
-        let owner = Some(self.lease.incarnation().clone());
         let prefetched = self.prefetch_for(message, &machine.settings, &saved);
-        let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
+        let state = self.claimed_state(machine, saved);
         // Few wakes are written to the bucket, so only the last owner's load report can show this.
         let was_awake =
             machine.owner.as_ref().is_some_and(|it| machines.gossip().is_awake(it.id, &self.name));
@@ -156,6 +155,16 @@ impl ActorContext {
             tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");
         }
         Ok(claimed.map(|machine| Takeover { machine, slot, prefetched, is_damaged }))
+    }
+
+    /// What this host's claim says of `machine`.
+    fn claimed_state(&self, machine: &Machine, saved: Snapshot) -> State {
+        let here = self.lease.incarnation();
+        let mut taken = Box::new(Machine { owner: Some(here.clone()), saved, ..machine.clone() });
+        if machine.owner.is_none() {
+            taken.begin_clock(&here.host, self.machines.host.parts.bucket.unix_time_ms());
+        }
+        State::Machine(taken)
     }
 
     /// Sends the call to the live owner, if there is one, in a row that is `ahead` of its log. The

@@ -81,6 +81,9 @@ const _: () = assert!(is_shorter(FAILOVER_TAKES, HANDOVER_TAKES));
 
 /// Keeps a flood of unknown names at one host from becoming a flood of bucket reads.
 pub const HOST_LOOKUPS: Rate = Rate { per_s: 100, burst: 1000 };
+/// Limits the questions to one host about one machine's moves, each of which reads its log. A save
+/// asks only when it is repeated, so this is far below [`HOST_LOOKUPS`], which they spend too.
+pub const MOVE_LOOKUPS: Rate = Rate { per_s: 2, burst: 32 };
 /// Limits the whole fleet's lookups for when every host lacks every name, as after a wipe.
 pub const FLEET_LOOKUPS: Rate = Rate { per_s: 16_000, burst: 16_000 };
 /// Limits lookups of machines whose owner is alive but out of reach, as half are in a partition.

@@ -99,3 +99,14 @@ async fn it_fails_whatever_else_in_the_environment_would_stop_a_host() {
         assert_eq!(finding(&report, subject).0, "FAIL", "{report}");
     }
 }
+
+#[tokio::test]
+async fn it_fails_a_bucket_whose_fleet_record_or_leases_cannot_be_read() {
+    for prefix in ["fleet.json", "leases/"] {
+        let lab = Lab::start(0).await;
+        lab.tap.set(Mode::Unreadable(prefix));
+        let (passed, report) = examine(&lab, "").await;
+        let (mark, said) = finding(&report, "bucket");
+        assert!(!passed && mark == "FAIL" && said.contains(prefix), "{report}");
+    }
+}

@@ -266,3 +266,28 @@ async fn forks_with_a_key_keep_to_the_budget_for_lookups() {
     let allowed = 1.25 * (1000.0 + 100.0 * began.elapsed().as_secs_f64());
     assert!((1.0..=allowed).contains(&lookups), "{lookups} lookups, where {allowed} are allowed");
 }
+
+#[tokio::test]
+async fn a_flood_of_questions_about_one_machines_moves_has_a_budget_and_spares_another_machines() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    tokio::join!(client.make("vole"), client.make("other"));
+    let ask = async |name: &str| {
+        let request = get(format!("/v1/machines/{name}")).header("roost-moved-from", 0);
+        client.send(&request).await.unwrap()
+    };
+    let (started, mut answered) = (Instant::now(), 0);
+    for _ in 0..300 {
+        let answer = ask("vole").await;
+        match answer.header("roost-moved-to") {
+            Some(_) => answered += 1,
+            None => assert_eq!(answer.error_code(), Some("overloaded")),
+        }
+    }
+    // The budget is a burst of 32, and then 2 a second.
+    let budget = 32.0 + 2.0 * started.elapsed().as_secs_f64();
+    assert!(answered >= 32 && f64::from(answered) <= budget, "{answered} were answered");
+    assert!(ask("other").await.header("roost-moved-to").is_some());
+    until("it is answered again", async || ask("vole").await.header("roost-moved-to").is_some())
+        .await;
+}

@@ -283,7 +283,9 @@ async fn bucket(url: &str, endpoint: Option<&str>, max_format: FleetFormat) -> F
     let examined = async {
         // These errors say what to do. Without a key, which is reported apart, the rest is checked.
         let fingerprints = |id: &str| keys.iter().flat_map(|keys| keys.fingerprints(id)).collect();
-        let fleet = Fence::new(env.clone(), bucket.clone()).check_fleet(fingerprints).await;
+        let fence = Fence::new(env.clone(), bucket.clone());
+        let fleet = fence.check_fleet(fingerprints).await;
+        let is_fleet_read = fleet.is_ok();
         // If it is the bucket that failed, the checks below say more about why.
         if let Some(refusal) = fleet.err().filter(|error| !error.is_transient()) {
             return Err(Broken.because(refusal));
@@ -294,6 +296,20 @@ async fn bucket(url: &str, endpoint: Option<&str>, max_format: FleetFormat) -> F
                 .because(format!("it cannot be listed, or hides what is missing: {error}"))
                 .fix("allow s3:ListBucket on the whole bucket, with no condition")
         })?;
+        let unreadable = |what: &str, error: &dyn Display| {
+            Broken.because(format!("{what} cannot be read: {error}")).fix(
+                "allow s3:GetObject and s3:ListBucket on the whole prefix, and kms:Decrypt with \
+                 the key that wrote it",
+            )
+        };
+        let leases = fence.leases(Class::Waiting).await;
+        leases.map_err(|error| unreadable("leases/", &error))?;
+        if !is_fleet_read {
+            match fence.check_fleet(fingerprints).await {
+                Err(error) if error.is_transient() => return Err(unreadable("fleet.json", &error)),
+                fleet => fleet.map_err(|refusal| Broken.because(refusal))?,
+            };
+        }
         let timed = time_writes(&bucket, &key).await;
         timed.map_err(|error| Broken.because(ConditionsError::Unavailable(error)))
     };

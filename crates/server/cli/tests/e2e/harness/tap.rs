@@ -42,6 +42,8 @@ pub enum Mode {
     Ahead(Duration),
     /// Every listing of the leases lacks the first of them.
     OmitsALease,
+    /// Every read and listing under this prefix gets 403.
+    Unreadable(&'static str),
     /// Every write is answered with this status, S3 error code and message.
     Refusing(u16, &'static str, &'static str),
 }
@@ -211,6 +213,11 @@ impl Tap {
         if matches!(mode, Mode::SmallWritesOnly(of) if call.key.starts_with(of) && body.len() > 1 << 20)
         {
             return Ok(Response::builder().status(500).body(Full::default())?);
+        }
+        if matches!(mode, Mode::Unreadable(of) if call.key.starts_with(of) && call.method == Method::GET)
+        {
+            let error = "<Error><Code>AccessDenied</Code></Error>";
+            return Ok(Response::builder().status(403).body(Full::from(error))?);
         }
         if let (Mode::Refusing(status, code, why), &Method::PUT) = (mode, &call.method) {
             let error = format!("<Error><Code>{code}</Code><Message>{why}</Message></Error>");

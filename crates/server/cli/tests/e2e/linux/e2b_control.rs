@@ -2,6 +2,7 @@
 
 use roost_store::Backend;
 
+use crate::backups::on_bucket;
 use crate::harness::processes::{freeze, signal, succeeds};
 use crate::harness::*;
 
@@ -341,4 +342,33 @@ async fn the_wake_of_a_new_sandbox_does_not_come_after_the_pause_that_follows_it
     drop(closed);
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     assert_eq!(show(&owner, &name).await.unwrap()["state"], "paused");
+}
+
+#[tokio::test]
+async fn an_imported_sandboxs_time_begins_to_run_when_a_host_first_takes_it() {
+    let lab = Lab::with_linux(1).await;
+    let body = json!({"templateID": "base", "timeout": 600, "autoPause": false});
+    let name = &make(&lab.client(0), body).await;
+    succeeds(&mut on_bucket(&lab, &format!("export backup.tar {name}"))).await;
+    lab.client(0).delete(name).await.unwrap();
+    lab.cut_power(0).await;
+    succeeds(&mut on_bucket(&lab, "import backup.tar")).await;
+
+    let start_later = async |hours: u64| {
+        lab.tap.set(Mode::Ahead(std::time::Duration::from_secs(hours * 3600)));
+        lab.spawn(0).unwrap();
+        lab.wait_ready(0).await.unwrap();
+    };
+    start_later(1).await;
+    let client = lab.client(0);
+    retried(async || client.wake(name).await).await;
+    lab.sh(name, "true").await;
+
+    // Only the first takeover moves the timeout on.
+    lab.cut_power(0).await;
+    start_later(2).await;
+    until("it has been killed", async || {
+        client.wake(name).await.is_err_and(|error| error.status() == Some(404))
+    })
+    .await;
 }

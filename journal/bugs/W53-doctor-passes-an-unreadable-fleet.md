@@ -1,0 +1,28 @@
+# W53. `roost doctor` passed a bucket whose `fleet.json` or leases no host could read
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools.
+
+## How it showed
+
+Reads of `fleet.json` got 403, as they do if it has another owner or another KMS key. No host could start, and the doctor exited with 0.
+
+## Cause
+
+It dropped a failure of that read, expecting the later checks to fail too and to say more. It never looked under `leases/`.
+
+## Fix
+
+If the other checks pass, it reads `fleet.json` again and reports a failure. It also lists the leases.
+
+It still does not try to write `fleet.json` or a lease, since running hosts would see that. And it still fails a `--cache` that is a file,
+though a host would run there without its cache.
+
+## Tests
+
+`it_fails_a_bucket_whose_fleet_record_or_leases_cannot_be_read` failed without the fix.
+
+## Cost
+
+One more listing.
