@@ -907,3 +907,28 @@ The changed tests were judged by reading, and the three scripts among them were 
 | `nor_does_a_fork_that_finds_no_slot_for_its_child` | As strict. It still demands the guest and an exact code, on four schedules. `slots` forbids 507 while a slot is free, and a new test demands 507 after the rescue. |
 | `record.py` | As strict for what is promised. Only `long-ride-out` changes, by the 26 s that F7 adds. That mix does not judge the rescue of a machine that nobody asks for. |
 | `damage.py`, `linux_damage.py` | Stricter. Every old demand stands, from 10.5 s after a repair and not 11 s, and the answers before then are judged too. Both held. |
+## The fixes for L41, W51, W52, W46, P32, S13 and W47
+
+A tester who had written none of them read them, and attacked a release build of `37c03656` as separate processes, on a busy computer. The build before is `f9b1cd6e`.
+Each attack ran once unless a count is given. Two regressions were found, which lose nothing, and two fixes are incomplete.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| All | The seven scripts that showed the bugs, W51's for a snapshot and for each SDK's pause. | Held. W47's now ends with the refusal. |
+| L41 | A snapshot of a sandbox with a command attached is used, flushed, checkpointed, suspended and forked, and its fork is rebooted. A paused sandbox is snapshotted, and the snapshot's host loses power. | Held. No snapshot was found awake, and every copy that was read had the file. |
+| W51 | The bucket's answer to a create is lost. | Held. Each SDK failed, and made one sandbox. In the build before JavaScript's made two. |
+| W51 | JavaScript's SDK pauses, connects, snapshots, forks and creates through a host that stays, while the owners are restarted or drained 23 times. | Held. None of 1,154 calls failed. |
+| W51 | A TCP balancer gives JavaScript's pause to the owner, which is killed. | **Not fixed,** in 2 of 2 runs. The SDK repeats it on a new connection, and it succeeds without the file. Python's SDK fails, as does JavaScript's with no retries. |
+| W52 | A SIGTERM meets uploads that are under way, refused, stalled or back to back. Strangers open 900 stalled connections where 384 fit. | Held. The exits took as long as before, answers still said `Connection: close`, and all 90 of the operator's uploads succeeded. |
+| W46 | A guest answers and half-closes, or closes, with a length or none, in HTTP/1.0, 1.1 and 2, through the owner or another host. A guest closes a WebSocket. | Held. A guest that read on got every byte that was sent, and the machine slept on time. |
+| W46 | A guest answers 2xx and closes, and its client sends no more and waits. | **Broken by the fix.** An answer that only a close can end took 60 s, a suspend 3.4 s, and the owner's SIGTERM 50 s. They had taken about a second at most. |
+| P32 | Strangers fall silent in HTTP/2, with a head unfinished or a window shut. | **Broken by the fix,** in 2 of 2 runs. They were still connected after 240 s, and a public machine stayed awake. The build before dropped them within 100 s. A client that had vanished was noticed in 62 s by both. |
+| P32 | A client with no token reads 2.4 MB at 10 kB/s in HTTP/2. | **Not fixed,** in 2 of 2 runs. The rest of the answer lay in the host's socket, which was closed after 165 s. With a token it got everything. |
+| S13 | Unread downloads in HTTP/1 and 2, and WebSockets, through either host, meet a revocation, an expiry or the end of `public`. | Held in all 18 cases. The six whose access went on were not cut. |
+| W47 | Fifteen odd names are written in a batch by each SDK. | Held, except that Python's name with a NUL, which no file can have, is still written as `%00`. |
+
+The changed test was judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `a_guest_that_accepts_an_upload_before_reading_it_gets_all_of_it` | Stricter. Its four old cases and their demands are unchanged, it has two more, and its count is still exact. No case has a guest that really closes. |
