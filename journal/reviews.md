@@ -932,3 +932,27 @@ The changed test was judged by reading. No bug was planted.
 | Changed test | Verdict |
 | --- | --- |
 | `a_guest_that_accepts_an_upload_before_reading_it_gets_all_of_it` | Stricter. Its four old cases and their demands are unchanged, it has two more, and its count is still exact. No case has a guest that really closes. |
+
+## The last fix for P17
+
+A tester who had not written it read it, and attacked a release build of `ed91f176` as separate processes, on a busy computer. The build before is `f9b1cd6e`. The rows marked * ran
+on `37c03656`, which has the same agent and ingress. Each attack ran once unless a count is given. No regression was found.
+
+| Attack | Verdict |
+| --- | --- |
+| A relay is stopped, or the client falls silent. A command writes or ends, and the owner is stopped for 3 or 8 s just afterwards. | Held for all 16 streams. The build before skipped the output of 4, and the end of 2. |
+| * Steady output meets a pause, a stall of 7 s and a drain, in HTTP/1.0, 1.1 and 2, at the owner and through a relay. A quiet command is left and attached to again. | Held. Nothing was skipped, and at most 2 s came again. |
+| The same with an old image, with an old owner and with an old relay. | Held. |
+| A relay is drained or killed. | Held. |
+| Round trips of up to 900 ms, with a pause, a lost network, or a disconnect after the last line. | Nothing was skipped. Up to 620 ms at most 3 s came again. At 900 ms all did, as W3 says. |
+| 349 commands, some of them left or timed out, share pooled connections with 359 uploads of the bytes 0 and 1. Then 7 and 23 MB of output. | Held. The machine then paused on time. |
+| The script for what a proxy held. | It still shows that, and its control holds. |
+| Python's SDK leaves much output unread in HTTP/2, so that the window ends within another command's message. The sandbox is paused. | **Broken,** in 3 of 3 runs, and on the build before: that message was confirmed while it waited in the host, and never came. |
+| Python's SDK disconnects from steady output over a round trip of 200 ms. | **Broken,** in 3 of 3 tries, and on the build before: a line was skipped that had not reached the client's computer. W3's argument does not cover it, since the client's close acknowledges what had. |
+| `roost exec` is given two hosts, and the first is drained. | **Broken,** for 33 of 50 commands on either build: two calls each went on to the next host, and so came back to the first. With three hosts all 50 held. |
+
+The changed test was judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `output_that_a_host_acknowledged_just_as_it_stalled_comes_again` | Stricter than the expected failure. It has the same wait and the same exact demand, and adds a close, an end, and confirmed output that must not come again. It notes the expected confirmation itself, so that step rests on the tests in `connection` and `silent_clients`. The old steps, with a host that confirms nothing, would still fail, as P17 says of older hosts. |
