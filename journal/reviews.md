@@ -956,3 +956,32 @@ The changed test was judged by reading. No bug was planted.
 | Changed test | Verdict |
 | --- | --- |
 | `output_that_a_host_acknowledged_just_as_it_stalled_comes_again` | Stricter than the expected failure. It has the same wait and the same exact demand, and adds a close, an end, and confirmed output that must not come again. It notes the expected confirmation itself, so that step rests on the tests in `connection` and `silent_clients`. The old steps, with a host that confirms nothing, would still fail, as P17 says of older hosts. |
+
+## The fixes for L38's flipped bit, W45 and the rest of W22
+
+A tester who had written none of them read `1dc7f54f`, `3c00100f` and `2cd44506`, and attacked a release build of `ed91f176` as separate processes, on a busy computer.
+The old build is from before all three. Each attack ran once unless a count is given. No sound machine or checkpoint was called damaged.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L38, W22 | The scripts that showed a flipped bit, a flood of refused restores, and a machine that is behind its volume. | Held. |
+| L38 | `roost restore` of a large checkpoint is interrupted. Another checkpoint is restored 11 s later, and a page is written and flushed. | **Broken by the fix,** in 2 of 2 runs. The first restore landed 13 s after that flush, and the page was lost. The old build held. |
+| L38 | A tenant restores 32 checkpoints at once, or 32 machines are restored, over a link of 3 or 6 MiB/s. | **Broken by the fix,** in 7 of 7 runs: a neighbour's saves of 1 MiB got 502. Leases, volume writes and the host's memory held. |
+| L38 | That tenant's host gets a SIGTERM at 3 MiB/s, and is killed after the 120 s of the guide's unit. | **Broken by the fix,** in 2 of 2 runs: a neighbour lost its memory. The old build left in 17 s, and in 58 s under a flood of checkpoints. |
+| L38 | During the check the epoch that the restore names ends, the checkpoint or the machine is deleted, or the entry host gets a SIGTERM. | Nothing was lost, but **each got 502,** where the old build had long since answered. A stale epoch should get 409. |
+| L38 | During the check the owner is drained, signalled or killed, or the bucket is frozen. The call enters by an old host, or moves to one. | Held. Each was restored or got 502, within 10 s of its last progress. |
+| L38 | A Linux machine is restored while running, stopped, asleep and orphaned, and so is a fork whose parent is gone. | Held. Each read 62 MiB, which took 0.6 s from a local bucket and 6.6 s at 10 MiB/s. |
+| L38 | A checkpoint of 1.25 GiB is restored, whole and with a flipped bit. | Held. The first took 3.2 s and 13 MiB of the host's memory. The second got 503 `damaged` after 9 s. |
+| All | Eight machines with volumes are written, restored, rebooted, deleted and imported twice at once, while hosts are killed or stopped and writes land late. | Held, in 2 runs, one with an old host. None of 150 exports and 154 imports failed, and no call got `damaged`. |
+| W22 | An import's whole log is lost and it is imported again, twice over, with a volume, without one, and beside an old host. | Held. Both builds' `fsck` accept `owned`. Two earlier runs got `damaged`, but they deleted the log in the middle of a rescue. |
+| W22 | An import loses all but its birth, and no host has its row. | **Still broken,** in 2 of 2 runs. Its intent record says `owned`, yet it is served as it was imported, and `roost fsck` and `roost export` exit with 0. |
+| W22 | A host dies, and a volume's log is lost, rotten, slow or failing. | A lost or rotten one does no more harm than before. A slow one delays the failover by two reads. One that answers 500 now holds up a restore too, but not a delete. |
+| W22 | A host with 200 machines and volumes dies, and the bucket takes 200 calls a second. | The last answered after 13.1 s, and after 11.0 s in the old build. That took 17% more calls. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| The simulator's `answer-in-time`, for a restore | It had to allow for the reading, but it is **not as strict as it could be.** Any read of the checkpoint's packs counts: a guest's page fault, a fork's, or the same bytes over and over. Progress is kept by machine, so one restore's reads excuse another that is stuck. To count only the first arrival of each range, for each call, would close most of that. |
+| `a_checkpoint_with_a_flipped_bit_is_not_restored` | Stricter. It keeps the old demand, and adds memory, an orphan, a check that had just passed, and that nothing was lost. |
+| `an_imported_machine_that_loses_all_but_its_birth_is_damaged` | As strict, since its body is unchanged. Its hosts keep the row and it runs no `fsck` on the loss, so it misses the gap above. |
