@@ -1,8 +1,10 @@
 //! One object that cannot be read, in a store that serves all else.
 
-use roost_sim::{Ask, Symptom, Work, name};
+use std::sync::Arc;
+
+use roost_sim::{Ask, Host, Symptom, Work, World, name};
 use roost_store::{Backend, Condition};
-use roost_types::{Code, LogName};
+use roost_types::{Code, LogName, Name};
 
 use crate::script::*;
 
@@ -122,5 +124,64 @@ fn a_machine_whose_log_has_lost_its_living_owner_gets_no_second_one() {
         }
         let taken = Vec::from_iter(keys().into_iter().filter(|key| lost.contains(key)));
         assert!(taken.is_empty(), "{taken:?}");
+    });
+}
+
+/// Has a machine with a volume taken over by a host that then cannot read the volume's log.
+async fn take_without_its_volume(world: &World) -> (Name, Arc<Host>) {
+    let machine = create_with_volume(world).await;
+    world.call(Ask::Request(Work::Volume).of(&machine)).await.expect("all is well");
+    world.call(Ask::Suspend.of(&machine)).await.expect("all is well");
+    let (old, mut others) = owner_and_others(world, &machine);
+    world.kill(&old);
+    await_lease_end(world, &old).await;
+    let new = others.remove(0);
+    let (node, woken) = (new.node().expect("it has started"), machine.clone());
+    let waking = new.process.run(async move { node.wake((&woken).into()).await });
+    let (outcome, ()) = futures::join!(waking, async {
+        // The takeover itself reads that log, before it claims the machine's.
+        while !is_on(world, &machine, &new) {
+            world.pass_ms(1).await;
+        }
+        world.unreadable_prefixes.lock().push(LogName::volume(&name("v")).prefix());
+    });
+    outcome.expect("its host lives").expect_err("the volume cannot be read");
+    (machine, new)
+}
+
+#[test]
+fn a_volume_whose_first_claim_fails_is_fenced_unasked() {
+    scenario(hosts(2), async |world| {
+        let (machine, _) = take_without_its_volume(world).await;
+        world.pass_ms(300_000).await;
+        world.unreadable_prefixes.lock().clear();
+        let of_volume = || world.oracle().tail(&LogName::volume(&name("v"))).map(|it| it.epoch);
+        let taken_in = Some(epoch(world, &machine));
+        assert!(world.until(seconds(60), || of_volume() == taken_in).await, "it is not fenced");
+    });
+}
+
+/// The oracle knows of no failing object, and would object to these answers.
+#[test]
+fn until_it_is_fenced_a_suspend_is_refused_and_so_for_a_minute_is_a_delete() {
+    scenario(hosts(2), async |world| {
+        let (machine, new) = take_without_its_volume(world).await;
+        let ask = async |deletes: bool| {
+            let (node, machine) = (new.node().expect("it has started"), machine.clone());
+            let call = async move {
+                match deletes {
+                    true => node.delete((&machine).into()).await.map(drop),
+                    false => node.suspend((&machine).into()).await.map(drop),
+                }
+            };
+            new.process.run(call).await.expect("its host lives")
+        };
+        for deletes in [false, true] {
+            let refusal = ask(deletes).await.expect_err("the old owner's write could still land");
+            assert!(refusal.code.is_retryable(), "{refusal}");
+        }
+        world.pass_ms(60_000).await;
+        ask(false).await.expect_err("the old owner's write could still land");
+        world.call(Ask::Delete.of(&machine)).await.expect("a delete is the way out");
     });
 }

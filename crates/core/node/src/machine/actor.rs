@@ -36,7 +36,7 @@ impl ActorContext {
                 let status = self.status.clone();
                 status.is_starting.store(wakes, SeqCst);
                 let mut owner = Owner::new(self, machine, volume.map(|volume| *volume));
-                // If this fails, the first wake tries again.
+                // If this fails, the owner tries again, and refuses clients' commands meanwhile.
                 let _ = Box::pin(owner.claim_volume()).await;
                 // The wake comes before any message, since one of those may be a command to
                 // suspend.

@@ -1,7 +1,6 @@
 //! Attaching a volume to a machine, and fencing it for that machine's owner.
 
 use parking_lot::Mutex;
-use roost_fence::claim::Contended;
 use roost_fence::gc::garbage;
 use roost_fence::index::{BirthOutcome, Intent};
 use roost_fence::log::{Fenced, Log, Tail, Writer};
@@ -34,13 +33,14 @@ impl Machines {
         .await
     }
 
-    /// Fences the volume of `machine`, for its owner in `epoch`.
+    /// Fences the volume of `machine`, for its owner in `epoch`. Returns None if it has passed to
+    /// another machine or to a later owner.
     pub async fn claim_volume(
         &self,
         name: &Name,
         machine: &Machine,
         epoch: Epoch,
-    ) -> Result<Writer, RouteError> {
+    ) -> Result<Option<Writer>, RouteError> {
         let log = self.fence.log(LogName::volume(name));
         log.retry_claim(|| async {
             let missing = || log.incomplete("its log is missing".into());
@@ -50,11 +50,11 @@ impl Machines {
                     && tail.record.epoch <= epoch
             };
             let Some(volume) = tail.record.volume().filter(is_ours) else {
-                return Err(Contended(log.name().clone()).into());
+                return Ok(Ok(None));
             };
             machine.check_volume(volume).map_err(|evidence| log.incomplete(evidence))?;
             log.check_packs(&tail, volume.data.packs(), Class::Waiting).await?;
-            Ok(self.seize(&log, &tail, volume.clone(), epoch).await)
+            Ok(self.seize(&log, &tail, volume.clone(), epoch).await.map(Some))
         })
         .await
     }

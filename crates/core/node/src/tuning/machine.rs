@@ -18,6 +18,13 @@ pub const SLEEPING_RECLAIM_INTERVAL: Duration = Duration::from_millis(20);
 /// How often a machine that cannot be claimed yet checks whether another host has taken it.
 pub const UNCLAIMED_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
+// A volume whose claim has failed after a takeover.
+
+/// The least and the most time between two attempts, before jitter.
+pub const VOLUME_CLAIM_PAUSE: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(30);
+/// For how long a delete of its machine is refused.
+pub const UNFENCED_DELETE_AFTER: Duration = Duration::from_secs(60);
+
 // Guests.
 
 /// How long a guest has to start, unless giving up on it would lose something.

@@ -28,6 +28,9 @@ impl Owner<'_> {
         envelope: Envelope,
         reply: Reply<Report>,
     ) -> Step {
+        if let Err(refusal) = self.fence_volume_for(&command, &envelope).await {
+            return answer(reply, Err(refusal));
+        }
         if let Err(refusal) = self.wake_to_sync(&command, &envelope).await {
             return answer(reply, Err(refusal));
         }

@@ -2,6 +2,7 @@
 
 mod capture;
 mod execute;
+mod fence_volume;
 mod finish_requests;
 mod flush;
 mod flush_schedule;
@@ -34,6 +35,7 @@ use roost_fence::record::{Machine, Record, Resume};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Epoch, Instant, Settings, Task};
 
+use self::fence_volume::Unfenced;
 use self::flush_schedule::FlushSchedule;
 use self::offer::Offer;
 use self::owed_sync::OwedSync;
@@ -81,6 +83,8 @@ pub(super) struct Owner<'a> {
     /// This is boxed to keep a sleeping machine's task small.
     starvation: Mutex<Option<Box<Starvation>>>,
     volume_task: Option<Task>,
+    /// This is boxed to keep a sleeping machine's task small.
+    unfenced: Option<Box<Unfenced>>,
     guest: Guest,
     /// When to wake a machine that is to keep running, if it has no running guest.
     wake_at: Option<Instant>,
@@ -120,6 +124,8 @@ enum Event {
     WakeDue,
     /// The machine's lease has ended, and it is time to claim it under the next one.
     ReclaimDue,
+    /// The claim of the volume has failed, and it is time to try again.
+    VolumeClaimDue,
     Message(Box<Message>),
 }
 
@@ -136,6 +142,8 @@ impl<'a> Owner<'a> {
             timer: Timer::new(&context.machines, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
             wake_at: machine.keeps_running.then(|| context.machines.env.now()),
+            unfenced: (machine.settings.volume.is_some())
+                .then(|| Box::new(Unfenced::new(context.machines.env.now()))),
             damaged_in: std::mem::take(&mut context.is_damaged).then_some(writer.last().epoch),
             log_writer: LogWriter::start(
                 &context.machines,
@@ -192,7 +200,7 @@ impl<'a> Owner<'a> {
 
     async fn next_event(&mut self) -> Event {
         let (has_failed_start, wake_at) = (self.has_failed_start, self.wake_at);
-        let Self { context, guest, spaces, timer, log_writer, .. } = self;
+        let Self { context, guest, spaces, timer, log_writer, unfenced, .. } = self;
         let env = &context.machines.env;
         let running = async {
             let (gate, tick_at) = match &*guest {
@@ -217,6 +225,7 @@ impl<'a> Owner<'a> {
         };
         let mut running = std::pin::pin!(running);
         let mut reclaim_due = std::pin::pin!(context.reclaim_due());
+        let mut volume_claim_due = std::pin::pin!(context.volume_claim_due(unfenced.as_deref()));
         loop {
             // A command to save a running guest stays in the mailbox until there is room for its
             // pages.
@@ -249,6 +258,7 @@ impl<'a> Owner<'a> {
                     Some(message) => Event::Message(message),
                     None => continue,
                 },
+                () = &mut volume_claim_due => Event::VolumeClaimDue,
             };
         }
     }
@@ -320,6 +330,10 @@ impl<'a> Owner<'a> {
                 Continue(())
             }
             Event::ReclaimDue => Box::pin(self.reclaim()).await,
+            Event::VolumeClaimDue => {
+                Box::pin(self.retry_volume_claim()).await;
+                Continue(())
+            }
             Event::Message(message) if message.is_abandoned() => Continue(()),
             Event::Message(message) if !self.context.is_claimed() => {
                 Box::pin(self.reclaim_for(message)).await

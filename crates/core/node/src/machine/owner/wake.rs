@@ -13,7 +13,7 @@ use roost_types::{Code, Drivers, Error, Instant};
 
 use super::flush_schedule::FlushSchedule;
 use super::roll_back::Loss;
-use super::{Guest, Owner, machine_of};
+use super::{Guest, Owner};
 use crate::admission::{Access, ExpiringPermit, WakeQueue, until_start_is_idle};
 use crate::calls::{Command, RouteError};
 use crate::machine::disks::{Loan, Volume};
@@ -317,21 +317,9 @@ impl Owner<'_> {
         RouteError::Failed(code.because(why))
     }
 
-    /// Fences the volume, unless that is done. Only then is it known whether memory can be resumed.
-    pub async fn claim_volume(&mut self) -> Result<(), RouteError> {
-        let is_held = self.spaces.volume.is_some();
-        if let Some(volume) = &self.settings().volume.filter(|_| !is_held) {
-            let record = self.record();
-            let machine = machine_of(&record);
-            let writer = self.context.machines.claim_volume(volume, machine, record.epoch).await?;
-            self.attach(writer);
-        }
-        Ok(())
-    }
-
     pub(super) fn attach(&mut self, writer: Writer) {
         let (volume, task) =
             Volume::open(&self.context.machines, writer, self.log_writer.tenure.clone());
-        (self.spaces.volume, self.volume_task) = (Some(volume), Some(task));
+        (self.spaces.volume, self.volume_task, self.unfenced) = (Some(volume), Some(task), None);
     }
 }
