@@ -9,21 +9,22 @@ use roost_fence::{Fence, FenceError};
 use roost_store::Class;
 use roost_types::{Env, LogName, Position};
 
-use crate::tuning::reconcile::MAX_ANCESTORS;
+use crate::tuning::reconcile::AWAITED_ANCESTORS;
 
 /// Begins to collect what was just deleted. If that is cut short, an index scan finishes it.
 pub(crate) fn collect_deleted(env: &Env, fence: &Fence, log: LogName, birth: Position) {
     let (fence, intent) = (fence.clone(), Intent { log, position: birth });
     // A write that was abandoned or repeated may land after that.
     fence.sweep_later(intent.clone());
-    env.spawn(async move { collect_if_deleted(&fence, &intent).await });
+    let own_env = env.clone();
+    env.spawn(async move { collect_if_deleted(&own_env, &fence, &intent).await });
 }
 
-async fn collect_if_deleted(fence: &Fence, intent: &Intent) {
+async fn collect_if_deleted(env: &Env, fence: &Fence, intent: &Intent) {
     let Ok(BirthOutcome::Over(tail)) = fence.birth_outcome(intent, Class::Background).await else {
         return;
     };
-    let is_pinned = matches!(collect_with_ancestors(fence, intent, &tail).await, Ok(false));
+    let is_pinned = matches!(collect_with_ancestors(env, fence, intent, &tail).await, Ok(false));
     // Forks keep the birth's intent record in the index. If it stood alone there, a scan would take
     // a row from before the delete to be right, so the tombstone gets one too.
     if is_pinned && tail.record.birth().is_none() {
@@ -35,14 +36,24 @@ async fn collect_if_deleted(fence: &Fence, intent: &Intent) {
 /// Clears a tombstone, and then those of the ancestors that only it had pinned. Returns false if
 /// forks still pin the first one.
 pub(crate) async fn collect_with_ancestors(
+    env: &Env,
     fence: &Fence,
     intent: &Intent,
     tail: &Tail,
 ) -> Result<bool, FenceError> {
     let mut cleared = fence.collect_life(intent, tail).await?;
-    for _ in 0..MAX_ANCESTORS {
+    for _ in 0..AWAITED_ANCESTORS {
         let Some(parent) = &cleared.parent else { break };
         cleared.parent = fence.collect_parent(parent).await;
+    }
+    // The caller may be a scan of the index, which a longer chain must not hold up.
+    if let Some(mut parent) = cleared.parent {
+        let fence = fence.clone();
+        env.spawn(async move {
+            while let Some(next) = fence.collect_parent(&parent).await {
+                parent = next;
+            }
+        });
     }
     Ok(cleared.done)
 }

@@ -91,6 +91,35 @@ fn a_chain_of_forks_keeps_of_its_deleted_ancestors_only_what_the_living_were_bor
     });
 }
 
+/// Builds a chain of deleted forks, and deletes its living end while each call takes `call_ms` longer.
+fn demand_chain_collected(depth: usize, call_ms: u64) {
+    scenario_times(1, Setup { bucket_ms: 2, hiccup_percent: 0, ..hosts(1) }, async |world| {
+        let mut last = populate(world, "m", 1, 0).await.remove(0);
+        ask(world, Ask::Suspend, &last).await;
+        for generation in 0..depth {
+            let child = name(format!("fork{generation}"));
+            fork(world, &last, &child).await;
+            ask(world, Ask::Delete, &std::mem::replace(&mut last, child)).await;
+        }
+        world.pass_ms(30_000).await;
+        let _slow = world.break_bucket(bucket(None, Symptom::Delayed(call_ms, 0)));
+        ask(world, Ask::Delete, &last).await;
+        world.pass_ms(300_000).await;
+        assert_eq!(holding(world, "index/", "").len(), 0, "ancestors outlast the five minutes");
+    });
+}
+
+#[test]
+fn a_chain_of_thousands_of_deleted_forks_is_collected_in_time() {
+    demand_chain_collected(3300, 14);
+}
+
+#[test]
+#[should_panic(expected = "ancestors outlast the five minutes")]
+fn known_bug_a_chain_of_deleted_forks_is_collected_in_time_however_long() {
+    demand_chain_collected(500, 250);
+}
+
 #[test]
 fn the_shares_of_deleted_forks_are_released_as_fast_as_forks_can_make_them() {
     scenario_times(2, Setup { bucket_ms: 40, ..hosts(2) }, async |world| {

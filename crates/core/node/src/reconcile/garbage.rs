@@ -78,7 +78,7 @@ impl Collector {
         if intent.log.kind != Kind::Machine {
             collect_life_that_ended_at(&local.fence, intent).await?;
         }
-        if !collect_with_ancestors(&local.fence, intent, &tail).await? {
+        if !collect_with_ancestors(&local.env, &local.fence, intent, &tail).await? {
             self.deferred.lock().insert(intent.clone(), (Obstacle::Pinned, local.env.now()));
         }
         Ok(())

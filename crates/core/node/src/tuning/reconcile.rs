@@ -52,8 +52,8 @@ pub const PINNED_RECHECK_INTERVAL: Duration = fraction(SCAN_INTERVAL, 6, 1);
 pub const SCAVENGE_INTERVAL: Duration = Duration::from_secs(120);
 /// That pause is at least this many times as long as the last pass took.
 pub const SCAVENGE_REST: u32 = 4;
-/// How far a chain of deleted parents is followed at once.
-pub const MAX_ANCESTORS: usize = 1000;
+/// How far a chain of deleted parents is followed before the rest is left to a task of its own.
+pub const AWAITED_ANCESTORS: usize = 1000;
 /// How many expired tokens the fleet deletes in a second. Each is about a dozen bucket calls.
 pub const FLEET_TOKEN_COLLECTIONS_PER_S: usize = 50;
 
