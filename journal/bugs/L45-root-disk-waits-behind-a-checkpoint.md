@@ -28,11 +28,35 @@ To know that, an idle link is measured before a capture of 64 MiB or more that h
 Such a save costs one write more on a narrow link, and a crash between its two entries boots the machine with its newest disk. On any link, a large save
 waits for a few samples if its host has taken none in the last minute.
 
+## Writes that are made during the upload
+
+A write that was made while a checkpoint or a fork was being uploaded still waited for all of it. A later disk cannot be committed before a capture, whose
+entry would then take the disk back.
+
+So the capture is now kept small (`crates/core/node/src/machine/owner/narrow_link.rs`). If the link would take over 30 s for the guest's whole memory, its changes are
+first staged while it runs, in steps of what the link carries in 10 s. The root disk is flushed before each step. If the link has not been measured, the first step is 64 MiB,
+and the link is measured only if the guest has changed more than that. Staging stops once it has uploaded each page twice on average, since the guest is then outrunning the link.
+
+`nor_does_a_write_that_is_made_while_a_checkpoint_or_a_fork_is_uploaded` failed without this. The script that showed it, with 200 MiB on 2 MiB/s, now holds.
+
+These are forks of a probe with 160 MiB of new memory, one run each:
+
+| Link | Every 2 s the guest | Before | After |
+| --- | --- | --- | --- |
+| 2 MiB/s | writes a page of its root disk | 86 s, and two writes got 502 | 87 s, and none did |
+| 4 MiB/s | rewrites all 160 MiB | 42 s | 82 s |
+
+Such a checkpoint or fork is of the moment at which its staging ends, and the machine's other commands and its timeout wait until then. A flush between two steps voids the memory that was
+saved before, so a crash then boots the machine. On any link, a guest of over 64 MiB is searched for changed pages once more, before it is paused.
+
 ## What is left
 
-A write that is made while its machine's memory is being uploaded still waits for all of it. If that takes a minute, the machine stops answering in time, but
-a crash loses the write. `testing/blackbox/known-bugs/L45-write-waits-behind-a-long-save.py` shows it. Nor is a periodic flush of a Linux guest split, or a
-capture of under 64 MiB on a link that is idle.
+A write still waits for all of a capture that was not staged. If that takes a minute, the machine stops answering in time, but a crash loses the write. That can be:
 
-A later disk cannot be committed before the capture, whose entry would then take the disk back. A fix needs a checkpoint or a share that is committed
-without becoming the machine's saved state, or else must make every write wait for the whole upload. Neither has been tried.
+- a sleep from which the machine has been woken, as `testing/blackbox/known-bugs/L45-write-waits-behind-a-long-sleep.py` shows;
+- a checkpoint or a fork of a guest that changes its memory faster than the link carries it;
+- a flush of a Linux guest, which has up to 256 MiB;
+- 64 MiB on a link of under about 1 MiB/s that has not been measured.
+
+Staging has not been tried for sleeps. It would keep idle guests running while the link is full, and bypass the deferral of their uploads. Nor have the two complete fixes been tried:
+a capture that is committed without becoming the machine's saved state, or making every write wait for the upload.

@@ -69,6 +69,11 @@ impl Frozen {
     pub fn unsaved_pages(&self) -> usize {
         self.unsaved.len()
     }
+
+    /// Which pages those are.
+    pub fn unsaved(&self) -> PageSet {
+        self.unsaved.iter().map(|(page, _)| *page).collect()
+    }
 }
 
 /// The part of a read that unsaved writes do not answer.

@@ -92,6 +92,9 @@ pub const UNBUDGETED_PAGES: usize = 64;
 pub const UNMEASURED_LINK_PAGES: usize = 2048;
 /// The same for a capture that has writes to a root disk in it.
 pub const UNMEASURED_CAPTURE_PAGES: usize = COMMIT_AT_PAGES;
+/// A checkpoint or a fork is staged in steps of [`FLUSH_BUDGET`], unless the guest's whole memory
+/// would take no more than this many. A write can wait that long, and still be flushed in time.
+pub const UNSTAGED_STEPS: usize = 3;
 /// How often a write that waits looks for room.
 pub const FLUSH_BUDGET_INTERVAL: Duration = Duration::from_secs(1);
 /// A capture's root disk goes ahead of its memory if more is waiting than the link carries in this

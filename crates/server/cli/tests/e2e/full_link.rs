@@ -169,3 +169,37 @@ async fn nor_does_it_wait_for_the_memory_of_any_other_save_though_the_link_was_i
     };
     join_all(["checkpoints", "fork", "suspend"].map(save)).await;
 }
+
+#[tokio::test]
+async fn nor_does_a_write_that_is_made_while_a_checkpoint_or_a_fork_is_uploaded() {
+    let save = async |action| {
+        let lab = Lab::start(1).await;
+        let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+        client.create(&NewMachine { memory_mib: Some(320), ..sleepless("vole") }).await.unwrap();
+        client.fill("vole", Memory, 100..300 << 8, 1).await;
+        lab.tap.set(Mode::Narrow(4));
+        let writing = async {
+            until_within(MINUTE, "memory is on its way", async || {
+                let metrics = client.metrics().await.unwrap();
+                metrics.sum("roost_unsaved_bytes", "").is_some_and(|bytes| bytes > 0.0)
+            })
+            .await;
+            client.fill("vole", Disk, 0..4, 2).await;
+            until_within(MINUTE, "the write is in the bucket", async || {
+                let metrics = client.metrics().await.unwrap();
+                metrics.sum("roost_commits_total", "flush").is_some_and(|count| count > 0.0)
+            })
+            .await;
+        };
+        let path = post(format!("/v1/machines/vole/{action}"));
+        tokio::select! {
+            () = writing => lab.cut_power(0).await,
+            answer = client.call(&path) => panic!("the save ended first: {answer:?}"),
+        }
+        lab.tap.set(Mode::Normal);
+        lab.replace_every_host().await;
+        retried(async || lab.client(0).status("vole").await).await;
+        lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
+    };
+    join_all(["checkpoints", "fork"].map(save)).await;
+}

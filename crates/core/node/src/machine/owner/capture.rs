@@ -143,7 +143,8 @@ impl Owner<'_> {
         };
         let gate = gate.clone();
         let captured = async {
-            let room = self.make_room(&gate, SyncFor::Save, by).await?;
+            let staged = self.stage_for_link(&gate, by).await?;
+            let room = self.make_room(&gate, SyncFor::Save, staged.by).await?;
             let synced = self.sync_for_call(&gate, call, room.by).await?;
             self.mark_if_busy().await;
             let pause = self.begin_pause(&gate, synced.by).await?;

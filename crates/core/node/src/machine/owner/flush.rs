@@ -128,7 +128,7 @@ impl Owner<'_> {
 
     /// Gives up saved memory that could not be replaced in time. Without a live lease the guest
     /// answers nothing, so that memory falls no further behind its answers.
-    fn expire_memory_if_due(&self) {
+    pub(super) fn expire_memory_if_due(&self) {
         let now = self.context.machines.env.now();
         if matches!(&self.guest, Guest::Running { flushes, .. } if flushes.has_expired(now))
             && self.has_resumable_memory()
@@ -274,7 +274,7 @@ impl Owner<'_> {
         }
     }
 
-    fn flush_disk(&self) {
+    pub(super) fn flush_disk(&self) {
         if !self.context.status.commits.has_urgent_pages() {
             self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
         }

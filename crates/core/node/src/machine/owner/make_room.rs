@@ -22,7 +22,7 @@ pub(super) struct Room {
     /// When the guest must have paused. Each pack that is uploaded puts that off.
     pub by: Instant,
     /// See [`MachineStatus::long_syncs`](crate::machine::status::MachineStatus::long_syncs).
-    _long_sync: Option<Arc<()>>,
+    pub _long_sync: Option<Arc<()>>,
 }
 
 impl Owner<'_> {
@@ -57,13 +57,17 @@ impl Owner<'_> {
 
     /// How many pages a capture may copy, unless the guest's whole memory would fit. Half of what
     /// is available is left for the other guests.
-    fn pages_that_fit(&self) -> Option<usize> {
+    pub(super) fn pages_that_fit(&self) -> Option<usize> {
         let available = self.context.machines.host.parts.driver.memory()?.available_bytes;
         let pages = (available as usize / PAGE_BYTES / 2).max(MEMORY_STEP_PAGES);
         ((pages as u64) < self.spaces.memory.pages()).then_some(pages)
     }
 
-    async fn await_upload(&self, room: &mut Room, purpose: SyncFor) -> Result<(), Uncaptured> {
+    pub(super) async fn await_upload(
+        &self,
+        room: &mut Room,
+        purpose: SyncFor,
+    ) -> Result<(), Uncaptured> {
         let (env, progress) = (&self.context.machines.env, &self.context.status.progress);
         loop {
             let moved_at = progress.moved_at();

@@ -9,6 +9,7 @@ mod flush_schedule;
 mod keep_running;
 mod last_sync;
 mod make_room;
+mod narrow_link;
 mod offer;
 mod owed_sync;
 mod pause;

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """B6: a running machine's root disk is flushed at most 60 s apart, so no crash loses a write that was answered over 60 s before it.
 
-The bucket carries 2 MiB/s. A machine with 200 MiB of new memory is checkpointed, and writes one page to its root disk while that
-is being uploaded. After 62 s its host loses its power. With CONTROL=1 there is no checkpoint.
+The bucket carries 2 MiB/s. A machine with 200 MiB of new memory is suspended. While that is being uploaded, a write of one page
+to its root disk wakes it. After 62 s its host loses its power. With CONTROL=1 there is no suspend.
 """
 from rig import *
 
@@ -12,7 +12,7 @@ with Fleet(bucket_flags=("--get-ms", "10", "--put-ms", "20", "--max-mib-s", "2")
     work = {"write": [{"space": "memory", "page": 16, "count": 200 * 256, "seed": 1}]}
     given(fleet.call("POST", "/work", work, to="m").status == 200, "no memory")
     if not os.environ.get("CONTROL"):
-        threading.Thread(target=lambda: fleet.call("POST", "/v1/machines/m/checkpoints", timeout=200), daemon=True).start()
+        threading.Thread(target=lambda: fleet.call("POST", "/v1/machines/m/suspend", timeout=200), daemon=True).start()
     time.sleep(8)
     given(fleet.call("PUT", "/disk/0", b"A" * 4096, to="m").status == 204, "no write")
     time.sleep(62)
