@@ -985,3 +985,31 @@ The changed tests were judged by reading. No bug was planted.
 | The simulator's `answer-in-time`, for a restore | It had to allow for the reading, but it is **not as strict as it could be.** Any read of the checkpoint's packs counts: a guest's page fault, a fork's, or the same bytes over and over. Progress is kept by machine, so one restore's reads excuse another that is stuck. To count only the first arrival of each range, for each call, would close most of that. |
 | `a_checkpoint_with_a_flipped_bit_is_not_restored` | Stricter. It keeps the old demand, and adds memory, an orphan, a check that had just passed, and that nothing was lost. |
 | `an_imported_machine_that_loses_all_but_its_birth_is_damaged` | As strict, since its body is unchanged. Its hosts keep the row and it runs no `fsck` on the loss, so it misses the gap above. |
+
+## The fixes for L43 and L49, and L8's last sync
+
+A tester who had written none of them read `ed91f176` and `2a3d777f`, and attacked a release build of the second with Linux guests, on a busy computer. The build before is `f9b1cd6e`.
+Each attack ran once unless a count is given. A hung guest is one whose init is stopped.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L8 | The scripts with a logger and a refused volume, and with a guest that is starved for 85 s. | Held. The delete took 60 s, and the reboot kept all 300 files. |
+| L49 | The script that showed it. | Held in 2 runs, and a third could not be set up. The build before lost the file. |
+| L43 | The script that showed it, for a reboot and a delete. | It can no longer be set up, since no command is answered during the sync. |
+| L43 | Six clients and two WebSockets have files written through two hosts, during two reboots, two restores and two deletes. | Held. None of 1,182 answered writes was lost, and each call took under 2 s. The build before lost 46 files in three calls. |
+| L43 | E2B's `kill`, and a kill at a timeout, while a command writes files and prints their names. | Held. Every file that was named was kept. |
+| L43 | A reboot is refused once or twice, while a WebSocket, a stream and a command that are 12 s old send lines. | Held. The streams went on after gaps of 8.6 s, and the command's output was whole. |
+| L43 | A reboot, a restore or a delete is refused, and the WebSocket and the stream are 4 s old. | **Broken by the fix,** in 3 of 3 runs: both were cut after 4.9 s, at their own deadline, though the call got 503. The build before kept them. |
+| L43 | A reboot is refused three times in a row, with only an older WebSocket open. | **Broken by the fix,** in 2 of 2 runs: it was cut, since the next hold began before it had seen the last one end. The build before kept it. |
+| L8 | QEMU is stopped, the kernel has panicked, or a hung guest spins or reads. | Held, in 7 calls of 5 to 8 s. With 15 busy processes on three cores, 4 more took up to 16 s, where the build before took up to 15 s. |
+| L8 | A hung guest logs a line a second to its volume. | **Slower by the fix.** One call went unanswered for 61 s, where it was 5 s, and E2B's `kill` timed out. At 1.5 MB a second a reboot took 215 s, where it was 17 s and the reference says a minute. |
+| L8 | A hung guest has just written one small file to its volume, or has a new volume. | **Slower by the fix.** Its end took 9 to 13 s in 30 of 31 calls, where it was 5 to 7 s. Two of them got 502 and were carried out. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| The three in which a hung guest with a thousandth of a core now has over 1,030 s, and had about 70 s | The old ones were wrong. For 100 s that guest looks like the healthy one whose files `linux-reboot` promises, with no exception for want of CPU, and `hangs` names no time. The new ones are milder in time, as they must be, and stricter about files. Each keeps a hung guest that must end within about a minute. No test has a guest that gets no core at all, which is now never ended. |
+| `attempts_that_are_over_a_minute_apart_are_not_refused_for_ever` | The old one was wrong for the same reason. The new one would still fail if attempts were forgotten. Its check of the minute went to `attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket`, which is **not as strict:** it has no restore, and ignores the call's answer. |
+| `a_logger_does_not_put_them_off_while_the_bucket_refuses_the_volume`, for a script | Stricter in time, and it adds a restore. It is simulated, and asks only that the guest ends, where the script asked for an answer. |
+| `a_request_that_ends_during_the_sync_is_answered_only_if_the_guest_carries_on`, for L43's script | As strict for a call that goes ahead, since it allows no answer at all, but it has no stream and no real guest. **For a refused call it never looks at the held answer,** so nothing tests that this leaves. |
