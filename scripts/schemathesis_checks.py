@@ -13,3 +13,14 @@ def patch_is_unprocessable_only_if_it_shrinks_the_disk(ctx, response, case):
     size = re.search(r"can only grow, and this one has (\d+) MiB", response.text)
     asked = case.body.get("disk_mib") if isinstance(case.body, dict) else None
     assert size and asked is not None and asked < int(size[1]), f"422 for {case.body}"
+
+
+@schemathesis.check
+def a_valid_new_machine_is_a_bad_request_only_if_its_name_is_an_address(ctx, response, case):
+    """The document says in words that a name is not `api`, and does not start with a port."""
+    makes_one = case.operation.label in ("POST /v1/machines", "POST /v1/machines/{name}/fork")
+    if not (makes_one and response.status_code == 400 and case.meta.generation.mode.is_positive):
+        return
+    name = case.body.get("name") if isinstance(case.body, dict) else None
+    is_address = isinstance(name, str) and re.match(r"api$|[1-9]\d{0,4}-", name)
+    assert is_address and "it is the address of" in response.text, f"400 for {case.body}"

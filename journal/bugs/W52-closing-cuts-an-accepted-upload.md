@@ -23,3 +23,10 @@ A connection in HTTP/1 is told to finish only once nobody needs more of a reques
 ## Cost
 
 A leaving host waits for such an upload as it does for a response, and for no longer.
+
+## The host still exited with the last bytes
+
+**Found by:** that test, which failed once with 847,143 of 1,000,000 bytes.
+
+The connection ended once the host had read all of the body, and the host then exited with its end still on the way to the owner. A leaving host now also waits for the
+tasks that keep such uploads going, within the same limit. `only_an_upload_that_may_go_on_is_kept_after_its_response` checks that they are counted.

@@ -1,6 +1,6 @@
 # W53. `roost doctor` passed a bucket whose `fleet.json` or leases no host could read
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a tester of the operator's tools.
 
@@ -22,6 +22,7 @@ though a host would run there without its cache.
 ## Tests
 
 `it_fails_a_bucket_whose_fleet_record_or_leases_cannot_be_read` failed without the fix.
+`known_bug_it_fails_a_bucket_whose_leases_cannot_be_written` is expected to fail.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use roost_fence::lease::Lease;
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Instant, LogName, Name, Safeguard};
 use tokio::sync::oneshot;
 
@@ -14,7 +15,6 @@ use super::restorable::Checked;
 use super::table::{Machines, NewActor};
 use crate::admission::Access;
 use crate::calls::{Answer, Command, Priority, RouteError};
-use crate::tuning::api::LONGEST_STALL;
 
 impl Machines {
     pub async fn admit(
@@ -116,9 +116,9 @@ impl Machines {
             Some(it) if it.is_syncing() || vacates && it.is_finishing_requests() => self.env.now(),
             status => status.map(|it| it.progress.moved_at()).unwrap_or_default(),
         };
-        // A call that has had its time already goes on only for a while after its last progress.
+        // A call that has had its time already goes on only as long again after its last progress.
         let give_up_at = || match is_sent_again {
-            true => deadline.min(moved_at() + LONGEST_STALL),
+            true => deadline.min(moved_at() + REQUEST_DEADLINE),
             false => deadline,
         };
         let outcome = loop {

@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter};
+use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, is_shorter};
 
 /// How long a call may go on past its deadline while its machine's data is being uploaded.
 pub const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
-/// Such a call is given up this long after its owner last saw progress. The rest of the promised wait
-/// is for the bucket's answer to have reached the owner, and for the owner's to reach the caller.
-pub const LONGEST_STALL: Duration = fraction(PROMISED_WAIT, 3, 4);
 /// While a save waits its turn for the link to the bucket, other machines' uploads count as its
 /// progress, for up to this long.
 pub const LONGEST_TURN_WAIT: Duration = Duration::from_secs(60);

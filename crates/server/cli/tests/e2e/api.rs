@@ -274,3 +274,20 @@ async fn a_generated_name_ends_in_twelve_or_more_random_characters() {
         assert!(ending.len() >= 12 && endings.insert(ending.to_owned()), "{name}");
     }
 }
+
+/// The API's fuzzer does not know this header.
+#[tokio::test]
+async fn any_epoch_to_have_moved_from_is_answered_and_anything_else_is_a_bad_request() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.call(&post("/v1/machines/vole/reboot")).await.unwrap();
+    let status = |from| get("/v1/machines/vole").header("roost-moved-from", from);
+    for from in ["0", "1", "2", "3", "18446744073709551615"] {
+        let answer = client.call(&status(from)).await.unwrap();
+        assert_eq!(answer.header("roost-moved-to"), Some(from), "a reboot is no move");
+    }
+    for from in ["", "-1", "1.5", "one", "1, 2", "18446744073709551616"] {
+        assert_eq!(refusal(client.call(&status(from)).await), 400, "{from}");
+    }
+}

@@ -110,3 +110,13 @@ async fn it_fails_a_bucket_whose_fleet_record_or_leases_cannot_be_read() {
         assert!(!passed && mark == "FAIL" && said.contains(prefix), "{report}");
     }
 }
+
+/// W53.
+#[tokio::test]
+#[should_panic(expected = "the bucket passed")]
+async fn known_bug_it_fails_a_bucket_whose_leases_cannot_be_written() {
+    let lab = Lab::start(0).await;
+    lab.tap.set(Mode::Unwritable("leases/"));
+    let (_, report) = examine(&lab, "").await;
+    assert!(finding(&report, "bucket").0 != "ok", "the bucket passed");
+}

@@ -276,7 +276,7 @@ pub async fn list(
 /// Read a machine's status, which does not count as activity
 #[utoipa::path(get, path = "/v1/machines/{name}", operation_id = "show_machine", tag = "machines",
     params(Named, IfEpoch),
-    responses((status = 200, description = "From its owner, if that can be reached", body = Machine,
+    responses((status = 200, description = "From its owner, if that can be reached. A request with an epoch in the header `Roost-Moved-From` gets `Roost-Moved-To`", body = Machine,
         headers(("Roost-Suspended" = bool, description = "Whether a client has suspended it, or is stopping it. An idle sleep is no suspend. Absent if that is not known."),
             ("Roost-Moved-To" = u64, description = "Only if the request has an epoch in the header `Roost-Moved-From`: the latest epoch that it has reached from there by moves alone, which lose nothing.")))))]
 pub async fn show(

@@ -37,6 +37,8 @@ use roost_peer::{
 use roost_types::codec::Format;
 use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, TraceId};
 
+use tokio_util::task::TaskTracker;
+
 use self::backlog::Backlog;
 use self::forward::{Framing, GuestResponse, RequestHead};
 use self::grant::Grant;
@@ -63,6 +65,7 @@ pub struct Ingress {
     /// Counted as the requests in flight are.
     forwarded_bytes: FairLimit<(Name, bool)>,
     backlog: Backlog,
+    uploads: TaskTracker,
     waits: WaitHistograms,
 }
 
@@ -81,8 +84,16 @@ impl Ingress {
             interruptions,
             forwarded_bytes,
             backlog,
+            uploads: TaskTracker::new(),
             waits,
         }
+    }
+
+    /// Waits until guests have taken the uploads that outlived their responses. Their clients may
+    /// have gone, with the last bytes still on their way from here.
+    pub async fn until_uploads_are_taken(&self) {
+        self.uploads.close();
+        self.uploads.wait().await;
     }
 
     /// The node that makes this host's decisions.
@@ -125,7 +136,8 @@ impl Ingress {
         }
         let within = GATHER_TIMEOUT.min((deadline - self.env.now()) / 2);
         let has_token = credential != Credential::None;
-        let upload = (framing != Framing::Length(0)).then(|| Upload { cut: incoming.cut() });
+        let upload = (framing != Framing::Length(0))
+            .then(|| Upload { cut: incoming.cut(), tasks: self.uploads.clone() });
         let received = request_body::receive(incoming, &self.tokens, within, has_token).await;
         let Received { mut content, room: _room, failure } =
             received.map_err(|broken| Code::BadRequest.because(broken))?;

@@ -16,6 +16,7 @@ use roost_peer::{Broken, Content, ContentStream, Piece};
 use roost_types::{Code, Result};
 use tokio::io::AsyncWriteExt;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use super::forward::{GuestResponse, ResponseHead};
 use super::headers::{self, EPOCH, OWNER, SERVER_TIMING, WAKE};
@@ -67,6 +68,8 @@ pub fn to_client(
 pub struct Upload {
     /// Ends it. In HTTP/2 its unread frames are in this host's memory, and count as its connection's.
     pub cut: Option<CancellationToken>,
+    /// The tasks that keep such bodies going, which a host that exits waits for.
+    pub tasks: TaskTracker,
 }
 
 /// A response that may end before its request's body does, or before it is confirmed. hyper drops a response as soon as it has
@@ -103,7 +106,8 @@ impl Drop for AheadOfUpload {
     fn drop(&mut self) {
         if let Some(pieces) = self.pieces.take().filter(|_| self.left == Some(0)) {
             let cut = self.upload.cut.take().unwrap_or_default();
-            tokio::spawn(cut.run_until_cancelled_owned(pieces.try_for_each(async |_| Ok(()))));
+            let rest = pieces.try_for_each(async |_| Ok(()));
+            self.upload.tasks.spawn(cut.run_until_cancelled_owned(rest));
         }
     }
 }
@@ -155,7 +159,8 @@ mod tests {
     async fn only_an_upload_that_may_go_on_is_kept_after_its_response() {
         for (has_cut, is_cut) in [(false, false), (true, false), (true, true)] {
             let (body, cut) = (Arc::new(()), CancellationToken::new());
-            let (held, upload) = (body.clone(), Upload { cut: has_cut.then(|| cut.clone()) });
+            let (held, tasks) = (body.clone(), TaskTracker::new());
+            let upload = Upload { cut: has_cut.then(|| cut.clone()), tasks: tasks.clone() };
             let pieces = futures::stream::pending().inspect(move |_| drop(held.clone())).boxed();
             drop(AheadOfUpload { pieces: Some(pieces), left: Some(0), upload });
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -164,6 +169,7 @@ mod tests {
             }
             tokio::time::sleep(Duration::from_millis(1)).await;
             assert_eq!(Arc::strong_count(&body) > 1, !is_cut);
+            assert_eq!(tasks.is_empty(), is_cut);
         }
     }
 }

@@ -175,6 +175,13 @@ async fn leave(
     let outcome = shut_down(node, signals).await;
     dispatcher.env.sleep(EXIT_GRACE).await;
     stop.cancel();
+    let serving = async {
+        let served = serving.await;
+        if let Some(ingress) = dispatcher.ingress.get() {
+            ingress.until_uploads_are_taken().await;
+        }
+        served
+    };
     tokio::select! {
         served = serving => served?,
         () = dispatcher.time_to_exit(finish_by) => tracing::warn!("cutting off unfinished responses"),

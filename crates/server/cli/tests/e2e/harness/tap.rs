@@ -44,6 +44,8 @@ pub enum Mode {
     OmitsALease,
     /// Every read and listing under this prefix gets 403.
     Unreadable(&'static str),
+    /// Every write under this prefix gets 403.
+    Unwritable(&'static str),
     /// Every write is answered with this status, S3 error code and message.
     Refusing(u16, &'static str, &'static str),
 }
@@ -215,6 +217,7 @@ impl Tap {
             return Ok(Response::builder().status(500).body(Full::default())?);
         }
         if matches!(mode, Mode::Unreadable(of) if call.key.starts_with(of) && call.method == Method::GET)
+            || matches!(mode, Mode::Unwritable(of) if call.key.starts_with(of) && call.method == Method::PUT)
         {
             let error = "<Error><Code>AccessDenied</Code></Error>";
             return Ok(Response::builder().status(403).body(Full::from(error))?);
