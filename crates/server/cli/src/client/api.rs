@@ -62,8 +62,11 @@ impl Api {
 
     /// The host that last answered, and the token, for requests that stream.
     pub fn entrance(&self) -> anyhow::Result<(&Entrance, &str)> {
-        let host = self.hosts.get(self.current.get()).context("the URL has no address")?;
-        Ok((host, &self.token))
+        Ok((self.host(self.current.get())?, &self.token))
+    }
+
+    fn host(&self, index: usize) -> anyhow::Result<&Entrance> {
+        self.hosts.get(index).context("the URL has no address")
     }
 
     /// How long to keep trying.
@@ -217,9 +220,10 @@ impl Api {
     ) -> anyhow::Result<(Response<Bytes>, bool)> {
         let started = Instant::now();
         let (mut reached, mut maybe_done, mut attempts) = (false, false, 0);
-        let mut was_sent = false;
+        // Other calls move `current` too, so this one keeps its own place, and tries every host.
+        let (mut was_sent, mut index) = (false, self.current.get());
         loop {
-            let (host, mut pause) = (self.entrance()?.0, MIN_RETRY_PAUSE);
+            let (host, mut pause) = (self.host(index)?, MIN_RETRY_PAUSE);
             let outcome = exchange(host, request(host, was_sent)?).await;
             was_sent |= !outcome.as_ref().is_err_and(is_unsent);
             let problem = match outcome {
@@ -255,7 +259,8 @@ impl Api {
                 bail!("{problem}{doubt}");
             }
             tracing::debug!(problem, "trying again");
-            self.current.set((self.current.get() + 1) % self.hosts.len());
+            index = (index + 1) % self.hosts.len();
+            self.current.set(index);
             if attempts % self.hosts.len() == 0 {
                 tokio::time::sleep(pause.min(self.retry_timeout)).await;
             }
@@ -326,4 +331,37 @@ fn dev_token(urls: &[String]) -> anyhow::Result<Option<String>> {
     let plain = |url: &String| url.trim_end_matches('/').replace("//localhost:", "//127.0.0.1:");
     let serves_all = |dev: &DevFleet| urls.iter().all(|url| dev.urls.contains(&plain(url)));
     Ok(DevFleet::running()?.into_iter().find(serves_all).map(|dev| dev.token))
+}
+
+#[cfg(test)]
+mod tests {
+    use socket2::{Domain, Socket, Type};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn calls_that_find_a_host_gone_at_once_all_go_on_to_the_next() {
+        let living = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        // A socket that does not listen refuses connections, and keeps its port.
+        let gone = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        gone.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        let hosts = [gone.local_addr().unwrap().as_socket().unwrap(), living.local_addr().unwrap()]
+            .map(|address| {
+                Entrance::resolve(&format!("http://{address}"), None).unwrap().remove(0)
+            });
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = living.accept().await {
+                assert!(stream.read(&mut [0; 1024]).await.unwrap() > 0);
+                let answer = b"HTTP/1.1 204 No Content\r\nconnection: close\r\n\r\n";
+                stream.write_all(answer).await.unwrap();
+            }
+        });
+        let (current, token, retry_timeout) = Default::default();
+        let api = Api { hosts: hosts.into(), current, token, retry_timeout };
+        let call = || api.call(Method::GET, "/", None);
+        tokio::try_join!(call(), call()).unwrap();
+        assert_eq!(api.current.get(), 1);
+    }
 }
