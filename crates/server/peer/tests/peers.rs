@@ -113,6 +113,12 @@ impl Handler for Echo {
                 let quiet = stream::pending().inspect(move |_| _ = &report);
                 Message { content: Content::Stream(quiet.boxed()), ..request }
             }
+            b"speak" => {
+                let report = Report(receipt.requester(), self.was_lost.clone());
+                let line = stream::iter([Ok(Piece::Data("line".into()))]).chain(stream::pending());
+                let line = line.inspect(move |_| _ = (&report, poured.fetch_add(4, SeqCst)));
+                Message { content: Content::Stream(line.boxed()), ..request }
+            }
             b"pour" => {
                 let endless = stream::repeat_with(move || {
                     poured.fetch_add(4096, SeqCst);
@@ -583,4 +589,19 @@ async fn a_client_that_is_lost_is_told_from_one_that_has_left_through_a_relay_to
         until(|| b.echo.was_lost.lock().is_some()).await;
         assert_eq!(b.echo.was_lost.lock().take(), Some(is_lost), "{via:?}");
     }
+}
+
+/// W56: the owner is not told how much of its output the client's host had passed on.
+#[tokio::test]
+#[should_panic(expected = "the line is taken for received")]
+async fn known_bug_output_that_is_between_two_hosts_when_its_client_leaves_is_in_doubt() {
+    let [a, b] = [0; 2].map(|days| Host::start(&[KEY], days));
+    let (client, head) = (Arc::new(Mute(false)), Bytes::from("speak"));
+    let (body, deadline) = (Content::Whole(Bytes::new()).into(), a.env.now() + AMPLE);
+    let answer = a.peer_client.forward_for(Some(client), b.address, None, &head, &body, deadline);
+    let unread = answer.await.unwrap();
+    until(|| b.echo.poured.load(SeqCst) > 0).await;
+    drop(unread);
+    until(|| b.echo.was_lost.lock().is_some()).await;
+    assert_eq!(b.echo.was_lost.lock().take(), Some(true), "the line is taken for received");
 }

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::limit::Connection;
+use super::watched_client::{Unwritten, WatchedClient};
 use crate::body::{Body, BoxError, is_open_ended};
 use crate::tuning::{
     BODY_READ_BYTES, CUT_ONE_PART_IN, HEADER_BYTES, MAX_RECEIVED_BYTES, MAX_UNREAD_BYTES,
@@ -204,7 +205,7 @@ impl BufferAccount {
             let (bytes, is_sensitive) =
                 (Bytes::copy_from_slice(value.as_bytes()), charge.is_some());
             let bytes = match charge.take() {
-                Some(_charge) => Bytes::from_owner(Piece { bytes, _charge }),
+                Some(_charge) => Bytes::from_owner(Piece { bytes, _charge, _unwritten: None }),
                 None => bytes,
             };
             *value = HeaderValue::from_maybe_shared(bytes).expect("it was a header's value");
@@ -233,7 +234,7 @@ impl BufferAccount {
     /// Wraps a response so that each piece of its body is charged until it has been written.
     pub fn track(self: &Arc<Self>, response: Response<Body>) -> Response<AccountedBody> {
         self.usage.lock().is_stream = is_open_ended(&response);
-        response.map(|body| AccountedBody { body, upstream: self.charge(0) })
+        response.map(|body| AccountedBody { body, upstream: self.charge(0), client: None })
     }
 }
 
@@ -278,11 +279,20 @@ pub struct AccountedBody {
     /// The charge for what may be queued on its way here. It is zero while the body waits for the
     /// guest.
     upstream: Charge,
+    client: Option<WatchedClient>,
+}
+
+impl AccountedBody {
+    /// Has `client` told of each piece, and of when that has been written.
+    pub fn report_to(&mut self, client: Option<WatchedClient>) {
+        self.client = client;
+    }
 }
 
 struct Piece {
     bytes: Bytes,
     _charge: Charge,
+    _unwritten: Option<Unwritten>,
 }
 
 impl AsRef<[u8]> for Piece {
@@ -299,7 +309,7 @@ impl http_body::Body for AccountedBody {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
-        let Self { body, upstream } = &mut *self;
+        let Self { body, upstream, client } = &mut *self;
         let polled = Pin::new(&mut *body).poll_frame(context);
         let bytes = if polled.is_ready() && !body.is_end_stream() { UPSTREAM_BYTES } else { 0 };
         if bytes != upstream.bytes {
@@ -312,7 +322,9 @@ impl http_body::Body for AccountedBody {
                 let is_short = bytes.len() < BODY_READ_BYTES;
                 let bytes = if is_short { Bytes::copy_from_slice(&bytes) } else { bytes };
                 let _charge = upstream.account.charge(bytes.len() + PIECE_OVERHEAD_BYTES);
-                Bytes::from_owner(Piece { bytes, _charge })
+                let client = client.as_ref().filter(|_| !bytes.is_empty());
+                let _unwritten = client.map(|it| it.note_piece(bytes.len()));
+                Bytes::from_owner(Piece { bytes, _charge, _unwritten })
             })
         })
     }

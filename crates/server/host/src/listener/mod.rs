@@ -115,8 +115,10 @@ async fn serve_http(
     let stream = HalfClosable::new(stream, socket.clone(), account.clone(), exchange.clone());
     let respond = |mut request: Request<_>| {
         socket.attach(request.extensions_mut());
-        if agent::is_for_output(request.uri().path()) {
-            request.extensions_mut().insert(Arc::new(WatchedClient(socket.clone())));
+        let client =
+            agent::is_for_output(request.uri().path()).then(|| WatchedClient::new(socket.clone()));
+        if let Some(client) = &client {
+            request.extensions_mut().insert(Arc::new(client.clone()));
         }
         activity.note_request();
         let (dispatcher, account) = (dispatcher.clone(), account.clone());
@@ -141,7 +143,9 @@ async fn serve_http(
                 Some(owed) => response = owed.until_end_of(response, stage),
                 None => account.track_headers(response.headers_mut()),
             }
-            Ok::<_, Infallible>(account.track(response))
+            let mut response = account.track(response);
+            response.body_mut().report_to(client);
+            Ok::<_, Infallible>(response)
         })
     };
     let closing = async {
