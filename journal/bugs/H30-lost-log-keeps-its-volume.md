@@ -1,6 +1,6 @@
 # H30. After the remedy for a lost log, its machine's volume could never be attached or deleted
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a tester of the operator's tools, on `f9b1cd6e`.
 
@@ -25,3 +25,22 @@ The volume's own fence still keeps any old writer out.
 ## Cost
 
 Freeing a volume from a birth that never landed takes two more calls of the bucket.
+
+## A running holder lost its volume
+
+**Found by:** a tester of this fix.
+
+The bucket lost both the log and the intent record of a running machine. Its volume was then given to another, and the old holder read stale pages until a write of its own was
+fenced. Earlier builds did that only in a name's first life.
+
+A holder whose birth is not in the bucket now keeps its volume for as long as the replica shows it with an owner whose lease has not ended. That takes one read of the lease.
+`damage::a_running_machine_keeps_its_volume_though_the_bucket_has_no_trace_of_it` has a first life and a later one, and failed without this.
+
+## What is left
+
+**Found by:** a tester of this fix.
+
+If a fork whose name had been used before loses its log and its intent record, its pin is never collected, and neither are the packs that it keeps. Nothing is lost but space.
+
+The rule that frees a volume would free the pin too. It was not applied, because the collector has no replica to ask. It would delete the pages of a fork that is still running,
+which is the mistake above with a worse end. `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` shows the bug.

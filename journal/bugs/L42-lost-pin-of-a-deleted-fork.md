@@ -25,3 +25,15 @@ machine destroyed the last. The guide also said to delete a damaged pin, which d
 ## Cost
 
 `fsck` makes one more read for each such deleted fork.
+
+## False alarms
+
+**Found by:** a tester of this fix.
+
+`fsck` demanded a pin that had rightly been removed, in two cases. The tombstone of a damaged fork only guesses that its shares inherit. And a pin whose write landed late, after
+its machine was deleted, passed for a living fork.
+
+`fsck` now starts from each living fork, and from the packs that this really reads. It follows the fork's origins for as long as some of those are from further up, and demands the
+pin of each deleted ancestor on the way. That replaces the check above. It reads an ancestor's log once more for each share that has forks.
+
+`damage::no_pin_is_demanded_of_a_damaged_fork_that_had_rightly_removed_it` and `damage::no_pin_is_demanded_for_a_deleted_fork_whose_own_pin_lands_late` failed without this.

@@ -25,3 +25,20 @@ the pins. The next such mark replaces the last.
 ## Cost
 
 One more small write and one delete for each new share, in the background. As with any progress mark, a bucket that loses the mark too shows no loss.
+
+## A takeover collected the mark
+
+**Found by:** a tester of this fix.
+
+The parent's host was killed, and the taker collected the share's entry and its mark. Its claim was then all that showed the share. When the bucket lost that, `fsck` passed, and
+deleting the parent destroyed the fork.
+
+Collection now keeps the last progress mark behind a fence entry that has shares. `fsck` also follows each fork's origins, and reports an ancestor that lacks the share. So it
+sees the loss even with no mark, as for a fork that an earlier build made. Hosts do not make that comparison, which would add a listing to every takeover.
+
+`the_loss_of_a_claim_that_alone_has_a_share_is_noticed` and `damage::a_lost_share_is_reported_though_its_mark_is_lost_too` failed without this.
+`fsck::a_sound_bucket_is_counted_and_left_untouched` made its stray pack's key from a log's last object, which is now a mark, and so planted a key that is not Roost's. It now
+takes the last entry, and demands the same.
+
+It costs one empty object for each parent, until its next takeover or its delete. A mark whose write lands after its delete stays as long: one parent had 33 when a fifth of its
+writes were late. Marks are empty, and a late one is as true as any other.

@@ -40,6 +40,12 @@ pub fn garbage(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId
     garbage.retain(|pack| {
         pack.side != Some(PROGRESS_TAG) || pack.position.generation < record.next().generation
     });
+    // Until another entry follows it, a fence entry may be all that shows a share. The last mark
+    // gives its loss away.
+    if record.is_fence && record.machine().is_some_and(|it| !it.shares.is_empty()) {
+        let mark = garbage.iter().filter(|pack| pack.side == Some(PROGRESS_TAG)).max().cloned();
+        garbage.retain(|pack| Some(pack) != mark.as_ref());
+    }
     garbage.retain(|pack| pack.side != Some(CLOSING_TAG));
     garbage
 }

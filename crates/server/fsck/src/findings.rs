@@ -28,8 +28,10 @@ pub enum Problem {
     ClosingMark(String),
     /// The key that its pin should have, if that is known.
     NoPin(Option<String>),
-    /// The key of the pin that a deleted machine must keep for its forks.
-    NoPinForForks(String),
+    /// A deleted ancestor through which it inherits, and the key of the pin that this must keep.
+    NoAncestorsPin(LogName, String),
+    /// An ancestor whose record lacks the share through which it inherits.
+    NoShare(LogName),
     /// Its volume, and what shows that the volume lacks entries.
     VolumeBehind(LogName, String),
     /// Its volume, and the later epoch in which it wrote to that.
@@ -97,9 +99,14 @@ pub fn explain(log: &LogName, record: Option<&Record>, problems: Vec<Problem>) -
             "{log} reads its parent's packs, but has no pin on them, so they may be collected. {}.",
             key.map_or("Copy its data out".into(), |key| format!("Write an empty object at {key}"))
         ),
-        Problem::NoPinForForks(key) => format!(
-            "{log} was deleted, and its forks read its parent's packs. It has no pin on those, so \
+        Problem::NoAncestorsPin(ancestor, key) => format!(
+            "{log} inherits packs through {ancestor}, which was deleted and has no pin on them, so \
              they may be collected. Write an empty object at {key}."
+        ),
+        Problem::NoShare(ancestor) => format!(
+            "{log} inherits packs that {ancestor} has no record of keeping for it, so they may be \
+             collected. If that log has lost its end, put it back. Otherwise export {log} now, \
+             delete it, and import it."
         ),
         Problem::VolumeBehind(volume, evidence) => format!(
             "{volume}, which {log} uses, has lost data: {evidence}. Hosts refuse to start the \

@@ -7,13 +7,13 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_chunks::{Manifest, PackId, verify};
 use roost_fence::fork::pin_key;
-use roost_fence::index::Intent;
+use roost_fence::index::{BirthOutcome, Intent};
 use roost_fence::listing::{fence_entries, is_mark};
 use roost_fence::log::Tail;
-use roost_fence::record::{Record, Snapshot, State, Volume};
+use roost_fence::record::{Birth, Machine, Origin, Record, Snapshot, State, Tombstone, Volume};
 use roost_fence::{Fence, FenceError};
 use roost_store::{Bucket, Class, Part, StoreError};
-use roost_types::{Env, Kind, LogName};
+use roost_types::{Env, Kind, LogName, Position};
 use serde::Serialize;
 use tokio::sync::OnceCell;
 
@@ -85,7 +85,8 @@ pub async fn walk(
         }
     }
     report.problems.extend(findings::outside_logs(&bucket, &fence, CLASS).await?);
-    let walker = Walker { bucket, fence, intents, verified: Mutex::default() };
+    let (verified, ancestors) = Default::default();
+    let walker = Walker { bucket, fence, intents, verified, ancestors };
 
     let mut needed = BTreeSet::new();
     let mut checks = stream::iter(logs.keys())
@@ -145,6 +146,18 @@ struct Walker {
     /// The intent records, each with whether it says that its birth landed.
     intents: BTreeMap<Intent, bool>,
     verified: Mutex<BTreeMap<[u8; 32], SharedProblems>>,
+    /// The ancestors that were found sound, by share. Any other is read afresh for each look.
+    ancestors: Mutex<BTreeMap<(LogName, Position), Ancestor>>,
+}
+
+/// A machine, living or deleted, as a fork of one of its shares relies on it.
+#[derive(Clone)]
+struct Ancestor {
+    birth: Birth,
+    origin: Option<Origin>,
+    has_share: bool,
+    /// The key of its own pin, if it has been deleted and that is not there.
+    missing_pin: Option<String>,
 }
 
 #[derive(Default)]
@@ -255,6 +268,7 @@ impl Walker {
             if !is_pinned {
                 problems.push(Problem::NoPin(pin));
             }
+            problems.extend(self.check_ancestors(log, machine).await?);
         }
         if let Some(machine) = record.machine().filter(|_| tail.objects.iter().any(is_mark)) {
             match self.fence.check_closing_mark(log, machine.birth.position, CLASS).await {
@@ -266,35 +280,86 @@ impl Walker {
         }
         problems.extend(self.check_volume(record).await?);
         let mut needed = if record.birth().is_some() { record.packs(log) } else { BTreeSet::new() };
-        needed.extend(self.kept_for_forks(log, &tail, &mut problems).await?);
+        needed.extend(self.kept_for_forks(log, &tail).await?);
         Ok(Checked { record: Some(tail.record), needed, problems })
     }
 
-    /// The packs of this name's earlier lives that some fork still has a pin on. If such a fork
-    /// reads an ancestor's packs too, it relies on that life's own pin.
-    async fn kept_for_forks(
+    /// Follows a fork's origins for as long as it reads packs from further up. Each ancestor must
+    /// have the share, and one that was deleted must still have its own pin.
+    async fn check_ancestors(
         &self,
         log: &LogName,
-        tail: &Tail,
-        problems: &mut Vec<Problem>,
-    ) -> Result<Vec<PackId>, FenceError> {
+        machine: &Machine,
+    ) -> Result<Option<Problem>, FenceError> {
+        let packs = machine.snapshots().flat_map(Snapshot::packs);
+        let mut inherited: BTreeSet<_> = packs.filter(|it| !machine.birth.owns(log, it)).collect();
+        let (mut next, mut seen) = (machine.origin.clone(), BTreeSet::new());
+        while let Some(origin) = next.filter(|it| it.parent.kind == Kind::Machine)
+            && !inherited.is_empty()
+            // A log that was lost and begun again can make a machine its own ancestor.
+            && seen.insert((origin.parent.clone(), origin.parent_birth))
+            && let Some(parent) = self.ancestor(&origin).await?
+        {
+            let before = inherited.len();
+            inherited.retain(|pack| !parent.birth.owns(&origin.parent, pack));
+            if !parent.has_share && (inherited.len() < before || parent.origin.is_some()) {
+                return Ok(Some(Problem::NoShare(origin.parent)));
+            }
+            if let Some(pin) = parent.missing_pin.filter(|_| !inherited.is_empty()) {
+                return Ok(Some(Problem::NoAncestorsPin(origin.parent, pin)));
+            }
+            next = parent.origin;
+        }
+        Ok(None)
+    }
+
+    /// The machine that `origin` names. None if its log is damaged, which its own check reports.
+    async fn ancestor(&self, origin: &Origin) -> Result<Option<Ancestor>, FenceError> {
+        let key = (origin.parent.clone(), origin.share);
+        if let Some(known) = self.ancestors.lock().get(&key) {
+            return Ok(Some(known.clone()));
+        }
+        let ancestor = match self.read_ancestor(origin).await {
+            Err(error) if error.is_damage() => None,
+            read => read?,
+        };
+        if let Some(sound) = ancestor.as_ref().filter(|it| it.has_share && it.missing_pin.is_none())
+        {
+            self.ancestors.lock().insert(key, sound.clone());
+        }
+        Ok(ancestor)
+    }
+
+    async fn read_ancestor(&self, of: &Origin) -> Result<Option<Ancestor>, FenceError> {
+        let life = Intent { log: of.parent.clone(), position: of.parent_birth };
+        let (left, is_deleted) = match self.fence.birth_outcome(&life, CLASS).await? {
+            BirthOutcome::Pending => (None, false),
+            BirthOutcome::Alive(tail) => (tail.record.machine().map(Machine::tombstone), false),
+            BirthOutcome::Over(tail) => {
+                (self.fence.find_tombstone(&life, &tail).await?.map(|(_, _, it)| it), true)
+            }
+        };
+        let Some(Tombstone { birth: Some(birth), shares, origin }) = left else { return Ok(None) };
+        let pin = origin.as_ref().map(|origin| pin_key(origin, &life.log.name, birth));
+        let missing_pin = match pin {
+            Some(pin) if is_deleted && !self.exists(&pin).await? => Some(pin),
+            _ => None,
+        };
+        let has_share = shares.iter().any(|share| share.id == of.share);
+        Ok(Some(Ancestor { birth, origin, has_share, missing_pin }))
+    }
+
+    /// The packs of this name's earlier lives that some fork still has a pin on.
+    async fn kept_for_forks(&self, log: &LogName, tail: &Tail) -> Result<Vec<PackId>, FenceError> {
         let living = tail.record.birth().map(|birth| birth.position);
         let mut kept = Vec::new();
         for (intent, _) in self.intents_of(log) {
             if Some(intent.position) != living
-                && let Some((_, birth, tombstone)) = self.fence.find_tombstone(intent, tail).await?
+                && let Some((_, _, tombstone)) = self.fence.find_tombstone(intent, tail).await?
             {
-                let mut inherits = false;
                 for share in &tombstone.shares {
                     if self.fence.has_pins(log, share.id, CLASS).await? {
                         kept.extend(share.packs(log));
-                        inherits |= share.inherits;
-                    }
-                }
-                if let Some(origin) = tombstone.origin.as_ref().filter(|_| inherits) {
-                    let pin = pin_key(origin, &log.name, birth);
-                    if !self.exists(&pin).await? {
-                        problems.push(Problem::NoPinForForks(pin));
                     }
                 }
             }

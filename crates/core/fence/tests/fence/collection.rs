@@ -128,6 +128,38 @@ async fn so_does_that_of_one_whose_log_has_been_lost_for_as_long_as_it_has_forks
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the pin stays for ever")]
+async fn known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before() {
+    let [host] = hosts();
+    let (parent, position) = (LogName::machine(&"parent".parse().unwrap()), Position::default());
+    let origin = Origin { parent, parent_birth: position, share: position };
+    let birth = Birth { position: Position { generation: 2, index: 0 }, nonce: 1 };
+    host.link.put(&pin_key(&origin, &name(), birth), Vec::new(), Condition::None).await.unwrap();
+    let is_pinned = async || host.fence.is_pinned(&origin.parent, position).await.unwrap();
+    is_pinned().await;
+    let intent = Intent { log: LogName::machine(&name()), position: birth.position };
+    host.fence.abort_birth(&intent, CLASS).await.unwrap();
+    assert!(!is_pinned().await, "the pin stays for ever");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_a_claim_that_alone_has_a_share_is_noticed() {
+    let [host] = hosts();
+    let mut owner = host.log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();
+    let State::Machine(mut parent) = machine(0, 0) else { unreachable!() };
+    // The share keeps its own entry's predecessor for its pages, so the log can fall back to that.
+    owner.append(Vec::new(), Epoch(1), machine(0, 0), CLASS).await.unwrap();
+    let (kept, id) = (owner.last().position, owner.last().next());
+    parent.shares.push(Share { id, open: true, packs: vec![(kept, None)], inherits: false });
+    owner.append(Vec::new(), Epoch(1), State::Machine(parent), CLASS).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let claim = host.take_over().await.last().clone();
+    host.collect(&claim).await;
+    host.link.delete(&[host.log.entry(claim.position).key()]).await.unwrap();
+    assert!(host.log.tail(CLASS).await.is_err_and(|it| it.is_damage()), "the share is gone");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_base_stays_while_it_is_named_and_a_seal_that_was_one_stays_for_ever() {
     let [host] = hosts();
     let mut owner = host.log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();

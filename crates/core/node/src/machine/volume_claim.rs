@@ -6,7 +6,7 @@ use roost_fence::index::{BirthOutcome, Intent};
 use roost_fence::log::{Fenced, Log, Tail, Writer};
 use roost_fence::record::{Holder, Machine, State, Volume};
 use roost_store::Class;
-use roost_types::{Code, Epoch, LogName, Name, Result, Settings};
+use roost_types::{Code, Epoch, LogName, Name, Result, Row, Settings};
 
 use super::table::Machines;
 use crate::calls::RouteError;
@@ -82,14 +82,17 @@ impl Machines {
                 return Ok(Ok((tail, volume)));
             };
             let holder = LogName::machine(&machine);
+            let attached =
+                || Code::VolumeAttached.because(format!("{} is attached to {holder}", log.name()));
             match self.fence.outcome_of(holder.clone(), birth, class).await? {
                 BirthOutcome::Over(_) => return Ok(Ok((tail, volume))),
-                BirthOutcome::Alive(_) => {
-                    let why = format!("{} is attached to {holder}", log.name());
-                    return Err(Code::VolumeAttached.because(why));
-                }
+                BirthOutcome::Alive(_) => return Err(attached()),
                 BirthOutcome::Pending if pending.lock().replace(birth) == Some(birth) => {
-                    let intent = Intent { log: holder, position: birth.position };
+                    let intent = Intent { log: holder.clone(), position: birth.position };
+                    if self.has_live_owner(&intent, &log.name().name).await? {
+                        self.fence.check_birth(&intent, class).await?;
+                        return Err(attached());
+                    }
                     if self.fence.is_given_up(&intent, class).await? {
                         return Ok(Ok((tail, volume)));
                     }
@@ -101,5 +104,15 @@ impl Machines {
             Ok(Err(Fenced))
         })
         .await
+    }
+
+    /// Whether the replica shows that what was born at `life` has `volume`, and an owner that may
+    /// still be answering. That owner reads the volume whatever has become of the machine's log.
+    async fn has_live_owner(&self, life: &Intent, volume: &Name) -> Result<bool> {
+        let row = self.gossip().get(&life.log).filter(|row| row.stamp >= life.position);
+        let machine = row.as_ref().and_then(Row::machine);
+        let holder = machine.filter(|it| it.settings.volume.as_ref() == Some(volume));
+        let Some(owner) = holder.and_then(|it| it.owner) else { return Ok(false) };
+        Ok(self.fence.lease_end(owner, Class::Waiting).await?.is_none())
     }
 }

@@ -277,6 +277,94 @@ async fn a_parent_that_has_lost_the_entry_of_a_share_does_not_take_its_forks_pac
     retried(async || lab.client(0).count("stoat").await).await;
 }
 
+async fn fork(lab: &Lab, parent: &str, child: &str) {
+    let fork = post(format!("/v1/machines/{parent}/fork")).json(&json!({"name": child}));
+    lab.client(0).call(&fork).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_lost_share_is_reported_though_its_mark_is_lost_too() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    lab.client(0).mark("vole", 1).await;
+    lab.client(0).suspend("vole").await.unwrap();
+    fork(&lab, "vole", "wren").await;
+    let last = entries(&lab, "machines/vole/").await.pop().unwrap();
+    let last_key = async || lab.objects("machines/vole/").await.pop().unwrap().0;
+    until("a mark follows the entry", async || last_key().await > last).await;
+    lab.kill(0).await;
+    lab.store.delete(&[last_key().await]).await.unwrap();
+    succeeds(&mut fsck(&lab)).await;
+    lab.store.delete(&[last]).await.unwrap();
+    assert_found(&problems(&lab).await, "machine vole has no record of");
+}
+
+/// Starts a fleet in which wren is a fork of vole, and reads a page of its.
+async fn fleet_with_a_fork() -> Lab {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    lab.client(0).fill("vole", Disk, 0..1, 1).await;
+    fork(&lab, "vole", "wren").await;
+    lab
+}
+
+/// Has wren replace all that it inherited, and then forks it.
+async fn fork_what_inherits_nothing(lab: &Lab) {
+    lab.client(0).call(&post("/v1/machines/wren/reboot")).await.unwrap();
+    lab.client(0).fill("wren", Disk, 0..1, 2).await;
+    lab.client(0).suspend("wren").await.unwrap();
+    fork(lab, "wren", "stoat").await;
+}
+
+#[tokio::test]
+async fn no_pin_is_demanded_of_a_damaged_fork_that_had_rightly_removed_it() {
+    let lab = fleet_with_a_fork().await;
+    fork_what_inherits_nothing(&lab).await;
+    lab.kill(0).await;
+    // Its owner would have done this within a round.
+    lose(&lab, "forks/vole/", "").await;
+    truncate_last(&lab, "machines/wren/", |_| 0).await;
+    lab.restart(0).await.unwrap();
+    retried(async || lab.client(0).delete("wren").await).await;
+    succeeds(&mut fsck(&lab)).await;
+}
+
+#[tokio::test]
+async fn no_pin_is_demanded_for_a_deleted_fork_whose_own_pin_lands_late() {
+    let lab = fleet_with_a_fork().await;
+    fork(&lab, "wren", "shrew").await;
+    let (late, _) = lab.objects("forks/wren/").await.pop().unwrap();
+    fork_what_inherits_nothing(&lab).await;
+    lab.client(0).delete("wren").await.unwrap();
+    lab.client(0).delete("shrew").await.unwrap();
+    until("the pin is removed", async || lab.objects("forks/vole/").await.is_empty()).await;
+    lab.kill(0).await;
+    put(&lab, &late, b"").await;
+    succeeds(&mut fsck(&lab)).await;
+}
+
+#[tokio::test]
+async fn a_running_machine_keeps_its_volume_though_the_bucket_has_no_trace_of_it() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("wren").await;
+    client.delete("wren").await.unwrap();
+    for name in ["wren", "vole"] {
+        client.make_with_volume(name, &format!("{name}s")).await;
+        client.fill(name, Volume, 0..1, 1).await;
+    }
+    births_noted(&lab).await;
+    for name in ["wren", "vole"] {
+        let volume = format!("{name}s");
+        lose(&lab, "index/", &format!("machine.{name}.")).await;
+        lose(&lab, &format!("machines/{name}/"), "").await;
+        let create = post("/v1/machines").json(&json!({"name": "shrew", "volume": volume}));
+        assert_eq!(refusal(client.call(&create).await), 409);
+        assert_eq!(refusal(client.call(&delete(format!("/v1/volumes/{volume}"))).await), 409);
+        client.fill(name, Volume, 0..1, 2).await;
+    }
+}
+
 #[tokio::test]
 async fn a_machine_that_the_bucket_has_no_trace_of_leaves_the_list() {
     let lab = fleet_with_lost_logs().await;

@@ -65,7 +65,8 @@ async fn a_sound_bucket_is_counted_and_left_untouched() {
     assert!(sound["needed"]["bytes"].as_u64() > Some(1 << 20));
 
     // A side pack whose commit never came.
-    let (last, _) = lab.objects("machines/vole/").await.pop().unwrap();
+    let objects = lab.objects("machines/vole/").await;
+    let (last, _) = objects.iter().rfind(|(key, _)| !key.contains('.')).unwrap();
     let stray = format!("{last}.00000000000000aa");
     lab.store.put(&stray, vec![vec![1; 5 << 20].into()], Condition::None).await.unwrap();
     lab.tap.take_calls("");
