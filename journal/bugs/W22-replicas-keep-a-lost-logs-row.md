@@ -151,6 +151,18 @@ damaged and writes nothing. A delete still goes through. Only a read was added, 
 `nor_is_it_taken_over_though_no_row_shows_the_loss` failed without the fix. The takeover of a machine with a volume takes one more listing and one more read. They add
 to its time only if the taker has no row for it.
 
+## Such an import, with no row
+
+**Found by:** a tester of this fix
+
+The intent record was read only if a row was ahead of the log. With no row, an import that had lost all but its birth was served as it was imported. With or without one,
+`roost fsck` and `roost export` exited with 0.
+
+A taker, `roost fsck` and `roost export` now read the intent record whenever the log ends as an import's does. It is damage only if that says `owned`, no entry since the birth
+names an owner, and a listing made afterwards confirms the end. The note is written after the claim, so a sound log cannot look so. A delete still goes through.
+
+`such_an_import_is_not_served_exported_or_passed_though_no_row_shows_the_loss` covers all three. The first takeover of an import takes one more read.
+
 ## What is left
 
 A log that has lost its end, or is only partly back, is taken over as it stands if no row, progress mark, missing pack, intent record or volume shows the loss.

@@ -9,8 +9,8 @@
 //! - a pack that the last entry refers to, and that is not there;
 //! - an intent record in the index that says that its birth landed, with no such entry.
 //!
-//! A machine has two more: its volume's log in a later epoch, and a row in a host's replica from past
-//! its log's end.
+//! A machine has three more: its volume's log in a later epoch, a row in a host's replica from past
+//! its log's end, and an import's intent record that tells of an owner which its log lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +27,7 @@ use crate::index::Intent;
 use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG, last_entry};
 use crate::log::{Fenced, Log, Tail};
 use crate::record::{Birth, Machine, Record, Share, State, Tombstone};
+use crate::takeover::may_await_first_owner;
 use crate::tuning::{
     CLAIM_ATTEMPTS, CONTROL_READS, FIRST_READ_BYTES, LOGS_AT_ONCE, MAX_WARNINGS, OBJECT_FAILURES,
     WARN_INTERVAL,
@@ -321,19 +322,8 @@ impl Log {
         machine: &Machine,
         class: Class,
     ) -> Result<bool, FenceError> {
-        // A taker may have begun to pad the log, with one entry in each generation.
-        let mut entry = Some(last.clone());
-        loop {
-            let is_unowned = |it: &Record| it.machine().is_some_and(|it| it.owner.is_none());
-            let Some(position) = entry.filter(is_unowned).map(|it| it.position) else {
-                return Ok(false);
-            };
-            if position == machine.birth.position {
-                break;
-            }
-            let generation = position.generation.checked_sub(1).filter(|_| position.index == 0);
-            let Some(generation) = generation else { return Ok(false) };
-            entry = self.read(Position { generation, index: 0 }, class).await?;
+        if !self.shows_no_owner(last, machine, class).await? {
+            return Ok(false);
         }
         let intent = Intent { log: self.name().clone(), position: machine.birth.position };
         if self.fence.has_had_owner(&intent, class).await? {
@@ -342,6 +332,55 @@ impl Log {
         let Some(volume) = &machine.settings.volume else { return Ok(true) };
         let tail = self.fence.log(LogName::volume(volume)).tail(class).await?;
         Ok(tail.is_none_or(|tail| tail.record.epoch <= machine.receipt.epoch))
+    }
+
+    /// Whether the log has every entry of the `machine` in `last`, and none of them names an owner.
+    async fn shows_no_owner(
+        &self,
+        last: &Record,
+        machine: &Machine,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        // A taker may have begun to pad the log, with one entry in each generation.
+        let mut entry = Some(last.clone());
+        loop {
+            let is_unowned = |it: &Record| it.machine().is_some_and(|it| it.owner.is_none());
+            let Some(position) = entry.filter(is_unowned).map(|it| it.position) else {
+                return Ok(false);
+            };
+            if position == machine.birth.position {
+                return Ok(true);
+            }
+            let generation = position.generation.checked_sub(1).filter(|_| position.index == 0);
+            let Some(generation) = generation else { return Ok(false) };
+            entry = self.read(Position { generation, index: 0 }, class).await?;
+        }
+    }
+
+    /// Fails if `last` is of an import that has lost every entry of its owners. Returns `Fenced` if
+    /// the log has only gone on since it was listed.
+    ///
+    /// This seldom calls the bucket for a machine whose log shows that it has had an owner.
+    pub async fn check_reaches_first_owner(
+        &self,
+        last: &Record,
+        class: Class,
+    ) -> Result<Result<(), Fenced>, FenceError> {
+        let Some(machine) = last.machine().filter(|it| may_await_first_owner(last, it)) else {
+            return Ok(Ok(()));
+        };
+        let intent = Intent { log: self.name().clone(), position: machine.birth.position };
+        if !self.fence.has_had_owner(&intent, class).await?
+            || !self.shows_no_owner(last, machine, class).await?
+        {
+            return Ok(Ok(()));
+        }
+        // The note follows the claim, so this listing has that claim unless it was lost.
+        if !self.ends_at(last.position, class).await? {
+            return Ok(Err(Fenced));
+        }
+        Err(self
+            .incomplete("its log ends as it was imported, but it has had an owner since".into()))
     }
 
     /// What is left of a machine's log that can be read, or None unless [`Log::check_reaches`] finds

@@ -201,7 +201,7 @@ impl Log {
 
 /// True for an import that has yet to have an owner, and seldom for any other machine. Each entry
 /// that pads its log takes one generation and one epoch, while a release takes no epoch.
-fn may_await_first_owner(last: &Record, machine: &Machine) -> bool {
+pub(crate) fn may_await_first_owner(last: &Record, machine: &Machine) -> bool {
     let generations = last.position.generation.saturating_sub(machine.birth.position.generation);
     machine.owner.is_none()
         && last.position.index == 0

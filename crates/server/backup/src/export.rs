@@ -137,6 +137,11 @@ impl Source {
             for intent in intents.filter(|intent| Some(intent.position) > end) {
                 self.fence.check_birth(intent, CLASS).await?;
             }
+            if let Some(last) = &last
+                && log.check_reaches_first_owner(last, CLASS).await?.is_err()
+            {
+                continue;
+            }
             return Ok(last);
         }
         Err(StoreError::Busy.into())

@@ -185,6 +185,9 @@ impl Walker {
                 self.fence.check_birth(intent, CLASS).await?;
             }
             let Some(tail) = tail else { return Ok(Some(Checked::default())) };
+            if log.check_reaches_first_owner(&tail.record, CLASS).await?.is_err() {
+                continue;
+            }
             let mut checked = self.check_tail(name, tail).await?;
             let birth = |it: &Checked| it.record.as_ref().map(Record::birth);
             let is_same_life = birth(&before) == birth(&checked);

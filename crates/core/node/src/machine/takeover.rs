@@ -109,7 +109,7 @@ impl ActorContext {
             .await
             .inspect_err(|_| drop(moved()))?;
         let hinted = (hint == machine.settings.volume).then_some(volume);
-        if let Err(fenced) = Box::pin(self.check_volume(log, last, message, hinted)).await? {
+        if let Err(fenced) = Box::pin(self.check_end(log, last, message, hinted)).await? {
             return Ok(Err(fenced));
         }
         // A restore and a delete have no use for the saved state, and are the ways out if it is
@@ -210,14 +210,20 @@ impl ActorContext {
         }
     }
 
-    /// Refuses a machine that its volume shows to be damaged. That may have been `read` already.
-    async fn check_volume(
+    /// Refuses a machine that its intent record or its volume shows to have lost its end, unless it is
+    /// to be deleted. The volume may have been `read` already.
+    async fn check_end(
         &self,
         log: &Log,
         last: &Record,
         message: &Message,
         read: Option<Result<Option<Record>, FenceError>>,
     ) -> Result<Result<(), Fenced>, FenceError> {
+        if !matches!(message, Message::Command { command: Command::Delete, .. })
+            && log.check_reaches_first_owner(last, Class::Waiting).await?.is_err()
+        {
+            return Ok(Err(Fenced));
+        }
         let name = last.machine().and_then(|machine| machine.settings.volume.as_ref());
         let volume = match read {
             Some(read) => read?,

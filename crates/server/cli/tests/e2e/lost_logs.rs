@@ -206,6 +206,49 @@ async fn an_imported_machine_that_loses_all_but_its_birth_is_damaged() {
     check_is_damaged(&lab).await;
 }
 
+#[tokio::test]
+async fn such_an_import_is_not_served_exported_or_passed_though_no_row_shows_the_loss() {
+    let case = async |is_put_back| {
+        let lab = Lab::start(1).await;
+        let (client, backup) = (lab.client(0), lab.dir().join("vole.tar"));
+        let export = |file| lab.on_bucket(&["export", lab.dir().join(file).to_str().unwrap()]);
+        client.make("vole").await;
+        succeeds(&mut export("vole.tar")).await;
+        client.delete("vole").await.unwrap();
+        lab.kill(0).await;
+        succeeds(&mut lab.on_bucket(&["import", backup.to_str().unwrap()])).await;
+        succeeds(&mut export("fresh.tar")).await;
+        let birth = copy_of_log(&lab).await;
+
+        lab.restart(0).await.unwrap();
+        retried(async || client.wake("vole").await).await;
+        client.mark("vole", 2).await;
+        client.suspend("vole").await.unwrap();
+        let is_noted = async || lab.objects("index/").await.iter().any(|it| it.1 == 5);
+        until("its intent record says `owned`", is_noted).await;
+        lab.kill(0).await;
+        let whole = copy_of_log(&lab).await;
+        lose(&lab, "machines/vole/", "").await;
+        lose(&lab, "registers/", "").await;
+        put_back(&lab, &birth).await;
+
+        fails(&mut fsck(&lab)).await;
+        let complaint = fails(&mut export("lost.tar")).await;
+        assert!(complaint.contains("its log ends as it was imported"), "{complaint}");
+        lab.restart(0).await.unwrap();
+        assert_damaged(client.wake("vole").await);
+        if is_put_back {
+            put_back(&lab, &whole).await;
+            retried(async || client.wake("vole").await).await;
+            client.check_mark("vole", 2).await;
+        } else {
+            retried(async || client.delete("vole").await).await;
+        }
+        succeeds(&mut fsck(&lab)).await;
+    };
+    futures::join!(case(true), case(false));
+}
+
 async fn copy_of_log(lab: &Lab) -> Vec<(String, Bytes)> {
     let mut copy = Vec::new();
     for (key, _) in lab.objects("machines/vole/").await {
