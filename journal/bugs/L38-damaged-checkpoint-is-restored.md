@@ -52,12 +52,35 @@ A restore now reads its checkpoint back from the bucket, and checks each chunk a
   which timed out behind one another on a link of 3 MiB/s, so that no restore got through.
 - It leaves out the pages of the root disk that are an image's, if the machine still uses them. If one of those is damaged, so is the state that is replaced.
 
+The waiting and the limits have [changed since](#the-reading-let-a-restore-land-late-and-starved-saves).
+
 To keep the replaced state instead would have needed a place for it in the record, and a call to go back to it.
 
 `a_checkpoint_with_a_flipped_bit_is_not_restored` failed without the fix, and the tester's script now holds.
-`a_restore_goes_on_while_its_checkpoint_is_being_read_and_no_longer` covers a slow bucket and a silent one, and
-`it_finds_the_damage_that_a_verification_finds_and_no_other` a large map. The simulator now counts a read of the checkpoint's packs as a restore's progress.
+`it_finds_the_damage_that_a_verification_finds_and_no_other` covers a large map.
 
 The cost is that a restore takes as long as reading its checkpoint. From a local bucket, a probe's checkpoint of 512 MiB took 1.4 s in a debug build, where it had taken 0.04 s.
-One of 64 MiB took 23 s at 3 MiB/s, and the lease held. A restore that fails after its first 4 s, for any reason but damage, may get 502 though it had no effect.
-Like any call, it is given up after 15 minutes, and has to be made again.
+One of 64 MiB took 23 s at 3 MiB/s, and the lease held.
+
+## The reading let a restore land late, and starved saves
+
+**Found by:** a tester of this fix
+
+The reading brought three faults. None needed more than a narrow link.
+
+- A restore that its client had given up went on for as long as its checkpoint was being read. One landed 13 s after a later restore and a flush, and the flushed page was lost.
+- Each check kept at least 1 MiB in flight, and a machine could have 32. At 3 MiB/s a neighbour's saves got 502, and a SIGTERM could not save its memory in 120 s.
+- A long restore got 502 where it had had no effect, such as when the epoch that it named had ended.
+
+The first and the last came of counting the reading as moving data, which put the call's deadline off. It no longer counts. A check only records its verdict, and a call waits
+for that for two thirds of its time, which is about 6 s. It then gets 503 and has no effect, and the next call joins the same check. A call that has waited for over a second
+also gets 503 if the machine's epoch has changed meanwhile, or a later call has joined its check. So a client's repeats do not all land when a long check ends.
+
+All of a host's checks now share one window, which is 1 MiB on a narrow link and 16 MiB at most. A machine has two checks under way at most, and other restores of it wait
+for their turn. The reads stay in the class of suspends, since the class below it gets one call at a time from a bucket that limits its rate.
+
+The simulator's `answer-in-time` is again as it was before the reading. `a_restore_that_cannot_wait_for_its_check_has_no_effect_and_its_repeat_gets_through` replaces the test
+which demanded that a restore outlast its deadline. `a_restore_that_is_overtaken_during_its_check_has_no_effect` and `many_readers_begin_with_no_more_in_flight_than_one` are new.
+
+The cost is that a checkpoint which takes over 6 s to read needs more than one call. `roost restore` repeats for 30 s, or for `--retry-s`. After that it has to be run again,
+and the reading starts afresh if nobody has asked for 30 s.

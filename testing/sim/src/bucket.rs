@@ -212,9 +212,8 @@ impl Backend for Remote {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
         let owned = key.to_owned();
         let bytes = if matches!(part, Part::Range(_)) { costs::CHUNK_READ_BYTES } else { 0 };
-        let is_of_chunks = matches!(part, Part::Range(_));
-        let read = self.call(key, bytes, move |world| {
-            if is_of_chunks {
+        self.call(key, bytes, move |world| {
+            if matches!(part, Part::Range(_)) {
                 world.oracle().chunks_were_read(&owned);
             } else if owned.starts_with("leases/") {
                 world.oracle().count("leases read");
@@ -223,12 +222,8 @@ impl Backend for Remote {
                 return Err(StoreError::Unknown("it answered 500".into()));
             }
             at_once(world.store.get(&owned, part))
-        });
-        let object = read.await?;
-        if is_of_chunks {
-            self.world.oracle().chunks_arrived(key);
-        }
-        Ok(object)
+        })
+        .await
     }
 
     async fn put(

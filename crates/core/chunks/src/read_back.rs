@@ -1,12 +1,12 @@
 //! Reads a manifest back from the bucket on a host that is serving, to see whether it is whole.
 //!
-//! No cache takes part. Unlike [`crate::verify`], this stops at the first damage, shows its
-//! progress, and holds only a part of the map at a time.
+//! No cache takes part. Unlike [`crate::verify`], this stops at the first damage, and holds only a
+//! part of the map at a time.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -30,18 +30,18 @@ use crate::{Chunks, Manifest, PageSet, ReadError, ZERO_PAGE};
 /// Somebody waits for these reads, but they are many, and must not hold up requests or flushes.
 const CLASS: Class = Class::Suspend;
 
-/// Reads manifests back, and counts what has arrived.
+/// Reads manifests back.
 pub struct ReadBack {
     chunks: Chunks,
-    in_flight: Mutex<Vec<Arc<PartialBody>>>,
+    /// This keeps its reads from filling the queue for `host_window`, so that readers take turns.
     window: Window,
-    /// Each read that is waiting for the host's room holds a clone.
-    waiting: Arc<()>,
-    /// The bytes of the reads that have ended, and the reads of others that this one has waited for.
-    done: AtomicU64,
-    /// How many reads the whole host had made when [`ReadBack::progress`] last looked.
-    host_reads: AtomicU64,
+    host_window: Arc<Window>,
 }
+
+/// The window that all of a host's readers share, so that many take no more of its link than one.
+/// What it has learnt is forgotten with the last of them.
+#[derive(Default)]
+pub(crate) struct HostWindow(Mutex<Weak<Window>>);
 
 /// What a space depends on now: a manifest, but for the pages that have been written since.
 #[derive(Default)]
@@ -55,27 +55,10 @@ pub struct InUse {
 impl ReadBack {
     /// It shares the host's limit on such reads with all others.
     pub fn new(chunks: &Chunks) -> Self {
-        let host_reads = AtomicU64::new(chunks.0.read_backs.load(Relaxed));
-        Self {
-            chunks: chunks.clone(),
-            in_flight: Mutex::default(),
-            window: Window::new(),
-            waiting: Arc::default(),
-            done: 0.into(),
-            host_reads,
-        }
-    }
-
-    /// A number that changes while bytes arrive, or while this only waits its turn behind reads that
-    /// get done.
-    pub fn progress(&self) -> u64 {
-        let (in_flight, host_reads) = (self.in_flight.lock(), &self.chunks.0.read_backs);
-        let host_reads = host_reads.load(Relaxed);
-        let only_waits = in_flight.is_empty() && Arc::strong_count(&self.waiting) > 1;
-        if self.host_reads.swap(host_reads, Relaxed) != host_reads && only_waits {
-            self.done.fetch_add(1, Relaxed);
-        }
-        self.done.load(Relaxed) + in_flight.iter().map(|body| body.bytes()).sum::<u64>()
+        let mut shared = chunks.0.read_back_window.0.lock();
+        let host_window = shared.upgrade().unwrap_or_else(|| Arc::new(Window::new()));
+        *shared = Arc::downgrade(&host_window);
+        Self { chunks: chunks.clone(), window: Window::new(), host_window }
     }
 
     /// Fails if a chunk of `manifest` is damaged or missing, or if the bucket does not answer.
@@ -148,13 +131,11 @@ impl ReadBack {
         let pack = layout.pack(extent.places().next_back().ok_or(ReadError::Malformed)?)?.clone();
         let indexes = pack.start + extent.first..pack.start + extent.indexes().end;
         let _turn = self.window.admit(extent.count).await;
-        let waiting = self.waiting.clone();
-        let _room = host.read_back_room.acquire_many(extent.count).await;
-        drop(waiting);
+        let _room = self.host_window.admit(extent.count).await;
         // A later attempt goes on from what has arrived.
-        let (body, began, mut failures) = (InFlight::new(self), host.env.now(), 0);
+        let (body, began, mut failures) = (Arc::<PartialBody>::default(), host.env.now(), 0);
         let bytes = loop {
-            match read_pack(&host.bucket, &pack.id, pack.bytes_of(&indexes), &body.1, CLASS).await {
+            match read_pack(&host.bucket, &pack.id, pack.bytes_of(&indexes), &body, CLASS).await {
                 Err(error) if error.is_retryable() && failures + 1 < READ_BACK_ATTEMPTS => {
                     failures += 1;
                     host.env.sleep(host.env.jitter(RETRY_INTERVAL)).await;
@@ -162,10 +143,9 @@ impl ReadBack {
                 read => break read?,
             }
         };
-        self.window.learn(extent.count, host.env.now() - began);
-        self.done.fetch_add(bytes.len() as u64, Relaxed);
-        host.read_backs.fetch_add(1, Relaxed);
-        drop(body);
+        let took = host.env.now() - began;
+        self.window.learn(extent.count, took);
+        self.host_window.learn(extent.count, took);
         let hash = move || Fetched::new(&pack, &indexes, bytes);
         Ok(self.chunks.compute(extent.count as usize, hash).await)
     }
@@ -200,23 +180,6 @@ impl Window {
         } else if delay < QUICK_READ_BACK && 2 * chunks > READ_BACK_CHUNKS {
             self.weight.store(1.max(weight / 2), Relaxed);
         }
-    }
-}
-
-/// The body of a read, which counts as progress until this is dropped.
-struct InFlight<'a>(&'a ReadBack, Arc<PartialBody>);
-
-impl<'a> InFlight<'a> {
-    fn new(reader: &'a ReadBack) -> Self {
-        let body = Arc::<PartialBody>::default();
-        reader.in_flight.lock().push(body.clone());
-        Self(reader, body)
-    }
-}
-
-impl Drop for InFlight<'_> {
-    fn drop(&mut self) {
-        self.0.in_flight.lock().retain(|body| !Arc::ptr_eq(body, &self.1));
     }
 }
 

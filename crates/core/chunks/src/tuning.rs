@@ -63,11 +63,9 @@ pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
 
 // Reading back.
 
-/// How much a host has in flight to see whether checkpoints are whole (64 MiB).
-pub const MAX_READ_BACK_CHUNKS: u32 = 4 * READ_BACK_READS * READ_BACK_CHUNKS;
-/// The longest such read (1 MiB), which must arrive in time on a narrow link too.
+/// The longest read that checks a checkpoint (1 MiB), which must arrive in time on a narrow link too.
 pub const READ_BACK_CHUNKS: u32 = READ_CHUNKS / 2;
-/// The most of those that one checkpoint has in flight.
+/// The most of those that a host has in flight.
 pub const READ_BACK_READS: u32 = 16;
 /// That number rises after a read that took less than this beyond the bucket's latency.
 pub const QUICK_READ_BACK: Duration = Duration::from_millis(150);

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use roost_fence::record::Record;
 use roost_types::{Epoch, LogName, Name, Settings};
 
 use super::epoch_state::{Moment, Saved};
@@ -92,10 +91,6 @@ pub struct Ledger {
     /// Each time that a machine's data moved: its guest did that, or the bucket took one of the
     /// packs of a commit that has several.
     pub moves: BTreeMap<Name, Vec<Duration>>,
-    /// The restores that may still be open.
-    restores: Vec<CallId>,
-    /// Each time that a pack of a checkpoint was read while a machine's restore waited for that.
-    pub read_back: BTreeMap<Name, Vec<Duration>>,
     /// Each checkpoint ever made: machine, id, epoch and contents.
     pub checkpoints: Vec<(Name, String, Epoch, Saved)>,
     pub answered: BTreeMap<Name, Epoch>,
@@ -133,34 +128,10 @@ impl Oracle {
             outcome: None,
         };
         self.ledger.attempts.push(attempt);
-        self.ledger.restores.extend(matches!(call.ask, Ask::Restore(_)).then_some(id));
         if !self.is_measured {
             self.note_overload();
         }
         id
-    }
-
-    /// Counts a read as progress for each open restore whose checkpoint has that pack.
-    pub(crate) fn chunks_arrived(&mut self, key: &str) {
-        let Ledger { restores, attempts, .. } = &mut self.ledger;
-        restores.retain(|id| attempts[id.0].outcome.is_none());
-        for CallId(at) in restores.clone() {
-            let attempt = &self.ledger.attempts[at];
-            let (name, Ask::Restore(id)) = (&attempt.call.name, &attempt.call.ask) else {
-                continue;
-            };
-            let has_pack = |record: Option<&Record>| {
-                let kept =
-                    record.and_then(Record::machine).into_iter().flat_map(|it| &it.checkpoints);
-                kept.filter(|it| it.id == *id)
-                    .flat_map(|it| it.snapshot.packs())
-                    .any(|it| it.key() == key)
-            };
-            if self.ever(attempt, &LogName::machine(name), has_pack) {
-                let (name, now) = (name.clone(), self.now());
-                self.ledger.read_back.entry(name).or_default().push(now);
-            }
-        }
     }
 
     fn note_overload(&mut self) {

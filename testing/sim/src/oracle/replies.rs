@@ -53,9 +53,10 @@ impl Oracle {
         };
         let idle = match attempt.call.ask {
             _ if moves_data => self.time_without_progress(attempt, self.ledger.moves.get(name)),
-            Ask::Restore(_) => self.time_without_progress(attempt, self.ledger.read_back.get(name)),
-            // This moves no data but that of the sync which a volume is owed.
-            Ask::Delete if self.ever(attempt, &LogName::machine(name), has_volume) => {
+            // These move no data but that of the sync which a volume is owed.
+            Ask::Restore(_) | Ask::Delete
+                if self.ever(attempt, &LogName::machine(name), has_volume) =>
+            {
                 self.time_without_progress(attempt, None)
             }
             _ => waited,
@@ -86,7 +87,7 @@ impl Oracle {
     }
 
     /// Whether `holds` of the last record of `log` at some moment of the attempt.
-    pub(super) fn ever(
+    fn ever(
         &self,
         attempt: &Attempt,
         log: &LogName,

@@ -269,7 +269,7 @@ fn known_bug_a_save_that_stalls_and_then_loses_its_owner_is_refused_in_time() {
 
 /// The checkpoint cannot be read back and restored by the call's first deadline.
 #[test]
-fn a_restore_goes_on_while_its_checkpoint_is_being_read_and_no_longer() {
+fn a_restore_that_cannot_wait_for_its_check_has_no_effect_and_its_repeat_gets_through() {
     scenario_times(3, hosts(2), async |world| {
         let machine = &populate(world, "m", 1, 0).await[0];
         world.call(Ask::Request(Work::Disk).of(machine)).await.expect("all is well");
@@ -277,9 +277,12 @@ fn a_restore_goes_on_while_its_checkpoint_is_being_read_and_no_longer() {
         let restore = Ask::Restore(made.checkpoint.expect("it has an id"));
         let slow = |symptom| BucketFault { spares_leases: true, ..bucket(None, symptom) };
 
-        let (fault, began) = (world.break_bucket(slow(Symptom::Delayed(0, 2400))), world.now());
-        world.call(restore.clone().of(machine)).await.expect("its reads get done");
-        assert!(world.now() - began > seconds(9));
+        let before = epoch(world, machine);
+        let fault = world.break_bucket(slow(Symptom::Delayed(0, 2400)));
+        assert_eq!(code(&world.call(restore.clone().of(machine)).await), Some(Code::Unavailable));
+        world.pass_ms(20_000).await;
+        assert_eq!(epoch(world, machine), before);
+        world.call(restore.clone().of(machine)).await.expect("its checkpoint has been read");
         drop(fault);
 
         let (fault, before) = (world.break_bucket(slow(Symptom::Swallowed)), epoch(world, machine));
@@ -289,4 +292,29 @@ fn a_restore_goes_on_while_its_checkpoint_is_being_read_and_no_longer() {
         assert_eq!(epoch(world, machine), before);
         world.call(restore.of(machine)).await.expect("all is well");
     });
+}
+
+/// The client of the first call may have given up, and made the second.
+#[test]
+fn a_restore_that_is_overtaken_during_its_check_has_no_effect() {
+    for is_repeated in [false, true] {
+        scenario_times(3, hosts(2), async move |world| {
+            let machine = &populate(world, "m", 1, 0).await[0];
+            world.call(Ask::Request(Work::Disk).of(machine)).await.expect("all is well");
+            let made = world.call(Ask::Checkpoint.of(machine)).await.expect("all is well");
+            let restore = Ask::Restore(made.checkpoint.expect("it has an id"));
+            let slow = bucket(None, Symptom::Delayed(0, 900));
+            let _fault = world.break_bucket(BucketFault { spares_leases: true, ..slow });
+
+            let later = async {
+                world.pass_ms(300).await;
+                let ask = if is_repeated { restore.clone() } else { Ask::Reboot };
+                world.call(ask.of(machine)).await
+            };
+            let (first, later) = tokio::join!(world.call(restore.clone().of(machine)), later);
+            later.expect("it is the last");
+            let refusal = first.expect_err("it was overtaken");
+            assert!(format!("{refusal:?}").contains("overtaken"), "{refusal:?}");
+        });
+    }
 }

@@ -26,9 +26,10 @@ use crate::cache::Segment;
 use crate::hash::{Hash, hash_pages};
 use crate::manifest::Layout;
 use crate::pack::{Chunk, Extent, Pack};
+use crate::read_back::HostWindow;
 use crate::tuning::{
-    BACKGROUND_THREADS, BATCH_PAGES, GAP_CHUNKS, MAX_BACKGROUND_CHUNKS, MAX_READ_BACK_CHUNKS,
-    NEIGHBOUR_PAGES, PARALLEL_READS, READ_CHUNKS, SMALL_READ_CHUNKS,
+    BACKGROUND_THREADS, BATCH_PAGES, GAP_CHUNKS, MAX_BACKGROUND_CHUNKS, NEIGHBOUR_PAGES,
+    PARALLEL_READS, READ_CHUNKS, SMALL_READ_CHUNKS,
 };
 use crate::{Cache, PackId, Page, ReadError};
 
@@ -48,9 +49,7 @@ pub(crate) struct Inner {
     background_threads: Semaphore,
     /// How many more chunks the fetches of whole spaces may have in flight.
     pub background_room: Semaphore,
-    /// How many more chunks may be in flight to be read back, and how many such reads have ended.
-    pub read_back_room: Semaphore,
-    pub read_backs: AtomicU64,
+    pub read_back_window: HostWindow,
     reads: Mutex<BTreeMap<PackId, Vec<InFlightRead>>>,
     held_reads: Mutex<HeldReads>,
     pub packs_uploaded: AtomicU64,
@@ -117,8 +116,7 @@ impl Chunks {
             hedger: Hedger::new(),
             background_room: Semaphore::new(MAX_BACKGROUND_CHUNKS as usize),
             background_threads: Semaphore::new(BACKGROUND_THREADS),
-            read_back_room: Semaphore::new(MAX_READ_BACK_CHUNKS as usize),
-            read_backs: AtomicU64::new(0),
+            read_back_window: HostWindow::default(),
             reads: Mutex::default(),
             held_reads: Mutex::default(),
             packs_uploaded: AtomicU64::new(0),

@@ -86,3 +86,27 @@ fn it_reads_a_page_of_an_image_only_if_that_is_no_longer_in_use() {
         assert!(check(&rig, &image, &space.in_use()).await.unwrap_err().is_damage());
     });
 }
+
+/// Each would otherwise keep a full read of its own ahead of the host's saves.
+#[test]
+fn many_readers_begin_with_no_more_in_flight_than_one() {
+    run(async {
+        let mut rig = Rig::new();
+        let host = rig.host();
+        let space = Space::open(&host, Manifest::default(), SPACE_PAGES);
+        fill(&space, 0..1024, 1);
+        let (manifest, nothing) = (rig.commit(&host, "a", &space).await.manifest, InUse::default());
+        let readers = Vec::from_iter((0..32).map(|_| ReadBack::new(&host)));
+        let checks = readers.iter().map(|reader| reader.check(&manifest, &nothing));
+        let before = rig.meter().read_bytes;
+        let first_bytes = async {
+            while rig.meter().read_bytes - before < 1 << 20 {
+                tokio::time::sleep_until(tokio::time::Instant::now() + READ_TIME / 5).await;
+            }
+            rig.meter().read_bytes - before
+        };
+        let (checked, bytes) = tokio::join!(futures::future::try_join_all(checks), first_bytes);
+        checked.unwrap();
+        assert!(bytes <= 4 << 20, "{bytes} bytes came at once");
+    });
+}

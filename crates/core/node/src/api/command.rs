@@ -47,13 +47,13 @@ impl Node {
                     (is_under_way, routed.deadline) = (true, self.put_off_deadline())
                 }
                 Ok(_) => return Err(strange_answer()),
-                // All that a restore has done by then is to read its checkpoint.
+                // All that a restore has done by then is to wait for a sync.
                 Err(error) if is_restore && error.code == Code::Damaged => return Err(error),
                 Err(error) if is_under_way => return Err(error.after_possible_effect()),
                 Err(error) => return Err(error),
             }
         }
-        let work = if is_restore { "read or synced" } else { "uploaded" };
+        let work = if is_restore { "synced" } else { "uploaded" };
         Err(Code::Interrupted.because(format!("machine {name} is still being {work}")))
     }
 }

@@ -70,10 +70,8 @@ impl Machines {
             Err(_) if command.is_save() && self.has_saved_all() => Err(RouteError::Moved(None)),
             lease => lease,
         }?;
-        match self.check_ahead(name, &command, preconditions, deadline).await? {
-            Checked::NotYet => Ok(Answer::Working),
-            checked => self.deliver(name, command, preconditions, deadline, lease, checked).await,
-        }
+        let checked = self.check_ahead(name, &command, preconditions, deadline).await?;
+        self.deliver(name, command, preconditions, deadline, lease, checked).await
     }
 
     /// Posts a command that has arrived under `lease`, and waits for its outcome.

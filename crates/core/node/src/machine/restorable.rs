@@ -1,8 +1,10 @@
 //! The check that the bucket still has what a restore needs. A restore drops a state that may be
 //! whole, so its checkpoint is read back first, and refused if it is damaged.
 //!
-//! That may outlast a call's deadline, so it is a task of its own, which the next attempt joins.
-//! The owner sees the restore only afterwards, and the guest carries on meanwhile.
+//! That may outlast a call's deadline, so it is a task of its own, which only records its verdict.
+//! A call that cannot wait for it gets a 503, and the client's next call joins it. So no restore
+//! lands after the deadline of a call that its client may have given up. The owner sees a restore
+//! only after the check, and the guest carries on meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,14 +14,13 @@ use roost_chunks::{InUse, Manifest, ReadBack, ReadError};
 use roost_fence::FenceError;
 use roost_fence::record::{Record, Snapshot};
 use roost_store::Class;
-use roost_types::tuning::TICK;
 use roost_types::{Code, Instant, LogName, Name};
 use tokio::sync::Notify;
 
 use super::message::Preconditions;
 use super::table::Machines;
 use crate::calls::{Command, RouteError};
-use crate::tuning::machine::{CHECK_KEPT_FOR, MAX_CHECKS_PER_MACHINE, MIN_TIME_TO_RESTORE};
+use crate::tuning::machine::{CHECK_KEPT_FOR, LONG_WAIT_FOR_CHECK, MAX_CHECKS_PER_MACHINE};
 
 /// What has become of a command before its owner sees it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,19 +29,20 @@ pub(super) enum Checked {
     No,
     /// Its checkpoint is whole.
     Whole,
-    /// Its checkpoint is being read, or has just been, and the call is to be sent again.
-    NotYet,
 }
 
 /// The checks that are under way or have lately passed, by machine and checkpoint.
 #[derive(Default)]
-pub(super) struct Checks(Mutex<BTreeMap<(Name, String), Arc<Check>>>);
+pub(super) struct Checks {
+    all: Mutex<BTreeMap<(Name, String), Arc<Check>>>,
+    ended: Notify,
+}
 
 struct Check {
     outcome: Mutex<Option<Result<Checked, RouteError>>>,
-    ended: Notify,
     asked_at: Mutex<Instant>,
-    reader: ReadBack,
+    /// The last call to have joined it.
+    asked_by: Mutex<Option<u64>>,
     /// The calls that have been told that it passed. Any later one needs a check of its own.
     passed: Mutex<BTreeSet<Option<u64>>>,
 }
@@ -48,11 +50,6 @@ struct Check {
 impl Check {
     fn is_under_way(&self) -> bool {
         self.outcome.lock().is_none()
-    }
-
-    fn end(&self, outcome: Result<Checked, RouteError>) {
-        *self.outcome.lock() = Some(outcome);
-        self.ended.notify_waiters();
     }
 
     fn serves(&self, call: Option<u64>) -> bool {
@@ -80,69 +77,72 @@ impl Machines {
         if self.record(name).is_some_and(is_refused) {
             return Ok(Checked::No);
         }
-        let check = self.join_check(name, id, preconditions.call)?;
-        let outcome = self.await_check(&check, preconditions.call, deadline).await;
+        let (call, began) = (preconditions.call, self.env.now());
+        let epoch = || self.record(name).map(|record| record.epoch);
+        let (first_epoch, mut check) = (epoch(), None);
+        // The rest of the time is for the restore itself.
+        let give_up_at = began + (deadline.max(began) - began) * 2 / 3;
+        let outcome = loop {
+            let ended = self.checks.ended.notified();
+            check = check.or_else(|| self.join_check(name, id, call));
+            let outcome = check.as_ref().and_then(|check| check.outcome.lock().clone());
+            if outcome.is_some() || self.env.timeout_at(give_up_at, ended).await.is_err() {
+                break outcome;
+            }
+        };
+        let refuse = |why: &str| {
+            let why = format!("machine {name} was not restored to checkpoint {id}: {why}");
+            Err(RouteError::Failed(Code::Unavailable.because(why)))
+        };
+        let Some(check) = check else {
+            return refuse("others of its checkpoints are being read back");
+        };
         *check.asked_at.lock() = self.env.now();
-        outcome
-    }
-
-    /// A call is sent again only just after bytes have arrived, so that its new deadline counts from
-    /// its last progress.
-    async fn await_check(
-        &self,
-        check: &Check,
-        call: Option<u64>,
-        deadline: Instant,
-    ) -> Result<Checked, RouteError> {
-        while self.env.now() < deadline {
-            let (before, look_at) = (check.reader.progress(), deadline.min(self.env.now() + TICK));
-            let ended = check.ended.notified();
-            if check.is_under_way() {
-                let _ = self.env.timeout_at(look_at, ended).await;
-            }
-            let needs_time = check.reader.progress() != before
-                && self.env.now() + MIN_TIME_TO_RESTORE > deadline;
-            let outcome = check.outcome.lock().clone();
-            match outcome {
-                Some(Ok(Checked::Whole)) => {
-                    check.passed.lock().insert(call);
-                    return Ok(if needs_time { Checked::NotYet } else { Checked::Whole });
-                }
-                Some(outcome) => return outcome,
-                None if needs_time => return Ok(Checked::NotYet),
-                None => {}
-            }
+        if self.record(name).is_some_and(is_refused) {
+            return Ok(Checked::No);
         }
-        Err(RouteError::Failed(Code::Unavailable.because("the bucket did not answer in time")))
+        // Its client may have given up, and gone on to build on a later call.
+        let is_overtaken = self.env.now() - began >= LONG_WAIT_FOR_CHECK
+            && (epoch() != first_epoch || *check.asked_by.lock() != call);
+        match outcome {
+            None => refuse("that is still being read back from the bucket, so call again"),
+            Some(Ok(Checked::Whole)) if is_overtaken => {
+                refuse("a later call has overtaken this one")
+            }
+            Some(Ok(Checked::Whole)) => {
+                check.passed.lock().insert(call);
+                Ok(Checked::Whole)
+            }
+            Some(outcome) => outcome,
+        }
     }
 
+    /// Joins or begins the check of checkpoint `id`, unless its machine has too many under way.
     fn join_check(
         self: &Arc<Self>,
         name: &Name,
         id: &str,
         call: Option<u64>,
-    ) -> Result<Arc<Check>, RouteError> {
-        let (key, mut checks) = ((name.clone(), id.to_owned()), self.checks.0.lock());
+    ) -> Option<Arc<Check>> {
+        let (key, mut checks) = ((name.clone(), id.to_owned()), self.checks.all.lock());
         if let Some(check) = checks.get(&key).filter(|check| check.serves(call)) {
-            *check.asked_at.lock() = self.env.now();
-            return Ok(check.clone());
+            (*check.asked_at.lock(), *check.asked_by.lock()) = (self.env.now(), call);
+            return Some(check.clone());
         }
         let its = checks.range((name.clone(), String::new())..).take_while(|it| it.0.0 == *name);
         if its.filter(|(_, check)| check.is_under_way()).count() >= MAX_CHECKS_PER_MACHINE {
-            let why = format!("too many checkpoints of machine {name} are being restored");
-            return Err(RouteError::Failed(Code::Overloaded.because(why)));
+            return None;
         }
         let check = Arc::new(Check {
             outcome: Mutex::default(),
-            ended: Notify::new(),
             asked_at: Mutex::new(self.env.now()),
-            reader: ReadBack::new(&self.host.parts.chunks),
+            asked_by: Mutex::new(call),
             passed: Mutex::default(),
         });
         checks.insert(key.clone(), check.clone());
         drop(checks);
         self.env.spawn(self.clone().run_check(key, check.clone()));
-        Ok(check)
+        Some(check)
     }
 
     /// Carries `check` out, and keeps it if it passes, until nobody has asked for it for a while.
@@ -155,28 +155,28 @@ impl Machines {
         };
         let outcome = tokio::select! {
             biased;
-            outcome = Box::pin(self.check_restorable(&key.0, &key.1, &check.reader)) => outcome,
+            outcome = Box::pin(self.check_restorable(&key.0, &key.1)) => outcome,
             () = forgotten() => Ok(Checked::No),
         };
+        let end = || {
+            *check.outcome.lock() = Some(outcome.clone());
+            self.checks.ended.notify_waiters();
+        };
         if outcome == Ok(Checked::Whole) {
-            check.end(outcome.clone());
+            end();
             forgotten().await;
         }
-        let mut checks = self.checks.0.lock();
+        let mut checks = self.checks.all.lock();
         if checks.get(&key).is_some_and(|it| Arc::ptr_eq(it, &check)) {
             checks.remove(&key);
         }
         drop(checks);
-        check.end(outcome);
+        end();
     }
 
     /// Fails if checkpoint `id` is damaged.
-    async fn check_restorable(
-        &self,
-        name: &Name,
-        id: &str,
-        reader: &ReadBack,
-    ) -> Result<Checked, RouteError> {
+    async fn check_restorable(&self, name: &Name, id: &str) -> Result<Checked, RouteError> {
+        let reader = &ReadBack::new(&self.host.parts.chunks);
         let log = self.fence.log(LogName::machine(name));
         // An orphan is checked before it is taken, so that a refusal leaves it where it was.
         let record = match self.record(name) {

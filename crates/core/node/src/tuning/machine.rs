@@ -217,9 +217,9 @@ pub const FAILED_OFFER_COUNTS_FOR: Duration = Duration::from_secs(30);
 
 // Reading a checkpoint back before it is restored.
 
-/// A restore that has less time left when bytes arrive is sent again, with a new deadline.
-pub const MIN_TIME_TO_RESTORE: Duration = Duration::from_secs(5);
+/// A restore that has waited this long for its check gives way to what has overtaken it meanwhile.
+pub const LONG_WAIT_FOR_CHECK: Duration = Duration::from_secs(1);
 /// For how long a check goes on, or is kept, for a client that has given up and may call again.
 pub const CHECK_KEPT_FOR: Duration = Duration::from_secs(30);
 /// How many of one machine's checkpoints may be being read back at once.
-pub const MAX_CHECKS_PER_MACHINE: usize = 32;
+pub const MAX_CHECKS_PER_MACHINE: usize = 2;
