@@ -79,44 +79,38 @@ not 3 s for 4 MiB at 8 MiB/s.
 
 That unit test has since been seen to fail with the correction taken out.
 
-## An idle link had no budget
-
-The budget knew only a link that had been full. So on an idle link of 1 MiB/s a guest was answered 80 MiB at once, and a power cut 62 s later lost them.
-
-Now the root disks of a host may together hold 8 MiB, or what the link has been shown to carry in 10 s. Before they take more, the host uploads
-*samples* under `selftest/`, and deletes them (`crates/core/store/src/link_gauge.rs`). The first has 256 KiB, and each may be four times the last, up to 16 MiB.
-They stop once the link has been shown to carry enough. Two slow ones show that it is full, and the budget above then holds. What they show is kept for a minute.
-If one is not taken within 3 s the bucket counts as away, and writes pass as they did before, so that an outage is still ridden out.
-
-An early flush would measure the link too, and waste no bytes. But a flush of the root disk alone voids a Linux guest's saved memory, so a small burst
-on a healthy bucket would then have made a crash boot the machine.
-
-`a_burst_is_answered_only_as_far_as_an_idle_link_has_been_shown_to_carry_it` failed without the fix, and the script that showed the bug now holds. The gauge has three
-tests in virtual time, such as `an_idle_link_that_is_too_narrow_is_found_full_by_samples`.
-
 A reviewer had found that a budget for each disk would pass the test of the host's budget, and so it did. `the_root_disks_of_a_host_share_one_budget` has
-four disks, as the first script had, and fails with such a budget.
+four disks, as the first script had, and demands that each write is committed within a minute of its answer.
 
-### Cost
+## Measuring an idle link was tried, and undone
 
-A probe wrote 1 MiB at a time on a host that had just started. These are three alternating runs of one debug build, with the gauge off and on.
+**Found by:** a tester of this fix.
 
-| Bucket | Burst | Without | With | Slowest write, without and with |
-| --- | --- | --- | --- | --- |
-| 20 ms for a write | 32 MiB | 0.14, 0.24, 0.20 s | 0.21, 0.23, 0.32 s | 0.02 and 0.05 s |
-| 20 ms for a write | 200 MiB | 1.34, 1.02, 1.42 s | 1.65, 1.44, 1.55 s | 0.05 and 0.11 s |
-| 150 ms, 100 MiB/s | 32 MiB | 0.18, 0.22, 0.14 s | 0.41, 0.59, 0.22 s | 0.01 and 0.30 s |
-| 150 ms, 100 MiB/s | 200 MiB | 0.94, 1.20, 0.59 s | 2.50, 2.50, 1.36 s | 0.01 and 1.09 s |
+The budget knows only a link that has been full. So on an idle link of 1 MiB/s a guest is answered 80 MiB at once, and a power cut 62 s later loses them.
 
-A host whose disks hold over 8 MiB pays for a few writes and deletes each minute. While a sample is on its way, every disk that holds 256 KiB waits for it.
-In 100 MiB that were written while the bucket was frozen, one write waited for 3 s and all were answered. On a narrow link a burst now goes at the link's pace
-from the start, and a Linux guest's root disk is then flushed without its memory. A host that dies with a sample on its way leaves it under `selftest/`, where nothing removes it.
+Commit `11812649` let a host's root disks hold 8 MiB, or what the link had been shown to carry in 10 s. Before they took more, the host uploaded
+*samples* of 256 KiB to 16 MiB under `selftest/`, and deleted them. An early flush would have measured the link too, but would void a Linux guest's saved memory.
+The script for the bug then held. A burst of 200 MiB took 1.4 to 1.7 s and not 1.0 to 1.4 s on a bucket of 20 ms, and 1.4 to 2.5 s and not 0.6 to 1.2 s on one of 150 ms.
+
+A tester then found this:
+
+| Attack | With samples | Without |
+| --- | --- | --- |
+| An idle link narrows to 1 MiB/s after it was measured, and a machine is suspended. | A sample of 14 to 16 MiB cost the living host its lease, and a neighbour its memory, in 2 of 2 runs. | Held in 2 of 2. |
+| Calls take 1 s longer for 3 s on a wide link, while a Linux guest syncs 12 MiB. The power is cut. | The link was taken for full, the disk went alone and the machine booted, in 2 of 2. | Resumed in 2 of 2. |
+| The power is cut during a sample, or the bucket fails for 3 s just then. | The sample was there after 320 s, and `fsck` did not count it. | There is none. |
+| A link of 1 MiB/s has a shaper with a burst of 512 KB, or stalls once for 3.5 s, or denies `selftest/`. | 80 MiB were answered and lost, in 2 of 2 runs each. | This is the bug. |
+| Eight hosts share 4 MiB/s, and begin to write 36 MiB each 2.5 s apart. | 7 and 6 of the 8 lost it. | 6 did. |
+
+So samples took memory from guests whose host had not crashed, and an ordinary shaper defeated them. The old bug needs a narrow link, a burst and a crash together. They were removed, with their tests.
 
 ## What is left
 
-A link can narrow or fail after it has been measured, and then carries less in a minute than was answered. The machine stops answering in time, but a crash
-loses the write. `testing/blackbox/known-bugs/L26-link-narrows-after-a-write.py` shows it. No budget closes this, since that can happen just after any answer.
-Only a root disk whose every write waits for the bucket would, and that is a volume.
+The budget knows only a link that is full, or has been in the last minute. A write that was answered before that, because the link was idle or was
+wider then, can be more than it carries in the next minute. So can the first 256 KiB of each of very many disks, and a disk can
+wait behind its machine's memory: see [L45](L45-root-disk-waits-behind-a-checkpoint.md). The machine stops answering in time, but a crash loses the write.
+`testing/blackbox/known-bugs/L26-write-beyond-an-idle-links-minute.py` shows it with 80 MiB at 1 MiB/s.
 
-A link that does not carry 256 KiB in 3 s cannot be told from an outage, and has no budget until uploads fill it. The first 256 KiB of each of very many disks
-are not held back either, and a disk can wait behind its machine's memory if that set out earlier: see [L45](L45-root-disk-waits-behind-a-checkpoint.md).
+No budget closes this, since a link can narrow or fail just after any answer. Only a root disk whose every write waits for the
+bucket would, and that is a volume. A fixed budget for an untried link would narrow it, and would slow every burst on a wide one.
+It has not been tried.

@@ -11,7 +11,6 @@ mod clock;
 mod conditions;
 mod health;
 mod limiter;
-mod link_gauge;
 mod memory;
 mod meters;
 mod queue_ahead;
@@ -30,7 +29,6 @@ pub use backend::{
 pub use bucket::Bucket;
 pub use conditions::ConditionsError;
 pub use limiter::{Class, Limiter, Overloaded, Permit, Speculative, Work};
-pub use link_gauge::LinkGauge;
 pub use memory::MemoryBackend;
 pub use s3::{ConnectError, S3Backend, prefix_of};
 pub use tuning::{MAX_PREFETCH_BYTES, SLOW_CALL};

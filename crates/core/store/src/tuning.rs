@@ -145,21 +145,6 @@ pub const NARROW_LINK_LASTS: Duration = Duration::from_secs(300);
 /// The same for one that has been seen to be quick. To be wrong about that may cost the lease.
 pub const QUICK_LINK_LASTS: Duration = SLOW_CALL;
 
-// Samples, which measure an idle link.
-
-/// The size of the first sample, and of the largest.
-pub const MIN_SAMPLE_BYTES: u64 = 256 << 10;
-/// See [`MIN_SAMPLE_BYTES`].
-pub const MAX_SAMPLE_BYTES: u64 = 16 << 20;
-/// A sample is at most this many times as large as the one before.
-pub const SAMPLE_GROWTH: u64 = 4;
-/// A sample repeats one piece of this size.
-pub const SAMPLE_PIECE_BYTES: u64 = 64 << 10;
-/// This many slow samples show that the link is full. One alone may be chance.
-pub const MAX_SLOW_SAMPLES: u32 = 2;
-/// Nobody waits longer for a sample. By then a link that other uploads fill has been found full.
-pub const SAMPLE_TIMEOUT: Duration = LINK_IS_FULL_AFTER;
-
 // The fixed limits on speculative work.
 
 /// The most hedged reads in flight. If more reads than this are late the bucket is overloaded, and

@@ -154,6 +154,12 @@ impl CommitQueue {
         limiter.full_link_carries(time).is_some_and(|bytes| waiting_bytes > bytes)
     }
 
+    /// The same for a link that is full or has lately been. Nothing is known of any other.
+    pub fn would_outlast(&self, time: Duration, limiter: &Limiter) -> Option<bool> {
+        let waiting_bytes = self.host.counts.lock().bytes as u64;
+        limiter.lately_full_link_carries(time).map(|bytes| waiting_bytes > bytes)
+    }
+
     /// Whether a running guest may be saved because the lease is at risk. One such save may wait
     /// behind another, but on a slow link they must not pile up.
     pub fn admits_save_ahead(&self) -> bool {

@@ -153,7 +153,7 @@ impl Machines {
             inner: Mutex::default(),
             given_up: Mutex::default(),
             commits: HostCommits::default(),
-            flush_budget: FlushBudget::new(&host.parts.bucket),
+            flush_budget: FlushBudget::new(host.parts.bucket.limiter().clone()),
             fetching_ahead_since: Mutex::default(),
             uploads: SaveProgress::default(),
             awake_changed: Default::default(),

@@ -88,16 +88,17 @@ pub const MAX_DEFERRED_BYTES: usize = 24 << 20;
 pub const FLUSH_BUDGET: Duration = fraction(FLUSH_AFTER, 1, 2);
 /// A disk may always hold this many pages (256 KiB).
 pub const UNBUDGETED_PAGES: usize = 64;
-/// The disks may together hold this many pages (8 MiB) before the link is measured.
-pub const UNMEASURED_LINK_PAGES: usize = 2048;
-/// The same for a capture that has writes to a root disk in it.
+/// A capture of this many pages may take long, on a link that has not been full lately.
 pub const UNMEASURED_CAPTURE_PAGES: usize = COMMIT_AT_PAGES;
 /// A checkpoint or a fork is staged in steps of [`FLUSH_BUDGET`], unless the guest's whole memory
 /// would take no more than this many. A write can wait that long, and still be flushed in time.
 pub const UNSTAGED_STEPS: usize = 3;
 /// How often a write that waits looks for room.
 pub const FLUSH_BUDGET_INTERVAL: Duration = Duration::from_secs(1);
-/// A capture's root disk goes ahead of its memory if more is waiting than the link carries in this
+/// A capture's root disk voids saved memory by going ahead, so it does that only if a write would
+/// otherwise get this old. The rest of the minute allows for a wrong estimate.
+pub const DISK_AHEAD_AT_AGE: Duration = fraction(FLUSH_AFTER, 2, 1);
+/// A sleep's root disk goes ahead of its memory if more is waiting than the link carries in this
 /// time. Sleeps may get only a tenth of the link.
 pub const SLEEP_BUDGET: Duration = fraction(FLUSH_AFTER, 1, 10);
 

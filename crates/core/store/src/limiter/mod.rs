@@ -190,24 +190,6 @@ impl Limiter {
         })
     }
 
-    /// Records that samples have filled the link, and were carried at this rate.
-    pub(crate) fn record_full_link(&self, bytes_per_s: f64) {
-        let (mut state, now) = self.lock();
-        // They may have shared it with other uploads.
-        let rate = state.upload_bytes_per_s().unwrap_or(0.0).max(bytes_per_s);
-        state.last_full = Some((now, rate));
-    }
-
-    /// The longest that an upload should take while the link has room for it.
-    pub(crate) fn tolerable_upload_latency(&self) -> Duration {
-        self.0.state.lock().work[Work::Upload as usize].link().tolerable_latency()
-    }
-
-    /// Whether the store has left several attempts in a row unanswered.
-    pub(crate) fn is_bucket_away(&self) -> bool {
-        self.0.state.lock().calls.unanswered >= MAX_FAILURES
-    }
-
     /// How large an object should be at most, while larger ones would hold up the lease.
     pub fn max_upload_bytes(&self) -> Option<u64> {
         let is_narrow = self.0.state.lock().work[Work::Upload as usize].link().is_narrow();

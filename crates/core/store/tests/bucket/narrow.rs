@@ -9,8 +9,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_store::{
-    Backend, Bucket, Class, Condition, ETag, LinkGauge, MemoryBackend, Object, Page, Part,
-    Progress, StoreError,
+    Backend, Bucket, Class, Condition, ETag, MemoryBackend, Object, Page, Part, Progress,
+    StoreError,
 };
 use roost_types::{Env, Instant, TokioTimeRuntime};
 
@@ -293,45 +293,4 @@ async fn a_link_that_was_full_is_known_for_a_minute_after_its_queue_has_emptied(
     assert!(carries().is_some_and(|it| (MIB..4 * MIB).contains(&(it as usize))), "{:?}", carries());
     env.sleep(ms(30_000)).await;
     assert_eq!(carries(), None);
-}
-
-/// Measures a link for `held_mib` in 10 s. Returns how long that took, and how many MiB the link is
-/// then known to carry in 10 s, if it has been found full.
-async fn measured(link: Narrow, held_mib: u64) -> (Duration, Option<u64>) {
-    let (env, _, bucket) = link.clone().bucket();
-    let (gauge, began) = (LinkGauge::new(bucket.clone()), env.now());
-    gauge.measure(held_mib << 20, ms(10_000)).await;
-    let took = env.now() - began;
-    gauge.measure(held_mib << 20, ms(10_000)).await;
-    assert_eq!(env.now() - began, took, "it was measured twice");
-    let carries = bucket.limiter().lately_full_link_carries(ms(10_000));
-    *link.delay.lock() = Duration::ZERO;
-    env.sleep(ms(60_000)).await;
-    assert_eq!(bucket.list_rest("", None, Class::Waiting).await.unwrap(), []);
-    (took, carries.map(|bytes| bytes >> 20))
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_idle_link_that_is_too_narrow_is_found_full_by_samples() {
-    for kib_per_s in [128, 512, 1024, 2048, 8192, 20_480] {
-        let (took, carries) = measured(Narrow::new(kib_per_s << 10, 256 << 10), 256).await;
-        let truth = kib_per_s as u64 * 10 / 1024;
-        assert!(carries.is_some_and(|it| (truth * 3 / 4..=truth).contains(&it)), "{carries:?}");
-        assert!(took < ms(5000), "{took:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn one_that_is_wide_enough_is_soon_shown_to_be() {
-    for (mib_per_s, held_mib, within_ms) in [(100, 8, 50), (100, 4096, 400), (4, 16, 100)] {
-        let (took, carries) = measured(Narrow::new(mib_per_s * MIB, MIB), held_mib).await;
-        assert!(carries.is_none() && took < ms(within_ms), "{carries:?} after {took:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_bucket_that_is_away_is_not_taken_for_a_full_link_or_waited_for() {
-    let link = Narrow::new(100 * MIB, 32 << 10);
-    *link.delay.lock() = ms(3_600_000);
-    assert_eq!(measured(link, 256).await, (ms(3000), None));
 }

@@ -1,6 +1,6 @@
 //! The link to the bucket is narrow, or volume writes fill it, and root disks are flushed in time all the same.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use roost_client::probe::{Work, Write};
@@ -57,13 +57,11 @@ async fn a_write_to_a_root_disk_is_answered_only_if_it_can_be_flushed_within_a_m
     lab.client(0).check("vole", Disk, pages.end - 16..pages.end, Some(1)).await;
 }
 
-/// Waits until the bucket has `mib` of the machine, for a minute at most.
-async fn is_stored_within_a_minute(lab: &Lab, name: &str, mib: u64) {
-    until_within(MINUTE, "the write is in the bucket", async || {
-        let objects = lab.objects(&format!("machines/{name}/")).await;
-        objects.iter().map(|it| it.1).sum::<u64>() >= mib << 20
-    })
-    .await;
+/// What the bucket has of a machine, without the side packs whose entry has not landed.
+async fn committed_bytes(lab: &Lab, name: &str) -> u64 {
+    let objects = lab.objects(&format!("machines/{name}/")).await;
+    let last_entry = objects.iter().map(|it| it.0.as_str()).filter(|key| !key.contains('.')).max();
+    objects.iter().filter(|it| it.0.split('.').next() <= last_entry).map(|it| it.1).sum()
 }
 
 /// Each of these writes would fit in the budget alone.
@@ -79,11 +77,11 @@ async fn the_root_disks_of_a_host_share_one_budget() {
         let turn = turn.lock().await;
         client.fill(name, Disk, pages.clone(), seed).await;
         drop(turn);
-        is_stored_within_a_minute(&lab, name, 16).await;
+        let is_committed = async || committed_bytes(&lab, name).await >= 16 << 20;
+        until_within(MINUTE, "the write is committed", is_committed).await;
     };
     beside_busy_volumes(&lab, async {
         join_all((1..).zip(names).map(write)).await;
-        until("it is committed", async || lab.total("roost_unsaved_bytes").await == 0.0).await;
         lab.cut_power(0).await;
     })
     .await;
@@ -92,26 +90,6 @@ async fn the_root_disks_of_a_host_share_one_budget() {
         retried(async || lab.client(0).status(name).await).await;
         lab.client(0).check(name, Disk, pages.end - 16..pages.end, Some(seed)).await;
     }
-}
-
-#[tokio::test]
-async fn a_burst_is_answered_only_as_far_as_an_idle_link_has_been_shown_to_carry_it() {
-    let lab = Lab::start(1).await;
-    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
-    client.create(&NewMachine { disk_mib: Some(128), ..sleepless("vole") }).await.unwrap();
-    lab.tap.set(Mode::Narrow(1));
-    let (began, mut mib) = (Instant::now(), 0);
-    while mib == 0 || mib < 80 && began.elapsed() < Duration::from_secs(10) {
-        client.fill("vole", Disk, mib << 8..(mib + 1) << 8, mib + 1).await;
-        mib += 1;
-    }
-    is_stored_within_a_minute(&lab, "vole", mib).await;
-    until("it is committed", async || lab.total("roost_unsaved_bytes").await == 0.0).await;
-    lab.cut_power(0).await;
-    lab.tap.set(Mode::Normal);
-    lab.replace_every_host().await;
-    retried(async || lab.client(0).status("vole").await).await;
-    lab.client(0).check("vole", Disk, (mib << 8) - 16..mib << 8, Some(mib)).await;
 }
 
 #[tokio::test]
@@ -202,4 +180,51 @@ async fn nor_does_a_write_that_is_made_while_a_checkpoint_or_a_fork_is_uploaded(
         lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
     };
     join_all(["checkpoints", "fork"].map(save)).await;
+}
+
+/// A machine that has saved memory, on a link of 2 MiB a second that this has just filled. It has
+/// since changed `mib` of its memory, and written to its root disk.
+async fn saved_over_a_narrow_link(memory_mib: u64, mib: u64) -> Lab {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    client.create(&NewMachine { memory_mib: Some(memory_mib), ..sleepless("vole") }).await.unwrap();
+    client.fill("vole", Memory, 100..20 << 8, 1).await;
+    lab.tap.set(Mode::Narrow(2));
+    client.call(&post("/v1/machines/vole/checkpoints")).await.unwrap();
+    client.fill("vole", Memory, 100..mib << 8, 2).await;
+    client.fill("vole", Disk, 0..4, 3).await;
+    lab
+}
+
+async fn has_flushed_a_disk_alone(lab: &Lab) -> bool {
+    let metrics = lab.client(0).metrics().await.unwrap();
+    metrics.sum("roost_commits_total", "flush").is_some_and(|count| count > 0.0)
+}
+
+/// The smaller machine is captured whole, and the larger is staged first.
+#[tokio::test]
+async fn a_young_write_waits_for_a_checkpoint_and_voids_no_saved_memory() {
+    let save = async |memory_mib| {
+        let lab = saved_over_a_narrow_link(memory_mib, 26).await;
+        let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+        client.call(&post("/v1/machines/vole/checkpoints")).await.unwrap();
+        assert!(!has_flushed_a_disk_alone(&lab).await, "the disk went ahead of {memory_mib} MiB");
+    };
+    join_all([32, 128].map(save)).await;
+}
+
+#[tokio::test]
+async fn but_it_goes_ahead_of_a_save_that_would_take_it_past_its_minute() {
+    let lab = saved_over_a_narrow_link(160, 140).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    let suspend = post("/v1/machines/vole/suspend");
+    let is_flushed = async || has_flushed_a_disk_alone(&lab).await;
+    tokio::select! {
+        () = until_within(MINUTE, "the write is in the bucket", is_flushed) => lab.cut_power(0).await,
+        answer = client.call(&suspend) => panic!("the save ended first: {answer:?}"),
+    }
+    lab.tap.set(Mode::Normal);
+    lab.replace_every_host().await;
+    retried(async || lab.client(0).status("vole").await).await;
+    lab.client(0).check("vole", Disk, 0..4, Some(3)).await;
 }

@@ -22,7 +22,6 @@ pub struct RootDisk {
     env: Env,
     pub(super) space: Space,
     unflushed: Mutex<Unflushed>,
-    budget: FlushBudget,
     is_filling: Notify,
     flushed: Notify,
     /// Counts the waivers of the budget, as its other references.
@@ -52,7 +51,6 @@ impl RootDisk {
             env,
             space,
             unflushed: Mutex::new(Unflushed { writes: 0, since: None, charge: budget.charge() }),
-            budget: budget.clone(),
             is_filling: Notify::new(),
             flushed: Notify::new(),
             waivers: Arc::default(),
@@ -91,11 +89,7 @@ impl RootDisk {
     /// Whether writes wait for a flush, because no more can be held or be flushed in time.
     pub fn is_full(&self) -> bool {
         self.space.unsaved_pages() >= MAX_UNSAVED_PAGES
-            || self.is_budgeted() && self.unflushed.lock().charge.is_spent()
-    }
-
-    fn is_budgeted(&self) -> bool {
-        Arc::strong_count(&self.waivers) == 1
+            || Arc::strong_count(&self.waivers) == 1 && self.unflushed.lock().charge.is_spent()
     }
 
     /// Lets writes pass the host's budget while this is kept, for a guest that cannot be flushed.
@@ -128,6 +122,12 @@ impl FrozenDisk {
         self.disk.space.unsaved_pages()
     }
 
+    /// The age of the oldest write that is not in the bucket.
+    pub fn unflushed_for(&self) -> Duration {
+        let since = self.disk.unflushed.lock().since;
+        since.map_or(Duration::ZERO, |since| self.disk.env.now() - since)
+    }
+
     /// Notes that this moment's contents are in the bucket.
     pub fn mark_durable(&self) {
         let mut unflushed = self.disk.unflushed.lock();
@@ -152,9 +152,6 @@ impl Disk for RootDisk {
 
     async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
         loop {
-            if self.is_budgeted() {
-                self.budget.measure_link(self.space.unsaved_pages()).await;
-            }
             let flushed = self.flushed.notified();
             let is_full = self.is_full();
             if is_full || self.space.unsaved_pages() >= COMMIT_AT_PAGES {

@@ -20,7 +20,7 @@ pub enum Contents {
 pub struct Capture {
     memory: Frozen,
     devices: Frozen,
-    disk: FrozenDisk,
+    pub(super) disk: FrozenDisk,
     pub resume: Resume,
     platform: Option<Platform>,
     pub(super) spaces: Spaces,
@@ -107,12 +107,6 @@ impl Contents {
             saved.disk = disk.manifest;
             saved.resume.take_if(|_| disk.changed);
         }
-    }
-
-    /// The root disk of a capture, if it has pages to save.
-    pub(super) fn disk_of_capture(&self) -> Option<Self> {
-        let Self::All(capture) = self else { return None };
-        (capture.disk.unsaved_pages() > 0).then(|| Self::Disk(capture.disk.clone()))
     }
 
     pub(super) fn label(&self) -> &'static str {

@@ -29,7 +29,7 @@ use super::status::MachineStatus;
 use crate::admission::{CommitQueue, QueuedCommit};
 use crate::calls::{Detail, Report, RouteError};
 use crate::machine::table::Machines;
-use crate::tuning::admission::SLEEP_BUDGET;
+use crate::tuning::admission::{DISK_AHEAD_AT_AGE, SLEEP_BUDGET, UNMEASURED_CAPTURE_PAGES};
 use crate::tuning::machine::{LARGE_COMMIT_PAGES, MARK_TIMEOUT};
 
 struct Job {
@@ -255,16 +255,26 @@ impl WriterTask {
         edit: Edit,
         class: Class,
     ) -> Result<Result<Detail, Error>, CommitError> {
-        let limiter = self.machines.host.parts.bucket.limiter();
-        let is_too_large = || self.machines.flush_budget.is_exceeded_by(contents.unsaved_pages());
         if class != Class::Flush
-            && let Some(disk) = contents.disk_of_capture()
-            && (self.status.commits.outlast(SLEEP_BUDGET, limiter)
-                || self.unless_deleted(is_too_large()).await?)
+            && let Contents::All(capture) = contents
+            && capture.disk.unsaved_pages() > 0
+            && self.is_disk_at_risk(capture, writer.last())
         {
+            let disk = Contents::Disk(capture.disk.clone());
             drop(Box::pin(self.commit(writer, &disk, Edit::None, Class::Flush)).await?);
         }
         self.commit(writer, contents, edit, class).await
+    }
+
+    /// Whether a write to the root disk might pass its minute if it waited for the whole capture.
+    fn is_disk_at_risk(&self, capture: &Capture, last: &Record) -> bool {
+        let (commits, limiter) = (&self.status.commits, self.machines.host.parts.bucket.limiter());
+        let time_left = DISK_AHEAD_AT_AGE.saturating_sub(capture.disk.unflushed_for());
+        // Saved memory is not voided on a guess.
+        let may_guess = last.machine().is_some_and(|machine| machine.saved.resume.is_none());
+        let is_large = capture.spaces.unsaved_pages() >= UNMEASURED_CAPTURE_PAGES;
+        capture.is_sleep && commits.outlast(SLEEP_BUDGET, limiter)
+            || commits.would_outlast(time_left, limiter).unwrap_or(may_guess && is_large)
     }
 
     /// Writes one entry. The contents are saved even if the edit is refused.

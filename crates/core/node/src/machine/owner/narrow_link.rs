@@ -1,21 +1,22 @@
 //! A checkpoint or a fork of a guest whose memory would keep the link to the bucket busy for long.
 //!
 //! The guest runs on during the upload, and no flush of its root disk can overtake a capture. So
-//! the memory is first staged in steps, and the root disk is flushed between them.
+//! the memory is first staged in steps, and the root disk is flushed between them. On a link that
+//! has been idle, the first step shows whether more are needed.
 
 use roost_chunks::PageSet;
 use roost_driver::GuestError;
 use roost_types::{Instant, PAGE_BYTES};
 
-use super::Owner;
 use super::capture::Uncaptured;
 use super::make_room::Room;
 use super::sync::SyncFor;
+use super::{Owner, machine_of};
 use crate::calls::Priority;
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
 use crate::tuning::admission::{FLUSH_BUDGET, UNMEASURED_CAPTURE_PAGES, UNSTAGED_STEPS};
-use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, LARGE_COMMIT_PAGES};
+use crate::tuning::machine::LARGE_COMMIT_PAGES;
 
 impl Owner<'_> {
     /// Returns once a capture would be uploaded soon, or the guest has shown that it changes memory
@@ -29,11 +30,11 @@ impl Owner<'_> {
         let (mut staged, mut staged_pages) = (PageSet::default(), 0);
         let staging = async {
             while staged_pages <= 2 * staged.len()
-                && self.has_much_to_stage(gate, &mut room).await?
+                && self.has_much_to_stage(gate, staged_pages == 0).await?
             {
                 if !self.context.status.commits.has_urgent_pages() {
                     self.expire_memory_if_due();
-                    if self.spaces.disk.is_dirty() {
+                    if self.is_disk_due_before_step() {
                         self.flush_disk();
                     }
                     let step = memory.freeze();
@@ -51,39 +52,37 @@ impl Owner<'_> {
         staged.map_err(Uncaptured::Refused)?.map(|()| room)
     }
 
+    /// A flush voids saved memory. So if there is any, the disk waits as long as it does for the
+    /// staging of a periodic flush.
+    fn is_disk_due_before_step(&self) -> bool {
+        let (disk, record) = (&self.spaces.disk, self.context.status.record.lock().clone());
+        match record.is_some_and(|record| machine_of(&record).saved.resume.is_some()) {
+            true => disk.needs_flush_at_once(self.context.machines.env.now()),
+            false => disk.is_dirty(),
+        }
+    }
+
     /// Copies a step of the guest's changes, and says whether that is to be uploaded ahead of the rest.
     async fn has_much_to_stage(
         &self,
         gate: &RequestGate,
-        room: &mut Room,
+        is_first: bool,
     ) -> Result<bool, Uncaptured> {
         let (machines, memory) = (&self.context.machines, &self.spaces.memory);
         let limiter = machines.host.parts.bucket.limiter();
-        let step_pages = || {
-            let bytes = limiter.lately_full_link_carries(FLUSH_BUDGET)?;
-            Some((bytes as usize / PAGE_BYTES).max(LARGE_COMMIT_PAGES))
-        };
-        let (known, all) = (step_pages(), memory.pages() as usize);
+        let known = limiter
+            .lately_full_link_carries(FLUSH_BUDGET)
+            .map(|bytes| (bytes as usize / PAGE_BYTES).max(LARGE_COMMIT_PAGES));
+        let all = memory.pages() as usize;
         let may_take_long = |step_pages: usize| all > UNSTAGED_STEPS * step_pages;
-        if !known.map_or(all > UNMEASURED_CAPTURE_PAGES, may_take_long) {
+        if !known.map_or(is_first && all > UNMEASURED_CAPTURE_PAGES, may_take_long) {
             return Ok(false);
         }
         let pages = known.unwrap_or(UNMEASURED_CAPTURE_PAGES);
         let pages = self.pages_that_fit().map_or(pages, |that_fit| that_fit.min(pages));
         match gate.guest.copy_ahead(pages.saturating_sub(memory.unsaved_pages())).await {
-            Ok(false) if memory.unsaved_pages() >= pages / 2 => {}
-            Err(GuestError::Gone) => return Err(Uncaptured::Crashed),
-            _ => return Ok(false),
+            Err(GuestError::Gone) => Err(Uncaptured::Crashed),
+            copied => Ok(matches!(copied, Ok(false)) && memory.unsaved_pages() >= pages / 2),
         }
-        if known.is_some() {
-            return Ok(true);
-        }
-        let (began, long_sync) = (machines.env.now(), self.context.status.long_syncs.clone());
-        let is_narrow = machines.flush_budget.is_exceeded_by(all).await
-            && step_pages().is_some_and(may_take_long);
-        // The samples have taken some of the time in which the guest had to pause.
-        room.by = (room.by + (machines.env.now() - began)).max(began + IDLE_PAUSE_TIMEOUT);
-        room._long_sync = Some(long_sync);
-        Ok(is_narrow)
     }
 }
