@@ -22,4 +22,28 @@ No such PING is sent. TCP notices a client that has vanished, as in HTTP/1. A co
 
 ## Cost
 
-A client that is frozen with its window shut keeps its stream, and its machine awake, even if it has no token. One that answered PINGs always could.
+A client that is frozen with its window shut keeps its stream, and its machine awake, if it has a token. One that answered PINGs always could.
+
+## A silent stranger was kept for ever
+
+**Found by:** a tester of this fix
+
+With the PING gone, nothing timed out an open stream. A client with no token that left a head unfinished, or kept a stream's window shut, was still there after 270 s, and
+kept a public machine awake. TCP's timeout does not see that, since the socket has nothing to send.
+
+A connection that has shown no token is now sent a PING after 75 s with no progress, and is dropped if it makes none in 20 s more. Progress is a new request, any frame from the client
+that is not part of a head, a piece of a response, or a socket that still has something to deliver. TCP's timeout covers the last, so the PING never waits in the host behind a download.
+`a_stranger_that_makes_no_progress_and_answers_no_ping_is_dropped` failed without that, and `a_stranger_that_answers_pings_keeps_a_quiet_stream` fails if no PING is sent.
+
+Such a client goes after 95 to 100 s, about as before the first fix. So does one that reads from its own buffers for that long and sends nothing, since the host sees the same.
+Each anonymous connection in HTTP/2 is looked at every 5 s.
+
+## The end of a stranger's slow download was dropped
+
+**Found by:** a tester of this fix
+
+A client with no token read 2.4 MB at 10 kB/s, and got a reset after 1.67 MB. All of the answer lay in the host's socket, so no stream was open, and the socket was closed at 160 s. The
+client's next WINDOW_UPDATE drew a reset, which dropped what was unsent.
+
+A connection that has been told to go away is now kept while its socket has anything unsent or unacknowledged.
+`a_connection_is_kept_until_the_kernel_has_delivered_its_last_answer` failed without that.

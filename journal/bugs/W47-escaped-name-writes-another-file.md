@@ -23,4 +23,10 @@ The agent refuses a name in a form that has such a code, and says to write that 
 
 ## Cost
 
-A name that really has `%22`, or `%01` to `%1F`, is refused by `write_files` too. The files before it in the call are written. The fix needs a new image.
+A name that really has `%22`, or `%00` to `%1F`, is refused by `write_files` too. The files before it in the call are written. The fix needs a new image.
+
+## A NUL was let through
+
+**Found by:** a tester of this fix
+
+Python's SDK writes a NUL in a name as `%00`, and the agent made a file of that name. It now refuses that code too. The same test has such a name, and failed with it before.

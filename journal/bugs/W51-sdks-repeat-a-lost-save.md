@@ -1,6 +1,6 @@
 # W51. E2B's SDKs repeated a save whose owner had died under it, and so it succeeded without the files
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
 
@@ -23,5 +23,19 @@ The header is sent for a pause, a fork and a snapshot, and for a create with no 
 
 ## Cost
 
-A program now sees errors that its SDK used to hide, even when nothing was lost. An SDK still repeats a call that got 503, and so had no effect, and JavaScript's may repeat one whose
-connection broke. No host can tell such a repeat from a new call, so it succeeds as any save does that comes after a crash.
+A program now sees errors that its SDK used to hide, even when nothing was lost. An SDK still repeats a call that got 503, and so had no effect.
+
+## What is left: a pause whose connection broke
+
+**Found by:** a tester of this fix
+
+Behind a TCP load balancer, the SDK's connection may go to the sandbox's owner. If that dies during a pause, no host is left to send the 500. JavaScript's SDK sends the pause again, another host
+serves it, and it succeeds though a file that was written and synced is gone. `W51-sdk-repeats-a-pause-whose-connection-broke.py` shows that. Python's SDK, and JavaScript's with `retries: 0`, fail with a
+connection error. By reading, an HTTP balancer's own 502 makes both SDKs repeat a save in the same way.
+
+No host can tell that repeat from a new call. Take two runs. In one, the owner gets a pause and dies before anything of it has left the host. In the other it dies at the same moment, and the program
+calls `pause` for the first time just afterwards. The SDK's `withRetry` sends a clone of the first request, with no key and no count of attempts, so the second host gets the same bytes in both. The bucket and
+the gossip are the same too. Having the owner record each pause first would only narrow the gap, since it can die before the record lands.
+
+So a host could only fail both: that is, refuse the first pause after every crash. That has not been tried. It would fail calls that now wait for the failover and succeed, as
+[W38](W38-repeated-save-hides-lost-writes.md) has it, and would need a record in the log of whether a client has been told.

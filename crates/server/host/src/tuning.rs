@@ -74,13 +74,18 @@ pub const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
 /// is closed once its responses have ended. This is longer than most load balancers keep a
 /// connection, so that they are the ones to close.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// How often an anonymous connection in HTTP/2 is checked for progress.
+pub const STRANGER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// How long it has to answer the PING that it is sent after [`IDLE_TIMEOUT`] with none.
+pub const STRANGER_PING_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a small body is waited for, so that it can be sent again. A slower one is streamed.
 pub const GATHER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a small body, or any body that comes with no token, may pause.
 pub const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Once a client has shut down its sending half, the host looks this often whether it has gone. If
 /// it is owed no response in HTTP/1, the connection ends when nothing has been written for this
-/// long. A guest has as long for its last messages on a WebSocket.
+/// long. A guest has as long for its last messages on a WebSocket, and a client for more of
+/// an upload whose guest has ended its output.
 pub const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A client that shuts down its sending half this soon after its request is presumed to be there,
 /// and is sent nothing ahead of its response unless that takes [`HALF_CLOSE_PROBE_AFTER`].

@@ -33,9 +33,9 @@ pub fn file_name(headers: &HeaderMap, boundary: &str) -> Option<String> {
 /// Whether `name` may stand for another. Clients write a quote or a control character as a percent
 /// sign and its code, but do not escape a percent sign.
 pub fn is_ambiguous(name: &str) -> bool {
-    name.as_bytes().windows(3).any(|it| {
-        matches!(it, b"%22" | [b'%', b'0' | b'1', b'0'..=b'9' | b'A'..=b'F']) && it != b"%00"
-    })
+    name.as_bytes()
+        .windows(3)
+        .any(|it| matches!(it, b"%22" | [b'%', b'0' | b'1', b'0'..=b'9' | b'A'..=b'F']))
 }
 
 /// A string up to its closing quote, and what follows that. Not every client escapes a

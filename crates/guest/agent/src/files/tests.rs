@@ -267,9 +267,14 @@ async fn the_name_of_a_file_in_a_form_is_unquoted() {
 
 #[tokio::test]
 async fn a_name_in_a_form_that_may_stand_for_another_is_refused() {
-    for (name, is_plain) in
-        [("a%09b", false), ("c%0Ad", false), ("%22e%22", false), ("f%20g", true), ("100%", true)]
-    {
+    for (name, is_plain) in [
+        ("a%09b", false),
+        ("c%0Ad", false),
+        ("h%00i", false),
+        ("%22e%22", false),
+        ("f%20g", true),
+        ("100%", true),
+    ] {
         let home = Home::new();
         let parameters = format!(r#"name="file"; filename="{name}""#);
         let sent = home.send_form(&parameters, "new\r\n--edge--\r\n").await;

@@ -21,6 +21,7 @@ use futures::task::AtomicWaker;
 use http::Extensions;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use roost_peer::socket::tcp_info;
 use rustix::net::sockopt::set_socket_linger;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -175,6 +176,12 @@ impl Connection {
     /// of the input, a read does not tell.
     pub fn is_reset(&self) -> bool {
         self.socket.lock().as_ref().is_none_or(|(stream, _)| stream.peer_addr().is_err())
+    }
+
+    /// Whether the kernel has something for the client that is unsent or unacknowledged.
+    pub fn is_delivering(&self) -> bool {
+        let info = self.with_socket(tcp_info).flatten();
+        info.is_some_and(|it| it.tcpi_notsent_bytes > 0 || it.tcpi_unacked > 0) && !self.is_reset()
     }
 
     /// Looks at the socket, unless that has been closed.

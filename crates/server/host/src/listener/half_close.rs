@@ -342,7 +342,7 @@ mod tests {
                 Ok(account.track(owed.until_end_of(Response::new(whole(text)), Stage::Streaming)))
             }
         };
-        tokio::spawn(protocols::serve(server, meter, respond, pending()));
+        tokio::spawn(protocols::serve(server, meter, Default::default, respond, pending()));
         let request = format!("PUT / HTTP/1.1\r\nconnection: close\r\n{rest}");
         client.write_all(request.as_bytes()).await.unwrap();
         if !pause.is_zero() {
@@ -388,7 +388,7 @@ mod tests {
                 exchange.begin().until_end_of(Response::new(body), Stage::of_stream(&request));
             std::future::ready(Ok(account.track(response)))
         };
-        tokio::spawn(protocols::serve(server, meter, respond, pending()));
+        tokio::spawn(protocols::serve(server, meter, Default::default, respond, pending()));
         client.write_all(format!("GET / HTTP/{version}\r\n\r\n").as_bytes()).await.unwrap();
         sleep(Duration::from_secs(1)).await;
         client.shutdown().await.unwrap();

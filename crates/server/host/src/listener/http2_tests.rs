@@ -12,8 +12,9 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::idle::ClientState;
 use super::meter::Meter;
 use super::{ClientBody, protocols};
 use crate::body::{Body, boxed, whole};
@@ -24,6 +25,7 @@ use crate::tuning::{
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const LONG: Duration = IDLE_TIMEOUT.saturating_mul(5);
+const STRANGER: ClientState = ClientState { is_anonymous: true, is_receiving: false };
 const KEPT: Duration = Duration::from_secs(1);
 
 /// `/late` reads its body after a long time and `/never` not at all. The answer is the body's
@@ -53,7 +55,7 @@ fn in_pieces(pieces: impl futures::Stream<Item = Bytes> + Send + 'static) -> Bod
 }
 
 /// Serves a connection until it is idle.
-async fn serve(io: DuplexStream, meter: Meter) {
+async fn serve(io: DuplexStream, meter: Meter, state: impl Fn() -> ClientState) {
     let (activity, kept_bodies) = (meter.activity(), meter.kept_bodies());
     let respond = |request| {
         activity.note_request();
@@ -61,14 +63,22 @@ async fn serve(io: DuplexStream, meter: Meter) {
         request.body_mut().count_in(&kept_bodies);
         async { Ok(SEND_BUFFERS.open_account().track(Response::new(answer(request).await))) }
     };
-    kept_bodies.outlast(protocols::serve(io, meter, respond, activity.idle())).await;
+    kept_bodies.outlast(protocols::serve(io, meter, state, respond, activity.idle())).await;
 }
 
 /// Connects to a host that has so much room. Tests that shared it could get each other cut off.
 fn connect(room_bytes: usize) -> DuplexStream {
+    connect_as(room_bytes, ClientState::default)
+}
+
+fn connect_as(
+    room_bytes: usize,
+    state: impl Fn() -> ClientState + Send + Sync + 'static,
+) -> DuplexStream {
     let (client, server) = duplex(64 << 10);
     let budget = Box::leak(Box::new(BufferBudget::by_size_alone(room_bytes)));
-    tokio::spawn(serve(server, Meter::new(&budget.open_account(), SEND_BUFFERS.open_account())));
+    let meter = Meter::new(&budget.open_account(), SEND_BUFFERS.open_account());
+    tokio::spawn(serve(server, meter, state));
     client
 }
 
@@ -76,8 +86,11 @@ struct Client(SendRequest<Body>);
 
 impl Client {
     async fn new() -> Self {
-        let handshake =
-            http2::handshake(TokioExecutor::new(), TokioIo::new(connect(MAX_RECEIVED_BYTES)));
+        Self::over(connect(MAX_RECEIVED_BYTES)).await
+    }
+
+    async fn over(io: DuplexStream) -> Self {
+        let handshake = http2::handshake(TokioExecutor::new(), TokioIo::new(io));
         let (sender, connection) = handshake.await.unwrap();
         tokio::spawn(connection);
         Self(sender)
@@ -119,6 +132,43 @@ async fn a_client_that_answers_no_ping_keeps_its_stream_but_not_an_idle_connecti
     timeout(LONG, client.read_to_end(&mut output)).await.expect("it was kept open").unwrap();
     let data = frame(0, 0, 1, b"0");
     assert!(output.windows(data.len()).any(|it| it == data), "its stream was cut");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_that_makes_no_progress_and_answers_no_ping_is_dropped() {
+    let get = |stream, flags| frame(1, flags, stream, b"\x82\x86\x84\x01\x01x");
+    for (case, input) in [
+        ("idle", get(1, 5)),
+        ("no window", [frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]), get(1, 5)].concat()),
+        ("endless head", [get(1, 5), get(3, 1)].concat()),
+        ("half a frame", [&get(1, 5), &get(3, 5)[..10]].concat()),
+    ] {
+        let mut client = connect_as(MAX_RECEIVED_BYTES, || STRANGER);
+        client.write_all(&[PREFACE, &input].concat()).await.unwrap();
+        let ended = timeout(Duration::from_secs(101), client.read_to_end(&mut Vec::new())).await;
+        assert!(ended.is_ok(), "it was kept open with {case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_that_answers_pings_keeps_a_quiet_stream() {
+    let mut client = Client::over(connect_as(MAX_RECEIVED_BYTES, || STRANGER)).await;
+    assert_eq!(client.post("/quiet", whole("")).await, "0");
+}
+
+/// All of the answer has been written, so no stream is open.
+#[tokio::test(start_paused = true)]
+async fn a_connection_is_kept_until_the_kernel_has_delivered_its_last_answer() {
+    for is_anonymous in [false, true] {
+        let delivered_at = Instant::now() + LONG;
+        let state =
+            move || ClientState { is_anonymous, is_receiving: Instant::now() < delivered_at };
+        let mut client = connect_as(MAX_RECEIVED_BYTES, state);
+        let get = frame(1, 5, 1, b"\x82\x86\x84\x01\x01x");
+        client.write_all(&[PREFACE, &get].concat()).await.unwrap();
+        timeout(2 * LONG, client.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+        assert!(Instant::now() >= delivered_at, "it was closed with bytes unsent");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -199,7 +249,9 @@ async fn bodies_that_outlive_their_connections_stay_charged_and_are_cut_off() {
         let ((mut client, server), account) = (duplex(64 << 10), budget.open_account());
         let meter = Meter::new(&account, SEND_BUFFERS.open_account());
         connections.push((meter.kept_bodies(), account.clone()));
-        tokio::spawn(async move { account.unless_cut(serve(server, meter)).await });
+        tokio::spawn(
+            async move { account.unless_cut(serve(server, meter, Default::default)).await },
+        );
         let head = frame(1, 4, 1, b"\x83\x86\x04\x05/kept\x01\x01x");
         for bytes in [[PREFACE, &head].concat(), frame(0, 0, 1, b"x").repeat(1000)] {
             client.write_all(&bytes).await.unwrap();

@@ -1,10 +1,23 @@
 //! Tells when a client's connection is idle.
 
+use std::future::pending;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::tuning::{IDLE_TIMEOUT, OPENING_TIMEOUT};
+use super::pings::Pings;
+use crate::tuning::{
+    IDLE_TIMEOUT, OPENING_TIMEOUT, STRANGER_CHECK_INTERVAL, STRANGER_PING_TIMEOUT,
+};
+
+/// What is known of a client beside its bytes.
+#[derive(Clone, Copy, Default)]
+pub struct ClientState {
+    pub is_anonymous: bool,
+    /// Whether the kernel has yet to deliver something to it. If that stalls and the client is
+    /// anonymous, TCP ends the connection.
+    pub is_receiving: bool,
+}
 
 /// What a connection is doing. Flags that are looked at now and then are cheaper than a timer for
 /// every request.
@@ -15,11 +28,18 @@ pub struct Activity {
     /// Whether a stream of HTTP/2 is open, and whether one has been since the last look.
     has_streams: AtomicBool,
     had_streams: AtomicBool,
+    /// Whether a request has begun or HTTP/2 has got further since the last look for that.
+    has_progress: AtomicBool,
 }
 
 impl Activity {
     pub fn note_request(&self) {
         self.has_request.store(true, Relaxed);
+        self.note_progress();
+    }
+
+    pub fn note_progress(&self) {
+        self.has_progress.store(true, Relaxed);
     }
 
     pub fn note_streams(&self, are_open: bool) {
@@ -40,13 +60,34 @@ impl Activity {
         }
     }
 
-    /// Completes once no stream has been open for a period.
-    pub async fn without_streams(&self) {
+    /// Completes once no stream has been open for a period, and the client has got all of the last.
+    /// What it sends to a closed socket draws a reset, which would drop the rest.
+    pub async fn without_streams(&self, client: impl Fn() -> ClientState) {
         loop {
             self.had_streams.store(self.has_streams.load(Relaxed), Relaxed);
             sleep(IDLE_TIMEOUT).await;
-            if !self.had_streams.load(Relaxed) {
+            if !self.had_streams.load(Relaxed) && !client().is_receiving {
                 return;
+            }
+        }
+    }
+
+    /// Completes once an anonymous client of HTTP/2 has made no progress for a period, and has then
+    /// left a PING unanswered. TCP cannot tell when it is a stream's window that is shut.
+    pub async fn silent_stranger(&self, pings: &Pings, client: impl Fn() -> ClientState) {
+        let (mut progress_at, mut pinged_at) = (Instant::now(), None::<Instant>);
+        loop {
+            sleep(STRANGER_CHECK_INTERVAL).await;
+            let ClientState { is_anonymous: true, is_receiving } = client() else {
+                return pending().await;
+            };
+            if self.has_progress.swap(false, Relaxed) || is_receiving {
+                (progress_at, pinged_at) = (Instant::now(), None);
+            } else if pinged_at.is_some_and(|at| at.elapsed() >= STRANGER_PING_TIMEOUT) {
+                return;
+            } else if pinged_at.is_none() && progress_at.elapsed() >= IDLE_TIMEOUT {
+                pings.send();
+                pinged_at = Some(Instant::now());
             }
         }
     }

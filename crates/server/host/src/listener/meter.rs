@@ -102,6 +102,10 @@ impl Meter {
             let payload = http2.input.payload(&mut bytes);
             http2.received_payload(payload);
             let Some(frame) = http2.input.next(&mut bytes) else { break };
+            // A head counts only once it has become a request.
+            if !matches!(frame.kind, HEADERS | CONTINUATION) {
+                self.activity.note_progress();
+            }
             http2.received(frame);
         }
         self.activity.note_streams(!http2.streams.is_empty());
@@ -128,6 +132,9 @@ impl Meter {
             let mut bytes = &slice[..count.min(slice.len())];
             count -= bytes.len();
             while let Some(frame) = http2.output.next(&mut bytes) {
+                if matches!(frame.kind, HEADERS | DATA) {
+                    self.activity.note_progress();
+                }
                 http2.sent(frame);
             }
         }

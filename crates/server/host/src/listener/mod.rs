@@ -33,6 +33,7 @@ use tokio_util::task::TaskTracker;
 pub use self::dispatch::Dispatcher;
 pub use self::half_close::ClientBody;
 use self::half_close::{Exchange, HalfClosable, Stage};
+use self::idle::ClientState;
 use self::meter::Meter;
 pub use self::pings::Pings;
 use self::records::RecordByRecord;
@@ -152,7 +153,11 @@ async fn serve_http(
         stop.run_until_cancelled(activity.idle()).await;
         exchange.until_bodies_are_taken().await;
     };
-    let mut serving = pin!(protocols::serve(stream, meter, respond, closing));
+    let client = || ClientState {
+        is_anonymous: socket.is_anonymous(),
+        is_receiving: socket.is_delivering(),
+    };
+    let mut serving = pin!(protocols::serve(stream, meter, client, respond, closing));
     // Each poll hands every request that it has parsed to `respond` before it returns.
     let serving = poll_fn(|context| {
         age.begin_batch();

@@ -37,12 +37,17 @@ impl Pings {
         let mut counts = self.counts.subscribe();
         for _ in 0..ROUND_TRIPS {
             let sent = counts.borrow().sent;
-            self.is_wanted.store(true, SeqCst);
-            self.writer.wake();
+            self.send();
             drop(counts.wait_for(|counts| counts.answered > sent).await);
         }
         // hyper looks for a reset only when the request's future is pending.
         tokio::task::yield_now().await;
+    }
+
+    /// Has a PING written soon.
+    pub(super) fn send(&self) {
+        self.is_wanted.store(true, SeqCst);
+        self.writer.wake();
     }
 
     /// Whether to write a PING now. `writer` is woken when the next is wanted.

@@ -28,6 +28,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
+use super::idle::ClientState;
 use super::meter::Meter;
 use super::pings;
 use crate::connection::AccountedBody;
@@ -41,6 +42,7 @@ use crate::tuning::{
 pub async fn serve<I, F>(
     io: I,
     meter: Meter,
+    client: impl Fn() -> ClientState,
     respond: impl Fn(Request<Incoming>) -> F,
     closing: impl Future<Output = ()>,
 ) where
@@ -101,13 +103,14 @@ pub async fn serve<I, F>(
         biased;
         _ = progress.drive(&mut *connection, also_closing, finish) => {}
         // After a GOAWAY hyper waits for the answer to a PING, which may never come.
-        () = closing.then(|()| activity.without_streams()) => {}
+        () = closing.then(|()| activity.without_streams(&client)) => {}
+        () = activity.silent_stranger(&pings, &client) => {}
     }
 }
 
 fn http2_settings() -> http2::Builder<TokioExecutor> {
     let mut settings = http2::Builder::new(TokioExecutor::new());
-    // No keep-alive is set. Its PING would wait behind all that a slow client has yet to read.
+    // hyper's keep-alive is off. Its PING would wait behind all that a slow client has yet to read.
     settings
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -311,7 +314,7 @@ mod tests {
             Ok(SEND_BUFFERS.open_account().track(Response::new(whole(text))))
         };
         let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), SEND_BUFFERS.open_account());
-        tokio::spawn(serve(server, meter, respond, closing));
+        tokio::spawn(serve(server, meter, Default::default, respond, closing));
         client
     }
 
@@ -373,7 +376,7 @@ mod tests {
             charged.track_headers(response.headers_mut());
             std::future::ready(Ok(charged.track(response)))
         };
-        tokio::spawn(serve(server, meter, respond, pending()));
+        tokio::spawn(serve(server, meter, Default::default, respond, pending()));
         client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
         for stream in (1..200_u32).step_by(2) {
             let get = [&b"\0\0\x06\x01\x05"[..], &stream.to_be_bytes(), b"\x82\x86\x84\x01\x01x"];
