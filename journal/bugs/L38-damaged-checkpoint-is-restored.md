@@ -80,7 +80,7 @@ All of a host's checks now share one window, which is 1 MiB on a narrow link and
 for their turn. The reads stay in the class of suspends, since the class below it gets one call at a time from a bucket that limits its rate.
 
 The simulator's `answer-in-time` is again as it was before the reading. `a_restore_that_cannot_wait_for_its_check_has_no_effect_and_its_repeat_gets_through` replaces the test
-which demanded that a restore outlast its deadline. `a_restore_that_is_overtaken_during_its_check_has_no_effect` and `many_readers_begin_with_no_more_in_flight_than_one` are new.
+which demanded that a restore outlast its deadline. `a_restore_that_is_overtaken_during_its_check_has_no_effect` and `many_readers_have_no_more_in_flight_than_one_may` are new.
 
 The cost is that a checkpoint which takes over 6 s to read needs more than one call. `roost restore` repeats for 30 s, or for `--retry-s`. After that it has to be run again,
 and the reading starts afresh if nobody has asked for 30 s.

@@ -89,7 +89,7 @@ fn it_reads_a_page_of_an_image_only_if_that_is_no_longer_in_use() {
 
 /// Each would otherwise keep a full read of its own ahead of the host's saves.
 #[test]
-fn many_readers_begin_with_no_more_in_flight_than_one() {
+fn many_readers_have_no_more_in_flight_than_one_may() {
     run(async {
         let mut rig = Rig::new();
         let host = rig.host();
@@ -98,15 +98,17 @@ fn many_readers_begin_with_no_more_in_flight_than_one() {
         let (manifest, nothing) = (rig.commit(&host, "a", &space).await.manifest, InUse::default());
         let readers = Vec::from_iter((0..32).map(|_| ReadBack::new(&host)));
         let checks = readers.iter().map(|reader| reader.check(&manifest, &nothing));
-        let before = rig.meter().read_bytes;
-        let first_bytes = async {
-            while rig.meter().read_bytes - before < 1 << 20 {
-                tokio::time::sleep_until(tokio::time::Instant::now() + READ_TIME / 5).await;
+        let mut checked = std::pin::pin!(futures::future::try_join_all(checks));
+        // Reads that end within less than the time of one were in flight together.
+        loop {
+            let (before, end) =
+                (rig.meter().read_bytes, tokio::time::Instant::now() + READ_TIME / 2);
+            let outcome = tokio::time::timeout_at(end, &mut checked).await;
+            let bytes = rig.meter().read_bytes - before;
+            assert!(bytes <= 17 << 20, "{bytes} bytes came at once");
+            if let Ok(outcome) = outcome {
+                break drop(outcome.unwrap());
             }
-            rig.meter().read_bytes - before
-        };
-        let (checked, bytes) = tokio::join!(futures::future::try_join_all(checks), first_bytes);
-        checked.unwrap();
-        assert!(bytes <= 4 << 20, "{bytes} bytes came at once");
+        }
     });
 }
