@@ -254,9 +254,26 @@ they demanded the loss. Three now demand its end soon after it has had 1 s of a 
 The cost is availability. A hung guest with a thousandth of a core holds a reboot, a restore, a delete or a kill off for 17 minutes, unless the load ends sooner. A hung guest that logs to its
 volume does so for a minute, where it was 5 s: `a_hung_guest_that_logs_to_its_volume_puts_them_off_for_a_minute`.
 
+## A hung guest that logs to its volume held one call open
+
+**Found by:** a tester of this fix
+
+With init stopped and a line a second written to the volume, a delete had no answer for 61 s, and E2B's `kill` timed out. At 1.5 MB a second a reboot had none for 215 s. They had taken
+5 s and 17 s. Any page of the volume counted as data that was moving, so the call was kept past its deadline. That broke `answer-in-time`.
+
+A host cannot tell that guest from a healthy one whose sync is as slow, so the guest is ended no sooner than before. But the call now gets 503 once the guest has fallen 5 s behind
+256 KiB a second, and has rested for half a second between two writes. The next attempt carries the volume's minute on, and time between attempts is not counted. A host that has no slot
+for the machine cannot refuse, and waits as before. The cost is that a client must repeat the call, also for a healthy guest whose sync is that slow, and E2B's `kill` raises an error meanwhile.
+With a real guest each call got 503 after 7.3 s. A reboot went ahead after 63 s, and a delete after 93 s on a busy computer, where a guest that seems starved is given a new minute.
+A hung guest with a new volume was deleted by the second call, after 13 s.
+Refusing everything under 2 MiB a second was tried too. A healthy sync of 1.5 MB a second then had a call that took 17 s when the bucket paused, so the reboot of 215 s remains.
+
+`each_call_in_that_minute_is_answered_in_time` failed without this, and `a_sync_that_writes_as_seldom_as_that_logger_keeps_its_files` shows that the refusals lose nothing. The same tester found
+`attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket` milder than the check that it took over. It now has a restore too, and demands that the second call succeeds.
+
 ## What is left
 
-In the first three a host sees the same of a guest that will sync as of one that never will, up to whatever bound is chosen. A larger bound loses fewer files and delays the way out
+In the first five a host sees the same of a guest that will sync as of one that never will, up to whatever bound is chosen. A larger bound loses fewer files and delays the way out
 for longer, and no bound does neither.
 
 - A restore or a delete drops the cache after a minute without the bucket, or without a resume:
@@ -265,5 +282,8 @@ for longer, and no bound does neither.
   `known_bug_a_reboot_keeps_the_files_of_a_guest_that_rewrites_twice_its_memory_meanwhile`.
 - A hung guest that writes 2 MiB a second to a disk that the call keeps is waited for until it has written that much:
   `known_bug_a_hung_guest_that_keeps_writing_its_volume_is_deleted_within_about_a_minute`. By reading, a restore or a delete waits as long for one whose root disk the bucket holds back.
+- A hung guest that logs to its volume without a rest, or writes over 256 KiB a second there, looks like a healthy sync, and holds one call open for a minute or more:
+  `known_bug_a_delete_of_a_hung_guest_that_logs_to_its_volume_without_a_rest_is_answered_in_time`.
+- A hung guest with next to no CPU puts the calls off until it has had 1 s of a core: `known_bug_a_hung_guest_that_gets_next_to_no_core_is_deleted_within_about_a_minute`.
 - A sync counts as moving for 6 s after its last page, so a call that waits behind it is given a second attempt, and failed after 18 s when the bucket paused. Nothing is lost:
   `known_bug_a_delete_that_waits_behind_another_is_refused_in_time_when_the_bucket_pauses`. By reading it is as old as the wait. No fix has been tried.

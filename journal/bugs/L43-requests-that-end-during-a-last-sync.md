@@ -25,5 +25,20 @@ lasting connection might never manage.
 
 ## Cost
 
-Those calls take a quarter of a second longer if a request is in the guest. An answer waits during the sync, and is cut off at its deadline, or after 10 s, even if the call is then refused.
+Those calls take a quarter of a second longer if a request is in the guest. An answer waits during the sync.
 What a guest sends on connections of its own is not held back, since its sync may need them. As before, a background process's write during the sync may be lost.
+
+## A refused call cut streams off
+
+**Found by:** a tester of this fix
+
+A reboot, a restore or a delete got 503, yet a WebSocket and a streamed answer that were 4 s old were cut off 5 s into it. An older WebSocket was cut if the call was repeated at once.
+That broke `refusal-no-effect`. A held piece waited only until its request's own deadline, which comes before the refusal of any later call. And it looked at the hold every 20 ms, so it
+missed a release that the next hold followed at once.
+
+A held piece now waits to be told that the gate has reopened, or that the guest has ended. It leaves even if another hold has begun by then, since that sync covers what the guest had written.
+Only the start of an answer has a limit, of 9 s from when it is held, so that `answer-in-time` holds. That outlasts any call which is refused at its deadline. A call that is refused later,
+after its sync has moved data, can still cost such a request a 502. A stream stands still for as long as the sync lasts.
+
+`a_stream_outlasts_refused_calls_and_gets_a_piece_out_after_each` and `a_stream_gets_a_piece_out_between_two_holds_however_close` failed without this. So did
+`a_held_answer_leaves_when_the_call_is_refused_after_its_requests_deadline`.

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_node::{Access, Credential, Permit, REQUEST_DEADLINE};
 use roost_sim::{Ask, BucketFault, Setup, SimGuest, Symptom, Trouble, Work, World};
 use roost_types::{Code, Epoch, Name, Settings};
 
@@ -302,6 +303,38 @@ fn a_hung_guest_that_logs_to_its_volume_puts_them_off_for_a_minute() {
 }
 
 #[test]
+fn each_call_in_that_minute_is_answered_in_time() {
+    for which in 0..3 {
+        scenario_times(1, hosts(2), async |world| {
+            let _hung = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(Work::Volume, 10_000, seconds(1));
+            let first = world.now();
+            while guest.is_alive() {
+                let asked = world.now();
+                let outcome = world.call(ask.clone().of(&name)).await;
+                assert!(world.now() - asked < seconds(10), "{ask:?} was held open");
+                assert_eq!(code(&outcome), guest.is_alive().then_some(Code::Unavailable));
+                assert!(world.now() - first < seconds(66), "{ask:?} was put off for too long");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_sync_that_writes_as_seldom_as_that_logger_keeps_its_files() {
+    for which in 0..3 {
+        scenario_times(1, hosts(2), async |world| {
+            let _slow = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(Work::Volume, 50, seconds(1));
+            insist(world, &ask, &name, seconds(66)).await;
+            assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+        });
+    }
+}
+
+#[test]
 fn a_logger_does_not_put_them_off_while_the_bucket_refuses_the_volume() {
     for (is_delete, pages) in [(true, 1), (false, 1), (true, 600)] {
         scenario_times(1, hosts(2), async |world| {
@@ -372,15 +405,23 @@ fn the_time_in_which_a_guest_is_starved_is_no_part_of_the_minute_that_the_bucket
 
 #[test]
 fn attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket() {
-    scenario_times(1, hosts(2), async |world| {
-        let (name, guest, ask) = about_to_end(world, true).await;
-        guest.cache(Work::Volume, 1, Duration::ZERO);
-        let _held = world.break_bucket(swallow_log_writes());
-        assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
-        world.pass_ms(70_000).await;
-        let _ = world.call(ask.of(&name)).await;
-        assert!(!guest.is_alive(), "that sync has had its minute");
-    });
+    for is_delete in [true, false] {
+        scenario_times(1, hosts(2), async |world| {
+            let (name, guest, ask) = about_to_end(world, is_delete).await;
+            guest.cache(Work::Volume, 1, Duration::ZERO);
+            let held = world.break_bucket(swallow_log_writes());
+            assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
+            world.pass_ms(70_000).await;
+            // The call's own commit needs the bucket, which is back only once the guest has ended.
+            let (outcome, ()) = futures::join!(world.call(ask.of(&name)), async {
+                let has_ended = world.until(seconds(9), || !guest.is_alive()).await;
+                assert!(has_ended, "that sync has had its minute");
+                drop(held);
+            });
+            outcome.expect("that sync has had its minute");
+            assert_eq!(guest.syncs_done(), 0);
+        });
+    }
 }
 
 #[test]
@@ -423,6 +464,31 @@ fn known_bug_a_hung_guest_that_keeps_writing_its_volume_is_deleted_within_about_
 }
 
 #[test]
+#[should_panic(expected = "it was put off for")]
+fn known_bug_a_hung_guest_that_gets_next_to_no_core_is_deleted_within_about_a_minute() {
+    scenario_times(1, hosts(2), async |world| {
+        let _hung = world.trouble(Trouble::Guest);
+        let (name, guest, ask) = about_to_end(world, true).await;
+        guest.starve(1000);
+        guest.cache(Work::Volume, 1, FOR_EVER);
+        assert_takes_a_minute(world, &ask, &name, &guest).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "it was held open")]
+fn known_bug_a_delete_of_a_hung_guest_that_logs_to_its_volume_without_a_rest_is_answered_in_time() {
+    scenario_times(1, hosts(2), async |world| {
+        let _hung = world.trouble(Trouble::Guest);
+        let (name, guest, ask) = about_to_end(world, true).await;
+        guest.cache(Work::Volume, 10_000, MOMENT);
+        let asked = world.now();
+        let _ = world.call(ask.of(&name)).await;
+        assert!(world.now() - asked < seconds(10), "it was held open");
+    });
+}
+
+#[test]
 #[should_panic(expected = "answer-in-time")]
 fn known_bug_a_delete_that_waits_behind_another_is_refused_in_time_when_the_bucket_pauses() {
     scenario_times(1, hosts(2), async |world| {
@@ -455,7 +521,78 @@ fn a_request_that_ends_during_the_sync_is_answered_only_if_the_guest_carries_on(
             });
             assert_eq!(ended.is_err(), is_refused);
             assert!(is_refused || answer.is_err(), "the sync may have missed what it wrote");
+            assert!(!is_refused || answer.is_ok(), "a refused call cut it off: {answer:?}");
             assert!(!is_refused || count(world, &name).await.is_ok());
         });
     }
+}
+
+#[test]
+fn a_held_answer_leaves_when_the_call_is_refused_after_its_requests_deadline() {
+    for which in 0..3 {
+        scenario_times(2, hosts(2), async |world| {
+            let _slow = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.starve(1000);
+            guest.cache(Work::Volume, 1, seconds(20));
+            guest.keep_busy(seconds(4));
+            let (answer, ended) = futures::join!(count(world, &name), async {
+                world.pass_ms(2000).await;
+                world.call(ask.of(&name)).await
+            });
+            assert_eq!(code(&ended), Some(Code::Unavailable));
+            answer.expect("a refused call has no effect");
+        });
+    }
+}
+
+/// The permit of a WebSocket whose head has left.
+async fn begin_stream(world: &World, name: &Name) -> Permit {
+    let host = owner_and_others(world, name).0;
+    let (deadline, credential) = (host.env.now() + REQUEST_DEADLINE, Credential::Operator);
+    let access = Access { deadline, port: None, credential, wakes: true };
+    let node = host.node().expect("it runs");
+    let mut permit = node.admit(name, access).await.expect("all is well");
+    permit.cleared().await.expect("all is well");
+    permit.mark_long_lived();
+    permit
+}
+
+/// The stream is younger than a request's deadline when the first call comes.
+#[test]
+fn a_stream_outlasts_refused_calls_and_gets_a_piece_out_after_each() {
+    for which in 0..3 {
+        scenario_times(2, hosts(1), async |world| {
+            let _slow = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.starve(1000);
+            guest.cache(Work::Volume, 1, seconds(30));
+            let permit = begin_stream(world, &name).await;
+            world.pass_ms(4000).await;
+            for is_refused in [true, true, true, false] {
+                let piece = async {
+                    world.pass_ms(1000).await;
+                    permit.cleared().await
+                };
+                let (piece, ended) = futures::join!(piece, world.call(ask.clone().of(&name)));
+                assert_eq!([ended.is_err(), piece.is_ok()], [is_refused; 2], "{piece:?}");
+            }
+        });
+    }
+}
+
+/// A kill at a timeout that is put off begins again at once.
+#[test]
+fn a_stream_gets_a_piece_out_between_two_holds_however_close() {
+    scenario_times(2, Setup { timeout_s: Some(3), ..hosts(1) }, async |world| {
+        let _slow = world.trouble(Trouble::Guest);
+        let (name, guest, _) = about_to_end(world, true).await;
+        guest.starve(1000);
+        guest.cache(Work::Volume, 1, seconds(40));
+        let permit = begin_stream(world, &name).await;
+        for _ in 0..3 {
+            world.pass_ms(4000).await;
+            permit.cleared().await.expect("the kill was put off");
+        }
+    });
 }

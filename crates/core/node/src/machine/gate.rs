@@ -10,10 +10,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_driver::Guest;
 use roost_fence::lease::Lease;
-use roost_types::tuning::{ACCESS_RECHECK_INTERVAL, REQUEST_DEADLINE, SHORT_PAUSE};
+use roost_types::tuning::{ACCESS_RECHECK_INTERVAL, REQUEST_DEADLINE};
 use roost_types::{Code, Epoch, HostName, Instant, Pairs, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
 use tokio_util::sync::CancellationToken;
 
 use super::disks::Spaces;
@@ -75,6 +76,8 @@ pub(super) struct RequestGate {
     start: Start,
     has_answered: AtomicBool,
     are_answers_held: AtomicBool,
+    /// Notified when the gate is reopened.
+    reopened: Notify,
     activity: Mutex<Activity>,
     /// Notified, while the gate is closed or a move is waiting, when there is one request less to wait for.
     left: Notify,
@@ -115,6 +118,7 @@ impl RequestGate {
             start,
             has_answered: AtomicBool::new(false),
             are_answers_held: AtomicBool::new(false),
+            reopened: Notify::new(),
             activity: Mutex::new(Activity {
                 is_open: true,
                 permits: VecDeque::new(),
@@ -154,6 +158,7 @@ impl RequestGate {
                 waited,
                 patience: FINISH_REQUESTS_FOR,
                 is_long_lived: false,
+                has_answer_begun: AtomicBool::new(false),
             })
         })
     }
@@ -243,6 +248,7 @@ impl RequestGate {
     /// Lets requests in again, after a flush, or a sleep or a last sync that was abandoned.
     pub fn reopen(&self) {
         self.are_answers_held.store(false, SeqCst);
+        self.reopened.notify_waiters();
         let mut activity = self.activity.lock();
         activity.is_open = !self.closed.is_cancelled();
     }
@@ -313,6 +319,7 @@ pub struct Permit {
     /// How long a planned move waits for it.
     patience: Duration,
     is_long_lived: bool,
+    has_answer_begun: AtomicBool,
 }
 
 impl Permit {
@@ -450,30 +457,44 @@ impl Permit {
     pub async fn cleared(&self) -> Result<()> {
         let RequestGate { ownership, spaces, .. } = &*self.gate;
         let env = &ownership.env;
-        let is_held = || self.gate.are_answers_held.load(SeqCst);
-        let wait = async {
-            let moved = || Code::Interrupted.because("the machine has moved on meanwhile");
-            while ownership.cleared(&self.claim, &spaces.disk).await {
-                if !is_held() {
-                    return Ok(());
-                }
-                env.sleep(SHORT_PAUSE).await;
-            }
-            Err(moved())
-        };
+        let reopened = self.gate.reopened.notified();
+        if self.gate.are_answers_held.load(SeqCst) {
+            Box::pin(self.outlast_hold(reopened)).await?;
+        }
         let now = env.now();
         let deadline = if now < self.deadline { self.deadline } else { now + REQUEST_DEADLINE };
-        let late = |_| match is_held() {
-            true => Code::Interrupted.because("the machine's guest is about to be ended"),
-            false => Code::Interrupted.because("the machine's host cannot reach the bucket"),
-        };
-        env.timeout_at(deadline, wait).await.map_err(late)??;
+        let late = |_| Code::Interrupted.because("the machine's host cannot reach the bucket");
+        let wait = ownership.cleared(&self.claim, &spaces.disk);
+        let is_clear = env.timeout_at(deadline, wait).await.map_err(late)?;
+        if !is_clear || self.gate.are_answers_held.load(SeqCst) && self.gate.closed.is_cancelled() {
+            return Err(Code::Interrupted.because("the machine has moved on meanwhile"));
+        }
+        self.has_answer_begun.store(true, SeqCst);
         if !self.gate.has_answered.swap(true, SeqCst) {
             self.gate.activity.lock().wake_permit = None;
             metrics::counter!("roost_cold_wake_used_bytes_total")
                 .increment(spaces.take_used_bytes());
         }
         Ok(())
+    }
+
+    /// Waits until a last sync has been given up. Another may have begun by then, but that one
+    /// covers what the guest had written.
+    async fn outlast_hold(&self, reopened: Notified<'_>) -> Result<()> {
+        // A client that has heard nothing waits only for as long as a refusal usually takes.
+        let overdue = async {
+            match self.has_answer_begun.load(SeqCst) {
+                true => std::future::pending().await,
+                false => self.gate.ownership.env.sleep(REQUEST_DEADLINE).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.closed() => {}
+            () = reopened => return Ok(()),
+            () = overdue => {}
+        }
+        Err(Code::Interrupted.because("the machine's guest is about to be ended"))
     }
 
     /// Completes when the request was let in only because its port was public, and that is no

@@ -94,6 +94,13 @@ pub const MAX_STARVED_SYNC: Duration = Duration::from_secs(60);
 /// They wait for this long for a guest that writes next to nothing to its volume. Linux writes a
 /// volume's cache back within some 10 s, whatever its root disk is doing.
 pub const MAX_SLOW_VOLUME_SYNC: Duration = Duration::from_secs(60);
+/// A guest that writes less than this does not keep a call past its deadline, if it also rests, as
+/// a program that logs does. The call is refused, and the next carries that minute on.
+pub const TRICKLE_PAGES_PER_S: u32 = PAGES_PER_MIB as u32 / 4;
+/// How long such a rest between two writes is.
+pub const SLOW_SYNC_REST: Duration = Duration::from_millis(500);
+/// How long before its deadline the call is refused. One that goes ahead needs that to commit.
+pub const REFUSE_SLOW_SYNC_AHEAD: Duration = fraction(REQUEST_DEADLINE, 1, 6);
 /// How much of its time a restore or a delete keeps for its commit, once it may not be refused.
 pub const TIME_AFTER_LAST_SYNC: Duration = fraction(REQUEST_DEADLINE, 4, 9);
 /// Fewer pages than this in a second are next to nothing. A program that logs writes fewer.

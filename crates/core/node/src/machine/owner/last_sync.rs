@@ -52,8 +52,7 @@ impl Owner<'_> {
         purpose: SyncFor,
         mut by: Instant,
     ) -> Result<bool, RouteError> {
-        // A host that has no slot for the machine cannot keep it, and so cannot refuse.
-        let can_carry_on = !self.context.slot.as_ref().is_some_and(|slot| slot.is_extra);
+        let can_carry_on = self.can_carry_on();
         if purpose != SyncFor::Reboot {
             if self.settings().volume.is_none() {
                 return Ok(false);
@@ -76,6 +75,11 @@ impl Owner<'_> {
             }
             _ => Ok(can_carry_on),
         }
+    }
+
+    /// A host that has no slot for the machine cannot keep it, and so cannot refuse.
+    pub(super) fn can_carry_on(&self) -> bool {
+        !self.context.slot.as_ref().is_some_and(|slot| slot.is_extra)
     }
 
     fn reopen_gate(&self) {

@@ -40,6 +40,8 @@ pub(super) struct Starvation {
     caught_up_pages: u64,
     /// How many more of the volume's pages may count.
     volume_pages_left: Option<u64>,
+    /// What is left of the volume's minute, once an attempt has been refused for a trickle.
+    volume_time_left: Option<Duration>,
     /// The last look that any of the attempts had at its sync.
     last_look: Option<Sample>,
     /// The task that waits for a sync which was given up, and whether that sync has ended.
@@ -66,6 +68,12 @@ impl Starvation {
     pub fn begin_sync(&mut self, now: Sample, progress: &mut SyncProgress) {
         self.begin(now.at);
         self.first_sync.get_or_insert(now.at);
+        if let Some((time, last)) = self.volume_time_left.zip(self.last_look) {
+            // The time between two attempts is not held against the guest.
+            let pages = now.volume_pages.saturating_sub(last.volume_pages);
+            let earned = Duration::from_secs(pages) / MIN_SYNCED_PAGES_PER_S;
+            progress.carry_volume_time_on(time + earned.saturating_sub(now.at - last.at));
+        }
         self.catch_up(now, progress.pages_left());
         progress.carry_on_after(self.counted_pages, self.volume_pages_left);
     }
@@ -75,9 +83,15 @@ impl Starvation {
         let (pages, time) = progress.last_step();
         self.note_progress(now, pages, time);
         self.volume_pages_left = Some(progress.volume_pages_left());
+        self.volume_time_left = self.volume_time_left.map(|_| progress.volume_time_left());
         if progress.volume_pages_left() > 0 {
             self.restart_minute(uploaded_at);
         }
+    }
+
+    /// Leaves the next attempt so much `time` of the volume's minute, or else a new one.
+    pub fn leave_volume_time(&mut self, time: Option<Duration>) {
+        self.volume_time_left = time;
     }
 
     /// Has the minute begin no earlier than `at`.

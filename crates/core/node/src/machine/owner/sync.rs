@@ -17,7 +17,7 @@ use crate::calls::{Priority, RouteError};
 use crate::machine::gate::RequestGate;
 use crate::tuning::machine::{
     IDLE_PAUSE_TIMEOUT, MAX_STARVED_SYNC, MAX_SYNCED_CALLS, REBOOT_SYNC_HUNG_AFTER,
-    SYNC_CHECK_INTERVAL, SYNC_HUNG_AFTER, TIME_AFTER_LAST_SYNC,
+    REFUSE_SLOW_SYNC_AHEAD, SYNC_CHECK_INTERVAL, SYNC_HUNG_AFTER, TIME_AFTER_LAST_SYNC,
 };
 
 /// What a sync is for, which decides how long it is waited for.
@@ -176,13 +176,10 @@ impl Owner<'_> {
             match (state, purpose) {
                 (_, SyncFor::Idleness) if is_late || !self.context.mailbox.is_empty() => break,
                 (_, SyncFor::Idleness) => {}
-                (Progress::Hung, _) if is_starved => {
-                    if !is_late {
-                        continue;
-                    }
-                    self.starvation.lock().iter_mut().for_each(|it| it.restart_minute(now));
-                    return Err(Uncaptured::Refused(self.short_of_cpu()));
+                (Progress::Hung, _) if is_starved && is_late => {
+                    return Err(self.refuse_starved(now));
                 }
+                (Progress::Hung, _) if is_starved => {}
                 (Progress::Hung, _) if is_patient || purpose == SyncFor::Move => {
                     synced.is_hung = true;
                     return Ok(());
@@ -193,6 +190,11 @@ impl Owner<'_> {
                         && !is_starved =>
                 {
                     return Ok(());
+                }
+                (Progress::Moving, _)
+                    if purpose.drops_caches() && self.is_too_slow(&progress, by) =>
+                {
+                    return Err(self.refuse_trickle(&progress, is_starved));
                 }
                 (Progress::Moving, _) if now + IDLE_PAUSE_TIMEOUT / 2 > by => {
                     synced.by = now + IDLE_PAUSE_TIMEOUT;
@@ -208,6 +210,28 @@ impl Owner<'_> {
             true => self.not_saved("its guest's writes are waiting for the bucket"),
             false => self.too_busy(),
         }))
+    }
+
+    /// Whether a call that is due `by` then must be refused, rather than kept waiting for a trickle.
+    fn is_too_slow(&self, progress: &SyncProgress, by: Instant) -> bool {
+        let now = self.context.machines.env.now();
+        progress.is_trickling() && now + REFUSE_SLOW_SYNC_AHEAD > by && self.can_carry_on()
+    }
+
+    /// The next attempt carries the volume's minute on, unless the guest was not to blame.
+    fn refuse_trickle(&self, progress: &SyncProgress, is_starved: bool) -> Uncaptured {
+        let time = (!is_starved).then(|| progress.volume_time_left());
+        self.starvation.lock().iter_mut().for_each(|it| it.leave_volume_time(time));
+        let why = "its guest has yet to sync, and still writes a little to its volume";
+        Uncaptured::Refused(self.not_saved(why))
+    }
+
+    fn refuse_starved(&self, now: Instant) -> Uncaptured {
+        if let Some(starvation) = &mut *self.starvation.lock() {
+            starvation.restart_minute(now);
+            starvation.leave_volume_time(None);
+        }
+        Uncaptured::Refused(self.short_of_cpu())
     }
 
     /// Notes that an attempt to end the guest begins, with a sync that has this `progress`.

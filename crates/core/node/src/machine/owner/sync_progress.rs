@@ -5,7 +5,8 @@ use std::time::Duration;
 use roost_types::Instant;
 
 use crate::tuning::machine::{
-    MAX_SLOW_VOLUME_SYNC, MIN_SYNCED_PAGES_PER_S, SYNC_CHECK_INTERVAL, SYNC_STALLED_AFTER,
+    MAX_SLOW_VOLUME_SYNC, MIN_SYNCED_PAGES_PER_S, SLOW_SYNC_REST, SYNC_CHECK_INTERVAL,
+    SYNC_HUNG_AFTER, SYNC_STALLED_AFTER, TRICKLE_PAGES_PER_S,
 };
 
 /// What the host can see of a sync at one moment.
@@ -45,6 +46,11 @@ pub(super) struct SyncProgress {
     /// Within them, any write to the volume shows that the guest is not hung.
     volume_time_left: Duration,
     volume_pages_left: u64,
+    /// Like `time_left`, but it runs out only for a trickle, and the volume has no say of its own.
+    flow_time_left: Duration,
+    /// For how long the guest has been free to write since its last page.
+    rest: Duration,
+    is_trickling: bool,
     /// Whether the guest is excused the time of reads that the bucket answers, as it always is that
     /// of one which is stuck. A hung guest may read for ever, so whoever sets this must bound it.
     pub excuses_reads: bool,
@@ -65,6 +71,9 @@ impl SyncProgress {
             last_step,
             volume_time_left: MAX_SLOW_VOLUME_SYNC,
             volume_pages_left: 0,
+            flow_time_left: hung_after,
+            rest: Duration::ZERO,
+            is_trickling: false,
             excuses_reads: false,
         }
     }
@@ -82,6 +91,21 @@ impl SyncProgress {
 
     pub fn volume_pages_left(&self) -> u64 {
         self.volume_pages_left
+    }
+
+    pub fn volume_time_left(&self) -> Duration {
+        self.volume_time_left
+    }
+
+    /// Has the volume's minute carry on from an earlier attempt, which left so much `time` of it.
+    pub fn carry_volume_time_on(&mut self, time: Duration) {
+        self.volume_time_left = time.min(MAX_SLOW_VOLUME_SYNC);
+        self.time_left = self.time_left.min(time.max(SYNC_HUNG_AFTER));
+    }
+
+    /// Whether only a write to the volume now and then has kept the guest from counting as hung.
+    pub fn is_trickling(&self) -> bool {
+        self.is_trickling
     }
 
     /// Whether the guest has long been free to write to its volume, and has written next to nothing.
@@ -113,6 +137,8 @@ impl SyncProgress {
             }
         }
         self.time_left = (self.time_left + earned).min(self.hung_after);
+        let flow = Duration::from_secs(pages.max(volume_pages)) / TRICKLE_PAGES_PER_S;
+        self.flow_time_left = (self.flow_time_left + flow).min(self.hung_after);
         let earned = Duration::from_secs(volume_pages) / MIN_SYNCED_PAGES_PER_S;
         self.volume_time_left = (self.volume_time_left + earned).min(MAX_SLOW_VOLUME_SYNC);
         if volume_pages > 0 {
@@ -125,7 +151,13 @@ impl SyncProgress {
             let spent = (now.at - last.at).min(2 * SYNC_CHECK_INTERVAL);
             self.time_left = self.time_left.saturating_sub(spent);
             self.volume_time_left = self.volume_time_left.saturating_sub(spent);
+            self.flow_time_left = self.flow_time_left.saturating_sub(spent);
+            self.rest += spent;
         }
+        if pages > 0 || volume_pages > 0 {
+            self.rest = Duration::ZERO;
+        }
+        self.is_trickling |= self.flow_time_left.is_zero() && self.rest >= SLOW_SYNC_REST;
         match self.moved_at {
             _ if self.time_left.is_zero() => Progress::Hung,
             Some(moved_at) if now.at - moved_at < SYNC_STALLED_AFTER => Progress::Moving,
