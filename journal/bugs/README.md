@@ -1,10 +1,10 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 103 more in later builds.
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 104 more in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 201 below, 176 are fixed, 23 are partly fixed and 2 are open. The README's
+Of the 202 below, 177 are fixed, 23 are partly fixed and 2 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -189,6 +189,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | partly fixed | no |
 | H31 | [A fork spun on a host that had begun to lag](H31-late-fork-spins.md) | fixed | no |
 | H32 | [An import with read-only keys never ended](H32-import-with-read-only-keys-never-ends.md) | fixed | no |
+| H33 | [Linux guests hung on a host that ran Linux 6.18](H33-guests-hang-on-an-older-kernel.md) | fixed | no |
 
 ## Other broken promises
 

@@ -203,11 +203,20 @@ impl FuseFiles {
             if ahead.is_empty() {
                 return reply.data(&pages);
             }
-            // The guest waits for the whole run, or it would fault on each page as that was stored.
             let files = self.clone();
             let serve = move || {
-                files.store(&Vec::from_iter(PageRun::split([ahead], BATCH_PAGES)));
-                reply.data(&pages);
+                let ahead = Vec::from_iter(PageRun::split([ahead], BATCH_PAGES));
+                if count == 1 {
+                    // The guest waits for the whole run, or it would fault on each page as that was
+                    // stored.
+                    files.store(&ahead);
+                    reply.data(&pages);
+                } else {
+                    // The kernel is reading ahead. It may have locked the next pages, which a store
+                    // waits for, and it asks for them only once it has this reply.
+                    reply.data(&pages);
+                    files.store(&ahead);
+                }
             };
             // This thread may be pinned, and so must start no other.
             return drop(self.runtime.spawn(async { drop(tokio::task::spawn_blocking(serve)) }));

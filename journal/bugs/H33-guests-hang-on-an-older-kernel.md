@@ -1,0 +1,26 @@
+# H33. Linux guests hung on a host that ran Linux 6.18
+
+**State:** fixed
+
+**Found by:** timing the build against `8c13f9e`, on a computer with that kernel.
+
+## How it showed
+
+`roost image build` never ended, or said that the agent does not answer, with next to no CPU in use. That happened in 6 runs of 6, and in none of `8c13f9e`.
+The same build worked on Linux 7.3, where every other test of these fixes had run.
+
+## Cause
+
+[H3](H03-killed-host-never-exits.md)'s fix turned off FUSE's reads in the background. When the kernel reads ahead, it locks all the pages first, and now asks for them
+one request after another. The host answers a guest that sweeps through its memory only after it has stored the next pages too, and a store waits for a page that is
+locked. So each waited for the other.
+
+The host turns reading ahead off. By reading, older kernels do it all the same for memory that QEMU has advised to use huge pages, 2 MiB or more at a time.
+
+## Fix
+
+A read of more than one page is answered before anything is stored.
+
+## Cost
+
+Where the kernel reads ahead, a guest may fault on pages that are about to be stored.
