@@ -1013,3 +1013,16 @@ The changed tests were judged by reading. No bug was planted.
 | `attempts_that_are_over_a_minute_apart_are_not_refused_for_ever` | The old one was wrong for the same reason. The new one would still fail if attempts were forgotten. Its check of the minute went to `attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket`, which is **not as strict:** it has no restore, and ignores the call's answer. |
 | `a_logger_does_not_put_them_off_while_the_bucket_refuses_the_volume`, for a script | Stricter in time, and it adds a restore. It is simulated, and asks only that the guest ends, where the script asked for an answer. |
 | `a_request_that_ends_during_the_sync_is_answered_only_if_the_guest_carries_on`, for L43's script | As strict for a call that goes ahead, since it allows no answer at all, but it has no stream and no real guest. **For a refused call it never looks at the held answer,** so nothing tests that this leaves. |
+
+## The fix for H33
+
+A tester who had not written it read `b53ed49a`, and attacked its FUSE server on Linux 7.3, without QEMU. Nothing here ran on 6.18.
+
+| Attack | Verdict |
+| --- | --- |
+| A process reads the memory in order, and the kernel's requests are cut to two or three pages. | Held in 20 runs of 20. Without the fix, 3 runs of 3 hung, with a store waiting for a page's lock. |
+| Four processes map 64 MiB, two of them with huge pages advised, and sweep up and down while `install` runs. The kernel reads ahead up to 4 MiB, in requests of 2, 3, 32 or 256 pages. | Held on 164 mounts. None hung, and no byte was wrong. |
+| By reading: a request for one page, which is still answered after its store, with one processor or several. | Held. Such a request is the last of its batch, so its reader has no other page locked. A fault marks its page as cached at once, so a later fault never stores it, and no two wait for each other. |
+| By reading: a store that comes after its reply meets a capture, `empty` or an invalidation. | Held. Like `install`, it holds `storing` from its read of the source to its end, so an old page can land only under a private copy. At worst a frozen guest keeps a few more pages. |
+| The runtime has one thread for blocking work, where a host has 512. | **It hung,** since a store had the thread that the next reply needed. The code before had this too. A host would need all 512 to be waiting in stores at once. |
+| By reading: a request for one page arrives during `empty`. | **It could hang,** as it could before: the truncation waits for the page, and the reply for `storing`. The guest is stopped then. Only an asynchronous page fault of KVM's that outlasted the capture could make that request, and this was not tried. |

@@ -9,6 +9,7 @@
 # Each need, and the nextest filter of the tests that have it.
 TESTS_NEEDING=(
     'chromium              test(/^dashboard::/)'
+    'fuse_mounts           test(/^memory::fuse::/)'
     'linux_guests          test(/^linux::/)'
     'high_priority         test(/^process::boost::/)'
     'kvm                   test(/^linux::kvm::/)'
@@ -64,6 +65,13 @@ has_qemu_jail() {
     else
         works "root cannot make namespaces" unshare --mount --net mount -t tmpfs none /tmp
     fi
+}
+
+has_fuse_mounts() {
+    [[ $EUID == 0 ]] || lack "the user $(id -un) is not root" || return
+    has_programs setpriv && has_fuse || return
+    works "root cannot mount FUSE" unshare --mount sh -c \
+        'mount -cin -t fuse -o fd=0,rootmode=40000,user_id=0,group_id=0 none /tmp <>/dev/fuse'
 }
 
 has_linux_guests() {

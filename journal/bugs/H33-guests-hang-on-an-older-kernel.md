@@ -21,6 +21,12 @@ The host turns reading ahead off. By reading, older kernels do it all the same f
 
 A read of more than one page is answered before anything is stored.
 
+## Tests
+
+`a_sweep_is_served_while_the_kernel_has_locked_the_pages_ahead`, in `crates/vm/qemu/src/memory/fuse.rs`, mounts the files with reading ahead on and with requests of
+two or three pages, so that a newer kernel also locks more than it asks for. A process then reads the memory in order. On Linux 7.3 it passed in 20 runs of 20, and
+without the fix it hung in 3 of 3. It needs root. The fix was also [attacked separately](../reviews.md#the-fix-for-h33).
+
 ## Cost
 
 Where the kernel reads ahead, a guest may fault on pages that are about to be stored.

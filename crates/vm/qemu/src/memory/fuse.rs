@@ -363,3 +363,78 @@ impl fuser::Filesystem for Server {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::os::unix::net::UnixStream;
+    use std::process::Command;
+
+    use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium};
+    use roost_store::{Bucket, MemoryBackend};
+    use roost_types::{Env, SystemRuntime};
+
+    use super::*;
+
+    const PAGES: u64 = 1024;
+    const PATIENCE: Duration = Duration::from_secs(30);
+
+    /// Mounts the connection that is its input, says so, and prints the memory when it is told to.
+    const READER: &str = r#"
+        mount -cin -t fuse -o "fd=0,rootmode=40000,user_id=0,group_id=0,max_read=$1" roost /tmp
+        exec </dev/null
+        echo
+        read -r _ <&1
+        exec head -c "$2" /tmp/memory"#;
+
+    /// Has a process read `memory` in order, in requests of so many pages at most.
+    ///
+    /// After a deadlock, the reader is killed and the server's descriptor is closed when the tests
+    /// exit. That unlocks the pages, so no process stays behind.
+    fn read_in_order(memory: &[u8], request_pages: usize) -> io::Result<Vec<u8>> {
+        let env = Env::new(SystemRuntime::current());
+        let bucket = Bucket::new(env.clone(), Arc::new(MemoryBackend::default()));
+        let chunks = Chunks::new(env, bucket, Cache::in_memory(MemoryMedium::default(), 64 << 20));
+        let source = Space::open(&chunks, Manifest::default(), PAGES);
+        source.write(0, memory);
+
+        let fuse = std::fs::File::options().read(true).write(true).open("/dev/fuse")?;
+        let (mut ours, theirs) = UnixStream::pair()?;
+        ours.set_read_timeout(Some(PATIENCE))?;
+        let mut reader = Command::new("setpriv")
+            .args(["--pdeathsig", "KILL", "unshare", "--mount", "sh", "-ec", READER, "reader"])
+            .args([request_pages * PAGE_BYTES, memory.len()].map(|bytes| bytes.to_string()))
+            .stdin(fuse.try_clone()?)
+            .stdout(OwnedFd::from(theirs))
+            .spawn()?;
+        ours.read_exact(&mut [0])?;
+
+        // A guest that boots has reading ahead left on.
+        let boot = Boot { kernel: Bytes::from_static(b"kernel"), ..Boot::default() };
+        let files = FuseFiles::serve(fuse.into(), PAGES, boot, CancellationToken::new())?;
+        *files.source.lock() = Some(source);
+        ours.write_all(b"\n")?;
+        let mut read = Vec::new();
+        ours.read_to_end(&mut read)?;
+        reader.wait().map(|_| read)
+    }
+
+    /// Small requests make any kernel do what some do for huge pages: lock more pages than it asks
+    /// for at once. With three pages, some batches also end in a request for one.
+    #[test]
+    fn a_sweep_is_served_while_the_kernel_has_locked_the_pages_ahead() {
+        let words = 0..PAGES * PAGE_BYTES as u64 / 8;
+        let memory = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let outcome = [2, 3].into_iter().try_for_each(|request_pages| {
+            let _entered = runtime.enter();
+            let read = read_in_order(&memory, request_pages)?;
+            (read == memory).then_some(()).ok_or_else(|| io::Error::other("the bytes are wrong"))
+        });
+        // Dropping it would wait for a store that is stuck.
+        runtime.shutdown_background();
+        let is_stuck = outcome.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock);
+        assert!(!is_stuck, "a read was never answered");
+        outcome.unwrap();
+    }
+}
