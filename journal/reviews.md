@@ -1026,3 +1026,35 @@ A tester who had not written it read `b53ed49a`, and attacked its FUSE server on
 | By reading: a store that comes after its reply meets a capture, `empty` or an invalidation. | Held. Like `install`, it holds `storing` from its read of the source to its end, so an old page can land only under a private copy. At worst a frozen guest keeps a few more pages. |
 | The runtime has one thread for blocking work, where a host has 512. | **It hung,** since a store had the thread that the next reply needed. The code before had this too. A host would need all 512 to be waiting in stores at once. |
 | By reading: a request for one page arrives during `empty`. | **It could hang,** as it could before: the truncation waits for the page, and the reply for `storing`. The guest is stopped then. Only an asynchronous page fault of KVM's that outlasted the capture could make that request, and this was not tried. |
+
+## The later fixes for L38, L45 and W22, and those for W54 and L47
+
+A tester who had written none of them read `5304a0a3`, `7ef66eca`, `260516ad`, `78209c1c`, `d8c27436` and `ce8d8962`, and attacked a release build of `3a338b05`. The build before is `f9b1cd6e`.
+Each attack ran once unless a count is given. A hung guest is one whose init is stopped.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L38 | The scripts with a restore that was given up, and with a flood of restores, with and without a SIGTERM. | Held. None of 68 flushes took over 0.7 s, and the host left in 38 s with its neighbour's memory saved. |
+| L38 | `roost restore` of a Linux machine at 8 MiB/s, twice in a row. | The first took 21 s. The second gave up after 34 s and had no effect, which is the recorded cost. The build before answered in 0.2 s. |
+| L38 | A hung guest has a volume, and its checkpoint takes about 4 s to read. | **Slower by the fix,** in 3 of 3 runs. Each call reads the checkpoint again, and has too little time left to find the guest hung. `roost restore` failed, and repeated calls got through after 65 s. It took 9 s in `2a3d777f`, and 5 s in the build before. With a quicker or a much slower reading, or no volume, it held. |
+| L45 | A Linux guest keeps changing 90 MiB under checksums, and is checkpointed, forked and restored. Its host loses its power during a checkpoint. | Held. No checksum was wrong, and it was resumed from its last flush. |
+| L45 | The bucket is frozen for 12 s during staging, or the guest is hung. | Held: each got 503 within 9 s, and the guest carried on. In the outage the message wrongly says that the host has no memory for a copy. |
+| L45 | Six checkpoints of 80 MiB share 12 MiB/s. A SIGTERM, a flush, a checkpoint and a fork come during staging. | Held. The six took 42 s, as in the build before. |
+| L45 | A wake and a listing of checkpoints come during staging. | **Broken by the fix:** both got 503 after 9 s. The build before answered at once. |
+| L45 | A sandbox that is killed at its timeout has 20 s left, and is snapshotted at 2 or 3 MiB/s. Its client extends the timeout 3 s later. | **Broken by the fix,** in 4 of 4 runs in which the client had given up before staging ended, two of them with E2B's SDK. The extension got 503, and the sandbox and its snapshot were lost. In the build before it got 502 and took effect. A call that was still waiting kept the sandbox, in 3 of 3. With no extension, both builds lose the snapshot. |
+| W22 | The script that showed it. | Held. The machine is refused, and `roost fsck` and `roost export` exit with 1. |
+| W22 | 24 machines, half with volumes, are imported afresh, twice after their logs and the index were lost, and after a delete. They are also released by their hosts. `roost fsck` and `roost export` run while they are taken. | Held. There was no false `damaged` in 120 takeovers and 113 runs of the tools. |
+| W54 | The script that showed it. | It can no longer be set up, since the suspend gets 503. With a fault that ends after 5 or 15 s, the old owner's write was never read. |
+| W54 | A taker's listings of volumes, or its writes to them, keep failing. Then it gets a SIGTERM. | Held, and no write was lost. With failing listings a delete took 69 s. With failing writes it was refused throughout, as in the build before. |
+| L47 | The script that showed it. A sandbox with 35 s left is also exported and imported twice, with 36 s after each import, and then moved. | Held. It had its time from its first takeover, and the move added none. |
+
+The changed tests were judged by reading. No bug was planted.
+
+| Changed test | Verdict |
+| --- | --- |
+| `a_restore_that_cannot_wait_for_its_check_has_no_effect_and_its_repeat_gets_through` | The old one demanded what had lost data. The new one is as strict: it keeps the case of a silent bucket, and adds that nothing lands late. Its guest is not hung, so it misses the delay above. |
+| `the_root_disks_of_a_host_share_one_budget` | Stricter. Each write must be committed within its minute, and not only uploaded. Whether it still fails with a budget for each disk was not checked. |
+| The gauge's three tests, and `a_burst_is_answered_only_as_far_as_an_idle_link_has_been_shown_to_carry_it` | The three went with their code. The fourth tested a promise, and is rightly a script that is expected to fail, with a row in the README. That script took the place of the one in which a link narrows after a write, so that open case now has no test. |
+| `a_sound_bucket_is_counted_and_left_untouched` | As strict. Only the name of the planted pack has changed. |
+| `attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket` | Stricter. It adds a restore, and demands that the call succeeds. |
+| The API fuzzer's allowance of 400 for a create and a fork | The old setting was wrong, since some names that fit the schema are reserved. The new one is all but as strict, since it allows 400 only with that message and such a name. Its pattern also takes in `70000-a` and `1-2-a`, which are valid names, so it would miss a refusal of those. |
