@@ -1058,3 +1058,24 @@ The changed tests were judged by reading. No bug was planted.
 | `a_sound_bucket_is_counted_and_left_untouched` | As strict. Only the name of the planted pack has changed. |
 | `attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket` | Stricter. It adds a restore, and demands that the call succeeds. |
 | The API fuzzer's allowance of 400 for a create and a fork | The old setting was wrong, since some names that fit the schema are reserved. The new one is all but as strict, since it allows 400 only with that message and such a name. Its pattern also takes in `70000-a` and `1-2-a`, which are valid names, so it would miss a refusal of those. |
+
+## The corrections for W55, W56, P32, W46, P37, L43, L8, W52 and `fsck`
+
+A tester who had written none of them read `1f50a5da`, `4442c4af`, `afb00bf8`, `3a338b05`, `cd92b4c7` and `c8c40b4f`, and attacked a release build of `3a338b05` on a busy computer.
+The build before is `f9b1cd6e`. Each attack ran once unless a count is given. No changed test was judged.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| All | The scripts that showed W55, W56, P37, both corrections of P32, W46 and its correction, the cut streams of L43, L8's logger, both false alarms, the collected mark and the running holder. | Held. |
+| W56 | Python's two SDKs and JavaScript's disconnect from a quiet command and attach again: at the owner, through another host, and through one over TLS. | Held. Nothing was lost or repeated in 36 tries. |
+| W56 | They do so on loopback while a command writes a line every 4 or 20 ms. | As the guide says. Of 651 tries 28 repeated output and 6 lost a line, against 23 and 2 in the build before. The losses were not traced, and look like W3 or what is left of W56. |
+| W56 | Python's SDK disconnects just as such a command ends. | Twice `connect` then found no such command, and a short run of the build before never did. That looks like W3, but was not traced. |
+| W55 | Nine commands write and fall quiet, and their sandbox is paused. | Held. Nothing was lost or repeated. |
+| P32 | With no token, curl and Node wait 200 s in HTTP/2 for a head or for more of a body, and Node leaves 3 MB unread for as long. | Held. |
+| P32 | With no token, curl downloads at 15 kB/s. | Mostly reset, but so it is in HTTP/1.1 and in the build before, which fits the rule for a stranger that reads nothing for 60 s. With a token it held. |
+| P37 | `roost exec` follows a drain with one to three dead addresses in its list. | Held, in 30 of 30. |
+| L43, L8 | A healthy guest with a volume is rebooted, restored, deleted or killed by E2B's SDK, while it logs, spins, or has much unsynced. A write to the bucket takes 0.1 or 0.9 s. | Held. All 17 calls succeeded at the first try, within 4.3 s, and kept the last file. |
+| W52 | A host gets a SIGTERM after an SDK's calls, after a command with input, and with uploads that are accepted, deserted or stalled. | The first two exits took 0.7 s, as before. A deserted upload adds 2 s, and a stalled one 10 s as before. One of 4 s arrived whole, which the build before cut. |
+| W52 | The guest accepts 1 MB and takes 30 s to read it, and the host that it entered by gets a SIGTERM. | **Still broken,** in 2 of 2 runs, as in the build before. The host exited after 11 s with half of it, under a 202. If the guest answers last, the host waits. |
+| L42, L46 | Nine names are forked, written, restored and deleted at random, while hosts are killed or stopped and `fsck` runs. | Held, in 2 runs with about 1,000 steps in all. None of 153 checks raised an alarm, and no garbage was left. |
+| H30 | Three creates race for one volume, 30 times. | Held. |
