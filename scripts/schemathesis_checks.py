@@ -15,6 +15,12 @@ def patch_is_unprocessable_only_if_it_shrinks_the_disk(ctx, response, case):
     assert size and asked is not None and asked < int(size[1]), f"422 for {case.body}"
 
 
+def has_port(name):
+    """Whether it is a port, a hyphen and a name that a machine may have."""
+    parts = re.fullmatch(r"([1-9]\d{0,4})-([a-z0-9].*)", name)
+    return bool(parts) and int(parts[1]) < 65536 and not has_port(parts[2])
+
+
 @schemathesis.check
 def a_valid_new_machine_is_a_bad_request_only_if_its_name_is_an_address(ctx, response, case):
     """The document says in words that a name is not `api`, and does not start with a port."""
@@ -22,5 +28,5 @@ def a_valid_new_machine_is_a_bad_request_only_if_its_name_is_an_address(ctx, res
     if not (makes_one and response.status_code == 400 and case.meta.generation.mode.is_positive):
         return
     name = case.body.get("name") if isinstance(case.body, dict) else None
-    is_address = isinstance(name, str) and re.match(r"api$|[1-9]\d{0,4}-", name)
+    is_address = isinstance(name, str) and (name == "api" or has_port(name))
     assert is_address and "it is the address of" in response.text, f"400 for {case.body}"

@@ -27,6 +27,8 @@ A read of more than one page is answered before anything is stored.
 two or three pages, so that a newer kernel also locks more than it asks for. A process then reads the memory in order. On Linux 7.3 it passed in 20 runs of 20, and
 without the fix it hung in 3 of 3. It needs root. The fix was also [attacked separately](../reviews.md#the-fix-for-h33).
 
+With the fix, all three runs on Linux 6.18 ended.
+
 ## Cost
 
 Where the kernel reads ahead, a guest may fault on pages that are about to be stored.

@@ -1,6 +1,6 @@
 # L38. `roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a tester of the operator's tools, on `821b80c3`.
 
@@ -74,7 +74,7 @@ The reading brought three faults. None needed more than a narrow link.
 
 The first and the last came of counting the reading as moving data, which put the call's deadline off. It no longer counts. A check only records its verdict, and a call waits
 for that for two thirds of its time, which is about 6 s. It then gets 503 and has no effect, and the next call joins the same check. A call that has waited for over a second
-also gets 503 if the machine's epoch has changed meanwhile, or a later call has joined its check. So a client's repeats do not all land when a long check ends.
+gets 502 if the machine's epoch has changed meanwhile, or a later call has joined its check. So a client's repeats do not all land when a long check ends.
 
 All of a host's checks now share one window, which is 1 MiB on a narrow link and 16 MiB at most. A machine has two checks under way at most, and other restores of it wait
 for their turn. The reads stay in the class of suspends, since the class below it gets one call at a time from a bucket that limits its rate.
@@ -84,3 +84,13 @@ which demanded that a restore outlast its deadline. `a_restore_that_is_overtaken
 
 The cost is that a checkpoint which takes over 6 s to read needs more than one call. `roost restore` repeats for 30 s, or for `--retry-s`. After that it has to be run again,
 and the reading starts afresh if nobody has asked for 30 s.
+
+## What is left
+
+**Found by:** the simulator, in seed 485, and a tester of the last correction.
+
+An overtaken restore first got 503, with no fault. A client repeats that unasked, on top of the later call's work, so it now gets 502, as other calls do that a rival cuts short.
+
+If a Linux guest with a volume is hung, and its checkpoint takes 4 to 6 s to read, each call has too little time left to find the guest hung. The restore then gets through only after about
+65 s of repeats, and `roost restore` gives up sooner. Nothing is lost, which is better than restoring a damaged checkpoint. Spending a check only when its restore is carried out should mend it,
+and was not tried. No test shows it, since the script that did depends on that narrow window of time.

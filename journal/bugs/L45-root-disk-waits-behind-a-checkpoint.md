@@ -72,3 +72,12 @@ A write still waits for all of a capture that was not staged. If that takes a mi
 
 Staging has not been tried for sleeps. It would keep idle guests running while the link is full, and bypass the deferral of their uploads. Nor have the two complete fixes been tried:
 a capture that is committed without becoming the machine's saved state, or making every write wait for the upload.
+
+## Staging got a sandbox destroyed
+
+**Found by:** a tester of this fix.
+
+Staging keeps a machine's other commands out. On a narrow link a call to put a timeout off got 503 during a snapshot, and the sandbox was then killed, in 4 runs of 4. A machine
+whose timeout would delete it is now not staged, so its writes wait behind a checkpoint or a fork as before. Only the tester's script shows that, and no test in the project does.
+
+Other machines' calls, even a wake or a list of checkpoints, still get 503 while they are staged. In an outage that error wrongly says that the host has no memory.

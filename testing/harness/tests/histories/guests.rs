@@ -274,6 +274,23 @@ fn a_refusal_that_the_next_fault_explains_is_no_slow_failover() {
 }
 
 #[test]
+fn a_refusal_after_the_machine_has_answered_again_is_no_slow_failover() {
+    tells_apart(Promise::Failover, |bad| {
+        let mut s = machine();
+        s.crashes(s.booted(&s.guest));
+        s.list(&[s.name]);
+        s.wait(10);
+        if !bad {
+            s.work(&[]);
+        }
+        s.failed_work(&[], 503, false);
+        s.wait(2);
+        s.work(&[]);
+        s
+    });
+}
+
+#[test]
 fn the_ten_seconds_count_only_while_a_host_is_up() {
     tells_apart(Promise::Failover, |bad| {
         let mut s = machine();

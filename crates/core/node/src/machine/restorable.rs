@@ -106,8 +106,10 @@ impl Machines {
             && (epoch() != first_epoch || *check.asked_by.lock() != call);
         match outcome {
             None => refuse("that is still being read back from the bucket, so call again"),
+            // This is no 503, which a client would repeat unasked, on top of the later call's work.
             Some(Ok(Checked::Whole)) if is_overtaken => {
-                refuse("a later call has overtaken this one")
+                let why = format!("a later call has overtaken this restore of machine {name}");
+                Err(RouteError::Failed(Code::Interrupted.because(why)))
             }
             Some(Ok(Checked::Whole)) => {
                 check.passed.lock().insert(call);

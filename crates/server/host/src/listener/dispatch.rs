@@ -65,7 +65,13 @@ impl Dispatcher {
     /// ones may go on until `finish_by`, and all then get a little longer.
     pub async fn time_to_exit(&self, finish_by: Instant) {
         self.finite_requests.close();
-        let _ = self.env.timeout_at(finish_by, self.finite_requests.wait()).await;
+        let finished = async {
+            self.finite_requests.wait().await;
+            if let Some(ingress) = self.ingress.get() {
+                ingress.until_uploads_are_taken().await;
+            }
+        };
+        let _ = self.env.timeout_at(finish_by, finished).await;
         self.env.sleep(PROMISED_WAIT).await;
     }
 

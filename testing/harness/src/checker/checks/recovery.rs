@@ -61,7 +61,9 @@ fn check_failover(
         let waited = op.sent_us().saturating_add(BOUND_US / 10) < due_us;
         // One that came only about when the time was up may have met the next fault instead.
         let had_until_us = op.sent_us().saturating_add(BOUND_US / 10).min(op.done_us());
+        // Once the machine has answered again, a refusal has another cause, such as its deletion.
         let turned_down = !op.is_done()
+            && first.is_none_or(|served_us| op.sent_us() < served_us)
             && op.sent_us() < due_us.saturating_add(BOUND_US / 10)
             && !is_disturbed(kill, name, had_until_us, faults);
         op.is_to_guest()

@@ -27,6 +27,10 @@ impl Owner<'_> {
         by: Instant,
     ) -> Result<Room, Uncaptured> {
         let (mut room, memory) = (Room { by, _long_sync: None }, &self.spaces.memory);
+        // Staging keeps other commands out, and one of them may be meant to put this timeout off.
+        if self.timer.deletes() {
+            return Ok(room);
+        }
         let (mut staged, mut staged_pages) = (PageSet::default(), 0);
         let staging = async {
             while staged_pages <= 2 * staged.len()

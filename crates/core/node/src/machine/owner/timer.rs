@@ -64,6 +64,11 @@ impl Timer {
         self.at.is_none()
     }
 
+    /// Whether it is set, and will delete the machine.
+    pub fn deletes(&self) -> bool {
+        self.at.is_some() && self.action == OnTimeout::Delete
+    }
+
     /// Completes when the machine is to be deleted.
     pub async fn deletion_due(&self, env: &Env) {
         match self.at.filter(|_| self.action == OnTimeout::Delete) {
