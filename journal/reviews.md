@@ -1079,3 +1079,17 @@ The build before is `f9b1cd6e`. Each attack ran once unless a count is given. No
 | W52 | The guest accepts 1 MB and takes 30 s to read it, and the host that it entered by gets a SIGTERM. | **Still broken,** in 2 of 2 runs, as in the build before. The host exited after 11 s with half of it, under a 202. If the guest answers last, the host waits. |
 | L42, L46 | Nine names are forked, written, restored and deleted at random, while hosts are killed or stopped and `fsck` runs. | Held, in 2 runs with about 1,000 steps in all. None of 153 checks raised an alarm, and no garbage was left. |
 | H30 | Three creates race for one volume, 30 times. | Held. |
+
+## The check of `failover`, an overtaken restore, and staging under a timeout
+
+A reviewer who had not written it read `7ef4810f`. Nothing was built or attacked. Only the new checker was run, on the recorded history of `late-writes` with seed 2616205941.
+
+| Change | Verdict |
+| --- | --- |
+| `check_failover` | The old check was wrong. The machine was due at 61.15 s, and nobody sent its guest a request between 50.82 and 61.35 s. That one was served in 43 ms. The machine was deleted at 61.87 s, and the check blamed the 404 that followed. The new one passes that history, and is as strict: it excuses only a refusal of a request sent after the machine had answered. A delete in the second after the limit, with no answer before it, would still raise a false alarm. |
+| `a_refusal_after_the_machine_has_answered_again_is_no_slow_failover` | **By its times, it passes with the old check too.** Its good history sends the refused request 1.5 s after the limit, and the check looks only 1 s past it. A wait that is 0.75 s shorter would tell the two apart. |
+| 502 for an overtaken restore | The interface allows it, since a 502 may have had no effect. It also calls a 502 retryable, so other clients may repeat it. `roost restore` stops, and says that the call may have had effect. It now does so too if only a move or a failover changed the epoch, where it used to repeat, and the message then wrongly blames a later call. The simulator excuses any 502 of a restore, since a call counts as its own rival. No test checks the status, and the `restore` promise does not mention it. |
+| `stage_for_link` | It mends the case that was found. But it gives up the fix for L45 for every machine whose timeout kills, even one with hours left, and L45 can lose writes. The README says so. It has no test. |
+| `time_to_exit` | Right. Uploads share the 45 s, and the longest exit is unchanged. It has no test. |
+| The API fuzzer's `has_port` | Stricter. It agrees with `Name::split_port` on valid names, so a refusal of `70000-a` or `1-2-a` now fails. |
+| What is left of L38 | It is open, and has no test that is expected to fail. |
