@@ -42,6 +42,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [Faults at the peak](runs/faults-at-peak.md) | Six runs of 400 hosts through every fault, with witnesses, and what is still open. |
 | [Trials](runs/trials.md) | Every fault trial, with its seed and its verdict. |
 | [Checks from outside](runs/outside-checks.md) | Every run of the check of [the frozen promises](promises.md) on real processes, with its build, seed and verdict. |
+| [What the fixes cost](runs/cost-of-the-fixes.md) | Wakes of probes and of Linux guests, in turn with `8c13f9e`. |
 | [The soak](runs/soak.md) | Half an hour of churn, to see whether anything grows without end. |
 
 ## Earlier names

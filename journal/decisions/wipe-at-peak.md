@@ -86,6 +86,10 @@ in the same second as the first cold wakes. Now it opens one at a time with a pa
 **The simulated fleet of 40 sometimes collapses, with or without these changes.** A second build with all four left 28,000 unserved on the first seed. Takeovers then come in bursts
 9 s apart, with little served between them, and held requests use up the clients' sockets. We have not found the cause. Simulated hosts do not see the weight of what they read, so it may be the simulator's own.
 
+That was later confirmed, on `37c03656`. The simulated bucket charges 512 KiB for each read, while the limiter weighs a wake by its few pages, and so admits too many.
+In seeds 1 to 6 with 40 hosts, 307, 52,580, 116, 531, 46,392 and 322 requests were never served. With a floor of 1 MiB on a wake's weight it was 18, 11, 70, 15, 12 and 15.
+The floor was not kept, since it would hold back small wakes on a real bucket, and that was not measured. A store that queues by the call may collapse in the same way.
+
 ### The run after these changes
 
 `ab91bc7` ran on 400 real hosts, but one computer's network had failed before the wipe, and its 14 hosts hardly answered. So 149,840 requests were never served, about 1,400 in
