@@ -279,7 +279,7 @@ fn a_refusal_after_the_machine_has_answered_again_is_no_slow_failover() {
         let mut s = machine();
         s.crashes(s.booted(&s.guest));
         s.list(&[s.name]);
-        s.wait(10);
+        s.now_us += 9_250_000;
         if !bad {
             s.work(&[]);
         }

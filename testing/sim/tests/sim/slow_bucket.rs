@@ -313,6 +313,7 @@ fn a_restore_that_is_overtaken_during_its_check_has_no_effect() {
             };
             let (first, later) = tokio::join!(world.call(restore.clone().of(machine)), later);
             later.expect("it is the last");
+            assert_eq!(code(&first), Some(Code::Interrupted));
             let refusal = first.expect_err("it was overtaken");
             assert!(format!("{refusal:?}").contains("overtaken"), "{refusal:?}");
         });
