@@ -1,10 +1,10 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 104 more in later builds.
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 105 more in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 202 below, 177 are fixed, 23 are partly fixed and 2 are open. The README's
+Of the 203 below, 176 are fixed, 24 are partly fixed and 3 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -50,16 +50,16 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | L35 | [After a reboot had been refused for want of CPU, the next one dropped a healthy guest's files](L35-refused-reboot-uses-up-the-next-ones-wait.md) | fixed | yes |
 | L36 | [The remedy for a machine's lost log destroyed a healthy fork of it](L36-lost-log-frees-a-forks-packs.md) | fixed | yes |
 | L37 | [One rotten bit made `roost bucket` drop up to 255 other objects at its next start](L37-rot-taken-for-a-torn-write.md) | fixed | yes |
-| L38 | [`roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine](L38-damaged-checkpoint-is-restored.md) | fixed | yes |
+| L38 | [`roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine](L38-damaged-checkpoint-is-restored.md) | partly fixed | yes |
 | L39 | [A save of a Linux machine that had not been woken since a crash lacked files that the machine had](L39-save-after-a-crash-lacks-files.md) | fixed | yes |
 | L40 | [A host that was signalled again during an outage of the bucket exited at once, and lost its guests' disks](L40-second-signal-in-an-outage-loses-disks.md) | fixed | yes |
-| L41 | [A snapshot was woken by its first use, ran on, and lost files](L41-snapshot-is-woken-and-changes.md) | fixed | no |
-| L42 | [`roost fsck` missed a lost pin, and the guide's remedy for a damaged one destroyed a fork](L42-lost-pin-of-a-deleted-fork.md) | fixed | no |
-| L43 | [A reboot, a restore or a delete lost the files of requests that were answered during its sync](L43-requests-that-end-during-a-last-sync.md) | fixed | no |
-| L45 | [A checkpoint or a fork kept a root disk's earlier writes waiting behind its memory](L45-root-disk-waits-behind-a-checkpoint.md) | partly fixed | no |
-| L46 | [A parent that had lost its last entry collected the packs of a whole fork](L46-lost-share-takes-a-forks-packs.md) | fixed | no |
-| L47 | [Sandboxes that were imported before any host ran were destroyed as the first one started](L47-imported-sandboxes-die-before-a-host-starts.md) | fixed | no |
-| L49 | [A guest whose sync waited for reads of the bucket counted as hung, and a reboot dropped its files](L49-sync-that-waits-for-reads.md) | fixed | no |
+| L41 | [A snapshot was woken by its first use, ran on, and lost files](L41-snapshot-is-woken-and-changes.md) | fixed | yes |
+| L42 | [`roost fsck` missed a lost pin, and the guide's remedy for a damaged one destroyed a fork](L42-lost-pin-of-a-deleted-fork.md) | fixed | yes |
+| L43 | [A reboot, a restore or a delete lost the files of requests that were answered during its sync](L43-requests-that-end-during-a-last-sync.md) | fixed | yes |
+| L45 | [A checkpoint or a fork kept a root disk's earlier writes waiting behind its memory](L45-root-disk-waits-behind-a-checkpoint.md) | partly fixed | yes |
+| L46 | [A parent that had lost its last entry collected the packs of a whole fork](L46-lost-share-takes-a-forks-packs.md) | fixed | yes |
+| L47 | [Sandboxes that were imported before any host ran were destroyed as the first one started](L47-imported-sandboxes-die-before-a-host-starts.md) | fixed | yes |
+| L49 | [A guest whose sync waited for reads of the bucket counted as hung, and a reboot dropped its files](L49-sync-that-waits-for-reads.md) | fixed | yes |
 
 ## Security
 
@@ -84,7 +84,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | S11a | [A guest with `outbound` could reach some clouds' platform and metadata addresses](S11a-cloud-addresses.md) | fixed | yes |
 | S11b | [An import did not validate settings](S11b-import-does-not-validate-settings.md) | fixed | yes |
 | S12 | [In a large fleet, a host that gossip did not reach accepted a revoked token for minutes](S12-revocation-is-found-late-in-a-large-fleet.md) | fixed | yes |
-| S13 | [A revoked token's stream went on holding its machine while its client read nothing](S13-unread-stream-outlives-its-token.md) | fixed | no |
+| S13 | [A revoked token's stream went on holding its machine while its client read nothing](S13-unread-stream-outlives-its-token.md) | fixed | yes |
 | S14 | [A machine token swamped the bucket with `Roost-Moved-From`](S14-questions-about-moves-swamp-the-bucket.md) | fixed | no |
 
 ## Wrong answers
@@ -141,17 +141,17 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | W42 | [A watcher dropped changes in silence while its directory went on changing](W42-watcher-hides-a-gap.md) | fixed | by reading |
 | W43 | [Two uploads at once tore a file that has a hard link, and an upload dropped set-id bits](W43-two-uploads-tear-a-linked-file.md) | fixed | yes |
 | W44 | [A machine could sleep under a command that was to keep it awake](W44-machine-sleeps-as-its-lock-changes-hands.md) | fixed | yes |
-| W45 | [`roost export` took a machine that had lost its end for a whole one](W45-export-of-a-machine-behind-its-volume.md) | fixed | no |
-| W46 | [An upload was cut short under a 2xx if its guest answered early and shut down its sending half](W46-half-closed-guest-cuts-an-upload.md) | partly fixed | no |
-| W47 | [`write_files` wrote other files if a name had a tab, a newline or a quote](W47-escaped-name-writes-another-file.md) | fixed | no |
-| W49 | [`roost image import` made an image from a tar file that was cut short](W49-cut-tar-makes-an-image.md) | fixed | no |
-| W50 | [A date after 2038 wrapped in an imported image](W50-late-date-wraps.md) | fixed | no |
-| W51 | [E2B's SDKs repeated a save whose owner had died under it, and so it succeeded without the files](W51-sdks-repeat-a-lost-save.md) | partly fixed | no |
-| W52 | [With `Connection: close`, an upload that was accepted early was dropped after 85 s](W52-closing-cuts-an-accepted-upload.md) | fixed | no |
+| W45 | [`roost export` took a machine that had lost its end for a whole one](W45-export-of-a-machine-behind-its-volume.md) | fixed | yes |
+| W46 | [An upload was cut short under a 2xx if its guest answered early and shut down its sending half](W46-half-closed-guest-cuts-an-upload.md) | partly fixed | yes |
+| W47 | [`write_files` wrote other files if a name had a tab, a newline or a quote](W47-escaped-name-writes-another-file.md) | fixed | yes |
+| W49 | [`roost image import` made an image from a tar file that was cut short](W49-cut-tar-makes-an-image.md) | fixed | yes |
+| W50 | [A date after 2038 wrapped in an imported image](W50-late-date-wraps.md) | fixed | yes |
+| W51 | [E2B's SDKs repeated a save whose owner had died under it, and so it succeeded without the files](W51-sdks-repeat-a-lost-save.md) | partly fixed | yes |
+| W52 | [With `Connection: close`, an upload that was accepted early was dropped after 85 s](W52-closing-cuts-an-accepted-upload.md) | fixed | yes |
 | W53 | [`roost doctor` passed a bucket whose `fleet.json` or leases no host could read](W53-doctor-passes-an-unreadable-fleet.md) | partly fixed | no |
-| W54 | [A volume whose first claim failed stayed unfenced, and its old owner's write was read back](W54-volume-left-unfenced.md) | fixed | no |
-| W55 | [In HTTP/2, a pause lost output that was still waiting for the client's window](W55-output-that-waits-for-a-window-is-confirmed.md) | fixed | no |
-| W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | partly fixed | no |
+| W54 | [A volume whose first claim failed stayed unfenced, and its old owner's write was read back](W54-volume-left-unfenced.md) | fixed | yes |
+| W55 | [In HTTP/2, a pause lost output that was still waiting for the client's window](W55-output-that-waits-for-a-window-is-confirmed.md) | fixed | yes |
+| W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | partly fixed | yes |
 
 ## Hangs
 
@@ -185,11 +185,11 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | H26 | [One 503 from the bucket, on a link that had turned narrow, cost a host's guests their memory](H26-one-refusal-ends-the-wait-for-a-narrow-link.md) | fixed | yes |
 | H27 | [128 commands that had yet to read their input shut everyone out of the agent](H27-unread-input-shuts-the-agent.md) | fixed | by reading |
 | H28 | [A machine's own flushes overtook its saves and its move, with no bound](H28-flushes-overtake-saves.md) | fixed | by reading |
-| H29 | [A save that had moved data was answered over 10 s after it last did](H29-stalled-save-is-answered-late.md) | open |  |
-| H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | partly fixed | no |
-| H31 | [A fork spun on a host that had begun to lag](H31-late-fork-spins.md) | fixed | no |
+| H29 | [A save that had moved data was answered over 10 s after it last did](H29-stalled-save-is-answered-late.md) | open | yes |
+| H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | partly fixed | yes |
+| H31 | [A fork spun on a host that had begun to lag](H31-late-fork-spins.md) | fixed | yes |
 | H32 | [An import with read-only keys never ended](H32-import-with-read-only-keys-never-ends.md) | fixed | no |
-| H33 | [Linux guests hung on a host that ran Linux 6.18](H33-guests-hang-on-an-older-kernel.md) | fixed | no |
+| H33 | [Linux guests hung on a host that ran Linux 6.18](H33-guests-hang-on-an-older-kernel.md) | fixed | yes |
 
 ## Other broken promises
 
@@ -228,9 +228,10 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | P29 | [An imported image whose `/etc/passwd` lacked its last newline had no `user`](P29-account-joins-the-last-line.md) | fixed | by reading |
 | P30 | [A second SIGTERM was dropped in silence for 65 s](P30-second-signal-is-dropped.md) | fixed | yes |
 | P31 | [Deleting a parent and then its forks cost a million listings, and freed nothing for minutes](P31-forks-collect-their-parent-again-and-again.md) | fixed | yes |
-| P32 | [In HTTP/2 a steady but slow download was cut after 95 s](P32-ping-cuts-a-slow-download.md) | fixed | no |
+| P32 | [In HTTP/2 a steady but slow download was cut after 95 s](P32-ping-cuts-a-slow-download.md) | fixed | yes |
 | P33 | [An import wrote a sandbox's snapshot into a fleet whose format could not say it](P33-import-writes-a-newer-purpose.md) | fixed | no |
 | P34 | [An import or a new image founded a fleet above `ROOST_MAX_FORMAT`](P34-tools-found-a-fleet-above-max-format.md) | fixed | no |
 | P35 | [An export into an empty file left it readable by others](P35-export-keeps-an-empty-files-mode.md) | fixed | no |
 | P36 | [A long chain of deleted forks outlasted the five minutes of garbage collection](P36-long-chain-of-forks-is-collected-late.md) | partly fixed | no |
-| P37 | [With two hosts in `ROOST_URL`, `roost exec` mostly failed to follow a drain](P37-two-calls-come-round-to-a-dead-host.md) | fixed | no |
+| P37 | [With two hosts in `ROOST_URL`, `roost exec` mostly failed to follow a drain](P37-two-calls-come-round-to-a-dead-host.md) | fixed | yes |
+| P38 | [A save got 502 for a machine that had been born on a host just as that left](P38-save-of-a-newborn-gets-502.md) | open |  |

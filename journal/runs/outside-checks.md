@@ -451,3 +451,59 @@ These runs followed, on the same build. The two with no mix are of `run.py --mix
 | `damage` | 61969770 | held |  |
 | `damage` | 232207770 | held |  |
 | `damage` | 405417056 | held |  |
+
+## The closing check, on `b53ed49a`
+
+Every mix ran once, on a release build, beside the project's other tests. 45 held, and the two that broke show what is left of
+[H2](../bugs/H02-fleet-short-of-cpu-collapses.md). No data was lost, and no answer was wrong. Three small changes came afterwards: to staging, to the status of an overtaken
+restore, and to how long a leaving host waits for an upload.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `storm` | 766157522 | held |  |
+| `single` | 244229664 | held |  |
+| `crashes` | 270796320 | held |  |
+| `gentle` | 284519796 | held |  |
+| `moves` | 863162479 | held |  |
+| `starve` | 693147670 | held |  |
+| `bucket` | 950002881 | held |  |
+| `zombies` | 142048951 | held |  |
+| `cache` | 451888051 | held |  |
+| `minute` | 916034788 | held |  |
+| `slow-link` | 797470518 | held |  |
+| `narrow-link` | 187180435 | held |  |
+| `listings` | 68534786 | held |  |
+| `sick-cache` | 494488688 | held |  |
+| `clocks` | 672687426 | held |  |
+| `short-of-cpu` | 222674817 | **broken** | `answer-in-time` (41) |
+| `all-short-of-cpu` | 390744620 | **broken** | `answer-in-time` (2), `stream-ends` (1) |
+| `rolling` | 942636134 | held |  |
+| `rolling-crashes` | 47964862 | held |  |
+| `last-resorts` | 213875919 | held |  |
+| `tight` | 383444624 | held |  |
+| `collected` | 107184735 | held |  |
+| `long-ride-out` | 976698541 | held |  |
+| `http2` | 227658237 | held |  |
+| `http2-moves` | 189814917 | held |  |
+| `saves` | 67008819 | held |  |
+| `linux` | 679398494 | held |  |
+| `disks` | 508485438 | held |  |
+| `linux-with-backup` | 313591528 | held |  |
+| `linux-cache` | 768830257 | held |  |
+| `linux-gentle` | 307950491 | held |  |
+| `commands-moves` | 272665764 | held |  |
+| `commands` | 782465768 | held |  |
+| `interruptions` | 761821100 | held |  |
+| `streams-moves` | 107368736 | held |  |
+| `streams` | 341639816 | held |  |
+| `deadlines` | 206847098 | held |  |
+| `awake` | 874777232 | held |  |
+| `sandboxes` | 846714471 | held |  |
+| `backups` | 429446804 | held |  |
+| `imports` | 846414046 | held |  |
+| `breakages` | 200141561 | held |  |
+| `damage` | 517759626 | held |  |
+| `retries` | 171707454 | held |  |
+| `linux-damage` | 67879542 | held |  |
+| `floods` | 693969466 | held |  |
+| `lineage` | 977233281 | held |  |

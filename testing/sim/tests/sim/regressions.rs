@@ -501,3 +501,10 @@ fn a_fork_whose_host_has_begun_to_lag_until_too_late_for_it_does_not_spin() {
         assert!(polls < 5000, "its host polled {polls} tasks");
     });
 }
+
+/// P38. This one is not scripted, so another seed must be found if a change moves its schedule.
+#[test]
+#[should_panic(expected = "may have gone back")]
+fn known_bug_a_save_of_a_machine_that_was_born_on_a_leaving_host_succeeds() {
+    assert_eq!(roost_sim::simulate(76_788_045_869_864, None).violation, None);
+}
