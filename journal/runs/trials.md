@@ -585,3 +585,30 @@ ended after the usual 7.6 s, and those two cold wakes took 1.4 and 3.1 s. The co
 
 The 114 reproductions were run again, 104 of them on `40eb872b` with one core each, and ten on `acbb027a`. Two of those ten could not be set up on one core. All held but
 the same three as before: those of P7 and H2 were broken, and that of H7a cannot be set up. Every stage of `scripts/test` passed on `acbb027a`, in three parts that ran side by side.
+
+## Seeds, trials and reproductions after the fixes that followed `f9b1cd6e`
+
+| Build | Fresh seeds | Failed | Why |
+| --- | ---: | ---: | --- |
+| `f9b1cd6e` | a run of 30,000, stopped early | 1 | [H31](../bugs/H31-late-fork-spins.md) |
+| `b53ed49a` | 20,000 | 6 | Five for the status of an overtaken restore, [which is mended](../bugs/L38-damaged-checkpoint-is-restored.md). Seed 154832943561928 looks like what is left of L22. |
+| `7ef4810f` | 16,000 | 3 | [P38](../bugs/P38-save-of-a-newborn-gets-502.md). By their traces, seed 76788045861252 is [H29](../bugs/H29-stalled-save-is-answered-late.md), and 76788045861492 is L22. |
+
+Seed 13963622104296 is H29 too. Since those bugs are open, about one run of `scripts/test simulator` in ten may meet one in its fresh seeds. The oracle was not widened for them.
+
+On `b53ed49a` the trial `late-writes` (seed 2616205941) was reported to break `failover`. [The check was wrong](../reviews.md): it blamed a 404 for a machine that had answered and then been deleted.
+
+These ran once each on `7ef4810f`, at scale 1, on six cores that other tests were using too, at a load average of 40 to 70.
+
+| Scenario | Seed | Verdict |
+| --- | --- | --- |
+| `failover` | 3415322754 | Held: 191 machines, p50 2.89 s, p99 3.30 s. |
+| `stampede` | 48311513 | **Missed.** Other machines' warm wakes had a p99 of 6.6 ms before and 54.6 ms during it, where twice is allowed. |
+| `bucket-outage` | 3506819462 | **Missed.** Service was back after 4.15 s, where 3 s is allowed. And 30 requests met a connection that was closed at once, with no answer. |
+
+Neither miss is explained. The want of cores is a likely cause of the times. The closed connections began 10 s into the outage, which is when a host closes one that has had no request, so
+they may be that race. No epoch changed, and no answer was wrong. `busy-cpus` and the soak were not run on these builds.
+
+The 114 reproductions were run once each on `7ef4810f`. 112 held. That of P7 was broken, and that of H7a cannot be set up.
+
+Seeds 956091, 670248 and 615734, the 502 with a heap of 600 MiB, and the host that gossiped 18 MB/s are all still unexplained.
