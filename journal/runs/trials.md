@@ -593,6 +593,7 @@ the same three as before: those of P7 and H2 were broken, and that of H7a cannot
 | `f9b1cd6e` | a run of 30,000, stopped early | 1 | [H31](../bugs/H31-late-fork-spins.md) |
 | `b53ed49a` | 20,000 | 6 | Five for the status of an overtaken restore, [which is mended](../bugs/L38-damaged-checkpoint-is-restored.md). Seed 154832943561928 looks like what is left of L22. |
 | `7ef4810f` | 16,000 | 3 | [P38](../bugs/P38-save-of-a-newborn-gets-502.md). By their traces, seed 76788045861252 is [H29](../bugs/H29-stalled-save-is-answered-late.md), and 76788045861492 is L22. |
+| `7ef4810f` | 25,000 | 1 | In seed 1266861372550 a fork was answered after 16.9 s. It was not traced, and may be H29. |
 
 Seed 13963622104296 is H29 too. Since those bugs are open, about one run of `scripts/test simulator` in ten may meet one in its fresh seeds. The oracle was not widened for them.
 
@@ -610,5 +611,7 @@ Neither miss is explained. The want of cores is a likely cause of the times. The
 they may be that race. No epoch changed, and no answer was wrong. `busy-cpus` and the soak were not run on these builds.
 
 The 114 reproductions were run once each on `7ef4810f`. 112 held. That of P7 was broken, and that of H7a cannot be set up.
+
+Every stage of `scripts/test` passed on `7ef4810f`, in three parts side by side, with the scripts of `known_bugs` run on their own. `scripts/dev` started a fleet from a fresh clone.
 
 Seeds 956091, 670248 and 615734, the 502 with a heap of 600 MiB, and the host that gossiped 18 MB/s are all still unexplained.
