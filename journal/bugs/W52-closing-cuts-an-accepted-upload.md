@@ -31,4 +31,5 @@ A leaving host waits for such an upload as it does for a response, and for no lo
 The connection ended once the host had read all of the body, and the host then exited with its end still on the way to the owner. A leaving host now also waits for the
 tasks that keep such uploads going, within the same limit. `only_an_upload_that_may_go_on_is_kept_after_its_response` checks that they are counted.
 
-A tester then found that such an upload had only the last 10 s of an exit, and not the 45 s that other requests have. It now has those too. Only the tester's script shows that.
+A tester then found that such an upload had only the last 10 s of an exit, and not the 45 s that other requests have. It now has those too.
+`a_leaving_host_waits_as_long_for_an_accepted_upload_as_for_a_request`, in `roost-host`, fails without that.

@@ -70,8 +70,15 @@ pub struct Ingress {
 }
 
 impl Ingress {
-    /// Makes the ingress of the host whose decisions `node` makes.
-    pub fn new(env: Env, node: Node, peer_client: Arc<PeerClient>, tokens: Arc<Tokens>) -> Self {
+    /// Makes the ingress of the host whose decisions `node` makes. It counts in `uploads` those that
+    /// outlive their responses.
+    pub fn new(
+        env: Env,
+        node: Node,
+        peer_client: Arc<PeerClient>,
+        tokens: Arc<Tokens>,
+        uploads: TaskTracker,
+    ) -> Self {
         let (in_flight, forwarded_bytes) = (InFlight::default(), FairLimit::new(FORWARDED_BYTES));
         let (interruptions, waits) = (agent::Interruptions::default(), WaitHistograms::register());
         let backlog = Backlog::default();
@@ -84,16 +91,9 @@ impl Ingress {
             interruptions,
             forwarded_bytes,
             backlog,
-            uploads: TaskTracker::new(),
+            uploads,
             waits,
         }
-    }
-
-    /// Waits until guests have taken the uploads that outlived their responses. Their clients may
-    /// have gone, with the last bytes still on their way from here.
-    pub async fn until_uploads_are_taken(&self) {
-        self.uploads.close();
-        self.uploads.wait().await;
     }
 
     /// The node that makes this host's decisions.

@@ -32,6 +32,8 @@ pub struct Dispatcher {
     pub api: Router,
     /// Counts the requests in flight, except those whose responses may be endless.
     pub finite_requests: TaskTracker,
+    /// Counts the uploads that have outlived their responses.
+    pub uploads: TaskTracker,
     pub ingress: OnceLock<Arc<Ingress>>,
 }
 
@@ -67,12 +69,17 @@ impl Dispatcher {
         self.finite_requests.close();
         let finished = async {
             self.finite_requests.wait().await;
-            if let Some(ingress) = self.ingress.get() {
-                ingress.until_uploads_are_taken().await;
-            }
+            self.until_uploads_are_taken().await;
         };
         let _ = self.env.timeout_at(finish_by, finished).await;
         self.env.sleep(PROMISED_WAIT).await;
+    }
+
+    /// Waits until guests have taken the uploads that outlived their responses. Their clients may
+    /// have gone, with the last bytes still on their way from here.
+    pub async fn until_uploads_are_taken(&self) {
+        self.uploads.close();
+        self.uploads.wait().await;
     }
 
     async fn dispatch(&self, mut request: Request<ClientBody>, arrived: Instant) -> Response<Body> {
@@ -167,9 +174,32 @@ async fn see_through<T: Send + 'static>(
 mod tests {
     use std::time::Duration;
 
+    use roost_node::FINISH_REQUESTS_FOR;
     use roost_types::TokioTimeRuntime;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leaving_host_waits_as_long_for_an_accepted_upload_as_for_a_request() {
+        for upload_time in [Duration::ZERO, FINISH_REQUESTS_FOR / 3, 2 * FINISH_REQUESTS_FOR] {
+            let env = Env::new(TokioTimeRuntime::seeded(1));
+            let dispatcher = Dispatcher {
+                env: env.clone(),
+                domain: String::new(),
+                poll_clock: PollClock::start(&env).unwrap(),
+                request_log: RequestLog::new(env.clone()),
+                api: Router::new(),
+                finite_requests: TaskTracker::new(),
+                uploads: TaskTracker::new(),
+                ingress: OnceLock::new(),
+            };
+            let began = env.now();
+            dispatcher.uploads.spawn(tokio::time::sleep(upload_time));
+            dispatcher.time_to_exit(began + FINISH_REQUESTS_FOR).await;
+            let expected = upload_time.min(FINISH_REQUESTS_FOR) + PROMISED_WAIT;
+            assert_eq!((env.now() - began).as_secs(), expected.as_secs());
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_call_that_reads_is_refused_in_time_though_the_lag_began_after_it_arrived() {

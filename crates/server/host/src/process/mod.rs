@@ -120,6 +120,7 @@ async fn serve(
         request_log: RequestLog::new(env.clone()),
         api: api::router(api.clone()),
         finite_requests: TaskTracker::new(),
+        uploads: TaskTracker::new(),
         ingress: OnceLock::new(),
     });
     let stop = CancellationToken::new();
@@ -144,7 +145,9 @@ async fn serve(
         () = signals.next() => return Ok(()),
     };
     let peer_client = port.peer_client();
-    let ingress = Arc::new(Ingress::new(env.clone(), node.clone(), peer_client.clone(), tokens));
+    let uploads = dispatcher.uploads.clone();
+    let ingress =
+        Arc::new(Ingress::new(env.clone(), node.clone(), peer_client.clone(), tokens, uploads));
     env.spawn(maintain(env.clone(), peer_client, ingress.clone(), policy, metrics));
     env.spawn(port.serve(Arc::new(Peers { node: node.clone(), ingress: ingress.clone() })));
     dispatcher.ingress.get_or_init(|| ingress);
@@ -177,9 +180,7 @@ async fn leave(
     stop.cancel();
     let serving = async {
         let served = serving.await;
-        if let Some(ingress) = dispatcher.ingress.get() {
-            ingress.until_uploads_are_taken().await;
-        }
+        dispatcher.until_uploads_are_taken().await;
         served
     };
     tokio::select! {
