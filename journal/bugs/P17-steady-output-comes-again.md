@@ -78,7 +78,7 @@ agent expects none from an older host. Either keeps this bug.
 
 One thing is still believed without a confirmation. A client that closes its connection in an orderly way is taken to have the last second's output.
 Otherwise a program that disconnects as soon as it has read a line would get that line again. That is [what is left of W3](W03-attaching-skips-output.md).
-Since [W56](W56-disconnect-skips-output-on-its-way.md), it is not believed if its host sees that some of that output was still on its way.
+Since [W56](W56-disconnect-skips-output-on-its-way.md), it is not believed if some of that output was still on its way.
 
 These tests failed without the fix:
 

@@ -13,7 +13,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::commands::{Progress, Reset};
-use crate::protocol::{CONFIRMATION, CONFIRMS_HEADER, DOUBT, HEARS_DOUBT_HEADER};
+use crate::protocol::{
+    CONFIRMATION, CONFIRMS_AT_CLOSE, CONFIRMS_HEADER, DOUBT, HEARS_DOUBT_HEADER,
+};
 use crate::server::Answer;
 
 /// What the calls on a connection share with its socket.
@@ -30,8 +32,9 @@ impl Connection {
     pub fn begin_stream(&self, request: &HeaderMap, mut answer: Answer) -> Answer {
         *self.report.lock() = Some(Vec::new());
         answer.headers_mut().insert(HEARS_DOUBT_HEADER, HeaderValue::from_static("1"));
-        if !request.contains_key(CONFIRMS_HEADER) {
-            return answer;
+        let Some(offer) = request.get(CONFIRMS_HEADER) else { return answer };
+        if offer == CONFIRMS_AT_CLOSE {
+            self.reset.expect_last_confirmation();
         }
         answer.headers_mut().insert(CONFIRMS_HEADER, HeaderValue::from_static("1"));
         let (reset, mut sent_bytes) = (self.reset.clone(), 0);
@@ -157,6 +160,22 @@ mod tests {
         answer.into_body().collect().await.unwrap();
         tokio::time::sleep(DELIVERY_TIME).await;
         connection
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_close_leaves_in_doubt_what_is_unconfirmed_unless_the_host_is_an_older_one() {
+        for (offer, confirmed, is_in_doubt) in
+            [(CONFIRMS_AT_CLOSE, 2, true), (CONFIRMS_AT_CLOSE, 3, false), ("1", 2, false)]
+        {
+            let (connection, mut request) = (Connection::default(), HeaderMap::new());
+            request.insert(CONFIRMS_HEADER, HeaderValue::from_static(offer));
+            let body = Full::new(Bytes::from("abc")).map_err(|never| match never {});
+            let answer = connection.begin_stream(&request, Answer::new(body.boxed_unsync()));
+            answer.into_body().collect().await.unwrap();
+            connection.take_reports(&confirmation(confirmed));
+            connection.reset.close();
+            assert_eq!(connection.reset.get().is_some(), is_in_doubt, "{offer}, {confirmed}");
+        }
     }
 
     fn confirmation(bytes: u64) -> Vec<u8> {

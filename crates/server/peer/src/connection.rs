@@ -81,6 +81,8 @@ pub struct ExchangeState {
     pub has_receipt: bool,
     /// Whether the requester has said that it has lost whoever it passed the response on to.
     pub is_recipient_lost: bool,
+    /// Whether the requester has given credit for all that it will ever pass on.
+    pub has_last_credit: bool,
     /// Whether the response has a `Recipient`, who must be asked before any of it is confirmed.
     pub is_passed_on: bool,
     pub has_response_begun: bool,
@@ -187,6 +189,7 @@ impl State {
             }
             Frame::Credit(id, bytes) => tell(id, Role::Writer, &mut |exchange| {
                 exchange.credit = exchange.credit.saturating_add(bytes.into());
+                exchange.has_last_credit |= bytes == 0;
             }),
             Frame::Reset(id) => tell(id, Role::Watcher, &mut ExchangeState::break_off),
             Frame::Receipt(id) if self.clock.is_none() => {

@@ -34,6 +34,8 @@ pub struct Exchange {
     upload: Option<Task>,
     /// Whoever this end passes the response on to.
     recipient: Option<Arc<dyn Recipient>>,
+    /// The credit for the last pieces of the response that were read, which was never sent.
+    last_credit: u32,
 }
 
 /// Lets a request's receiver tell the requester that the request has reached its guest. Without a
@@ -67,7 +69,10 @@ impl Recipient for Requester {
 
     fn is_lost(&self) -> bool {
         let state = self.0.connection.state.lock();
-        state.has_ended || state.exchanges.get(&self.0.id).is_some_and(|it| it.is_recipient_lost)
+        let has_lost_some = |it: &ExchangeState| {
+            it.is_recipient_lost || it.has_last_credit && it.credit < WINDOW_BYTES.into()
+        };
+        state.has_ended || state.exchanges.get(&self.0.id).is_some_and(has_lost_some)
     }
 }
 
@@ -149,6 +154,7 @@ impl Exchange {
             is_complete: false,
             upload: None,
             recipient: None,
+            last_credit: 0,
         }
     }
 
@@ -289,6 +295,10 @@ impl Drop for Exchange {
         let mut state = self.handle.connection.state.lock();
         if is_lost {
             state.send(&Frame::Receipt(self.handle.id));
+        } else if !self.is_complete && self.recipient.is_some() {
+            // Only the other end knows whether it has sent more than this.
+            state.send(&Frame::Credit(self.handle.id, self.last_credit));
+            state.send(&Frame::Credit(self.handle.id, 0));
         }
         if !self.is_complete {
             self.handle.reset(&mut state);
@@ -335,6 +345,7 @@ impl IncomingStream {
 
 impl Drop for IncomingStream {
     fn drop(&mut self) {
+        self.requester.iter_mut().for_each(|it| it.last_credit = self.unreported_credit);
         if let Some(exchange) =
             self.handle.connection.state.lock().exchanges.get_mut(&self.handle.id)
         {

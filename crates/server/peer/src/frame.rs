@@ -55,7 +55,9 @@ pub enum Frame {
     Piece(Id, Piece),
     /// There are no more pieces.
     End(Id),
-    /// The sender has room for this many more bytes of pieces.
+    /// The sender has room for this many more bytes of pieces. From the requester, just before a reset,
+    /// a credit of 0 says that it has given credit for every piece that it has passed on. An earlier
+    /// build never sends that, and it does one no harm.
     Credit(Id, u32),
     /// The sender has given the exchange up.
     Reset(Id),

@@ -591,17 +591,23 @@ async fn a_client_that_is_lost_is_told_from_one_that_has_left_through_a_relay_to
     }
 }
 
-/// W56: the owner is not told how much of its output the client's host had passed on.
 #[tokio::test]
-#[should_panic(expected = "the line is taken for received")]
-async fn known_bug_output_that_is_between_two_hosts_when_its_client_leaves_is_in_doubt() {
-    let [a, b] = [0; 2].map(|days| Host::start(&[KEY], days));
-    let (client, head) = (Arc::new(Mute(false)), Bytes::from("speak"));
-    let (body, deadline) = (Content::Whole(Bytes::new()).into(), a.env.now() + AMPLE);
-    let answer = a.peer_client.forward_for(Some(client), b.address, None, &head, &body, deadline);
-    let unread = answer.await.unwrap();
-    until(|| b.echo.poured.load(SeqCst) > 0).await;
-    drop(unread);
-    until(|| b.echo.was_lost.lock().is_some()).await;
-    assert_eq!(b.echo.was_lost.lock().take(), Some(true), "the line is taken for received");
+async fn output_that_is_between_two_hosts_when_its_client_leaves_is_in_doubt_and_no_other() {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    for (via, is_read) in
+        [None, Some(relay.address)].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (client, head) = (Arc::new(Mute(false)), Bytes::from("speak"));
+        let (body, deadline) = (Content::Whole(Bytes::new()).into(), a.env.now() + AMPLE);
+        let answer =
+            a.peer_client.forward_for(Some(client), b.address, via, &head, &body, deadline);
+        let mut pieces = answer.await.unwrap().content.into_stream();
+        until(|| b.echo.poured.swap(0, SeqCst) > 0).await;
+        if is_read {
+            pieces.next().await.unwrap().unwrap();
+        }
+        drop(pieces);
+        until(|| b.echo.was_lost.lock().is_some()).await;
+        assert_eq!(b.echo.was_lost.lock().take(), Some(!is_read), "{via:?}");
+    }
 }

@@ -6,6 +6,7 @@
 //!
 //! A host may also stall with output that its TCP has acknowledged. So a host says how much it has
 //! passed on, unless it is an older one, and output that waits for that word counts as a stall too.
+//! It says so once more before it closes, and output that was between the two then counts as reset.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -27,6 +28,8 @@ struct State {
     watch: Option<Watch>,
     /// When each part of the answer that the host has yet to confirm was sent, and where it ends.
     unconfirmed: VecDeque<(Instant, u64)>,
+    /// Whether the host confirms all that its client has before it closes the connection.
+    expects_last_confirmation: bool,
 }
 
 /// It lasts for as long as a reset could cast doubt on the last output.
@@ -88,7 +91,13 @@ impl Reset {
     /// The connection has ended. Its client may have left because of a stall, so that stays in doubt.
     pub fn close(&self) {
         let mut state = self.0.0.lock();
-        *state = State { at: state.get(), ..State::default() };
+        let is_cut_short = state.expects_last_confirmation && !state.unconfirmed.is_empty();
+        *state = State { at: state.get().or(is_cut_short.then(Instant::now)), ..State::default() };
+    }
+
+    /// Notes that what the host has not confirmed when it closes the connection has not arrived.
+    pub fn expect_last_confirmation(&self) {
+        self.0.0.lock().expects_last_confirmation = true;
     }
 
     /// Notes that output is about to be written.

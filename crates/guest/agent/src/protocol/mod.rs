@@ -32,6 +32,9 @@ pub const CONFIRMATION: u8 = 1;
 /// The header with which a host offers to send a [`CONFIRMATION`] for all of an answer, and with which
 /// an agent accepts that. An older host makes no offer, and an older agent accepts none.
 pub const CONFIRMS_HEADER: &str = "roost-confirms";
+/// Its value from a host that sends a last [`CONFIRMATION`] before it closes the connection of a client
+/// that has left. An older host says 1, and an older agent does not look at the value.
+pub const CONFIRMS_AT_CLOSE: &str = "2";
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 

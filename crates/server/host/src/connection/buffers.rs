@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::limit::Connection;
-use super::watched_client::{Unwritten, WatchedClient};
+use super::watched_client::{WatchedClient, WatchedPiece};
 use crate::body::{Body, BoxError, is_open_ended};
 use crate::tuning::{
     BODY_READ_BYTES, CUT_ONE_PART_IN, HEADER_BYTES, MAX_RECEIVED_BYTES, MAX_UNREAD_BYTES,
@@ -205,7 +205,7 @@ impl BufferAccount {
             let (bytes, is_sensitive) =
                 (Bytes::copy_from_slice(value.as_bytes()), charge.is_some());
             let bytes = match charge.take() {
-                Some(_charge) => Bytes::from_owner(Piece { bytes, _charge, _unwritten: None }),
+                Some(_charge) => Bytes::from_owner(Piece { bytes, _charge }),
                 None => bytes,
             };
             *value = HeaderValue::from_maybe_shared(bytes).expect("it was a header's value");
@@ -292,7 +292,6 @@ impl AccountedBody {
 struct Piece {
     bytes: Bytes,
     _charge: Charge,
-    _unwritten: Option<Unwritten>,
 }
 
 impl AsRef<[u8]> for Piece {
@@ -302,13 +301,13 @@ impl AsRef<[u8]> for Piece {
 }
 
 impl http_body::Body for AccountedBody {
-    type Data = Bytes;
+    type Data = WatchedPiece;
     type Error = BoxError;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
+    ) -> Poll<Option<Result<Frame<WatchedPiece>, BoxError>>> {
         let Self { body, upstream, client } = &mut *self;
         let polled = Pin::new(&mut *body).poll_frame(context);
         let bytes = if polled.is_ready() && !body.is_end_stream() { UPSTREAM_BYTES } else { 0 };
@@ -322,9 +321,7 @@ impl http_body::Body for AccountedBody {
                 let is_short = bytes.len() < BODY_READ_BYTES;
                 let bytes = if is_short { Bytes::copy_from_slice(&bytes) } else { bytes };
                 let _charge = upstream.account.charge(bytes.len() + PIECE_OVERHEAD_BYTES);
-                let client = client.as_ref().filter(|_| !bytes.is_empty());
-                let _unwritten = client.map(|it| it.note_piece(bytes.len()));
-                Bytes::from_owner(Piece { bytes, _charge, _unwritten })
+                WatchedPiece::new(Bytes::from_owner(Piece { bytes, _charge }), client.as_ref())
             })
         })
     }

@@ -26,6 +26,7 @@ use rustix::net::sockopt::set_socket_linger;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::watched_client::Unflushed;
 use crate::auth::Caller;
 use crate::body::Body;
 use crate::tuning::RANKINGS_PER_TURNOVER;
@@ -50,6 +51,7 @@ pub struct Connection {
     socket: Mutex<Option<(TcpStream, OwnedSemaphorePermit)>>,
     holder: AtomicU64,
     is_unfinished: AtomicBool,
+    pub(super) unflushed: Mutex<Unflushed>,
     /// A WebSocket is read by one task and written by another. Both must hear of a close.
     reader: AtomicWaker,
     writer: AtomicWaker,
@@ -86,6 +88,7 @@ impl Connections {
             socket: Mutex::new(Some((stream, permit))),
             holder: AtomicU64::new(ANONYMOUS),
             is_unfinished: AtomicBool::new(false),
+            unflushed: Mutex::default(),
             reader: AtomicWaker::new(),
             writer: AtomicWaker::new(),
         });

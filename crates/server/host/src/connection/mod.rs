@@ -16,4 +16,4 @@ pub use self::limit::{Connection, Connections};
 pub use self::paused_reader::PausedReader;
 pub use self::socket_age::{PollClock, SocketAge};
 pub use self::stream::ClientStream;
-pub use self::watched_client::WatchedClient;
+pub use self::watched_client::{WatchedClient, WatchedStream};

@@ -1,11 +1,16 @@
 //! Tells from TCP whether a command's output reaches a client that acknowledges none itself.
 
+use std::io::{self, IoSlice};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
+use bytes::{Buf, Bytes};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use roost_peer::socket::tcp_info;
 use roost_peer::{Broken, Recipient};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{sleep, timeout};
 
 use super::limit::Connection;
@@ -18,37 +23,123 @@ pub struct WatchedClient {
     pieces: Arc<Mutex<Pieces>>,
 }
 
-/// The pieces of the response's body that hyper has been given.
+/// The pieces of a response's body that hyper has been given.
 #[derive(Clone, Copy, Default)]
-struct Pieces {
+pub(super) struct Pieces {
     given: u64,
-    /// How many it has let go of. In HTTP/2 it keeps a piece until the client has a window for all of it.
-    released: u64,
-    /// How far into the connection the last piece ends, at least. Framing and other streams add to that.
-    min_end_bytes: u64,
+    /// How many are in the socket. In HTTP/2 a piece may wait for a window, while other streams flow.
+    flushed: u64,
+    /// How far into the connection the flush went that had the last of those.
+    end_bytes: u64,
 }
 
-/// Marks a piece as unwritten until this is dropped.
-pub struct Unwritten(Arc<Mutex<Pieces>>);
+/// Has an entry for each piece that hyper has read to its end, and that is not yet in the socket.
+pub(super) type Unflushed = Vec<Arc<Mutex<Pieces>>>;
 
-impl Drop for Unwritten {
-    fn drop(&mut self) {
-        self.0.lock().released += 1;
+/// A piece as hyper is given it. One that is dropped unread, with its stream, never counts as flushed.
+pub struct WatchedPiece {
+    bytes: Bytes,
+    client: Option<WatchedClient>,
+}
+
+impl WatchedPiece {
+    pub fn new(bytes: Bytes, client: Option<&WatchedClient>) -> Self {
+        let client = client.filter(|_| !bytes.is_empty()).cloned();
+        client.iter().for_each(|it| it.pieces.lock().given += 1);
+        Self { bytes, client }
+    }
+}
+
+impl Buf for WatchedPiece {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+        if let Some(client) = self.client.take_if(|_| self.bytes.is_empty()) {
+            client.connection.unflushed.lock().push(client.pieces);
+        }
+    }
+}
+
+/// A client's stream, above TLS if it has that, which notes where in the connection each piece ends.
+/// hyper flushes it only after it has written all that it has read of any piece.
+pub struct WatchedStream<I> {
+    io: I,
+    connection: Arc<Connection>,
+    /// The pieces of the flush that is under way.
+    flushing: Unflushed,
+}
+
+impl<I: AsyncWrite + Unpin> WatchedStream<I> {
+    pub fn new(io: I, connection: Arc<Connection>) -> Self {
+        Self { io, connection, flushing: Vec::new() }
+    }
+
+    fn poll_finish_flush(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.io).poll_flush(cx))?;
+        if !self.flushing.is_empty() {
+            let info = self.connection.with_socket(tcp_info).flatten();
+            for pieces in std::mem::take(&mut self.flushing) {
+                let mut pieces = pieces.lock();
+                pieces.flushed += 1;
+                pieces.end_bytes = info.as_ref().map_or(pieces.end_bytes, written_bytes);
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<I: AsyncRead + Unpin> AsyncRead for WatchedStream<I> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_read(cx, buffer)
+    }
+}
+
+impl<I: AsyncWrite + Unpin> AsyncWrite for WatchedStream<I> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        // Another stream could keep the buffer of TLS from ever being empty.
+        if !self.flushing.is_empty() {
+            ready!(self.poll_finish_flush(cx))?;
+        }
+        Pin::new(&mut self.io).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.io.is_write_vectored()
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        this.flushing.append(&mut this.connection.unflushed.lock());
+        this.poll_finish_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(cx)
     }
 }
 
 impl WatchedClient {
     pub fn new(connection: Arc<Connection>) -> Self {
         Self { connection, pieces: Arc::default() }
-    }
-
-    /// Notes that hyper is about to be given a piece of so many `bytes`, which must own the result.
-    pub fn note_piece(&self, bytes: usize) -> Unwritten {
-        let written = self.tcp_info().map_or(0, |info| written_bytes(&info));
-        let mut pieces = self.pieces.lock();
-        pieces.given += 1;
-        pieces.min_end_bytes = pieces.min_end_bytes.max(written) + bytes as u64;
-        Unwritten(self.pieces.clone())
     }
 
     fn tcp_info(&self) -> Option<libc::tcp_info> {
@@ -60,15 +151,13 @@ impl Recipient for WatchedClient {
     fn confirm(&self) -> BoxFuture<'static, Result<(), Broken>> {
         let client = self.clone();
         let acknowledged = async move {
-            // hyper has yet to write the last piece that it was given.
+            // hyper has yet to write the last piece that it was given, or the body's end.
             sleep(ACK_CHECK_INTERVAL).await;
-            let Pieces { given, mut released, min_end_bytes } = *client.pieces.lock();
-            while released < given {
-                // It lets go of a short piece just before it writes that, so the sleep comes last.
-                released = client.pieces.lock().released;
+            let given = client.pieces.lock().given;
+            while client.pieces.lock().flushed < given {
                 sleep(ACK_CHECK_INTERVAL).await;
             }
-            let written = written_bytes(&client.tcp_info().ok_or(Broken)?).max(min_end_bytes);
+            let written = written_bytes(&client.tcp_info().ok_or(Broken)?);
             while client.tcp_info().ok_or(Broken)?.tcpi_bytes_acked < written {
                 sleep(ACK_CHECK_INTERVAL).await;
             }
@@ -80,9 +169,10 @@ impl Recipient for WatchedClient {
     /// A client that closes its socket with something unread resets the connection. Any other way of
     /// leaving acknowledges all that its computer has by then, so it will never read the rest.
     fn is_lost(&self) -> bool {
-        let min_end_bytes = self.pieces.lock().min_end_bytes;
-        self.connection.with_socket(|socket| socket.peer_addr().is_err()) == Some(true)
-            || self.tcp_info().is_some_and(|info| info.tcpi_bytes_acked < min_end_bytes)
+        let Pieces { given, flushed, end_bytes } = *self.pieces.lock();
+        flushed < given
+            || self.connection.with_socket(|socket| socket.peer_addr().is_err()) == Some(true)
+            || self.tcp_info().is_some_and(|info| info.tcpi_bytes_acked < end_bytes)
     }
 }
 
@@ -93,10 +183,10 @@ fn written_bytes(info: &libc::tcp_info) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
+    use futures::FutureExt;
     use http::Response;
     use http_body_util::BodyExt;
-    use tokio::io::AsyncReadExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex, sink};
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
@@ -129,10 +219,17 @@ mod tests {
     }
 
     /// A piece of one byte, as hyper gets it.
-    async fn piece(watched: &WatchedClient) -> Bytes {
+    async fn piece(watched: &WatchedClient) -> WatchedPiece {
         let mut body = SEND_BUFFERS.open_account().track(Response::new(whole("x"))).into_body();
         body.report_to(Some(watched.clone()));
-        body.frame().await.unwrap().unwrap().into_data().unwrap()
+        body.frame().await.unwrap().unwrap().into_data().ok().unwrap()
+    }
+
+    /// Does with a piece what hyper does once there is a window for it.
+    async fn write(connection: &Arc<Connection>, mut piece: WatchedPiece) {
+        piece.advance(1);
+        send(connection);
+        WatchedStream::new(sink(), connection.clone()).flush().await.unwrap();
     }
 
     #[tokio::test]
@@ -141,23 +238,68 @@ mod tests {
         let waiting = piece(&watched).await;
         send(&connection);
         watched.confirm().await.unwrap_err();
-        drop(waiting);
+        write(&connection, waiting).await;
         while watched.confirm().await.is_err() {}
     }
 
     #[tokio::test]
     async fn a_client_is_lost_if_its_own_output_is_on_its_way_and_not_if_another_streams_is() {
         let (client, connection, watched) = connect().await;
-        drop(piece(&watched).await);
-        send(&connection);
+        write(&connection, piece(&watched).await).await;
         while watched.confirm().await.is_err() {}
         let drop_all = [socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
         socket2::SockRef::from(&client).attach_filter(&drop_all).unwrap();
         send(&connection);
         assert!(!watched.is_lost());
-        drop(piece(&watched).await);
-        send(&connection);
+        write(&connection, piece(&watched).await).await;
         assert!(watched.is_lost());
+    }
+
+    #[tokio::test]
+    async fn a_client_is_lost_if_it_has_only_what_has_overtaken_its_output() {
+        for is_written in [false, true] {
+            let (client, connection, watched) = connect().await;
+            let overtaken = piece(&watched).await;
+            send(&connection);
+            while WatchedClient::new(connection.clone()).confirm().await.is_err() {}
+            let drop_all = [socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
+            socket2::SockRef::from(&client).attach_filter(&drop_all).unwrap();
+            if is_written {
+                write(&connection, overtaken).await;
+            } else {
+                drop(overtaken);
+                WatchedStream::new(sink(), connection.clone()).flush().await.unwrap();
+            }
+            assert!(watched.is_lost(), "{is_written}");
+        }
+    }
+
+    /// W56: in HTTP/2 the connection goes on, and so do its acknowledgements.
+    #[tokio::test]
+    #[should_panic(expected = "the piece is taken for received")]
+    async fn known_bug_output_that_arrives_before_its_host_has_read_that_the_client_left_is_in_doubt()
+     {
+        const RST_STREAM: &[u8] = b"\0\0\x04\x03\0\0\0\0\x01\0\0\0\x08";
+        let (mut client, connection, watched) = connect().await;
+        let late = piece(&watched).await;
+        client.write_all(RST_STREAM).await.unwrap();
+        write(&connection, late).await;
+        while watched.confirm().await.is_err() {}
+        assert!(watched.is_lost(), "the piece is taken for received");
+    }
+
+    /// The buffer stands for that of TLS, before a socket that is full.
+    #[tokio::test]
+    async fn a_piece_is_flushed_before_more_is_put_behind_it() {
+        let ((_client, connection, watched), (near, mut far)) = (connect().await, duplex(1));
+        let mut stream = WatchedStream::new(tokio::io::BufWriter::new(near), connection);
+        stream.write_all(b"-").await.unwrap();
+        stream.write_all_buf(&mut piece(&watched).await).await.unwrap();
+        assert!(stream.flush().now_or_never().is_none());
+        assert!(watched.is_lost());
+        far.read_u8().await.unwrap();
+        stream.write_all(b"of another stream").await.unwrap();
+        assert!(!watched.is_lost());
     }
 
     #[tokio::test]

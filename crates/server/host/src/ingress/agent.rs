@@ -14,7 +14,9 @@ use http::header::{
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
-use roost_agent::protocol::{BASE64, CONFIRMS_HEADER, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER};
+use roost_agent::protocol::{
+    BASE64, CONFIRMS_AT_CLOSE, CONFIRMS_HEADER, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER,
+};
 use roost_node::{INTERRUPTION_TTL, MachineInfo, MachineState, Node, Target, Transition};
 use roost_peer::{Content, Recipient};
 use roost_types::{Code, Env, Instant, Name, Pairs, Result, Settings};
@@ -264,7 +266,7 @@ pub fn with_environment(
 
 /// The head of a call for a command's output, with the offer to confirm what is passed on of that.
 pub fn offering_confirmations(head: &[u8]) -> Bytes {
-    with_header(head, CONFIRMS_HEADER, "1")
+    with_header(head, CONFIRMS_HEADER, CONFIRMS_AT_CLOSE)
 }
 
 fn with_header(head: &[u8], name: &str, value: &str) -> Bytes {

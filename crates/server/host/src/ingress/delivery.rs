@@ -82,11 +82,12 @@ impl Delivery {
         }
     }
 
-    /// The stream is given up. Unless it is told otherwise, the agent takes it that its client has left.
+    /// The stream is given up. A client that has only left has all that was sent from here, and the
+    /// agent is told how much that is, since it may have sent more.
     pub fn abandon(&self, connection: &mut GuestConnection) {
-        if self.recipient.is_lost() {
-            connection.send_doubt();
-        }
+        let is_lost = self.recipient.is_lost();
+        let last = if is_lost { Report::Doubted } else { Report::Confirmed(self.sent_bytes) };
+        self.pass_on(last, connection);
     }
 }
 
@@ -111,8 +112,11 @@ mod tests {
     use std::future::pending;
 
     use futures::FutureExt;
+    use roost_agent::protocol::{CONFIRMATION, DOUBT};
     use roost_peer::Broken;
     use roost_types::TokioTimeRuntime;
+    use tokio::io::AsyncReadExt;
+    use tokio::net::UnixStream;
 
     use super::*;
 
@@ -156,6 +160,23 @@ mod tests {
         tokio::time::advance(2 * CONFIRM_TIMEOUT).await;
         for report in [Some(Report::Stale), Some(Report::Confirmed(6)), None] {
             assert_eq!(delivery.next_report(&env).await, report);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_agent_is_told_at_last_how_much_a_client_has_that_has_left() {
+        let confirmation = [&[CONFIRMATION][..], &3u64.to_be_bytes()].concat();
+        for (is_lost, confirms, expected) in
+            [(false, true, confirmation), (false, false, vec![]), (true, true, vec![DOUBT])]
+        {
+            let (near, mut agent) = UnixStream::pair().unwrap();
+            near.writable().await.unwrap();
+            let mut delivery = Delivery::new(Arc::new(Gone { is_lost }), confirms);
+            delivery.note_piece(Some(&Piece::Data("abc".into())));
+            delivery.abandon(&mut GuestConnection::new(Box::new(near)));
+            let mut heard = Vec::new();
+            agent.read_to_end(&mut heard).await.unwrap();
+            assert_eq!(heard, expected);
         }
     }
 

@@ -250,7 +250,6 @@ impl ResponseStream {
                 () = self.permit.closed() => return Err(Broken),
             }
         };
-        self.delivery.iter_mut().for_each(|it| it.note_piece(piece.as_ref()));
         let has_more_to_do = self.delivery.is_some() || connection.is_owed_body();
         let goes_on = !self.has_ended && connection.is_done() && has_more_to_do;
         if goes_on && piece.is_none() {
@@ -267,6 +266,7 @@ impl ResponseStream {
             );
         }
         self.cleared().await?;
+        self.delivery.iter_mut().for_each(|it| it.note_piece(piece.as_ref()));
         Ok(piece.map(|piece| (piece, self)))
     }
 

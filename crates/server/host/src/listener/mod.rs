@@ -43,7 +43,7 @@ use self::shutdown::ShutdownQueue;
 use crate::body::is_open_ended;
 use crate::connection::{
     BufferAccount, ClientStream, Connection, Connections, PausedReader, RECEIVE_BUFFERS,
-    SEND_BUFFERS, SocketAge, WatchedClient, request_bytes,
+    SEND_BUFFERS, SocketAge, WatchedClient, WatchedStream, request_bytes,
 };
 use crate::ingress::agent;
 use crate::tuning::{OPENING_TIMEOUT, READER_CHECK_INTERVAL};
@@ -113,6 +113,7 @@ async fn serve_http(
     let meter = Meter::new(&received, account.clone());
     let (activity, kept_bodies) = (meter.activity(), meter.kept_bodies());
     let exchange = Arc::new(Exchange::default());
+    let stream = WatchedStream::new(stream, socket.clone());
     let stream = HalfClosable::new(stream, socket.clone(), account.clone(), exchange.clone());
     let respond = |mut request: Request<_>| {
         socket.attach(request.extensions_mut());
