@@ -167,6 +167,7 @@ async fn a_log_that_is_being_put_back_is_not_taken_over_half_way() {
 #[tokio::test]
 async fn a_log_that_is_put_back_behind_its_row_with_an_owner_that_is_alive_is_listed_again() {
     let lab = Lab::start(2).await;
+    lab.tap.hold_scans();
     make_public_vole(&lab).await;
     // The tombstone then has the same generation as the entry before it.
     for is_public in [false, true] {
@@ -180,10 +181,9 @@ async fn a_log_that_is_put_back_behind_its_row_with_an_owner_that_is_alive_is_li
     retried(async || lab.client(0).call(&delete("/v1/machines/vole")).await).await;
     listed_as(&lab, None).await;
     until("it is collected", async || lab.objects("index/").await.is_empty()).await;
-    // The intent record comes last, so that no scan finds half of the log.
     lab.store.delete(&keys(&lab).await).await.unwrap();
-    copy.sort_by_key(|(key, _)| key.starts_with("index/"));
     put_back(&lab, &copy).await;
+    lab.tap.stop_catching();
     check_rows_follow_the_log(&lab).await;
 }
 
@@ -341,6 +341,7 @@ async fn a_machine_that_is_imported_after_its_row_was_withdrawn_is_listed() {
 async fn fleet_with_a_replaced_volume() -> Lab {
     let lab = Lab::start(1).await;
     let (client, backup) = (lab.client(0), lab.dir().join("data.tar"));
+    lab.tap.hold_scans();
     client.create_volume("data", 16).await.unwrap();
     succeeds(&mut lab.on_bucket(&["export", backup.to_str().unwrap()])).await;
     client.delete_volume("data").await.unwrap();
@@ -352,6 +353,7 @@ async fn fleet_with_a_replaced_volume() -> Lab {
     lose(&lab, "", "data").await;
     succeeds(&mut lab.on_bucket(&["import", backup.to_str().unwrap()])).await;
     lab.signal(0, Signal::CONT);
+    lab.tap.stop_catching();
     lab
 }
 

@@ -73,6 +73,8 @@ enum Quarry {
     /// The first write, and every repeat of it.
     OneWrite(OnceLock<Bytes>),
     Reads,
+    /// Listings of exactly that prefix.
+    Listings,
 }
 
 /// Calls that are being held up.
@@ -163,6 +165,14 @@ impl Tap {
     /// Holds every read under `prefix` from now until [`Tap::stop_catching`].
     pub fn hold_reads(&self, prefix: &str) -> Arc<Hold> {
         self.hold(prefix, Quarry::Reads, Stage::Request)
+    }
+
+    /// Holds every scan of the index from now until [`Tap::stop_catching`].
+    ///
+    /// A scan that finds something deleted begins a second collection of it. That outlasts the first,
+    /// and so would delete whatever a test then puts at the same keys.
+    pub fn hold_scans(&self) {
+        self.hold("index/", Quarry::Listings, Stage::Request);
     }
 
     fn hold(&self, prefix: &str, quarry: Quarry, stage: Stage) -> Arc<Hold> {
@@ -273,6 +283,7 @@ impl Hold {
                     call.method == Method::PUT && first.get_or_init(|| body.clone()) == body
                 }
                 Quarry::Reads => call.method == Method::GET,
+                Quarry::Listings => call.method == Method::GET && call.key == self.prefix,
             }
     }
 
