@@ -502,9 +502,30 @@ fn a_fork_whose_host_has_begun_to_lag_until_too_late_for_it_does_not_spin() {
     });
 }
 
-/// P38. This one is not scripted, so another seed must be found if a change moves its schedule.
+/// P38. The host that leaves never answers the save, so only the log can show that nothing was lost.
 #[test]
-#[should_panic(expected = "may have gone back")]
-fn known_bug_a_save_of_a_machine_that_was_born_on_a_leaving_host_succeeds() {
-    assert_eq!(roost_sim::simulate(76_788_045_869_864, None).violation, None);
+fn a_save_of_a_machine_that_was_born_on_a_leaving_host_succeeds() {
+    scenario(hosts(3), async |world| {
+        let (hosts, name) = (world.hosts(), &name("m"));
+        let [leaver, asker, taker] = &hosts[..] else { unreachable!() };
+        world.drain(asker, true).await;
+        world.drain(taker, true).await;
+        world.pass_ms(2000).await;
+        let slow = bucket(Some(leaver), Symptom::Delayed(700, 0));
+        let slow = world.break_bucket(BucketFault { spares_leases: true, ..slow });
+        let leave = async {
+            world.pass_ms(200).await;
+            world.drain(taker, false).await;
+            world.pass_ms(500).await;
+            assert!(world.terminate(leaver).await);
+        };
+        let save = async {
+            world.call_at(asker, create(0).of(name)).await.expect("it had begun");
+            drop(slow);
+            let _cut = world.break_network(NetworkFault::Cut(ways(&hosts[1..2], &hosts[..1])));
+            world.call_at(asker, Ask::Suspend.of(name)).await
+        };
+        let (saved, ()) = futures::join!(save, leave);
+        assert!(saved.is_ok(), "{saved:?}");
+    });
 }

@@ -1,5 +1,6 @@
 //! How a host shuts down without losing what its guests hold.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::{Arc, OnceLock};
 
@@ -63,6 +64,7 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
     let since = *stop.leaving_since.get_or_init(|| local.env.now());
     local.machines.begin_leaving();
     local.machines.advertise();
+    let at_first: BTreeSet<_> = local.machines.owned().into_iter().map(|(name, ..)| name).collect();
     let told_to_stop = async {
         stop.told.cancelled().await;
         local.env.sleep_until(since + HAND_OVER_IF_SIGNALLED_FOR).await;
@@ -83,6 +85,7 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
         // A machine may arrive meanwhile, and the commands that wait for it may begin commits.
         await_transfers(local).await;
         if local.machines.unsaved().is_empty() {
+            hand_over_latecomers(local, &at_first).await;
             break (0, 0);
         }
     };
@@ -122,6 +125,16 @@ async fn hand_over_all(local: &Arc<LocalIncarnation>) {
     });
     if env.timeout(HAND_OVER_FOR, &mut passes).await.is_err() && was_put_off(local, began) {
         let _ = env.timeout(FINISH_REQUESTS_FOR, passes).await;
+    }
+}
+
+/// Offers the machines that were still being made or taken when this host began to leave.
+/// The passes may have ended before they arrived, and only a release shows that nothing was lost.
+async fn hand_over_latecomers(local: &Arc<LocalIncarnation>, at_first: &BTreeSet<Name>) {
+    let mut late = local.machines.owned();
+    late.retain(|(name, ..)| !at_first.contains(name));
+    if !late.is_empty() {
+        let _ = local.env.timeout(LEAVE_STEP_FOR, offer_all(local, late)).await;
     }
 }
 
