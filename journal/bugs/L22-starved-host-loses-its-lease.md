@@ -65,7 +65,7 @@ the bound is not sharp. The reproduction holds on a quiet computer, and may not 
 - `the_time_that_a_host_waits_for_a_core_does_not_count_towards_a_deadlock`
 - `a_backlog_of_datagrams_does_not_hold_up_the_other_tasks_of_a_starved_thread`
 - `a_host_whose_threads_wait_seconds_for_a_core_loses_no_memory`, in the simulator
-- `a_witness_waits_longer_for_a_holder_that_may_starve_but_only_while_its_kernel_answers`
+- `a_witness_waits_longer_for_a_holder_that_may_starve_but_only_until_it_is_found_gone`
 - `a_host_that_is_about_to_count_as_deadlocked_asks_for_no_longer_wait`
 - `a_host_without_priority_keeps_its_lease_through_waits_of_more_than_a_term`, in the simulator
 - `a_host_without_priority_is_still_replaced_in_time` guards the fix itself: the host is killed, restarted or frozen.
@@ -126,3 +126,15 @@ which nobody else has checked. [H2](H02-fleet-short-of-cpu-collapses.md) has sin
 
 Seed 154244264170511 of the simulator shows what is left, on `a3ad8b9a`. A host without priority shared two cores with 1,000 busy threads, and lost its lease after 7.3 s.
 That is just short of the starvation that the oracle excuses. The oracle was left as it is. It was one seed of 48,000, so about one run of `scripts/test simulator` in 50 can fail for it.
+
+## A lost knock was taken for a dead holder
+
+**Found by:** the simulator, in seeds 76788045861492 and 154832943561928.
+
+A host without priority waited 1.5 s for each turn, and lost its lease under 3 s after its last heartbeat, where its witnesses should have waited 7 s. In the first seed a partition had
+just begun. In the second the network lost 7% of its packets. A witness whose connection was not accepted within 250 ms took the holder for gone, and never knocked again.
+
+Only a refused connection or a successor now shows that the holder is gone. `so_it_does_if_it_is_cut_off_meanwhile`, in the simulator, failed without that.
+
+The cost is that a host without `CAP_SYS_NICE` whose computer loses its power or its network is replaced after about 7 s, like one that is frozen, and no longer after 3 s.
+`a_host_without_priority_is_still_replaced_in_time` has gained that case. A host whose process dies is replaced as soon as before, and so is any host with the capability.

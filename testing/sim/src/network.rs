@@ -234,9 +234,9 @@ impl Network for Port {
         self.send_datagram(to, datagram, true);
     }
 
-    async fn is_listening(&self, address: SocketAddr) -> bool {
+    async fn is_refused(&self, address: SocketAddr) -> bool {
         self.world.carry(self.address, address).await
-            && self.world.listener(address).is_some()
+            && self.world.listener(address).is_none()
             && self.world.carry(address, self.address).await
     }
 

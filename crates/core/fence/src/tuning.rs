@@ -114,9 +114,9 @@ pub const SLOW_BUCKET_WAIT: Duration = fraction(LEASE_TERM, 8, 1);
 pub const SLOW_BUCKET_WRITES: u32 = 6;
 /// A probe that takes longer than this does not count even towards that.
 pub const MAX_SLOW_PROBE_TIME: Duration = fraction(SLOW_BUCKET_WAIT, 1, 4);
-/// How much longer than a term a witness waits for a holder that may be starved, and is still there.
+/// How much longer than a term a witness waits for a holder that may be starved, unless it is gone.
 pub const STARVED_WAIT: Duration = fraction(LEASE_TERM, 9, 5);
-/// A holder is not there if its kernel takes longer than this to accept a connection.
+/// How long a witness waits for the holder's kernel to refuse a connection.
 pub const KNOCK_TIMEOUT: Duration = HEARTBEAT_INTERVAL;
 // Such a holder may be frozen instead. It must then be replaced as soon as one without witnesses.
 const _: () = assert!(is_shorter(

@@ -47,10 +47,10 @@ pub trait Network: Send + Sync + 'static {
         false
     }
 
-    /// Whether the kernel at `address` accepts a connection, which it does however little CPU the
-    /// host gets. This may never complete. The liveness thread may ask.
-    async fn is_listening(&self, _address: SocketAddr) -> bool {
-        false
+    /// Whether the kernel at `address` refuses a connection, which shows that no host is there,
+    /// however little CPU it might get. This may never complete. The liveness thread may ask.
+    async fn is_refused(&self, _address: SocketAddr) -> bool {
+        true
     }
 
     /// Makes a call, which is delivered at most once, and returns by `deadline`.

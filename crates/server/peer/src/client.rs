@@ -166,8 +166,9 @@ impl Network for PeerClient {
         self.blocked.on_heard(from)
     }
 
-    async fn is_listening(&self, address: SocketAddr) -> bool {
-        tokio::net::TcpStream::connect(address).await.is_ok()
+    async fn is_refused(&self, address: SocketAddr) -> bool {
+        let connected = tokio::net::TcpStream::connect(address).await;
+        connected.is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
     }
 
     async fn call(

@@ -151,14 +151,34 @@ fn a_host_without_priority_keeps_its_lease_through_waits_of_more_than_a_term() {
     });
 }
 
+/// Its witnesses' knocks are lost, which does not show that it is gone.
+#[test]
+fn so_it_does_if_it_is_cut_off_meanwhile() {
+    scenario_times(3, unprivileged(), async |world| {
+        let names = populate(world, "m", 3, 0).await;
+        world.pass_ms(3000).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        let cut = split(world, std::slice::from_ref(&owner), &others);
+        let waiting = world.pause(&owner);
+        world.pass_ms(5000).await;
+        drop((waiting, cut));
+        traffic(world, &others[..1], &names, seconds(5)).await;
+        assert_eq!(world.oracle().counted("leases ended"), 0);
+    });
+}
+
 #[test]
 fn a_host_without_priority_is_still_replaced_in_time() {
-    for (fault, limit_ms) in [("killed", 3500), ("restarted", 3500), ("frozen", 8000)] {
+    for (fault, limit_ms) in
+        [("killed", 3500), ("restarted", 3500), ("frozen", 8000), ("unplugged", 8000)]
+    {
         scenario_times(3, unprivileged(), async |world| {
             let names = populate(world, "m", 3, 0).await;
             world.pass_ms(3000).await;
             let ((owner, others), began) = (owner_and_others(world, &names[0]), world.now());
             let _frozen = (fault == "frozen").then(|| world.pause(&owner));
+            let alone = std::slice::from_ref(&owner);
+            let _cut = (fault == "unplugged").then(|| split(world, alone, &others));
             if fault != "frozen" {
                 world.kill(&owner);
             }

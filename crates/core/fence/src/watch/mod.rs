@@ -40,7 +40,7 @@ struct Shared {
 impl Watches {
     /// The watches of the holder of `own`, which last until `env` is cancelled. `on_end` is told of
     /// each lease that they end or find ended, and is not called on the liveness thread. `knock` finds
-    /// out whether an incarnation's process is still there, though it may get no CPU.
+    /// out whether an incarnation's process may still be there, though it gets no CPU.
     pub fn new(
         env: &Env,
         fence: Fence,
@@ -124,7 +124,8 @@ impl Watches {
                 }
                 Step::Knock(holder) => {
                     let is_there = env.timeout(KNOCK_TIMEOUT, (self.0.knock)(holder)).await;
-                    self.record(peer, |watch| watch.on_knocked(is_there == Ok(true), env.now()));
+                    // Silence proves nothing, since the knock may have been lost.
+                    self.record(peer, |watch| watch.on_knocked(is_there != Ok(false), env.now()));
                 }
                 Step::Ask(witnesses) => env.spawn(self.clone().ask(witnesses, peer)),
                 Step::End(version) => self.end(version).await,

@@ -33,7 +33,7 @@ struct Rig {
     stored: LeaseVersion,
     now_ms: u64,
     reads: u32,
-    /// Until when the holder's kernel answers a knock.
+    /// Until when a knock does not find the holder gone.
     there_until_ms: u64,
     /// Until when its heartbeats say that its uploads hold up its write.
     held_up_until_ms: u64,
@@ -120,7 +120,7 @@ fn a_witness_reads_nothing_while_heartbeats_come_and_ends_a_lease_a_term_after_t
 }
 
 #[test]
-fn a_witness_waits_longer_for_a_holder_that_may_starve_but_only_while_its_kernel_answers() {
+fn a_witness_waits_longer_for_a_holder_that_may_starve_but_only_until_it_is_found_gone() {
     for (there_until_ms, ends_at_ms) in [(u64::MAX, 8250), (5000, 5253), (1000, 3750)] {
         let mut rig = Rig { there_until_ms, ..Rig::new(&[ME]) };
         rig.stored.record.may_starve = true;

@@ -60,7 +60,7 @@ impl Heartbeats {
             let reach = (env.clone(), network.clone(), membership.clone());
             let knock = move |holder| {
                 let (env, network, membership) = reach.clone();
-                Box::pin(is_there(env, network, membership, holder)) as _
+                Box::pin(may_be_there(env, network, membership, holder)) as _
             };
             let watches = Watches::new(env, fence, lease.clone(), knock, on_end);
             let (liveness, questions) = (env.liveness(), Mutex::default());
@@ -161,17 +161,17 @@ impl Heartbeats {
     }
 }
 
-/// Whether the process of `holder` still listens. One that was started again in its place does not
+/// Whether the process of `holder` may still listen. One that was started again in its place does not
 /// count. Only the threads that serve requests may ask gossip about that, and they may be late.
-async fn is_there(
+async fn may_be_there(
     env: Env,
     network: Arc<dyn Network>,
     membership: Arc<Membership>,
     holder: Incarnation,
 ) -> bool {
-    let is_listening = network.is_listening(holder.address);
+    let is_refused = network.is_refused(holder.address);
     let has_successor = env.run(async move { membership.has_successor(&holder) });
-    let (is_listening, has_successor) =
-        futures::join!(is_listening, env.timeout(KNOCK_TIMEOUT / 2, has_successor));
-    is_listening && has_successor != Ok(true)
+    let (is_refused, has_successor) =
+        futures::join!(is_refused, env.timeout(KNOCK_TIMEOUT / 2, has_successor));
+    !is_refused && has_successor != Ok(true)
 }
