@@ -1,7 +1,7 @@
 //! A pause saves a machine and removes its timeout together.
 
 use futures::future::join;
-use roost_node::MachineState;
+use roost_node::{MachineState, Timeout};
 use roost_sim::{Ask, Setup, Symptom, World};
 use roost_types::{Code, LogName, Name};
 
@@ -49,5 +49,24 @@ fn a_pause_that_a_reboot_overtakes_is_not_refused_once_it_has_removed_the_timeou
         };
         let (paused, _stalled) = join(node.pause(name.into(), None), overtake).await;
         assert_eq!(paused.map_err(|error| error.code), Err(Code::Interrupted));
+    });
+}
+
+/// L50. The release waits for an upload that outlasts both the call and the old timeout.
+#[test]
+fn a_timeout_can_be_put_off_while_its_machine_is_being_moved() {
+    scenario_times(3, Setup { timeout_s: Some(20), ..hosts(2) }, async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        let stalled = world.break_bucket(bucket(Some(&owner), Symptom::NoLogWrites));
+        world.drain(&owner, true).await;
+        assert!(world.until(seconds(5), || world.oracle().counted("captures") > 0).await);
+        world.pass_ms(500).await;
+        let node = others[0].node().expect("it has started");
+        // It cannot be told that this has been committed.
+        let _ = node.set_timeout(name.into(), Timeout::In(600)).await;
+        drop(stalled);
+        world.pass_ms(40_000).await;
+        assert!(is_on(world, name, &others[0]), "it was killed");
     });
 }

@@ -173,11 +173,50 @@ impl Owner<'_> {
     /// committed.
     fn set_timeout(&mut self, timeout: Timeout) -> Edit {
         let machines = &self.context.machines;
-        self.timer.change(machines, timeout);
+        let unix_ms = self.timer.change(machines, timeout);
         if let Guest::Running { tick_at, .. } = &mut self.guest {
             *tick_at = machines.env.now();
         }
-        Edit::Timeout(self.timer.unix_ms)
+        Edit::Timeout(unix_ms)
+    }
+
+    /// Carries out the changes of timeout that are waiting. An upload can keep other commands out
+    /// for minutes, and the old timeout would then kill a machine whose user has put it off.
+    pub(super) fn take_timeouts(&self) {
+        let is_wanted =
+            |it: &Message| matches!(it, Message::Command { command: Command::SetTimeout(_), .. });
+        while self.context.is_claimed()
+            && self.unfenced.is_none()
+            && let Some(message) = self.context.mailbox.take_if(is_wanted)
+        {
+            let Message::Command {
+                command: command @ Command::SetTimeout(timeout),
+                envelope,
+                reply,
+            } = *message
+            else {
+                unreachable!("it sets a timeout")
+            };
+            match self.validate(&command, &envelope).and_then(|()| self.begin(&envelope)) {
+                Ok(()) => {
+                    let unix_ms = self.timer.change(&self.context.machines, timeout);
+                    self.log_writer.submit(Contents::None, Edit::Timeout(unix_ms), Some(reply));
+                }
+                Err(refusal) => drop(reply.send(Err(refusal))),
+            }
+        }
+    }
+
+    /// Waits for all that has been queued to be committed.
+    async fn await_commits(&self) {
+        let mut committed = std::pin::pin!(self.log_writer.commit(Edit::None));
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut committed => return,
+                () = self.context.mailbox.posted() => self.take_timeouts(),
+            }
+        }
     }
 
     /// Carries out a restore, a delete or a reboot.
@@ -223,7 +262,8 @@ impl Owner<'_> {
         stays_awake |= self.wake_at.is_some();
         let detail = if stays_awake { Detail::WakeIt } else { Detail::None };
         // Answers that the guest has already given get out while its state is uploaded.
-        let _ = self.log_writer.commit(Edit::None).await;
+        self.take_timeouts();
+        self.await_commits().await;
         self.stop_answering().await;
         let released = self.log_writer.commit(Edit::Release).await;
         let released = released.map(|report| Report { detail, ..report });

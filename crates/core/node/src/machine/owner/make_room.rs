@@ -76,6 +76,9 @@ impl Owner<'_> {
                 room.by = room.by.max(env.now() + IDLE_PAUSE_TIMEOUT);
                 room._long_sync = Some(self.context.status.long_syncs.clone());
             }
+            if purpose != SyncFor::Idleness {
+                self.take_timeouts();
+            }
             let gives_way = purpose == SyncFor::Idleness && !self.context.mailbox.is_empty();
             if gives_way || env.now() + SYNC_CHECK_INTERVAL > room.by {
                 let why = "its host has no memory for a copy of it, and is waiting for the bucket";
