@@ -83,6 +83,30 @@ fn a_sleep_that_was_not_yet_committed_is_kept() {
     });
 }
 
+/// L52. A rescue that came to the host itself would do no harm, so it has several machines.
+#[test]
+fn so_is_one_whose_upload_outlasts_the_delay_of_a_rescue() {
+    scenario_times(3, hosts(3), async |world| {
+        let names = populate(world, "m", 12, 0).await;
+        let (host, _) = owner_and_others(world, &names[0]);
+        for other in world.hosts().iter().filter(|it| it.name != host.name) {
+            world.drain(other, true).await;
+        }
+        let has_all = || names.iter().all(|name| is_on(world, name, &host));
+        assert!(world.until(seconds(30), has_all).await);
+        for other in world.hosts() {
+            world.drain(&other, false).await;
+        }
+        let held = world.break_bucket(bucket(Some(&host), Symptom::SwallowedLogWrites));
+        stop_past_its_lease(world, &host).await;
+        world.executor.sleep(seconds(30)).await;
+        drop(held);
+        world.executor.sleep(seconds(15)).await;
+        assert_eq!(world.oracle().counted("guests taken from a living host"), 0);
+        world.settle(false).await;
+    });
+}
+
 #[test]
 fn the_new_lease_may_end_while_the_second_claim_is_on_its_way() {
     scenario_times(32, hosts(3), async |world| {

@@ -65,12 +65,19 @@ impl Membership {
 
     /// Whether gossip finds another incarnation alive at the address of `peer`.
     pub(super) fn has_successor(&self, peer: &Incarnation) -> bool {
-        self.gossip.members().iter().any(|Member { incarnation, status, .. }| {
+        self.successor(peer).is_some()
+    }
+
+    /// That incarnation. Its host may have been restarted, or may only have taken a new lease.
+    pub fn successor(&self, peer: &Incarnation) -> Option<Incarnation> {
+        let members = self.gossip.members();
+        let successor = members.iter().find(|Member { incarnation, status, .. }| {
             incarnation.address == peer.address
                 && incarnation.id != peer.id
                 && *status == Status::Alive
                 && !self.gossip.has_ended(incarnation.id)
-        })
+        });
+        successor.map(|member| member.incarnation.clone())
     }
 
     /// The peers that should witness this host's lease, best first.

@@ -4,8 +4,9 @@
 //! way only ownership moves, and no memory or disk is read.
 //!
 //! A host whose lease was ended may only have been stopped, and then keeps whatever nobody else has
-//! claimed. So its machines are left alone for a while, unless they are asked for. A host that has
-//! resigned claims nothing again, and its lease says so.
+//! claimed. So its machines are left alone for a while, unless they are asked for, and for longer
+//! if it is back and has yet to claim them. A host that has resigned claims nothing again, and its
+//! lease says so.
 //!
 //! A machine that was refused as damaged is left alone too. Its log may be on its way back, and
 //! nothing shows when the last entry has arrived.
@@ -21,13 +22,14 @@ use roost_types::{Code, IncarnationId, Instant, Name, Position, Row, Task};
 
 use super::reconciler::{Lookup, Reconciler};
 use crate::api::Node;
-use crate::calls::Command;
+use crate::calls::{Call, Command, RouteError};
+use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::rate_limit::{RateLimit, give_way};
 use crate::tuning::reconcile::{
     FLEET_RESCUES_PER_S, HOST_RESCUES_PER_S, LEASE_READ_TIMEOUT, LEASE_READS_AT_ONCE,
-    LOOKUPS_AT_ONCE, POLL_INTERVAL, REPAIR_DELAY, RESCUE_DEADLINE, RESCUE_DELAY,
-    RESCUE_INTERVAL_PER_ROW,
+    LONGEST_SECOND_CLAIM, LOOKUPS_AT_ONCE, POLL_INTERVAL, REPAIR_DELAY, RESCUE_DEADLINE,
+    RESCUE_DELAY, RESCUE_INTERVAL_PER_ROW,
 };
 
 /// Rescues this host's share of the orphans, for as long as the incarnation lasts.
@@ -259,7 +261,10 @@ async fn rescue(
     let is_due = local.replica.is_orphan(&row)
         && delays.is_over(&row, local.env.now())
         && !damaged.lock().contains_key(&id);
-    if is_due && local.ranking().takers(row.name()).next().is_some() {
+    if is_due
+        && local.ranking().takers(row.name()).next().is_some()
+        && !is_being_claimed_again(local, delays, &row).await
+    {
         let take = Command::Take { from: None, even_if_awake: false };
         if let Err(error) = node.command(row.name().into(), take).await {
             tracing::debug!(machine = %row.name(), %error, "cannot rescue yet");
@@ -273,6 +278,20 @@ async fn rescue(
     if is_current(local, &row) {
         reconciler.enqueue([row.key]);
     }
+}
+
+/// Whether the machine's host is back, and says that it still has it. Its second claim can wait
+/// behind a long upload, and a rescue would throw that away.
+async fn is_being_claimed_again(local: &Arc<LocalIncarnation>, delays: &Delays, row: &Row) -> bool {
+    let now = local.env.now();
+    let may_wait = delays.end_for(row).is_some_and(|end| now < end + LONGEST_SECOND_CLAIM);
+    let owner = owner_of(row).filter(|_| may_wait).and_then(|owner| local.gossip().member(owner));
+    let Some(host) = owner.and_then(|it| local.membership.successor(&it.incarnation)) else {
+        return false;
+    };
+    let status = Call::Status { name: row.name().clone() };
+    let answer = call_on(local, &host, status, now + LEASE_READ_TIMEOUT).await;
+    matches!(answer, Err(RouteError::Moved(None)))
 }
 
 fn is_current(local: &LocalIncarnation, row: &Row) -> bool {

@@ -62,6 +62,8 @@ pub const FLEET_TOKEN_COLLECTIONS_PER_S: usize = 50;
 /// How long after a lease has ended its machines are left for their host to claim again, unless
 /// they are asked for.
 pub const RESCUE_DELAY: Duration = fraction(PROMISED_WAIT, 2, 1);
+/// How much longer they are left while their host is back, and says that it is claiming them.
+pub const LONGEST_SECOND_CLAIM: Duration = Duration::from_secs(600);
 /// How long a machine that was refused as damaged is left alone, unless it is asked for.
 pub const REPAIR_DELAY: Duration = Duration::from_secs(300);
 /// For how long a round waits to learn from their leases whether owners have resigned.
