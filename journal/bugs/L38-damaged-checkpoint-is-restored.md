@@ -90,7 +90,7 @@ and the reading starts afresh if nobody has asked for 30 s.
 **Found by:** the simulator, in seed 485, and a tester of the last correction.
 
 An overtaken restore first got 503, with no fault. A client repeats that unasked, on top of the later call's work, so it now gets 502, as other calls do that a rival cuts short.
-`roost restore` then stops and says that it may have had effect. It does so too if only a move changed the epoch.
+`roost restore` then stops and says that it may have had effect. It did so too if only a move changed the epoch, which was [W57](W57-restore-blames-a-call-never-made.md).
 
 If a Linux guest with a volume is hung, and its checkpoint takes 4 to 6 s to read, each call has too little time left to find the guest hung. The restore then gets through only after about
 65 s of repeats, and `roost restore` gives up sooner. Nothing is lost, which is better than restoring a damaged checkpoint. Spending a check only when its restore is carried out should mend it,

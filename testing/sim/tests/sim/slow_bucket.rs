@@ -295,6 +295,41 @@ fn a_restore_that_cannot_wait_for_its_check_has_no_effect_and_its_repeat_gets_th
 }
 
 /// The client of the first call may have given up, and made the second.
+/// W57. Each of these changes the machine's epoch or its host, and none is a later call.
+#[test]
+fn a_restore_is_not_overtaken_by_a_move_or_a_rescue_during_its_check() {
+    for event in ["drain", "sigterm", "rescue"] {
+        scenario_times(3, hosts(2), async move |world| {
+            let machine = &populate(world, "m", 1, 0).await[0];
+            world.call(Ask::Request(Work::Disk).of(machine)).await.expect("all is well");
+            let made = world.call(Ask::Checkpoint.of(machine)).await.expect("all is well");
+            let restore = Ask::Restore(made.checkpoint.expect("it has an id"));
+            let (owner, others) = owner_and_others(world, machine);
+            world.pass_ms(2000).await;
+            if event == "rescue" {
+                world.kill(&owner);
+                world.pass_ms(2000).await;
+                let _ = world.call_at(&others[0], Ask::Status.of(machine)).await;
+                await_lease_end(world, &owner).await;
+            }
+            // Only the check meets the slow listings.
+            let slow = world.break_bucket(bucket(None, Symptom::SlowLogListings(1900)));
+            let meanwhile = async {
+                world.pass_ms(300).await;
+                drop(slow);
+                match event {
+                    "drain" => world.drain(&owner, true).await,
+                    "sigterm" => assert!(world.terminate(&owner).await),
+                    _ => drop(count_at(world, &others[0], machine).await),
+                }
+            };
+            let (restored, ()) =
+                tokio::join!(world.call_at(&others[0], restore.of(machine)), meanwhile);
+            assert!(restored.is_ok(), "{event}: {restored:?}");
+        });
+    }
+}
+
 #[test]
 fn a_restore_that_is_overtaken_during_its_check_has_no_effect() {
     for is_repeated in [false, true] {

@@ -70,6 +70,8 @@ impl Machines {
             Err(_) if command.is_save() && self.has_saved_all() => Err(RouteError::Moved(None)),
             lease => lease,
         }?;
+        let _unanswered =
+            (command.priority() > Priority::Ordinary).then(|| self.unanswered.clone());
         let checked = self.check_ahead(name, &command, preconditions, deadline).await?;
         self.deliver(name, command, preconditions, deadline, lease, checked).await
     }
@@ -85,8 +87,6 @@ impl Machines {
         checked: Checked,
     ) -> Result<Answer, RouteError> {
         let is_checked = checked == Checked::Whole;
-        let _unanswered =
-            (command.priority() > Priority::Ordinary).then(|| self.unanswered.clone());
         let may_repeat = command.may_repeat();
         let ends_guest =
             matches!(command, Command::Reboot | Command::Restore { .. } | Command::Delete);

@@ -14,6 +14,7 @@ use roost_chunks::{InUse, Manifest, ReadBack, ReadError};
 use roost_fence::FenceError;
 use roost_fence::record::{Record, Snapshot};
 use roost_store::Class;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Instant, LogName, Name};
 use tokio::sync::Notify;
 
@@ -80,15 +81,22 @@ impl Machines {
         let (call, began) = (preconditions.call, self.env.now());
         let epoch = || self.record(name).map(|record| record.epoch);
         let (first_epoch, mut check) = (epoch(), None);
+        // An orphan's takeover begins an epoch too, and undoes nothing that a client has built on.
+        let row = self.gossip().get(&LogName::machine(name));
+        let last_epoch = first_epoch.or(row.and_then(|row| Some(row.machine()?.epoch.next())));
         // The rest of the time is for the restore itself.
         let give_up_at = began + (deadline.max(began) - began) * 2 / 3;
         let outcome = loop {
             let ended = self.checks.ended.notified();
             check = check.or_else(|| self.join_check(name, id, call));
             let outcome = check.as_ref().and_then(|check| check.outcome.lock().clone());
-            if outcome.is_some() || self.env.timeout_at(give_up_at, ended).await.is_err() {
+            if first_epoch.is_some() && epoch().is_none() {
+                return Err(RouteError::Moved(None));
+            }
+            if outcome.is_some() || self.env.now() >= give_up_at {
                 break outcome;
             }
+            let _ = self.env.timeout_at(give_up_at.min(self.env.now() + SHORT_PAUSE), ended).await;
         };
         let refuse = |why: &str| {
             let why = format!("machine {name} was not restored to checkpoint {id}: {why}");
@@ -103,7 +111,7 @@ impl Machines {
         }
         // Its client may have given up, and gone on to build on a later call.
         let is_overtaken = self.env.now() - began >= LONG_WAIT_FOR_CHECK
-            && (epoch() != first_epoch || *check.asked_by.lock() != call);
+            && (epoch() > last_epoch || *check.asked_by.lock() != call);
         match outcome {
             None => refuse("that is still being read back from the bucket, so call again"),
             // This is no 503, which a client would repeat unasked, on top of the later call's work.
