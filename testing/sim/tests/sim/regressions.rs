@@ -1,8 +1,8 @@
 //! Bugs that seeds found, each scripted so that it does not depend on a seed's luck.
 
 use roost_node::{HostStatus, MachineState};
-use roost_sim::{Ask, BucketFault, Call, NetworkFault, Setup, Symptom, Work, name, ways};
-use roost_types::{Code, Kind, LogName};
+use roost_sim::{Ask, BucketFault, Call, NetworkFault, Setup, Symptom, Trouble, Work, name, ways};
+use roost_types::{Code, Kind, LogName, Settings};
 
 use crate::script::*;
 
@@ -527,5 +527,28 @@ fn a_save_of_a_machine_that_was_born_on_a_leaving_host_succeeds() {
         };
         let (saved, ()) = futures::join!(save, leave);
         assert!(saved.is_ok(), "{saved:?}");
+    });
+}
+
+/// P39. A long call is routed again each time that its owner says that it is still moving.
+#[test]
+fn a_host_that_has_left_still_finishes_a_long_call_that_it_is_forwarding() {
+    scenario_times(3, hosts(2), async |world| {
+        let (name, _slow) = (&name("m"), world.trouble(Trouble::Guest));
+        let settings = Settings { memory_mib: 128, idle_timeout_ms: 0, ..Settings::default() };
+        world.call(Ask::Create { settings, is_named: true }.of(name)).await.expect("it is free");
+        count(world, name).await.expect("all is well");
+        let (_, others) = owner_and_others(world, name);
+        world.guests()[0].cache(Work::Bulk, 40, seconds(1) / 2);
+        let node = others[0].node().expect("it has started");
+        let leave = async {
+            world.pass_ms(500).await;
+            others[0].process.run(async move { node.shut_down().await }).await
+        };
+        let node = others[0].node().expect("it has started");
+        let name = name.clone();
+        let save = others[0].process.run(async move { node.flush((&name).into()).await.map(drop) });
+        let (saved, _) = futures::join!(save, leave);
+        assert_eq!(saved, Some(Ok(())));
     });
 }

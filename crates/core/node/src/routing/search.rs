@@ -27,7 +27,8 @@ pub(super) fn reach(local: &Arc<LocalIncarnation>, direct: Route, status: Status
     let now = local.env.now();
     let (reach, must_search) = reviewed(local, now).ask(direct.incarnation, status, now);
     if must_search {
-        local.env.spawn(search(local.clone(), direct));
+        // A host that has left has no incarnation any more, and still forwards its clients' calls.
+        local.host.parts.env.spawn(search(local.clone(), direct));
     }
     match reach {
         // A relay that has left the fleet is about to exit, with whatever it is passing on.
