@@ -4,10 +4,10 @@
 //! A new machine is a [`fork`](crate::fork) of its image. A ready image never changes, so all of it
 //! is one share, which is open for as long as nothing follows that fence entry.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use roost_store::{Class, StoreError};
+use roost_store::{Class, Listed, StoreError};
 use roost_types::{Epoch, Instant, Kind, LogName, Name, Position, Shape};
 
 use crate::fork::share_of;
@@ -89,10 +89,13 @@ impl Fence {
         .await
     }
 
-    /// Every name that an image has or has had.
-    pub async fn image_names(&self) -> Result<BTreeSet<Name>, FenceError> {
+    /// Every name that an image has or has had, with the last object in its log.
+    pub async fn image_names(&self) -> Result<BTreeMap<Name, Listed>, FenceError> {
         let listed = self.bucket.list_all(&format!("{}s/", Kind::Image.as_str()), CLASS).await?;
-        Ok(listed.iter().filter_map(|it| it.key.split('/').nth(1)?.parse().ok()).collect())
+        let named = |it: Listed| Some((it.key.split('/').nth(1)?.parse().ok()?, it));
+        let mut names = BTreeMap::new();
+        names.extend(listed.into_iter().filter_map(named));
+        Ok(names)
     }
 
     /// Whether the image that was ready at this `birth` has no tombstone yet.

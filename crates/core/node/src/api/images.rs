@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::ready;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_chunks::Manifest;
 use roost_fence::record::{Image, Record};
-use roost_store::Class;
+use roost_store::{Class, Listed};
 use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings, Shape};
 
 use super::Node;
 use crate::calls::Forked;
 use crate::gc::collect_deleted;
 use crate::replica::not_found;
-use crate::tuning::api::MAX_KNOWN_IMAGES;
+use crate::tuning::api::{IMAGES_READ_AT_ONCE, MAX_KNOWN_IMAGES};
 
 /// An image, as the API shows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +40,31 @@ impl KnownImages {
     }
 }
 
+/// The names whose logs this host has found to end in a tombstone, each with the last object that
+/// had been listed by then. Tombstones stay for good, and a list need not read them all again.
+#[derive(Default)]
+pub(crate) struct DeletedImages(Mutex<BTreeMap<Name, Listed>>);
+
+impl DeletedImages {
+    /// Takes out of `names` those whose logs still end as they did.
+    fn remove_from(&self, names: &mut BTreeMap<Name, Listed>) {
+        let mut deleted = self.0.lock();
+        deleted.retain(|name, last| names.get(name) == Some(last));
+        names.retain(|name, _| !deleted.contains_key(name));
+    }
+}
+
+fn info(name: &Name, record: &Record) -> Option<ImageInfo> {
+    let image = record.image()?;
+    let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
+    Some(ImageInfo {
+        name: name.clone(),
+        shape: image.shape,
+        stored_bytes: spaces.into_iter().map(Manifest::live_bytes).sum(),
+        is_ready: image.is_ready,
+    })
+}
+
 impl Node {
     /// The settings that a machine of this image has unless it asks for others.
     pub async fn default_settings(&self, image: &Name) -> Result<Settings> {
@@ -58,31 +85,36 @@ impl Node {
     pub async fn image(&self, name: &Name) -> Result<ImageInfo> {
         let log = LogName::image(name);
         let record = self.local().replica.look_up(&log, self.deadline()).await?;
-        let image = record.image().ok_or_else(|| not_found(&log))?;
-        let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
-        Ok(ImageInfo {
-            name: name.clone(),
-            shape: image.shape,
-            stored_bytes: spaces.into_iter().map(Manifest::live_bytes).sum(),
-            is_ready: image.is_ready,
-        })
+        info(name, &record).ok_or_else(|| not_found(&log))
     }
 
     /// Every image by name, as the bucket has them.
     pub async fn images(&self) -> Result<Vec<ImageInfo>> {
-        let listed = async {
-            let mut images = Vec::new();
-            let names = self.local().fence.image_names().await?;
-            for name in &names {
-                match self.image(name).await {
-                    Err(error) if matches!(error.code, Code::NotFound | Code::Damaged) => {}
-                    image => images.push(image?),
+        let (local, deadline, deleted) =
+            (self.local(), self.deadline(), &self.state.deleted_images);
+        local.replica.budgets.spend_host_lookup(self.env().now())?;
+        let read = |(name, last): (Name, Listed)| {
+            let local = &local;
+            async move {
+                match local.replica.read(&LogName::image(&name), deadline).await {
+                    Ok(record) => return Ok(info(&name, &record)),
+                    Err(error) if error.code == Code::NotFound => {
+                        deleted.0.lock().insert(name, last);
+                    }
+                    Err(error) if error.code == Code::Damaged => {}
+                    Err(error) => return Err(error),
                 }
+                Ok(None)
             }
-            Ok(images)
+        };
+        let listed = async {
+            let mut names = local.fence.image_names().await?;
+            deleted.remove_from(&mut names);
+            let images = stream::iter(names).map(read).buffered(IMAGES_READ_AT_ONCE);
+            images.try_filter_map(|image| ready(Ok(image))).try_collect().await
         };
         let late = |_| Code::Unavailable.because("the bucket is not answering");
-        self.env().timeout_at(self.deadline(), listed).await.map_err(late)?
+        self.env().timeout_at(deadline, listed).await.map_err(late)?
     }
 
     /// Deletes an image. Its machines are not affected.

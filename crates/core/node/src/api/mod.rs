@@ -34,7 +34,7 @@ use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 pub use self::create::Naming;
 pub use self::hosts::{HostInfo, HostStatus};
 pub use self::images::ImageInfo;
-use self::images::KnownImages;
+use self::images::{DeletedImages, KnownImages};
 pub use self::profiles::Extras;
 pub(crate) use self::status::machine_rows;
 pub use self::status::{MachineInfo, MachineState};
@@ -75,6 +75,7 @@ pub(crate) struct NodeState {
     draining_hints: Recent<IncarnationId, bool>,
     token_lookups: TokenLookups,
     images: KnownImages,
+    deleted_images: DeletedImages,
 }
 
 /// The machine that a call is on.
@@ -105,6 +106,7 @@ impl Node {
             draining_hints: Recent::new(HINTS_LAST),
             token_lookups: TokenLookups::default(),
             images: KnownImages::default(),
+            deleted_images: DeletedImages::default(),
         };
         Self { host, state: Arc::new(state), deadline: None }
     }

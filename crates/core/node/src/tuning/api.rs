@@ -53,3 +53,5 @@ const _: () = assert!(is_shorter(MOST_TIME_TO_REFUSE, REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(STATUS_TIMEOUT.saturating_mul(2), REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(PLACE_WITHIN, REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(REQUEST_DEADLINE.saturating_add(LAST_STEP_GRACE), PROMISED_WAIT));
+/// How many images' logs a list of them reads at a time.
+pub const IMAGES_READ_AT_ONCE: usize = 32;

@@ -1,6 +1,11 @@
 //! The bucket does not grow for ever, and collection takes nothing that is still needed.
 
+use std::sync::Arc;
 use std::time::Duration;
+
+use roost_fence::Fence;
+use roost_store::{Bucket, S3Backend};
+use roost_types::{Env, Name, Shape, SystemRuntime};
 
 use crate::harness::*;
 
@@ -119,4 +124,38 @@ async fn a_dead_hosts_lease_goes_and_its_deleted_machine_never_comes_back() {
     for client in lab.clients() {
         assert_eq!(refusal(client.status("vole").await), 404);
     }
+}
+
+/// P40. Each name that an image has had leaves a tombstone for good.
+#[tokio::test]
+async fn a_list_of_images_does_not_read_every_tombstone_again() {
+    let lab = Lab::start(1).await;
+    // Collection would change the logs, and read them too.
+    lab.tap.hold_scans();
+    let env = Env::new(SystemRuntime::current());
+    let ((endpoint, url), spec) = (lab.bucket_location(), lab.spec());
+    let (id, secret) = (&spec.access_key_id, &spec.secret_access_key);
+    let store = S3Backend::connect_with_keys(&url, Some(&endpoint), id, secret).unwrap();
+    let fence = Fence::new(env.clone(), Bucket::new(env.clone(), Arc::new(store)));
+    fence.join_fleet(|_| Vec::new()).await.unwrap();
+    let begin = async |name| {
+        let shape = Shape { memory_mib: 8, disk_mib: 8, cpus: 1 };
+        fence.begin_image(name, shape).await.unwrap().unwrap();
+    };
+    let names: Vec<Name> = (0..40).map(|n| format!("app-{n}").parse().unwrap()).collect();
+    for name in &names {
+        begin(name).await;
+        fence.delete_image(name, env.now() + TEST_TIMEOUT).await.unwrap().unwrap();
+    }
+    let listed = async || {
+        let list: Value = retried(async || lab.client(0).call_json(&get("/v1/images")).await).await;
+        list["images"].as_array().unwrap().len()
+    };
+    assert_eq!(listed().await, 0);
+    begin(&names[7]).await;
+    lab.tap.take_calls("");
+    assert_eq!(listed().await, 1);
+    let mut read = lab.tap.take_calls("images/app-");
+    read.retain(|call| !call.key.starts_with("images/app-7/"));
+    assert!(read.is_empty(), "{read:?}");
 }
