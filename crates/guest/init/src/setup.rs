@@ -144,7 +144,7 @@ fn prepare_image() -> anyhow::Result<()> {
 }
 
 fn add_accounts() -> io::Result<()> {
-    let accounts = fs::read_to_string("/etc/passwd").unwrap_or_default();
+    let accounts = read_text("/etc/passwd");
     let has = |field: usize, value: &str| {
         accounts.lines().any(|line| line.split(':').nth(field) == Some(value))
     };
@@ -162,6 +162,11 @@ fn add_accounts() -> io::Result<()> {
     fs::write("/etc/sudoers.d/roost", format!("{USER} ALL=(ALL) NOPASSWD: ALL\n"))
 }
 
+/// What a file says, if it is there. Names in it may be in any encoding.
+fn read_text(path: &str) -> String {
+    String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
+}
+
 /// Adds `line` to a file, whose last line may lack its newline.
 fn append(path: &str, line: &str) -> io::Result<()> {
     let mut file = File::options().append(true).create(true).open(path)?;
@@ -172,6 +177,13 @@ fn append(path: &str, line: &str) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn accounts_are_read_though_a_name_is_not_in_utf_8() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, b"jose:x:1000:1000:Jos\xe9::\n").unwrap();
+        assert!(read_text(file.path().to_str().unwrap()).starts_with("jose:x:1000:"));
+    }
 
     #[test]
     fn an_account_gets_a_line_of_its_own() {
