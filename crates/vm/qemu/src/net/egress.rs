@@ -33,10 +33,7 @@ impl Egress {
     pub async fn relay(self, mut guest: Connection, to: SocketAddrV4) {
         let carried = async {
             let opened = async {
-                if !self.policy.allows(to).await {
-                    metrics::counter!("roost_outbound_refused_total").increment(1);
-                    return Err(io::ErrorKind::PermissionDenied.into());
-                }
+                let to = self.destination(to).await?;
                 self.await_gate().await?;
                 let far = TcpStream::connect(to).await?;
                 far.set_nodelay(true)?;
@@ -49,6 +46,19 @@ impl Egress {
             Ok(()) => guest.delivered().await,
             Err(_) => guest.abort(),
         }
+    }
+
+    /// Where a connection to `to` really goes. A look-up whose answer is too long for a datagram is
+    /// repeated over TCP.
+    async fn destination(&self, to: SocketAddrV4) -> io::Result<SocketAddr> {
+        if to == NAME_SERVER {
+            return self.policy.name_server.ok_or(io::ErrorKind::NotFound.into());
+        }
+        if !self.policy.allows(to).await {
+            metrics::counter!("roost_outbound_refused_total").increment(1);
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        Ok(to.into())
     }
 
     async fn carry(&self, guest: &mut Connection, mut far: TcpStream) -> io::Result<()> {
@@ -138,7 +148,7 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::net::stack::tests::{answered, end_data};
+    use crate::net::stack::tests::{answered, end_data, is_let_out};
 
     struct Switch(AtomicBool);
 
@@ -173,6 +183,20 @@ mod tests {
             }
             let end = timeout(Duration::from_secs(30), server.read(&mut [0])).await.expect(how);
             assert_eq!(end.is_ok(), how == "ended", "{how}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_look_up_over_tcp_reaches_the_name_server_and_no_other_port_of_the_host() {
+        let mut policy = Policy::default();
+        policy.name_server = Some("127.0.0.53:53".parse().unwrap());
+        let egress = Egress { policy: Arc::new(policy), gate: Arc::new(Switch(true.into())) };
+        for (port, is_allowed) in [(53, true), (54, false)] {
+            let to = SocketAddrV4::new(*NAME_SERVER.ip(), port);
+            assert_eq!(is_let_out(to, Some(&egress.policy)), is_allowed);
+            assert!(!is_let_out(to, None));
+            let reached = egress.destination(to).await.ok();
+            assert_eq!(reached, egress.policy.name_server.filter(|_| is_allowed));
         }
     }
 

@@ -47,7 +47,7 @@ pub fn take_frames(
     Ok(events)
 }
 
-fn take(stack: &mut Stack, frame: &[u8], outbound: Option<&Policy>) -> Option<Event> {
+pub(super) fn take(stack: &mut Stack, frame: &[u8], outbound: Option<&Policy>) -> Option<Event> {
     match ethernet::parse(frame)? {
         // Any process in the guest can send to this port, but only init from its own.
         Packet::Udp { from: INIT_ADDRESS, to: HOST_ADDRESS, payload } => {
@@ -60,7 +60,9 @@ fn take(stack: &mut Stack, frame: &[u8], outbound: Option<&Policy>) -> Option<Ev
         Packet::Pong { number } => stack.on_pong(number),
         Packet::Tcp { flow, opens, packet } => {
             // With no socket for it, the stack refuses the connection.
-            let may_open = opens && outbound.is_some_and(|policy| policy.is_in_range(flow.far));
+            let may_reach =
+                |policy: &Policy| flow.far == NAME_SERVER || policy.is_in_range(flow.far);
+            let may_open = opens && outbound.is_some_and(may_reach);
             let handle = may_open.then(|| stack.listen(flow)).flatten();
             stack.receive(packet);
             return handle.map(|handle| Event::Connect { handle, to: flow.far });

@@ -5,6 +5,8 @@ use smoltcp::wire::{Ipv4Packet, TcpPacket};
 
 use super::*;
 use crate::net::ethernet::{Packet, parse, take_frame};
+use crate::net::intake;
+use crate::net::policy::Policy;
 
 /// A frame from the guest whose TCP header is `segment`, with checksums that pass.
 fn frame(from: [u8; 4], to: [u8; 4], segment: &[u8]) -> Vec<u8> {
@@ -96,6 +98,13 @@ pub fn refusal_of(syn: &[u8]) -> Vec<u8> {
     let next = (TcpPacket::new_checked(&syn[34..]).unwrap().seq_number() + 1).0.to_be_bytes();
     let segment = [&[0, 80, 4, 0, 0, 0, 0, 0][..], &next, &[5 << 4, RESET | ACK], &[0; 6]];
     frame([127, 0, 0, 1], HOST.octets(), &segment.concat())
+}
+
+/// Whether a guest's SYN for `to` has the host try to connect.
+pub fn is_let_out(to: SocketAddrV4, outbound: Option<&Policy>) -> bool {
+    let segment = [&[4, 0][..], &to.port().to_be_bytes(), &[0; 8], &[5 << 4, SYN], &[0; 6]];
+    let syn = frame([127, 0, 0, 1], to.ip().octets(), &segment.concat());
+    intake::take(&mut Stack::default(), &syn, outbound).is_some()
 }
 
 /// Leaves no room for TCP in the queue, as a guest does that takes no frames.
