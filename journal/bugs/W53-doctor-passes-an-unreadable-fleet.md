@@ -27,3 +27,10 @@ though a host would run there without its cache.
 ## Cost
 
 One more listing.
+
+## Leases that can be listed and not read
+
+**Found by:** a tester of this fix.
+
+The doctor only listed the leases, so it passed a bucket that denied reading them. A host then started, and could take nothing over. It now reads one lease, or a key that
+no lease has if there is none. `and_one_whose_leases_can_only_be_listed` failed without that.

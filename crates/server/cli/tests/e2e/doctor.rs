@@ -111,6 +111,15 @@ async fn it_fails_a_bucket_whose_fleet_record_or_leases_cannot_be_read() {
     }
 }
 
+#[tokio::test]
+async fn and_one_whose_leases_can_only_be_listed() {
+    let lab = Lab::start(0).await;
+    lab.tap.set(Mode::OnlyListable("leases/"));
+    let (passed, report) = examine(&lab, "").await;
+    let (mark, said) = finding(&report, "bucket");
+    assert!(!passed && mark == "FAIL" && said.contains("leases/"), "{report}");
+}
+
 /// W53.
 #[tokio::test]
 #[should_panic(expected = "the bucket passed")]

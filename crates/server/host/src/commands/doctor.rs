@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use roost_driver::ProbeDriver;
-use roost_fence::Fence;
+use roost_fence::{Fence, FenceError};
 use roost_qemu::{Accel, Policy, QemuDriver};
 use roost_store::{Bucket, Class, Condition, ConditionsError, Part, StoreError};
-use roost_types::{Env, FleetFormat, SystemRuntime};
+use roost_types::{Env, FleetFormat, IncarnationId, SystemRuntime};
 
 use crate::process::args::{
     Args as HostArgs, Secrets, check_advertised, cluster_keys, resolve, secret,
@@ -303,7 +303,12 @@ async fn bucket(url: &str, endpoint: Option<&str>, max_format: FleetFormat) -> F
             )
         };
         let leases = fence.leases(Class::Waiting).await;
-        leases.map_err(|error| unreadable("leases/", &error))?;
+        let leases = leases.map_err(|error| unreadable("leases/", &error))?;
+        // A policy may allow the listing and not the read. With no lease, any key shows that.
+        let lease = leases.first().copied().unwrap_or(IncarnationId(0));
+        if let Err(FenceError::Store(error)) = fence.read_lease(lease, Class::Waiting).await {
+            return Err(unreadable("leases/", &error));
+        }
         if !is_fleet_read {
             match fence.check_fleet(fingerprints).await {
                 Err(error) if error.is_transient() => return Err(unreadable("fleet.json", &error)),

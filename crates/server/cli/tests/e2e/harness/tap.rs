@@ -44,6 +44,8 @@ pub enum Mode {
     OmitsALease,
     /// Every read and listing under this prefix gets 403.
     Unreadable(&'static str),
+    /// So does every read, but no listing.
+    OnlyListable(&'static str),
     /// Every write under this prefix gets 403.
     Unwritable(&'static str),
     /// Every write is answered with this status, S3 error code and message.
@@ -227,6 +229,7 @@ impl Tap {
             return Ok(Response::builder().status(500).body(Full::default())?);
         }
         if matches!(mode, Mode::Unreadable(of) if call.key.starts_with(of) && call.method == Method::GET)
+            || matches!(mode, Mode::OnlyListable(of) if call.key.starts_with(of) && call.key != of && call.method == Method::GET)
             || matches!(mode, Mode::Unwritable(of) if call.key.starts_with(of) && call.method == Method::PUT)
         {
             let error = "<Error><Code>AccessDenied</Code></Error>";
