@@ -1,10 +1,10 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 105 more in later builds.
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 112 more in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 203 below, 177 are fixed, 24 are partly fixed and 2 are open. The README's
+Of the 210 below, 184 are fixed, 24 are partly fixed and 2 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -60,6 +60,8 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | L46 | [A parent that had lost its last entry collected the packs of a whole fork](L46-lost-share-takes-a-forks-packs.md) | fixed | yes |
 | L47 | [Sandboxes that were imported before any host ran were destroyed as the first one started](L47-imported-sandboxes-die-before-a-host-starts.md) | fixed | yes |
 | L49 | [A guest whose sync waited for reads of the bucket counted as hung, and a reboot dropped its files](L49-sync-that-waits-for-reads.md) | fixed | yes |
+| L50 | [A drain kept a new timeout out until the old one had killed the sandbox](L50-move-keeps-a-new-timeout-out.md) | fixed | no |
+| L52 | [A host that was back lost a machine that nobody had asked for](L52-rescue-overtakes-a-second-claim.md) | fixed | no |
 
 ## Security
 
@@ -152,6 +154,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | W54 | [A volume whose first claim failed stayed unfenced, and its old owner's write was read back](W54-volume-left-unfenced.md) | fixed | yes |
 | W55 | [In HTTP/2, a pause lost output that was still waiting for the client's window](W55-output-that-waits-for-a-window-is-confirmed.md) | fixed | yes |
 | W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | partly fixed | yes |
+| W57 | [A restore that met a drain or a rescue blamed a call that was never made](W57-restore-blames-a-call-never-made.md) | fixed | no |
 
 ## Hangs
 
@@ -235,3 +238,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | P36 | [A long chain of deleted forks outlasted the five minutes of garbage collection](P36-long-chain-of-forks-is-collected-late.md) | partly fixed | no |
 | P37 | [With two hosts in `ROOST_URL`, `roost exec` mostly failed to follow a drain](P37-two-calls-come-round-to-a-dead-host.md) | fixed | yes |
 | P38 | [A save got 502 for a machine that had been born on a host just as that left](P38-save-of-a-newborn-gets-502.md) | fixed |  |
+| P39 | [A long save got 502 if the host that forwarded it was restarted](P39-left-host-drops-a-long-call.md) | fixed | no |
+| P40 | [Images could not be listed once they had had some hundreds of names](P40-images-cannot-be-listed.md) | fixed | no |
+| P41 | [One byte of Latin-1 in an image's /etc/passwd gave `user` another account's id](P41-passwd-in-latin-1.md) | fixed | no |
+| P42 | [A guest could not resolve a name whose answer was over 512 bytes](P42-long-dns-answer-is-lost.md) | fixed | no |
