@@ -507,3 +507,71 @@ restore, and to how long a leaving host waits for an upload.
 | `linux-damage` | 67879542 | held |  |
 | `floods` | 693969466 | held |  |
 | `lineage` | 977233281 | held |  |
+
+## `7ef4810f`
+
+All 47 mixes ran once on a release build, three at a time on six cores, in 39 minutes. The computer's load average was often over 70. 43 held. No run
+lost data or read a wrong byte. `selftest.py` caught 33 of 33 on the history of `slow-link`.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `saves` | 296978062 | held |  |
+| `disks` | 771157137 | held |  |
+| `linux` | 803332441 | held |  |
+| `linux-cache` | 934882446 | held |  |
+| `linux-with-backup` | 264221353 | held |  |
+| `linux-gentle` | 417186049 | held |  |
+| `commands-moves` | 831459045 | held |  |
+| `commands` | 63739930 | held |  |
+| `streams` | 910768332 | held |  |
+| `streams-moves` | 302654689 | held |  |
+| `interruptions` | 952159531 | held |  |
+| `deadlines` | 449308656 | held |  |
+| `awake` | 162637645 | held |  |
+| `sandboxes` | 945857357 | held |  |
+| `crashes` | 5619726 | held |  |
+| `storm` | 278317089 | held |  |
+| `bucket` | 330648414 | held |  |
+| `gentle` | 892177589 | held |  |
+| `zombies` | 888031397 | held |  |
+| `moves` | 304899788 | held |  |
+| `single` | 986385761 | held |  |
+| `starve` | 251410667 | held |  |
+| `minute` | 256535731 | held |  |
+| `slow-link` | 330987035 | held |  |
+| `cache` | 975539569 | held |  |
+| `narrow-link` | 765558318 | held |  |
+| `sick-cache` | 123878470 | held |  |
+| `clocks` | 44687074 | held |  |
+| `short-of-cpu` | 292962260 | **broken** | `answer-in-time` (14). A starved host answered late, after up to 13 s (bug H2). Eleven were beside 16 busy loops, and three beside 4. |
+| `rolling` | 580081014 | held |  |
+| `tight` | 374617808 | held |  |
+| `rolling-crashes` | 767882845 | held |  |
+| `last-resorts` | 447899023 | held |  |
+| `http2` | 701847963 | held |  |
+| `collected` | 151000038 | held |  |
+| `long-ride-out` | 256117569 | held |  |
+| `breakages` | 358180612 | held |  |
+| `http2-moves` | 4320912 | held |  |
+| `retries` | 141102577 | held |  |
+| `damage` | 342941778 | held |  |
+| `lineage` | 637767047 | held |  |
+| `all-short-of-cpu` | 924033847 | **broken** | `answer-in-time` (1). A request that came just as the hosts began to starve was refused after 12 s (bug H2). |
+| `linux-damage` | 409450917 | **broken** | `F12` (1). A command on a damaged machine was broken off, and not refused, as told below. |
+| `listings` | 130470574 | held |  |
+| `imports` | 836574130 | **broken** | `export` (1). Two exports that overlapped both succeeded with one number, which was new. |
+| `backups` | 278044509 | held |  |
+| `floods` | 669267353 | held |  |
+
+In `imports`, two exports to one bucket began 6 ms apart. Both exited with 0 and called themselves export 5, and the next was export 6, though
+[the guide](../../docs/guide/backups.md) says that each run adds one. Export 5 was sound, and what it held was lawful for both runs. The record does not show whether
+their catalogs were the same, or one was lost.
+
+In `linux-damage`, a machine with a damaged volume was refused as `damaged` for 10 s, and was then resumed again. A command began in it, read the
+damaged pack, and ended with no exit code when the host ended the guest. The refusals then went on. The verdict looks at the last try of 30 s, which was
+that command, and took it for a refusal with another reason. No refusal had another reason, the log named the pack, and every file was there after the
+repair. The verdict has not been changed.
+
+`linux` noted four failovers of over 10 s, which it does not count as breaches. Two needed a boot, and took 30 and 37 s (bug P7), with another fault
+meanwhile. One of 20 s met an outage of the bucket. One of 13 s had neither a boot nor another fault. By its own clock that guest had the request 4.6 s after the crash,
+and the rest went on a step that reads its memory and its files back, on a host that was booting another machine.
