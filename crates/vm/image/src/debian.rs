@@ -29,6 +29,8 @@ const MODULES: [&str; 7] = [
 const WITHOUT_ROOT: &str =
     "without root, this needs the package uidmap and a range in /etc/subuid and /etc/subgid";
 const UNWANTED: [&str; 3] = ["doc", "locale", "man"];
+/// Linux allows 255, with what is put around it.
+const MAX_NAME_BYTES: usize = 200;
 
 pub struct Debian<'a> {
     pub mirror: Option<&'a str>,
@@ -42,8 +44,7 @@ impl Debian<'_> {
         let packages = [&[PACKAGES.to_owned()], more].concat().join(",");
         let mut options = vec!["--variant=apt".into(), format!("--include={packages}")];
         options.extend(UNWANTED.map(|it| format!("--dpkgopt=path-exclude=/usr/share/{it}/*")));
-        let name = [&["root".to_owned()], more].concat().join("+").replace('/', "_");
-        self.fetch(&name, &options, "Installing Debian's packages").await
+        self.fetch(&archive_name(more), &options, "Installing Debian's packages").await
     }
 
     /// The kernel, and a RAM disk that takes it as far as Roost's init.
@@ -102,6 +103,16 @@ impl Debian<'_> {
     }
 }
 
+/// Names the root filesystem that has `more` packages, whose list may be too long for a file's name.
+fn archive_name(more: &[String]) -> String {
+    let name = [&["root".to_owned()], more].concat().join("+").replace('/', "_");
+    if name.len() <= MAX_NAME_BYTES {
+        name
+    } else {
+        format!("root-{}", blake3::hash(name.as_bytes()))
+    }
+}
+
 fn first_script() -> String {
     let [early @ .., disks] = MODULES;
     let modules = early.join(" ");
@@ -118,4 +129,19 @@ read -r line
 exec /busybox switch_root /root {HOME}/{LOADER} --library-path {HOME} {HOME}/roost {ARGUMENT}
 "
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_list_of_packages_gives_a_name_of_its_own_that_a_file_can_have() {
+        let folder = tempfile::tempdir().unwrap();
+        for count in 0..50 {
+            let more: Vec<_> = (0..count).map(|number| format!("library{number}")).collect();
+            let name = format!("{SUITE}-{}.tar", archive_name(&more));
+            File::create_new(folder.path().join(name)).unwrap();
+        }
+    }
 }
