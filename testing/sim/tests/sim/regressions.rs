@@ -552,3 +552,19 @@ fn a_host_that_has_left_still_finishes_a_long_call_that_it_is_forwarding() {
         assert_eq!(saved, Some(Ok(())));
     });
 }
+
+/// P43.
+#[test]
+fn a_console_can_be_read_at_any_moment_of_a_move() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        let node = others[0].node().expect("it has started");
+        let read = async |number: u64| {
+            world.pass_ms(20 * number).await;
+            node.console(name.into()).await.expect("its machine only moves");
+        };
+        futures::join!(world.drain(&owner, true), futures::future::join_all((0..150).map(read)));
+        assert!(is_on(world, name, &others[0]));
+    });
+}
