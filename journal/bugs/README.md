@@ -1,10 +1,10 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 112 more in later builds.
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 114 more in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 210 below, 184 are fixed, 24 are partly fixed and 2 are open. The README's
+Of the 212 below, 186 are fixed, 24 are partly fixed and 2 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -242,3 +242,5 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | P40 | [Images could not be listed once they had had some hundreds of names](P40-images-cannot-be-listed.md) | fixed | no |
 | P41 | [One byte of Latin-1 in an image's /etc/passwd gave `user` another account's id](P41-passwd-in-latin-1.md) | fixed | no |
 | P42 | [A guest could not resolve a name whose answer was over 512 bytes](P42-long-dns-answer-is-lost.md) | fixed | no |
+| P43 | [A console could not be read while its machine moved](P43-console-is-refused-in-a-move.md) | fixed | no |
+| P44 | [`roost image build` failed for a long list of packages](P44-long-list-of-packages.md) | fixed | no |

@@ -29,3 +29,12 @@ The fix for [L38](L38-damaged-checkpoint-is-restored.md) reads nothing for a res
 
 If more than 32 saves of one machine are repeated across a move at once, the rest wait their turn. One whose machine is flooded by
 a holder of its own token may fail, though the machine had only moved.
+
+## A token of many machines
+
+**Found by:** a tester of this fix.
+
+A token of 60 machines had 60 budgets, and a neighbour's writes took 2 s again. And a question about a machine that had moved 200 times cost as little as any other, though it read 400 entries.
+
+The machines of a token now share one budget, and a question costs as much as the epochs that it reaches back, up to the whole burst. `the_machines_of_one_token_share_that_budget` failed without the first.
+The price is that the limit of 32 repeated saves at once is now for the whole token.

@@ -124,16 +124,17 @@ impl LookupBudgets {
         self.host.spend(now).then_some(()).ok_or_else(flood)
     }
 
-    /// Spends the budget for reading a machine's moves. The machine's own comes first, so that one
-    /// tenant's flood leaves the host's to the others.
-    pub fn spend_move_lookup(&self, name: &Name, now: Instant) -> Result<()> {
+    /// Spends the budget for reading so many `epochs` of a log. That of the machine `name` comes
+    /// first, so that one tenant's flood leaves the host's to the others.
+    pub fn spend_move_lookup(&self, name: &Name, epochs: u64, now: Instant) -> Result<()> {
         let mut moves = self.moves.lock();
         if !moves.contains_key(name) {
             moves.retain(|_, budget| !budget.is_full(now));
         }
         let budget = moves.entry(name.clone()).or_insert_with(|| MOVE_LOOKUPS.into());
-        let flood = || Code::Overloaded.because(format!("too many requests for the log of {name}"));
-        (budget.spend(now) && self.host.spend(now)).then_some(()).ok_or_else(flood)
+        let flood = || Code::Overloaded.because("too many questions about moves");
+        let cost = epochs.clamp(1, u32::MAX.into()) as usize;
+        (budget.spend_many(cost, now) && self.host.spend(now)).then_some(()).ok_or_else(flood)
     }
 
     /// Spends this host's share of the budget of a fleet of so many `hosts`.

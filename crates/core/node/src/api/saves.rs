@@ -7,6 +7,7 @@ use roost_store::Class;
 use roost_types::{Code, Epoch, IncarnationId, Instant, LogName, Name, Position, Result};
 
 use super::Node;
+use super::status::MachineInfo;
 use crate::calls::{Detail, Report};
 
 /// The first attempt at a save that may have reached the machine's owner, and did not finish.
@@ -23,10 +24,17 @@ pub(super) struct Unfinished {
 
 impl Node {
     /// The latest epoch that a machine has reached from `from` by moves alone. A client that repeats
-    /// a save asks this, since no host knows of all its attempts.
-    pub async fn moved_to(&self, name: &Name, from: Epoch) -> Result<Epoch> {
-        let local = self.local();
-        local.replica.budgets.spend_move_lookup(name, self.env().now())?;
+    /// a save asks this, since no host knows of all its attempts. Each epoch since then costs a read,
+    /// and is charged to the budget of the machine `payer`.
+    pub async fn moved_to(
+        &self,
+        machine: &MachineInfo,
+        from: Epoch,
+        payer: &Name,
+    ) -> Result<Epoch> {
+        let (local, name) = (self.local(), &machine.name);
+        let epochs = machine.epoch.0.saturating_sub(from.0);
+        local.replica.budgets.spend_move_lookup(payer, epochs, self.env().now())?;
         let log = local.fence.log(LogName::machine(name));
         match self.env().timeout_at(self.deadline(), log.moved_to(from, Class::Waiting)).await {
             Ok(Ok(epoch)) => Ok(epoch),

@@ -291,3 +291,22 @@ async fn a_flood_of_questions_about_one_machines_moves_has_a_budget_and_spares_a
     until("it is answered again", async || ask("vole").await.header("roost-moved-to").is_some())
         .await;
 }
+
+#[tokio::test]
+async fn the_machines_of_one_token_share_that_budget() {
+    let lab = Lab::start(1).await;
+    let names = ["a", "b", "c", "d"];
+    for name in names {
+        lab.client(0).make(name).await;
+    }
+    let token = lab.client(0).create_token(&names, 600).await.unwrap();
+    let tenant = lab.client(0).with_token(&token.token);
+    let (started, mut answered) = (Instant::now(), 0);
+    for name in names.iter().cycle().take(200) {
+        let request = get(format!("/v1/machines/{name}")).header("roost-moved-from", 0);
+        let answer = tenant.send(&request).await.unwrap();
+        answered += u32::from(answer.header("roost-moved-to").is_some());
+    }
+    let budget = 32.0 + 2.0 * started.elapsed().as_secs_f64();
+    assert!(answered >= 32 && f64::from(answered) <= budget, "{answered} were answered");
+}

@@ -136,6 +136,14 @@ impl MachineCall {
         Target { name: &self.name, if_epoch: self.if_epoch, life }
     }
 
+    /// The machine whose budgets the call spends. All the machines of a token share its first one's.
+    pub fn payer(&self) -> &Name {
+        match &self.caller {
+            Caller::Tenant(machines) => machines.first().map_or(&self.name, |(name, _)| name),
+            _ => &self.name,
+        }
+    }
+
     pub fn is_operators(&self) -> bool {
         self.caller == Caller::Operator
     }

@@ -296,7 +296,7 @@ pub async fn show(
     };
     let header = is_suspended.map(|it| [("roost-suspended", it.to_string())]);
     let moved_to = match moved_from {
-        Some(from) => Some(call.node.moved_to(&machine.name, from).await?),
+        Some(from) => Some(call.node.moved_to(&machine, from, call.payer()).await?),
         None => None,
     };
     let moved_to = moved_to.map(|it| [("roost-moved-to", it.to_string())]);
