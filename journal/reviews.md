@@ -1093,3 +1093,20 @@ A reviewer who had not written it read `7ef4810f`. Nothing was built or attacked
 | `time_to_exit` | Right. Uploads share the 45 s, and the longest exit is unchanged. It has no test. |
 | The API fuzzer's `has_port` | Stricter. It agrees with `Name::split_port` on valid names, so a refusal of `70000-a` or `1-2-a` now fails. |
 | What is left of L38 | It is open, and has no test that is expected to fail. |
+
+## Tests that could fail by chance
+
+The end-to-end tests were run with random delays in the bucket's calls and in the tests' own steps, and on a SeaweedFS that was short of CPU. Six of them assumed something that Roost does not promise.
+No limit, size or seed was changed. The last column counts failures under the same fault, before and after.
+
+| Test | What it assumed | Change | Failures |
+| --- | --- | --- | --- |
+| `a_flood_of_unknown_names_with_a_good_token_reaches_the_bucket_within_a_budget` | No listing times out. It counted a repeat as another look, and a run comes within one or two of the budget. | Listings that the host counts as failed are subtracted, but each name that reached the bucket still counts. Where none fails, it is the same test. | With the bucket stopped for 1.7 s, 18 of 24 and then none. |
+| `a_save_that_makes_no_progress_is_answered_in_time_and_holds_up_no_other_call` | Only a first pack is small enough for its gateway. After one late renewal a host makes every pack so small, and the save then makes progress. | The gateway takes one pack at most. The test's own text is the same. | With the bucket stopped six times for 0.7 s, 7 of 24 and then none. Four of those saves succeeded. Three had no answer within the client's 30 s, which was not traced. |
+| `a_copy_of_a_live_bucket_is_reported_and_its_volumes_are_never_read_as_blank` | Each volume's progress mark has landed after six writes. [Nothing waits for it](decisions/damage.md). | It waits for the marks before it lists. | With small writes delayed by up to 1 s, 13 of 20 and then none. |
+| `junk_is_reported_and_keeps_no_host_from_starting` | `fsck` runs before the host's first scan, which comes after 2 to 6 s and deletes the junk in place of a shard's snapshot. | That one finding is demanded before the host starts. The others are demanded afterwards, as before. | With calls delayed by up to 0.8 s, 2 of 20 and then none. |
+| `any_host_shows_a_console_without_waking_it_and_never_to_the_names_next_holder` | A machine is shown as asleep once its console tells of a crash. That takes a commit more. | It waits until the machine sleeps, reads the console, and demands that it still sleeps. | The same. |
+| `machines_that_are_swamped_do_not_starve_their_neighbour` | Its host has the CPU for 20,000 requests. One that has not rightly sheds the neighbour's too. | It runs alone, as the tests of hoarding do. Its text is the same. | 2 of 2 with over thirty tests on six cores, and none of 9 with three. |
+
+On that SeaweedFS, `the_root_disk_of_a_machine_that_goes_to_sleep_does_not_wait_for_its_memory` failed once. By reading, its host had not yet found the link full, which is
+what is left of [L45](bugs/L45-root-disk-waits-behind-a-checkpoint.md). It then passed 80 runs, half of them with delays, and is unchanged.

@@ -11,6 +11,7 @@ use crate::harness::processes::{fails, succeeds};
 use crate::harness::*;
 
 const JUNK_LEASE: &str = "leases/00000000deadbeef";
+const JUNK_SNAPSHOT: &str = "registers/00";
 
 async fn put(lab: &Lab, key: &str, bytes: &[u8]) {
     lab.store.put(key, vec![bytes.to_vec().into()], Condition::None).await.unwrap();
@@ -62,12 +63,13 @@ async fn junk_is_reported_and_keeps_no_host_from_starting() {
     client.make("emptied").await;
     client.suspend("vole").await.unwrap();
     lab.kill(0).await;
-    let junk = [JUNK_LEASE, "leases/notes", "index/0/0/notes", "forks/vole/notes", "registers/00"];
-    for key in junk {
+    let junk = [JUNK_LEASE, "leases/notes", "index/0/0/notes", "forks/vole/notes"];
+    for key in junk.into_iter().chain([JUNK_SNAPSHOT, "registers/notes"]) {
         put(&lab, key, b"junk").await;
     }
-    put(&lab, "registers/notes", b"junk").await;
     let emptied = truncate_last(&lab, "machines/emptied/", |_| 0).await;
+    // A host's first scan deletes this, as it does any snapshot of a shard with few machines.
+    assert_found(&problems(&lab).await, JUNK_SNAPSHOT);
 
     lab.restart(0).await.unwrap();
     retried(async || client.wake("vole").await).await;
@@ -581,6 +583,12 @@ async fn a_copy_of_a_live_bucket_is_reported_and_its_volumes_are_never_read_as_b
     };
     let copying = async {
         until("the volumes are written", async || rounds.load(SeqCst) > 5).await;
+        // No answer waits for a progress mark, and only that shows what the copy lacks.
+        for name in names {
+            let is_mark = |(key, _): &(String, u64)| key.ends_with(".0000000000000000");
+            let log = format!("volumes/data-{name}/");
+            until("its log is marked", async || live.objects(&log).await.iter().any(is_mark)).await;
+        }
         succeeds(&mut fsck(&live)).await;
         let listed = live.objects("").await;
         let last = entries(&live, "volumes/").await;

@@ -1,5 +1,6 @@
 //! One client that sends too much, and the others that must not notice.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -34,7 +35,7 @@ async fn a_flood_of_unknown_names_with_a_good_token_reaches_the_bucket_within_a_
     let (client, token) = (lab.client(0), &lab.spec().token);
     client.make("vole").await;
     let (sender, started) = (multiplexed(&client).await, Instant::now());
-    let (mut sent, mut looks, mut refused) = (0, 0, 0);
+    let (mut sent, mut refused, mut calls) = (0, 0, Vec::new());
     while refused < 2000 {
         let names = (sent..sent + 500).map(|number| format!("m{number}"));
         let flood = join_all(names.map(|name| status(sender.clone(), name, token.clone())));
@@ -44,10 +45,21 @@ async fn a_flood_of_unknown_names_with_a_good_token_reaches_the_bucket_within_a_
         refused += statuses.iter().filter(|&&status| status == 503).count();
         sent += 500;
         // The budget is a burst of 1,000, and then 100 a second.
-        looks += lab.tap.take_calls("machines/m").len();
+        calls.extend(lab.tap.take_calls("machines/m").into_iter().map(|call| call.key));
         let budget = 1000.0 + 100.0 * started.elapsed().as_secs_f64();
-        assert!(looks as f64 <= budget, "{looks} looks for {sent} names");
+        // A listing that times out is sent again, which is not another look.
+        let unrepeated = calls.len() as f64 - failed_listings(&client).await;
+        let looks = unrepeated.max(BTreeSet::from_iter(&calls).len() as f64);
+        assert!(looks <= budget, "{looks} looks for {sent} names");
     }
+}
+
+async fn failed_listings(client: &Client) -> f64 {
+    let metrics = retried(async || client.metrics().await).await;
+    let count = |outcome| {
+        metrics.sum("roost_bucket_calls_total", &format!(r#"operation="list",outcome="{outcome}""#))
+    };
+    ["busy", "unreachable", "unknown"].into_iter().filter_map(count).sum()
 }
 
 #[tokio::test]

@@ -118,6 +118,8 @@ async fn any_host_shows_a_console_without_waking_it_and_never_to_the_names_next_
     let logs = async || processes::succeeds(&mut lab.cli("logs vole")).await;
     until("the crash is told", async || logs().await.contains("was lost (crashed)")).await;
     assert!(logs().await.starts_with("[roost] booting, in epoch 1\n[roost] the probe has ended"));
+    // The crash is told at once, but the machine is shown as running until it has gone back.
+    until("it sleeps", async || other.machine("vole").await.unwrap().state == "asleep").await;
 
     let console = get("/v1/machines/vole/console");
     let far = other.call(&console).await.unwrap().json::<Value>().unwrap();

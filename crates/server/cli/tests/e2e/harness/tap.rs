@@ -32,7 +32,8 @@ pub enum Mode {
     Slow(Duration),
     /// Large writes pass one at a time, at so many MiB a second.
     Narrow(u32),
-    /// A write of over 1 MiB fails if its key begins so, as at a gateway with a limit on bodies.
+    /// A write of over 1 MiB fails if its key begins so, as at a gateway with a limit on bodies. So
+    /// does every pack after the first that fits, since a host that finds its link slow makes all so small.
     SmallWritesOnly(&'static str),
     /// After so many bytes, it carries 2 MiB a second. Calls wait in order, in a queue with no bound.
     NarrowAfter(usize),
@@ -96,9 +97,15 @@ struct State {
     hold: Option<Arc<Hold>>,
     /// When a narrow link will have carried all that it has been sent.
     free_at: Option<Instant>,
+    /// Whether [`Mode::SmallWritesOnly`] has let its one pack through.
+    has_passed_a_pack: bool,
 }
 
 impl State {
+    fn is_too_large(&mut self, bytes: usize) -> bool {
+        bytes > 1 << 20 || bytes > 1 << 16 && std::mem::replace(&mut self.has_passed_a_pack, true)
+    }
+
     /// When a call of this size will have got through, if the link is narrow.
     fn queue(&mut self, bytes: usize) -> Option<Instant> {
         let Mode::NarrowAfter(quick_bytes) = &mut self.mode else { return None };
@@ -224,7 +231,8 @@ impl Tap {
             let _turn = self.link.lock().await;
             tokio::time::sleep(Duration::from_secs(body.len() as u64) / (mib_per_s << 20)).await;
         }
-        if matches!(mode, Mode::SmallWritesOnly(of) if call.key.starts_with(of) && body.len() > 1 << 20)
+        if matches!(mode, Mode::SmallWritesOnly(of) if call.key.starts_with(of))
+            && self.state.lock().is_too_large(body.len())
         {
             return Ok(Response::builder().status(500).body(Full::default())?);
         }
