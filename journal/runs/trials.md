@@ -593,7 +593,7 @@ the same three as before: those of P7 and H2 were broken, and that of H7a cannot
 | `f9b1cd6e` | a run of 30,000, stopped early | 1 | [H31](../bugs/H31-late-fork-spins.md) |
 | `b53ed49a` | 20,000 | 6 | Five for the status of an overtaken restore, [which is mended](../bugs/L38-damaged-checkpoint-is-restored.md). Seed 154832943561928 looks like what is left of L22. |
 | `7ef4810f` | 16,000 | 3 | [P38](../bugs/P38-save-of-a-newborn-gets-502.md). By their traces, seed 76788045861252 is [H29](../bugs/H29-stalled-save-is-answered-late.md), and 76788045861492 is L22. |
-| `7ef4810f` | 25,000 | 1 | In seed 1266861372550 a fork was answered after 16.9 s. It was not traced, and may be H29. |
+| `7ef4810f` | 25,000 | 1 | In seed 1266861372550 a fork was answered after 16.9 s. By its trace, that is H29. |
 
 Seed 13963622104296 is H29 too. Since those bugs are open, about one run of `scripts/test simulator` in ten may meet one in its fresh seeds. The oracle was not widened for them.
 

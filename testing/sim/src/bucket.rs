@@ -224,6 +224,8 @@ impl Backend for Remote {
             at_once(world.store.get(&owned, part))
         })
         .await
+        // A writer whose answer was lost reads its entry back to find out.
+        .inspect(|_| self.world.oracle().was_acknowledged(key, self.process))
     }
 
     async fn put(
@@ -250,6 +252,7 @@ impl Backend for Remote {
             Ok(etag)
         })
         .await
+        .inspect(|_| self.world.oracle().was_acknowledged(key, writer))
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {

@@ -16,7 +16,7 @@ impl FleetFormat {
     /// The oldest format that this build can write, and so of a fleet that it can join.
     pub const OLDEST: Self = Self(1);
     /// The newest format that this build knows.
-    pub const NEWEST: Self = Self(4);
+    pub const NEWEST: Self = Self(5);
 
     /// From here on a log entry's checksum covers the name of its log.
     pub const NAMED_ENTRIES: Self = Self(2);
@@ -44,6 +44,8 @@ impl FleetFormat {
     pub const LASTING_TAGS: Self = Self(3);
     /// From here on a witness's own lease can name the held-up holders that it waits for.
     pub const VOUCHES: Self = Self(4);
+    /// From here on an owner can say how long ago the data of an unfinished call last moved.
+    pub const PROGRESS_AGES: Self = Self(5);
 
     /// The format after this one.
     pub const fn next(self) -> Self {

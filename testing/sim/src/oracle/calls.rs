@@ -1,8 +1,9 @@
 //! Every effect has a call for its cause, and a call that was refused is the cause of none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use roost_chunks::PackId;
 use roost_types::{Epoch, LogName, Name, Settings};
 
 use super::epoch_state::{Moment, Saved};
@@ -89,8 +90,10 @@ pub struct Ledger {
     /// When each machine's guest last wrote some of its cache out.
     pub synced_at: BTreeMap<Name, Vec<Duration>>,
     /// Each time that a machine's data moved: its guest did that, or the bucket took one of the
-    /// packs of a commit that has several.
+    /// packs of a commit that has several, or first told the pack's writer so.
     pub moves: BTreeMap<Name, Vec<Duration>>,
+    /// Those packs whose writers have yet to be told.
+    pub unacknowledged: BTreeSet<(PackId, ProcessId)>,
     /// Each checkpoint ever made: machine, id, epoch and contents.
     pub checkpoints: Vec<(Name, String, Epoch, Saved)>,
     pub answered: BTreeMap<Name, Epoch>,

@@ -62,6 +62,17 @@ impl Oracle {
         last.map(|commit| commit.volume).unwrap_or_default()
     }
 
+    /// An upload is under way until its `writer` is told that it has landed, which it cannot know
+    /// sooner. That counts once, so a pack that is sent again and again is no progress.
+    pub(crate) fn was_acknowledged(&mut self, key: &str, writer: ProcessId) {
+        if let Some(pack) = PackId::parse(key)
+            && self.ledger.unacknowledged.remove(&(pack.clone(), writer))
+        {
+            let now = self.now();
+            self.ledger.moves.entry(pack.log.name).or_default().push(now);
+        }
+    }
+
     pub(super) fn object_was_put(&mut self, pack: PackId, writer: ProcessId) {
         let existed = self.objects.contains_key(&pack);
         self.objects.entry(pack.clone()).or_insert(false);
@@ -70,6 +81,7 @@ impl Oracle {
         if has_side_packs && !is_mark(&pack) && !existed && pack.log.kind == Kind::Machine {
             let now = self.now();
             self.ledger.moves.entry(pack.log.name.clone()).or_default().push(now);
+            self.ledger.unacknowledged.insert((pack.clone(), writer));
         }
         if pack.side.is_some() {
             return self.count("side packs");

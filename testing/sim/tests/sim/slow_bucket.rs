@@ -224,10 +224,9 @@ fn machines_are_handed_over_while_only_one_host_in_five_is_prompt() {
     });
 }
 
-/// H29. The oracle demands the answer within 10 s of when the bucket took the pack.
+/// The oracle demands the answer within 10 s of when the bucket acknowledged the pack.
 #[test]
-#[should_panic(expected = "answer-in-time")]
-fn known_bug_a_save_that_stalls_after_a_pack_whose_answer_was_slow_is_refused_in_time() {
+fn a_save_that_stalls_after_a_pack_whose_answer_was_slow_is_refused_in_time() {
     scenario_times(5, hosts(2), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (owner, _) = owner_and_others(world, name);
@@ -245,10 +244,9 @@ fn known_bug_a_save_that_stalls_after_a_pack_whose_answer_was_slow_is_refused_in
     });
 }
 
-/// H29. The caller's host is told that the save is moving, and not when it last did.
+/// The caller's host must itself know when the save last moved.
 #[test]
-#[should_panic(expected = "answer-in-time")]
-fn known_bug_a_save_that_stalls_and_then_loses_its_owner_is_refused_in_time() {
+fn a_save_that_stalls_and_then_loses_its_owner_is_refused_in_time() {
     scenario_times(1, hosts(3), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (owner, others) = owner_and_others(world, name);

@@ -1,5 +1,8 @@
 //! Sending a command to a machine's owner.
 
+use std::time::Duration;
+
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, IncarnationId, Instant, LogName, Result, Row};
 
 use super::saves::Unfinished;
@@ -7,7 +10,7 @@ use super::{Node, Target};
 use crate::calls::{Answer, AttemptId, Call, Command, Report, Route, RouteError};
 use crate::handler::execute;
 use crate::routing::RoutedCall;
-use crate::tuning::api::LONGEST_UPLOAD;
+use crate::tuning::api::{LONGEST_UPLOAD, WAIT_AFTER_PROGRESS};
 
 impl Node {
     /// Has a machine's owner carry out `command`.
@@ -34,24 +37,31 @@ impl Node {
             unfinished: None,
         };
         while self.env().now() - began < LONGEST_UPLOAD {
-            match self.dispatch(name, routed.deadline, &mut routed).await {
+            let time_left = match self.dispatch(name, routed.deadline, &mut routed).await {
                 Ok(Answer::Report(report)) => {
                     self.host.gossip.learn(report.row.clone());
-                    let deadline = if is_under_way { self.put_off_deadline() } else { deadline };
+                    let deadline = if is_under_way {
+                        self.put_off_deadline(REQUEST_DEADLINE)
+                    } else {
+                        deadline
+                    };
                     if let Some(first) = routed.unfinished {
                         Box::pin(self.check_repeated_save(name, first, &report, deadline)).await?;
                     }
                     return Ok(*report);
                 }
-                Ok(Answer::Working) => {
-                    (is_under_way, routed.deadline) = (true, self.put_off_deadline())
+                Ok(Answer::Progressed { ago_ms }) => {
+                    WAIT_AFTER_PROGRESS.saturating_sub(Duration::from_millis(ago_ms.into()))
                 }
+                // The fleet's format is too old to say when.
+                Ok(Answer::Working) => REQUEST_DEADLINE,
                 Ok(_) => return Err(strange_answer()),
                 // All that a restore has done by then is to wait for a sync.
                 Err(error) if is_restore && error.code == Code::Damaged => return Err(error),
                 Err(error) if is_under_way => return Err(error.after_possible_effect()),
                 Err(error) => return Err(error),
-            }
+            };
+            (is_under_way, routed.deadline) = (true, self.put_off_deadline(time_left));
         }
         let work = if is_restore { "synced" } else { "uploaded" };
         Err(Code::Interrupted.because(format!("machine {name} is still being {work}")))
@@ -103,7 +113,7 @@ impl RoutedCommand<'_> {
             Err(RouteError::Unanswered) => self.unfinished,
             Err(RouteError::Later(_)) => earlier.or(this),
             // That took long enough for a row that lagged to catch up.
-            Ok(Answer::Working) => {
+            Ok(Answer::Working | Answer::Progressed { .. }) => {
                 let is_its = |row: &Row| row.machine().is_some_and(|it| it.owner == Some(to));
                 earlier.or_else(|| gossip.get(&log).filter(is_its).and_then(by_row)).or(this)
             }

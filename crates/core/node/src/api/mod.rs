@@ -126,10 +126,11 @@ impl Node {
         }
     }
 
-    /// Gives the call its full time again, because its data has just moved.
-    fn put_off_deadline(&self) -> Instant {
-        let later = self.env().now() + REQUEST_DEADLINE;
-        self.deadline.iter().for_each(|deadline| *deadline.lock() = later);
+    /// Gives the call this much `time` from now, because its data has moved.
+    fn put_off_deadline(&self, time: Duration) -> Instant {
+        let later = self.env().now() + time;
+        let Some(deadline) = &self.deadline else { return later };
+        *deadline.lock() = later;
         self.deadline()
     }
 

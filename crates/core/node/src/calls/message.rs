@@ -104,6 +104,10 @@ pub(crate) enum Answer {
     NotHere,
     /// The bytes of a pack, or None if the caller should read the bucket itself.
     Pack(Option<Bytes>),
+    /// In place of `Working`, for a client's call. Its time counts from when its data last moved.
+    Progressed {
+        ago_ms: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use roost_fence::lease::Lease;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Instant, LogName, Name, Safeguard};
+use roost_types::{Code, FleetFormat, Instant, LogName, Name, Safeguard};
 use tokio::sync::oneshot;
 
 use super::context::{ActorContext, lapsed};
@@ -97,6 +97,7 @@ impl Machines {
         let incarnation = lease.incarnation().id;
         let earlier = preconditions.call.and_then(|id| self.status(name)?.long_calls.take(id));
         let is_sent_again = earlier.is_some();
+        let counts_from = earlier.as_ref().map_or(arrived, |call| call.moved_at);
         let mut posted = match earlier.and_then(|call| call.begun) {
             Some(begun) if begun.incarnation == incarnation => begun,
             _ => {
@@ -131,7 +132,7 @@ impl Machines {
         // waits.
         let is_moving = || {
             ends_guest && is_syncing()
-                || (may_repeat || !has_begun) && moves_data && moved_at() > arrived
+                || (may_repeat || !has_begun) && moves_data && moved_at() > counts_from
         };
         let late = || format!("machine {name} is waiting for the bucket or for its guest");
         let is_live = async || self.env.timeout_at(deadline, lease.until_live()).await == Ok(true);
@@ -143,14 +144,26 @@ impl Machines {
             Ok(None) if !has_begun => Err(RouteError::Moved(None)),
             Ok(_) => Err(RouteError::Unanswered),
             Err(_) if lease.is_live() && is_moving() => {
-                if let (Some(id), Some(status)) = (preconditions.call, self.status(name)) {
-                    let begun = (has_begun && may_repeat).then_some(posted);
-                    status.long_calls.keep(LongCall { id, told_at: self.env.now(), begun });
-                }
-                Ok(Answer::Working)
+                let begun = (has_begun && may_repeat).then_some(posted);
+                let (moved_at, told_at) = (moved_at(), self.env.now());
+                let call = preconditions.call.map(|id| LongCall { id, told_at, moved_at, begun });
+                Ok(call.map_or(Answer::Working, |call| self.ask_to_send_again(name, call)))
             }
             Err(_) if has_begun => Err(RouteError::Failed(Code::Interrupted.because(late()))),
             Err(_) => Err(RouteError::Failed(Code::Unavailable.because(late()))),
+        }
+    }
+
+    /// Keeps a client's `call` for its next attempt. Its caller is told how old its progress is,
+    /// because the client must be answered in time even if this host never answers again.
+    fn ask_to_send_again(&self, name: &Name, call: LongCall) -> Answer {
+        let ago_ms = (call.told_at - call.moved_at).as_millis().try_into().unwrap_or(u32::MAX);
+        if let Some(status) = self.status(name) {
+            status.long_calls.keep(call);
+        }
+        match self.env.formats().current() >= FleetFormat::PROGRESS_AGES {
+            true => Answer::Progressed { ago_ms },
+            false => Answer::Working,
         }
     }
 

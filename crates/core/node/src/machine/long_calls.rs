@@ -25,6 +25,8 @@ pub(super) struct Posted {
 pub(super) struct LongCall {
     pub id: u64,
     pub told_at: Instant,
+    /// The progress that it was told of. It goes on only if there is more.
+    pub moved_at: Instant,
     /// Its command, if that has begun and is to be joined.
     pub begun: Option<Posted>,
 }
@@ -78,9 +80,9 @@ impl SaveProgress {
         }
     }
 
-    /// The entry of a large commit is the last of its packs.
-    pub fn end_commit(&self, now: Instant) {
-        if self.own.lock().waiting_since.take().is_some() {
+    /// The entry of a large commit is the last of its packs. One that is given up has moved nothing.
+    pub fn end_commit(&self, has_landed: bool, now: Instant) {
+        if self.own.lock().waiting_since.take().is_some() && has_landed {
             self.note_moved(now);
         }
     }
@@ -94,5 +96,25 @@ impl SaveProgress {
         let (own, others) = (self.own.lock(), *self.host_landed_at.lock());
         let in_turn = own.waiting_since.map(|since| others.min(since + LONGEST_TURN_WAIT));
         own.moved_at.max(in_turn.unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_large_commit_that_is_given_up_is_no_progress() {
+        let at = |seconds| Instant::default() + Duration::from_secs(seconds);
+        let moved_at = [true, false].map(|has_landed| {
+            let progress = SaveProgress::default();
+            progress.begin_large_commit(at(1));
+            progress.note_pack(true, at(2));
+            progress.end_commit(has_landed, at(8));
+            progress.moved_at()
+        });
+        assert_eq!(moved_at, [at(8), at(2)]);
     }
 }

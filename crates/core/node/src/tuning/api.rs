@@ -4,8 +4,14 @@ use std::time::Duration;
 
 use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, is_shorter};
 
+use super::routing::NETWORK_DELAY;
+
 /// How long a call may go on past its deadline while its machine's data is being uploaded.
 pub const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
+/// How long after its data last moved a call is given up by the host that its client reached. An
+/// owner on another host stops about 0.6 s sooner, to allow for the network and for clocks, and
+/// must still have time for a pack of 8 MiB at 1 MiB/s.
+pub const WAIT_AFTER_PROGRESS: Duration = Duration::from_millis(9400);
 /// While a save waits its turn for the link to the bucket, other machines' uploads count as its
 /// progress, for up to this long.
 pub const LONGEST_TURN_WAIT: Duration = Duration::from_secs(60);
@@ -22,6 +28,8 @@ pub const HINTS_LAST: Duration = Duration::from_secs(8);
 /// How long a machine that was cut off counts as running for E2B's SDKs, though nothing has woken
 /// it. This is their default timeout for a command, within which a client comes back to look at it.
 pub const INTERRUPTION_TTL: Duration = Duration::from_secs(60);
+/// How many images' logs a list of them reads at a time.
+pub const IMAGES_READ_AT_ONCE: usize = 32;
 /// How many ready images a host remembers.
 pub const MAX_KNOWN_IMAGES: usize = 256;
 
@@ -53,5 +61,7 @@ const _: () = assert!(is_shorter(MOST_TIME_TO_REFUSE, REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(STATUS_TIMEOUT.saturating_mul(2), REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(PLACE_WITHIN, REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(REQUEST_DEADLINE.saturating_add(LAST_STEP_GRACE), PROMISED_WAIT));
-/// How many images' logs a list of them reads at a time.
-pub const IMAGES_READ_AT_ONCE: usize = 32;
+// The news of a call's progress takes time to come.
+const _: () = assert!(is_shorter(WAIT_AFTER_PROGRESS.saturating_add(NETWORK_DELAY), PROMISED_WAIT));
+const _: () =
+    assert!(is_shorter(WAIT_AFTER_PROGRESS.saturating_add(LAST_STEP_GRACE), PROMISED_WAIT));

@@ -114,7 +114,7 @@ async fn a_fleet_is_upgraded_under_load_across_a_change_of_format_and_no_answer_
         assert_eq!(footers(&lab, "volumes/").await, ["ROO1"]);
 
         restart(0, NEW).await;
-        until("every host writes the new format", async || formats().await == [4.; 3]).await;
+        until("every host writes the new format", async || formats().await == [5.; 3]).await;
         work().await;
         // Its machines move by entries in the new format, and it copies the replica in that format.
         restart(1, NEW).await;
@@ -126,7 +126,7 @@ async fn a_fleet_is_upgraded_under_load_across_a_change_of_format_and_no_answer_
         assert_eq!(lab.total("roost_gossip_skipped_total").await, 0.0);
 
         let complaint = refused(&lab, old_host()).await;
-        assert!(complaint.contains("the fleet writes format 4"), "{complaint}");
+        assert!(complaint.contains("the fleet writes format 5"), "{complaint}");
         work().await;
     };
     tokio::select! {

@@ -193,7 +193,7 @@ impl Volume {
             (pack, staged) = (bytes, Some(chunks));
         }
         let dropped = writer.append(pack, epoch, State::Volume(Box::new(record)), class).await?;
-        self.uploads.end_commit(self.env.now());
+        self.uploads.end_commit(true, self.env.now());
         staged.into_iter().for_each(roost_chunks::Staged::committed);
         machines.host.delete_queue.discard_dropped(dropped, writer.last(), &self.tenure);
         metrics::counter!("roost_commits_total", "of" => "volume").increment(1);

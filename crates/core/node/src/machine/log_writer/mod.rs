@@ -220,7 +220,7 @@ impl WriterTask {
                 self.status.has_fenced_sleep.store(self.status.commits.has_sleeps(), SeqCst);
             }
             drop((contents, queued));
-            self.status.progress.end_commit(self.machines.env.now());
+            self.status.progress.end_commit(outcome.is_ok(), self.machines.env.now());
             match outcome {
                 Ok(detail) => answer(match detail {
                     Ok(detail) => Ok(self.status.report(&self.name, writer.last(), detail)),
