@@ -9,10 +9,11 @@ use std::task::{Context, Poll, ready};
 use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::commands::{Progress, Reset};
+use crate::intake::Intake;
 use crate::protocol::{
     CONFIRMATION, CONFIRMS_AT_CLOSE, CONFIRMS_HEADER, DOUBT, HEARS_DOUBT_HEADER,
 };
@@ -81,7 +82,7 @@ impl Connection {
 }
 
 /// A socket that takes each [`DOUBT`] and [`CONFIRMATION`] out of what the host sends.
-pub struct Socket<'a>(pub &'a mut TcpStream, pub &'a Connection);
+pub struct Socket<'a>(pub &'a mut TcpStream, pub &'a Connection, pub &'a Intake);
 
 impl AsyncRead for Socket<'_> {
     fn poll_read(
@@ -90,8 +91,8 @@ impl AsyncRead for Socket<'_> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         loop {
-            let before = buffer.filled().len();
-            ready!(Pin::new(&mut *self.0).poll_read(context, buffer))?;
+            let (before, most) = (buffer.filled().len(), self.2.read_bytes());
+            ready!(Pin::new(&mut (&mut *self.0).take(most as u64)).poll_read(context, buffer))?;
             let read = &mut buffer.filled_mut()[before..];
             let taken = self.1.take_reports(read);
             let left = read.len() - taken;
@@ -141,12 +142,14 @@ impl AsyncWrite for Socket<'_> {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use futures::FutureExt;
+    use futures::future::pending;
     use http_body_util::Full;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::tuning::DELIVERY_TIME;
+    use crate::tuning::{DELIVERY_TIME, MAX_READ_BYTES, PIECES_PER_CALL};
 
     /// A connection that has sent an answer of three bytes, some time ago.
     async fn answered(is_offered: bool) -> Connection {
@@ -200,13 +203,30 @@ mod tests {
         assert!(connection.reset.get().is_none());
     }
 
+    #[tokio::test]
+    async fn the_more_calls_are_receiving_the_less_each_reads_at_a_time() {
+        let (connection, intake) = (Connection::default(), Intake::new(16 << 20));
+        let mut calls = Vec::from_iter((0..64).map(|_| Box::pin(intake.count(pending::<()>()))));
+        assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut host = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut stream, _) = listener.accept().await.unwrap();
+        host.write_all(&[1; 30_000]).await.unwrap();
+        let mut socket = Socket(&mut stream, &connection, &intake);
+        let length = socket.read(&mut vec![0; 1 << 20]).await.unwrap();
+        assert!(length > 0 && 64 * PIECES_PER_CALL * length <= 16 << 20, "{length}");
+        drop(calls);
+        assert_eq!(intake.read_bytes(), MAX_READ_BYTES);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_request_that_follows_a_confirmation_is_read_whole() {
         let connection = answered(true).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut host = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (mut stream, _) = listener.accept().await.unwrap();
-        let mut socket = Socket(&mut stream, &connection);
+        let intake = Intake::default();
+        let mut socket = Socket(&mut stream, &connection, &intake);
         let request = [b'P', DOUBT, CONFIRMATION];
         host.write_all(&[&confirmation(3)[..], &request].concat()).await.unwrap();
         let mut read = [0; 64];

@@ -8,6 +8,7 @@
 //! | `commands` | starts processes and terminals, and keeps their output for whoever attaches |
 //! | `connection` | hears from the host whether output has arrived |
 //! | `files` | reads, writes, lists and watches |
+//! | `intake` | limits how much of uploads and input is on its way |
 //!
 //! It checks no token: the host does, and the agent takes connections from nobody else. It has
 //! no timer while nobody is attached, so an idle guest changes no memory on its account.
@@ -15,6 +16,7 @@
 mod commands;
 mod connection;
 mod files;
+mod intake;
 pub mod protocol;
 mod server;
 mod tuning;
@@ -24,8 +26,8 @@ use std::os::fd::{AsFd, OwnedFd};
 use tokio::io::unix::AsyncFd;
 
 pub use self::files::staging::Staged;
-use crate::tuning::MAX_FILE_THREADS;
 pub use crate::tuning::MAX_RUNNING;
+use crate::tuning::{MAX_FILE_THREADS, RECEIVE_BUFFER_BYTES};
 
 /// The first argument with which a guest's init starts the agent.
 const ARGUMENT: &str = "guest-agent";
@@ -51,12 +53,20 @@ fn run() -> std::io::Result<std::convert::Infallible> {
     // Init owns the port, so that it stays taken while there is no agent.
     let listener = std::net::TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     listener.set_nonblocking(true)?;
+    // Connections inherit this. Otherwise a few could grow to all the memory that the guest has for TCP.
+    rustix::net::sockopt::set_socket_recv_buffer_size(&listener, RECEIVE_BUFFER_BYTES)?;
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime
         .enable_all()
         .max_blocking_threads(MAX_FILE_THREADS)
         .build()?
         .block_on(async { Ok(server::serve(tokio::net::TcpListener::from_std(listener)?).await) })
+}
+
+/// How much memory the guest has.
+fn memory_bytes() -> usize {
+    let memory = rustix::system::sysinfo();
+    memory.totalram as usize * memory.mem_unit as usize
 }
 
 #[allow(unsafe_code)]

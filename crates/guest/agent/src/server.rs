@@ -26,11 +26,12 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, timeout_at};
 
-use crate::commands::Commands;
+use crate::commands::{Backlog, Commands, Pending};
 use crate::connection::{Connection, Socket};
 use crate::files::copies::Copies;
 use crate::files::watch::{self, Watchers};
 use crate::files::{self, transfer};
+use crate::intake::Intake;
 use crate::protocol::filesystem::{PLACE_HEADER, Transfer, Watched, exactly};
 use crate::protocol::process::{Event, EventMessage, Select, SendInput, StreamInput};
 use crate::protocol::{
@@ -44,7 +45,9 @@ pub type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
 
 #[derive(Default)]
 struct Agent {
+    intake: Intake,
     commands: Commands,
+    backlog: Backlog,
     watchers: Watchers,
     copies: Copies,
 }
@@ -71,7 +74,7 @@ pub async fn serve(listener: TcpListener) -> Infallible {
             });
             let http = hyper::server::conn::http1::Builder::new();
             let descriptor = stream.as_raw_fd();
-            let socket = TokioIo::new(Socket(&mut stream, &connection));
+            let socket = TokioIo::new(Socket(&mut stream, &connection, &agent.intake));
             tokio::select! {
                 biased;
                 never = connection.reset.watch(|| connection.progress(descriptor)) => match never {},
@@ -96,7 +99,7 @@ impl Agent {
         let outcome = match (&head.method, head.uri.path().rsplit_once('/')) {
             (&Method::GET, Some(("", "health"))) => Ok(with_status(204, Answer::default())),
             (&Method::GET | &Method::POST, Some(("", "files"))) => {
-                self.copies.in_turn(place, move_file(&head, body)).await
+                self.copies.in_turn(place, self.intake.count(move_file(&head, body))).await
             }
             (&Method::POST, Some(("/process.Process", call))) => {
                 self.on_process(call, &head.headers, body, connection).await
@@ -136,7 +139,11 @@ impl Agent {
             "List" => unary::<Empty>(body).await.map(|_| json(&commands.list()))?,
             "Update" => json(&commands.resize(unary(body).await?)?),
             "SendSignal" => json(&commands.signal(unary(body).await?)?),
-            "SendInput" => json(&commands.feed(unary(body).await?).await?),
+            "SendInput" => {
+                let stated_bytes = http_body::Body::size_hint(&body).lower() as usize;
+                let input = self.backlog.receive(stated_bytes, body.into_data_stream());
+                json(&self.intake.count(async { commands.feed(input.await?).await }).await?)
+            }
             "CloseStdin" => json(&commands.close_input(unary(body).await?).await?),
             "StreamInput" => {
                 self.stream_input(Envelopes::new(body)).await?;
@@ -154,7 +161,8 @@ impl Agent {
                 StreamInput::Data { input } => {
                     let unnamed = || Code::InvalidArgument.because("the stream names no command");
                     let process = which.clone().ok_or_else(unnamed)?;
-                    self.commands.feed(SendInput { process, input, place: None }).await?;
+                    let message = SendInput { process, input, place: None };
+                    self.commands.feed(Pending::new(message, None)).await?;
                 }
                 StreamInput::Keepalive(_) => {}
             }

@@ -7,6 +7,17 @@ use std::time::Duration;
 
 /// How often a silent stream says that it is alive, unless its client asks otherwise.
 pub const KEEPALIVE_S: u32 = 50;
+/// The size of each connection's receive buffer, which the kernel doubles.
+pub const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
+/// The pieces of bodies that are on their way may take one part in this many of the guest's memory.
+pub const INTAKE_SHARE: usize = 32;
+/// How many times the size of a read a call may hold. An upload has two batches of pieces, hyper and
+/// the parser of forms have four more, and each may be in a buffer of twice its size.
+pub const PIECES_PER_CALL: usize = 2 * (2 * PIECES_AHEAD + 4);
+/// The least and the most that a read is limited to. hyper doubles a buffer that a read has filled, and
+/// a connection keeps that buffer, so each is just under a power of two.
+pub const MIN_READ_BYTES: usize = 8000;
+pub const MAX_READ_BYTES: usize = 65_000;
 
 // Commands.
 
@@ -21,6 +32,10 @@ pub const PIPE_READ_BYTES: usize = 32 << 10;
 pub const MAX_OUTPUT_BYTES: usize = 1 << 20;
 /// The output that is kept for all commands may take one part in this many of the guest's memory.
 pub const OUTPUT_SHARE: usize = 4;
+/// The input that all commands have yet to read may take one part in this many of the guest's memory.
+pub const INPUT_SHARE: usize = 32;
+/// How much of each message of input may be in memory besides, so that typing never needs the disk.
+pub const SMALL_INPUT_BYTES: usize = 16 << 10;
 /// In how many pieces a command's output is kept. Only output that changes its channel every few
 /// bytes has so many.
 pub const MAX_OUTPUT_PIECES: usize = MAX_OUTPUT_BYTES / 16;

@@ -23,8 +23,7 @@ struct State {
 
 impl Default for Budget {
     fn default() -> Self {
-        let memory = rustix::system::sysinfo();
-        Self::new(memory.totalram as usize * memory.mem_unit as usize / OUTPUT_SHARE)
+        Self::new(crate::memory_bytes() / OUTPUT_SHARE)
     }
 }
 

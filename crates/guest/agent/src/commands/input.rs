@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 
+use super::backlog::Kept;
 use super::spawn::Pipe;
 use crate::protocol::process::Place;
 use crate::protocol::{Code, RpcError};
@@ -38,23 +39,27 @@ impl Inlet {
     }
 
     /// This is cancel-safe: what has been taken is counted.
-    pub async fn write(&self, bytes: &[u8], place: Option<Place>) -> Result<(), RpcError> {
+    pub async fn write(&self, bytes: &Kept, place: Option<Place>) -> Result<(), RpcError> {
         let pipe = self.pipe.lock().await;
-        let repeated = self.check(place)?;
+        let mut offset = self.check(place)?;
         let pipe = pipe.as_ref().ok_or_else(|| match place {
             Some(Place { offset: 1.., .. }) => {
                 Code::DataLoss.because("another client has closed the command's input")
             }
             _ => closed(),
         })?;
-        let mut rest = bytes.get(repeated..).unwrap_or_default();
+        let mut rest = bytes.piece(offset).await?;
         while !rest.is_empty() {
             let length =
-                pipe.write(rest).await.map_err(|error| RpcError::of("its stdin", error))?;
+                pipe.write(&rest).await.map_err(|error| RpcError::of("its stdin", error))?;
             if let Some(place) = place {
                 *self.taken.lock().entry(place.client).or_default() += length as u64;
             }
-            rest = &rest[length..];
+            offset += length;
+            rest = match length < rest.len() {
+                true => rest.slice(length..),
+                false => bytes.piece(offset).await?,
+            };
         }
         Ok(())
     }
@@ -78,27 +83,32 @@ mod tests {
         Some(Place { client, offset: offset as u64 })
     }
 
+    fn kept(bytes: &[u8]) -> Kept {
+        Kept::Memory(bytes.to_vec().into(), None)
+    }
+
     #[tokio::test]
     async fn a_repeat_is_dropped_and_a_gap_is_refused() {
         let (mut its, ours) = std::io::pipe().unwrap();
         let inlet = Inlet::new(Some(Pipe::new(ours).unwrap()));
         let long: Vec<u8> = (0..2 << 20).map(|n| (n % 251) as u8).collect();
         // The pipe fills, and the call is cut off.
-        let cut = tokio::time::timeout(Duration::from_millis(100), inlet.write(&long, at(1, 0)));
+        let first = kept(&long);
+        let cut = tokio::time::timeout(Duration::from_millis(100), inlet.write(&first, at(1, 0)));
         cut.await.unwrap_err();
         let command = std::thread::spawn(move || {
             let mut read = Vec::new();
             its.read_to_end(&mut read).map(|_| read)
         });
         for _ in 0..2 {
-            inlet.write(&long, at(1, 0)).await.unwrap();
+            inlet.write(&kept(&long), at(1, 0)).await.unwrap();
         }
-        inlet.write(b"another's", at(2, 0)).await.unwrap();
+        inlet.write(&kept(b"another's"), at(2, 0)).await.unwrap();
         let gap = at(1, long.len() + 1);
-        assert_eq!(inlet.write(b"late", gap).await.unwrap_err().code, Code::DataLoss);
+        assert_eq!(inlet.write(&kept(b"late"), gap).await.unwrap_err().code, Code::DataLoss);
         assert_eq!(inlet.close(gap).await.unwrap_err().code, Code::DataLoss);
         inlet.close(at(1, long.len())).await.unwrap();
-        assert_eq!(inlet.write(b"more", at(2, 9)).await.unwrap_err().code, Code::DataLoss);
+        assert_eq!(inlet.write(&kept(b"more"), at(2, 9)).await.unwrap_err().code, Code::DataLoss);
         assert!(command.join().unwrap().unwrap() == [&long[..], b"another's"].concat());
     }
 }

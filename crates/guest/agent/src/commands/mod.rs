@@ -1,6 +1,7 @@
 //! Commands and terminals. A command belongs to the agent, not to the client that started it: it
 //! runs on when that client leaves, and sleeps and wakes with the machine.
 
+mod backlog;
 mod budget;
 mod input;
 mod output_log;
@@ -25,14 +26,15 @@ use tokio::process::Child;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::backlog::{Backlog, Pending};
 use self::budget::Budget;
 use self::input::Inlet;
 use self::output_log::{Channel, Heard, OutputLog, Reader};
 pub use self::reset::{Progress, Reset};
 use self::spawn::{Pipe, spawn};
 use crate::protocol::process::{
-    Acknowledge, Attach, End, Event, EventMessage, Input, KEEP_AWAKE, Listed, Output, Reading,
-    Resize, Running, Select, SendInput, SendSignal, Signal, Start, Which,
+    Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Listed, Output, Reading, Resize,
+    Running, Select, SendSignal, Signal, Start, Which,
 };
 use crate::protocol::{Blob, Code, Empty, RpcError};
 use crate::tuning::{DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING, PIPE_READ_BYTES};
@@ -166,14 +168,13 @@ impl Commands {
         Ok(Empty {})
     }
 
-    /// Returns once the kernel has taken all of `input`.
+    /// Returns once the kernel has taken all of the input.
     pub async fn feed(
         &self,
-        SendInput { process, input, place }: SendInput,
+        Pending { process, place, bytes }: Pending,
     ) -> Result<Empty, RpcError> {
-        let (Input::Stdin(bytes) | Input::Pty(bytes)) = input;
         let command = self.running(&process)?;
-        let written = command.exited.run_until_cancelled(command.input.write(&bytes.0, place));
+        let written = command.exited.run_until_cancelled(command.input.write(&bytes, place));
         written.await.ok_or_else(input::closed)??;
         Ok(Empty {})
     }

@@ -4,6 +4,7 @@
 pub mod filesystem;
 pub mod process;
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::io;
 
@@ -145,8 +146,12 @@ impl Serialize for Blob {
 
 impl<'de> Deserialize<'de> for Blob {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let text = String::deserialize(deserializer)?;
-        BASE64.decode(text).map(Self).map_err(serde::de::Error::custom)
+        /// The text may be most of the largest message, and this way it is not copied.
+        #[derive(Deserialize)]
+        struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+        let Text(text) = Text::deserialize(deserializer)?;
+        BASE64.decode(&*text).map(Self).map_err(serde::de::Error::custom)
     }
 }
 
