@@ -341,7 +341,6 @@ async fn a_machine_that_is_imported_after_its_row_was_withdrawn_is_listed() {
 async fn fleet_with_a_replaced_volume() -> Lab {
     let lab = Lab::start(1).await;
     let (client, backup) = (lab.client(0), lab.dir().join("data.tar"));
-    lab.tap.hold_scans();
     client.create_volume("data", 16).await.unwrap();
     succeeds(&mut lab.on_bucket(&["export", backup.to_str().unwrap()])).await;
     client.delete_volume("data").await.unwrap();
@@ -353,7 +352,6 @@ async fn fleet_with_a_replaced_volume() -> Lab {
     lose(&lab, "", "data").await;
     succeeds(&mut lab.on_bucket(&["import", backup.to_str().unwrap()])).await;
     lab.signal(0, Signal::CONT);
-    lab.tap.stop_catching();
     lab
 }
 
