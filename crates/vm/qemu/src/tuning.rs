@@ -140,8 +140,12 @@ pub const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a SYN that the guest has not answered is sent again. The link loses nothing, so either
 /// the guest is busy or its server's queue was full.
 pub const SYN_RESEND_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a guest has to close its side, after the host has let go of a connection.
+/// How long a guest has to close its side, after the host has let go of a connection, and to take
+/// what came before a far end's reset.
 pub const LINGER: Duration = Duration::from_secs(10);
+/// How often a guest that has ended its data on an outbound connection is asked whether it still has
+/// that connection.
+pub const HALF_CLOSED_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// How much an outbound connection copies at a time.
 pub const RELAY_BYTES: usize = 32 << 10;
 /// How long an outbound connection may take to open.

@@ -12,7 +12,7 @@ use smoltcp::socket::tcp::{Socket, State};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::shared_stack::SharedStack;
-use crate::tuning::SYN_RESEND_INTERVAL;
+use crate::tuning::{HALF_CLOSED_PROBE_INTERVAL, SYN_RESEND_INTERVAL};
 
 pub struct Connection {
     shared: Arc<SharedStack>,
@@ -68,6 +68,26 @@ impl Connection {
     /// Completes when the guest has taken all that was written, or never will.
     pub(super) async fn delivered(&self) {
         std::future::poll_fn(|context| self.poll_delivered(context)).await;
+    }
+
+    /// Completes when the guest no longer has the connection. It is for one that has been read to its
+    /// end, and must not outlive it.
+    ///
+    /// A guest that has closed and one that has only shut down its sending half look alike, until
+    /// the first's kernel forgets the connection and answers a keepalive with a reset.
+    pub(super) fn forgotten(&self) -> impl Future<Output = ()> + use<> {
+        let (shared, handle) = (self.shared.clone(), self.handle);
+        async move {
+            let mut closed = std::future::poll_fn(|context| {
+                let mut stack = shared.stack.lock();
+                let socket = stack.socket(handle);
+                socket.register_recv_waker(context.waker());
+                if socket.is_active() { Poll::Pending } else { Poll::Ready(()) }
+            });
+            while tokio::time::timeout(HALF_CLOSED_PROBE_INTERVAL, &mut closed).await.is_err() {
+                shared.change(|stack| stack.keep_alive(handle, HALF_CLOSED_PROBE_INTERVAL));
+            }
+        }
     }
 
     fn poll_delivered(&self, context: &Context<'_>) -> Poll<()> {

@@ -7,18 +7,21 @@ use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
+use futures::FutureExt;
 use roost_driver::Gate;
 use roost_types::tuning::ACCESS_RECHECK_INTERVAL;
 use rustix::net::sockopt::set_socket_linger;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::tcp::WriteHalf;
 use tokio::net::{TcpStream, UdpSocket};
+use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use super::connection::Connection;
 use super::ethernet::NAME_SERVER;
 use super::policy::Policy;
 use super::shared_stack::SharedStack;
-use crate::tuning::{CONNECT_TIMEOUT, RELAY_BYTES, RESOLVE_TIMEOUT};
+use crate::tuning::{CONNECT_TIMEOUT, LINGER, RELAY_BYTES, RESOLVE_TIMEOUT};
 
 const MAX_DNS_BYTES: usize = 4096;
 
@@ -64,31 +67,29 @@ impl Egress {
     async fn carry(&self, guest: &mut Connection, mut far: TcpStream) -> io::Result<()> {
         // Until the guest has ended its data, any close is a reset, even one by this process's death.
         far.set_zero_linger()?;
+        let (forgotten, has_guest_ended) = (guest.forgotten(), SetOnce::new());
+        // What the far end sent before it broke the connection still goes to the guest, as in a kernel.
+        let has_far_broken = SetOnce::new();
         let (mut from_far, mut to_far) = far.split();
         let (mut from_guest, mut to_guest) = tokio::io::split(guest);
-        let outward = async {
-            let mut bytes = vec![0; RELAY_BYTES];
-            loop {
-                let count = from_guest.read(&mut bytes).await?;
-                self.await_gate().await?;
-                if count == 0 {
-                    set_socket_linger(to_far.as_ref(), None)?;
-                    return to_far.shutdown().await;
-                }
-                to_far.write_all(&bytes[..count]).await?;
-            }
-        };
-        let inward = async {
-            let mut bytes = vec![0; RELAY_BYTES];
-            loop {
-                match from_far.read(&mut bytes).await? {
-                    _ if !self.gate.is_allowed() => {
-                        return Err(io::ErrorKind::PermissionDenied.into());
+        let carried = async {
+            let outward = async {
+                tokio::select! {
+                    biased;
+                    _ = has_far_broken.wait() => {}
+                    is_whole = self.send(&mut from_guest, &mut to_far) => {
+                        let _ = if is_whole? { &has_guest_ended } else { &has_far_broken }.set(());
                     }
-                    0 => return to_guest.shutdown().await,
-                    count => to_guest.write_all(&bytes[..count]).await?,
                 }
+                Ok(())
+            };
+            let inward = self.receive(&mut from_far, &mut to_guest, &has_far_broken);
+            tokio::try_join!(outward, inward)?;
+            if has_far_broken.initialized() {
+                to_guest.flush().await?;
+                return Err(io::ErrorKind::ConnectionReset.into());
             }
+            Ok(())
         };
         // A quiet connection has no bytes at which the gate would be asked.
         let turned_off = async {
@@ -97,8 +98,54 @@ impl Egress {
             }
         };
         tokio::select! {
-            carried = async { tokio::try_join!(outward, inward) } => carried.map(drop),
+            biased;
             () = turned_off => Err(io::ErrorKind::PermissionDenied.into()),
+            carried = carried => carried,
+            () = has_far_broken.wait().then(|()| sleep(LINGER)) => Err(io::ErrorKind::TimedOut.into()),
+            // Until its data has ended, this is noticed by reading, after all that the guest has sent.
+            () = has_guest_ended.wait().then(|()| forgotten) => Err(io::ErrorKind::ConnectionReset.into()),
+        }
+    }
+
+    /// Carries the guest's data outward, and says whether the far end was there until its end.
+    async fn send(
+        &self,
+        guest: &mut (impl AsyncRead + Unpin),
+        far: &mut WriteHalf<'_>,
+    ) -> io::Result<bool> {
+        let mut bytes = vec![0; RELAY_BYTES];
+        loop {
+            let count = guest.read(&mut bytes).await?;
+            self.await_gate().await?;
+            if count == 0 {
+                set_socket_linger(far.as_ref(), None)?;
+                return Ok(far.shutdown().await.is_ok());
+            }
+            if far.write_all(&bytes[..count]).await.is_err() {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Carries the far end's data inward, until that ends or breaks off.
+    async fn receive(
+        &self,
+        far: &mut (impl AsyncRead + Unpin),
+        guest: &mut (impl AsyncWrite + Unpin),
+        has_far_broken: &SetOnce<()>,
+    ) -> io::Result<()> {
+        let mut bytes = vec![0; RELAY_BYTES];
+        loop {
+            match far.read(&mut bytes).await {
+                _ if !self.gate.is_allowed() => return Err(io::ErrorKind::PermissionDenied.into()),
+                Ok(count @ 1..) => guest.write_all(&bytes[..count]).await?,
+                // A socket tells of a reset once. If a write was told, a read seems to find an end.
+                Ok(0) if !has_far_broken.initialized() => return guest.shutdown().await,
+                _ => {
+                    let _ = has_far_broken.set(());
+                    return Ok(());
+                }
+            }
         }
     }
 
@@ -144,11 +191,12 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
     use std::time::Duration;
 
-    use futures::FutureExt;
+    use smoltcp::socket::tcp::State;
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::net::stack::tests::{answered, end_data, is_let_out};
+    use crate::net::stack::Stack;
+    use crate::net::stack::tests::{acknowledge, answered, end_data, is_let_out, reset};
 
     struct Switch(AtomicBool);
 
@@ -183,6 +231,70 @@ mod tests {
             }
             let end = timeout(Duration::from_secs(30), server.read(&mut [0])).await.expect(how);
             assert_eq!(end.is_ok(), how == "ended", "{how}");
+        }
+    }
+
+    /// A connection with its far end, and that end's server.
+    async fn connected() -> (TcpStream, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let far = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        (far, listener.accept().await.unwrap().0)
+    }
+
+    fn open_egress() -> Egress {
+        Egress { policy: Arc::default(), gate: Arc::new(Switch(true.into())) }
+    }
+
+    /// If the guest has sent something, it is a write that meets the reset, and otherwise a read.
+    #[tokio::test]
+    async fn what_came_before_a_reset_reaches_the_guest_and_does_not_end_in_good_order() {
+        for (sent_bytes, is_taken) in [(0, true), (5, true), (5, false)] {
+            let (shared, (stack, handle)) =
+                (Arc::new(SharedStack::default()), answered(sent_bytes));
+            *shared.stack.lock() = stack;
+            let mut guest = Connection::accepted(shared.clone(), handle);
+            let (far, mut server) = connected().await;
+            server.write_all(b"answer").await.unwrap();
+            server.set_zero_linger().unwrap();
+            drop(server);
+            far.ready(tokio::io::Interest::ERROR).await.unwrap();
+            let egress = open_egress();
+            let mut carrying = Box::pin(egress.carry(&mut guest, far));
+            while shared.stack.lock().socket(handle).send_queue() < 6 {
+                assert!(futures::poll!(&mut carrying).is_pending(), "the answer is dropped");
+                tokio::task::yield_now().await;
+            }
+            assert!(futures::poll!(&mut carrying).is_pending());
+            if is_taken {
+                shared.change(acknowledge);
+                assert!(carrying.now_or_never().unwrap().is_err());
+            } else {
+                tokio::time::pause();
+                assert!(timeout(2 * LINGER, carrying).await.unwrap().is_err());
+            }
+            assert_eq!(shared.stack.lock().socket(handle).state(), State::Established);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_to_a_silent_server_lasts_only_while_the_guest_has_it() {
+        for ending in [reset, Stack::hang_up] {
+            let (shared, (stack, handle)) = (Arc::new(SharedStack::default()), answered(5));
+            *shared.stack.lock() = stack;
+            shared.change(end_data);
+            let mut guest = Connection::accepted(shared.clone(), handle);
+            let (far, mut server) = connected().await;
+            let carrying = tokio::spawn(async move { open_egress().carry(&mut guest, far).await });
+            assert_eq!(server.read_to_end(&mut Vec::new()).await.unwrap(), 5);
+            tokio::time::pause();
+            sleep(Duration::from_secs(600)).await;
+            assert!(!carrying.is_finished());
+            assert!(shared.stack.lock().socket(handle).keep_alive().is_some());
+            // The test's connection is one to a server in the guest, which a hang-up only closes.
+            shared.change(ending);
+            shared.change(acknowledge);
+            assert!(timeout(Duration::from_secs(1), carrying).await.unwrap().unwrap().is_err());
+            tokio::time::resume();
         }
     }
 

@@ -248,6 +248,8 @@ impl Stack {
         let now = self.now();
         let is_held = self.entry(handle).delivery.as_ref().is_some_and(|it| !it.may_write(now));
         let socket = self.socket(handle);
+        // A keepalive repeats the last byte with a zero, so the guest must have that byte already.
+        socket.set_keep_alive(None);
         match socket.send_slice(if is_held { &[] } else { bytes }) {
             Ok(0) if !bytes.is_empty() => {
                 socket.register_send_waker(waker);
@@ -260,6 +262,12 @@ impl Stack {
             }
             Err(_) => Poll::Ready(None),
         }
+    }
+
+    /// Has keepalives sent until the next write, unless the guest has yet to take the last.
+    pub fn keep_alive(&mut self, handle: SocketHandle, interval: Duration) {
+        let socket = self.socket(handle);
+        socket.set_keep_alive((socket.send_queue() == 0).then(|| interval.into()));
     }
 
     fn entry(&mut self, handle: SocketHandle) -> &mut Entry {

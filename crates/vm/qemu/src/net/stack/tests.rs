@@ -241,6 +241,14 @@ pub fn end_data(stack: &mut Stack) {
     reply(stack, FIN | ACK, 0);
 }
 
+pub fn acknowledge(stack: &mut Stack) {
+    reply(stack, ACK, 0);
+}
+
+pub fn reset(stack: &mut Stack) {
+    reply(stack, RESET | ACK, 0);
+}
+
 /// How much there is to read, and whether it ends in good order.
 fn read_to_end(stack: &mut Stack, handle: SocketHandle) -> (usize, bool) {
     let mut total = 0;
