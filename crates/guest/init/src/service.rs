@@ -60,6 +60,9 @@ impl Supervisor {
             let wait = start_at.map_or(Duration::MAX, |at: Instant| at - Instant::now());
             let failure = match (events.recv_timeout(wait), running) {
                 (Ok(Event::Declared(command)), _) if command != wanted => {
+                    if running.is_none() {
+                        ask_leftovers_to_end();
+                    }
                     stop(running.take().map(|(leader, _)| leader));
                     start_at = command.is_some().then(Instant::now);
                     (wanted, delay) = (command, MIN_RESTART_DELAY);
@@ -115,20 +118,31 @@ impl Supervisor {
 /// Ends all the service's processes, so that none keeps its port. If it still has its `leader`,
 /// they are asked first.
 fn stop(leader: Option<Pid>) {
-    let await_their_end = || {
-        let has_any = || {
-            let events = fs::read_to_string(format!("{SERVICE}/cgroup.events"));
-            events.is_ok_and(|events| cgroups::field(&events, "populated") == Some(1))
-        };
-        let began = Instant::now();
-        while has_any() && began.elapsed() < STOP_TIMEOUT {
-            std::thread::sleep(STOP_CHECK_INTERVAL);
-        }
-    };
     if leader.is_some_and(|it| rustix::process::kill_process_group(it, Signal::TERM).is_ok()) {
         await_their_end();
     }
     // This fails if the cgroup is gone, and then so are they.
     let _ = fs::write(format!("{SERVICE}/cgroup.kill"), "1");
     await_their_end();
+}
+
+/// Asks what a service has left behind that exited with 0. The number of its process group may be
+/// another's by now, so its processes are found by their cgroup.
+fn ask_leftovers_to_end() {
+    let processes = fs::read_to_string(format!("{SERVICE}/cgroup.procs")).unwrap_or_default();
+    for pid in processes.lines().filter_map(|line| Pid::from_raw(line.parse().ok()?)) {
+        let _ = rustix::process::kill_process(pid, Signal::TERM);
+    }
+    await_their_end();
+}
+
+fn await_their_end() {
+    let has_any = || {
+        let events = fs::read_to_string(format!("{SERVICE}/cgroup.events"));
+        events.is_ok_and(|events| cgroups::field(&events, "populated") == Some(1))
+    };
+    let began = Instant::now();
+    while has_any() && began.elapsed() < STOP_TIMEOUT {
+        std::thread::sleep(STOP_CHECK_INTERVAL);
+    }
 }

@@ -70,3 +70,17 @@ except BlockingIOError:
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_daemon_that_a_service_has_left_is_asked_to_end() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    // It is ready only once its parent has gone.
+    let daemon = "trap 'echo asked >state; exit' TERM
+        while [ -e /proc/$$ ]; do sleep 0.1; done; echo ready >state; while :; do sleep 0.1; done";
+    succeeds(lab.cli("service set vole").arg(format!("({daemon}) &"))).await;
+    let is = async |state: &str| lab.sh("vole", "cat state; true").await == state;
+    until("it is ready", async || is("ready").await).await;
+    succeeds(&mut lab.cli("service rm vole")).await;
+    until("it is asked", async || is("asked").await).await;
+}
