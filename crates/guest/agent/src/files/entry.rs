@@ -10,8 +10,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use roost_types::Pairs;
 use rustix::fs::{FileType, XattrFlags, fremovexattr, fsetxattr, getxattr, listxattr};
 
+use super::links::follow;
 use crate::protocol::filesystem::{Entry, Kind, spell};
-use roost_init::accounts::Accounts;
+use roost_init::accounts::{Accounts, User};
 
 const ATTRIBUTE_PREFIX: &str = "user.e2b.";
 /// All of a file's attributes fit in one block of its file system.
@@ -19,9 +20,10 @@ pub const MAX_ATTRIBUTE_BYTES: usize = 4096;
 /// The end of the year 9999, after which RFC 3339 has no dates.
 const LAST_SECOND: i64 = 253_402_300_799;
 
-pub fn describe(path: &Path, accounts: &Accounts) -> io::Result<Entry> {
+pub fn describe(user: &User, path: &Path, accounts: &Accounts) -> io::Result<Entry> {
     let own = path.symlink_metadata()?;
-    let kind = match if own.is_symlink() { path.metadata() } else { Ok(own.clone()) } {
+    let reached = if own.is_symlink() { follow(user, path) } else { path.to_owned() };
+    let kind = match if own.is_symlink() { reached.metadata() } else { Ok(own.clone()) } {
         Ok(target) if target.is_dir() => Kind::Directory,
         Ok(_) => Kind::File,
         Err(_) => Kind::BrokenLink,
@@ -52,7 +54,7 @@ pub fn describe(path: &Path, accounts: &Accounts) -> io::Result<Entry> {
         modified_time: humantime::format_rfc3339(UNIX_EPOCH + modified).to_string(),
         is_symlink: own.is_symlink(),
         symlink_target: target.and_then(Result::ok).map(|target| target.display().to_string()),
-        metadata: metadata(path),
+        metadata: metadata(&reached),
     })
 }
 

@@ -4,6 +4,7 @@
 pub mod copies;
 mod entry;
 mod form;
+mod links;
 mod overwrites;
 pub mod staging;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use self::entry::describe;
+use self::links::follow;
 use crate::protocol::filesystem::{At, Entry, Found, Kind, Listing, Move, exactly};
 use crate::protocol::{Code, Empty, RpcError};
 use crate::tuning::MAX_LISTED;
@@ -32,22 +34,22 @@ fn at<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> RpcError {
     move |error| RpcError::of(path.display(), error)
 }
 
-fn found(path: &Path) -> Result<Found, RpcError> {
-    Ok(Found { entry: describe(path, &Accounts::read()).map_err(at(path))? })
+fn found(user: &User, path: &Path) -> Result<Found, RpcError> {
+    Ok(Found { entry: describe(user, path, &Accounts::read()).map_err(at(path))? })
 }
 
 pub fn stat(user: &User, At { path, raw, .. }: At) -> Result<Found, RpcError> {
     let path = user.resolve(exactly(&path, &raw));
     // To a client that asks whether it exists, a path through a file is just not there.
-    if path.ancestors().skip(1).any(Path::is_file) {
+    if path.ancestors().skip(1).any(|it| follow(user, it).is_file()) {
         return Err(at(&path)(io::ErrorKind::NotFound));
     }
-    found(&path)
+    found(user, &path)
 }
 
 pub fn make_directory(user: &User, At { path, raw, mode, .. }: At) -> Result<Found, RpcError> {
     let path = user.resolve(exactly(&path, &raw));
-    if path.is_dir() {
+    if follow(user, &path).is_dir() {
         return Err(at(&path)(io::ErrorKind::AlreadyExists));
     }
     make_directories(user, &path)?;
@@ -57,17 +59,18 @@ pub fn make_directory(user: &User, At { path, raw, mode, .. }: At) -> Result<Fou
         let permissions = fs::Permissions::from_mode(inherited | mode & 0o777);
         fs::set_permissions(&path, permissions).map_err(at(&path))?;
     }
-    found(&path)
+    found(user, &path)
 }
 
 /// Makes `path` and its parents, where they are missing, for `user`.
 fn make_directories(user: &User, path: &Path) -> Result<(), RpcError> {
-    let missing: Vec<_> = path.ancestors().take_while(|path| !path.is_dir()).collect();
+    let missing: Vec<_> =
+        path.ancestors().take_while(|path| !follow(user, path).is_dir()).collect();
     for path in missing.into_iter().rev() {
         match fs::create_dir(path) {
             Ok(()) => std::os::unix::fs::chown(path, Some(user.uid), Some(user.gid)),
             Err(_) if path.is_dir() => Ok(()),
-            Err(_) if path.exists() => Err(io::ErrorKind::NotADirectory.into()),
+            Err(_) if follow(user, path).exists() => Err(io::ErrorKind::NotADirectory.into()),
             Err(error) => Err(error),
         }
         .map_err(at(path))?;
@@ -80,7 +83,7 @@ pub fn rename(user: &User, Move { source, destination }: Move) -> Result<Found, 
     source.symlink_metadata().map_err(at(&source))?;
     make_directories(user, destination.parent().unwrap_or(&destination))?;
     fs::rename(&source, &destination).map_err(at(&destination))?;
-    found(&destination)
+    found(user, &destination)
 }
 
 /// Removes a file, or a directory and all that it holds. What is not there is no error.
@@ -102,20 +105,20 @@ pub fn remove(user: &User, At { path, raw, .. }: At) -> Result<Empty, RpcError> 
 pub fn list(user: &User, At { path, raw, depth, .. }: At) -> Result<Listing, RpcError> {
     let (accounts, mut entries) = (Accounts::read(), Vec::new());
     let path = user.resolve(exactly(&path, &raw));
-    let mut unseen = children(&path, 1).map_err(at(&path))?;
+    let mut unseen = children(user, &path, 1).map_err(at(&path))?;
     while let Some((path, level)) = unseen.pop() {
         if entries.len() + unseen.len() >= MAX_LISTED {
             let why = format!("a listing may have {MAX_LISTED} entries");
             return Err(Code::InvalidArgument.because(why));
         }
-        let entry = match describe(&path, &accounts) {
+        let entry = match describe(user, &path, &accounts) {
             // It has gone meanwhile.
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             entry => entry.map_err(at(&path))?,
         };
         if level < depth && matches!(entry, Entry { kind: Kind::Directory, is_symlink: false, .. })
         {
-            unseen.extend(children(&path, level + 1).unwrap_or_default());
+            unseen.extend(children(user, &path, level + 1).unwrap_or_default());
         }
         entries.push(entry);
     }
@@ -123,10 +126,15 @@ pub fn list(user: &User, At { path, raw, depth, .. }: At) -> Result<Listing, Rpc
 }
 
 /// What a directory holds, each with `level`, the last name first.
-fn children(directory: &Path, level: u32) -> io::Result<Vec<(std::path::PathBuf, u32)>> {
-    let children = fs::read_dir(directory)?.take(MAX_LISTED + 1);
-    let mut children =
-        children.map(|child| Ok((child?.path(), level))).collect::<io::Result<Vec<_>>>()?;
+fn children(
+    user: &User,
+    directory: &Path,
+    level: u32,
+) -> io::Result<Vec<(std::path::PathBuf, u32)>> {
+    let children = fs::read_dir(follow(user, directory))?.take(MAX_LISTED + 1);
+    let mut children = children
+        .map(|child| Ok((directory.join(child?.file_name()), level)))
+        .collect::<io::Result<Vec<_>>>()?;
     children.sort_unstable_by(|a, b| b.cmp(a));
     Ok(children)
 }

@@ -17,12 +17,11 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use super::entry::MAX_ATTRIBUTE_BYTES;
+use super::links::MAX_LINKS;
 use super::overwrites::Overwrites;
 
 /// A file needs a name before it can be renamed over another. It has one like this for a moment.
 pub const TEMPORARY_PREFIX: &str = ".roost-upload-";
-/// As many as the kernel follows.
-const MAX_LINKS: usize = 40;
 
 /// The new contents of a file.
 pub struct Staged {
@@ -134,7 +133,7 @@ fn directory_of(path: &Path) -> &Path {
 }
 
 /// Where `path` leads, even if nothing is there.
-fn follow_links(mut path: PathBuf) -> io::Result<PathBuf> {
+pub(super) fn follow_links(mut path: PathBuf) -> io::Result<PathBuf> {
     for _ in 0..=MAX_LINKS {
         match path.read_link() {
             // A link such as /proc/self/fd/1 leads to an open file, and not to the path that it shows.

@@ -234,6 +234,24 @@ async fn a_watcher_sees_an_upload_as_changes_of_that_file_alone() {
 }
 
 #[tokio::test]
+async fn a_watcher_tells_when_its_own_directory_is_removed_or_renamed() {
+    for kind in ["REMOVE", "RENAME"] {
+        let (home, watchers) = (Home::new(), Watchers::default());
+        fs::create_dir_all(home.path("top/sub")).unwrap();
+        let watch = serde_json::from_str(r#"{"path": "top", "recursive": true}"#).unwrap();
+        let watcher = watchers.create(&home.user(), watch).await.unwrap();
+        fs::remove_dir(home.path("top/sub")).unwrap();
+        match kind {
+            "REMOVE" => fs::remove_dir(home.path("top")).unwrap(),
+            _ => fs::rename(home.path("top"), home.path("other")).unwrap(),
+        }
+        let events = watchers.poll(&watcher).unwrap().events;
+        let seen = Vec::from_iter(events.iter().map(|it| format!("{} {}", it.name, it.kind)));
+        assert_eq!(seen, ["sub EVENT_TYPE_REMOVE".to_owned(), format!(". EVENT_TYPE_{kind}")]);
+    }
+}
+
+#[tokio::test]
 async fn a_watcher_tells_of_a_gap_before_any_change_that_follows_it() {
     let (home, watchers) = (Home::new(), Watchers::default());
     let watch = serde_json::from_str(r#"{"path": "."}"#).unwrap();

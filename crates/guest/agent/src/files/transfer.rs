@@ -18,8 +18,9 @@ use tokio::sync::mpsc;
 use tokio_util::io::ReaderStream;
 
 use super::entry::{name_of, set_metadata};
+use super::links::follow;
 use super::overwrites::Overwrites;
-use super::staging::Staged;
+use super::staging::{Staged, follow_links};
 use super::{at, form, in_thread_pool, make_directories};
 use crate::protocol::filesystem::Written;
 use crate::protocol::{Code, RpcError};
@@ -48,8 +49,9 @@ pub async fn download(
     path: Option<&Path>,
 ) -> Result<(u64, impl Stream<Item = io::Result<Bytes>> + use<>), RpcError> {
     let path = user.resolve(path.ok_or_else(|| bad("the query has no path"))?);
+    let user = user.clone();
     let (first, rest_bytes, file, overwrites, count) = in_thread_pool(move || {
-        let file = open(&path, File::options().read(true))?;
+        let file = open(&follow(&user, &path), File::options().read(true))?;
         let overwrites = Overwrites::of(&file).map_err(at(&path))?;
         let _turn = overwrites.hold_back();
         // Files in /proc and /sys do not know their lengths, so what is small is measured by
@@ -206,11 +208,16 @@ struct Draft {
 impl Draft {
     fn open(upload: Upload, path: PathBuf) -> Result<Self, RpcError> {
         make_directories(&upload.user, path.parent().unwrap_or(&path))?;
-        let old = match open(&path, File::options().write(true)) {
+        let old = match open(&follow(&upload.user, &path), File::options().write(true)) {
             Err(error) if error.code == Code::NotFound => None,
             old => Some(old?),
         };
-        let staged = Staged::new(&path, old).map_err(at(&path))?;
+        // The directory in which the new file is made may be such a link too.
+        let mut target = follow_links(path.clone()).map_err(at(&path))?;
+        if let Some((directory, name)) = target.parent().zip(target.file_name()) {
+            target = follow(&upload.user, directory).join(name);
+        }
+        let staged = Staged::new(&target, old).map_err(at(&path))?;
         let decoder = upload.is_gzip.then(|| staged.file.try_clone().map(MultiGzDecoder::new));
         let decoder = decoder.transpose().map_err(at(&path))?;
         Ok(Self { upload, path, staged, decoder })

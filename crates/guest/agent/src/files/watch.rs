@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::entry::describe;
 use super::staging::TEMPORARY_PREFIX;
-use super::{at, in_thread_pool};
+use super::{at, in_thread_pool, links};
 use crate::protocol::filesystem::{Change, Changes, Watch, Watched, Watcher};
 use crate::protocol::{Code, Empty, RpcError};
 use crate::tuning::{MAX_POLLED_WATCHERS, MAX_UNREAD_CHANGES};
@@ -24,17 +24,20 @@ use roost_init::accounts::{Accounts, User};
 
 const CREATE: &str = "EVENT_TYPE_CREATE";
 const WRITE: &str = "EVENT_TYPE_WRITE";
+const REMOVE: &str = "EVENT_TYPE_REMOVE";
+const RENAME: &str = "EVENT_TYPE_RENAME";
 const KINDS: [(ReadFlags, &str); 5] = [
     (ReadFlags::CREATE.union(ReadFlags::MOVED_TO), CREATE),
     (ReadFlags::MODIFY, WRITE),
-    (ReadFlags::DELETE, "EVENT_TYPE_REMOVE"),
-    (ReadFlags::MOVED_FROM, "EVENT_TYPE_RENAME"),
+    (ReadFlags::DELETE, REMOVE),
+    (ReadFlags::MOVED_FROM, RENAME),
     (ReadFlags::ATTRIB, "EVENT_TYPE_CHMOD"),
 ];
 
 /// One watch on a directory.
 struct DirectoryWatch {
     inotify: AsyncFd<OwnedFd>,
+    user: User,
     root: PathBuf,
     watch: Watch,
     seen: Mutex<Seen>,
@@ -52,11 +55,13 @@ struct Seen {
 
 impl DirectoryWatch {
     async fn open(user: &User, watch: Watch) -> Result<Arc<Self>, RpcError> {
-        let root = user.resolve(&watch.path);
+        let (own, path) = (user.clone(), user.resolve(&watch.path));
+        let root = in_thread_pool(move || Ok(links::follow(&own, &path))).await?;
         let inotify =
             inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).map_err(at(&root))?;
         let inotify = crate::pollable(inotify).map_err(at(&root))?;
-        let this = Arc::new(Self { inotify, root, watch, seen: Mutex::default() });
+        let this =
+            Arc::new(Self { inotify, user: user.clone(), root, watch, seen: Mutex::default() });
         in_thread_pool(move || {
             this.add(&mut this.seen.lock(), &this.root, false)?;
             Ok(this)
@@ -68,6 +73,7 @@ impl DirectoryWatch {
     fn add(&self, seen: &mut Seen, top: &Path, is_new: bool) -> Result<(), RpcError> {
         let wanted = KINDS.iter().fold(0, |bits, (flags, _)| bits | flags.bits());
         let wanted = WatchFlags::from_bits_retain(wanted) | WatchFlags::ONLYDIR;
+        let wanted = wanted | WatchFlags::DELETE_SELF | WatchFlags::MOVE_SELF;
         let mut unseen = vec![top.to_owned()];
         while let Some(directory) = unseen.pop() {
             let number = match inotify::add_watch(&self.inotify, &directory, wanted) {
@@ -95,7 +101,9 @@ impl DirectoryWatch {
             return;
         }
         let name = path.strip_prefix(&self.root).unwrap_or(path).display().to_string();
-        let entry = self.watch.include_entry.then(|| describe(path, &Accounts::read()).ok());
+        let name = if name.is_empty() { ".".to_owned() } else { name };
+        let entry =
+            self.watch.include_entry.then(|| describe(&self.user, path, &Accounts::read()).ok());
         seen.unread.push_back(Change { name, kind, entry: entry.flatten().map(Box::new) });
     }
 
@@ -109,6 +117,16 @@ impl DirectoryWatch {
             seen.has_lost_some |= flags.contains(ReadFlags::QUEUE_OVERFLOW);
             if flags.contains(ReadFlags::IGNORED) {
                 seen.directories.remove(&event.wd());
+            }
+            // No watched parent tells of the root, and the paths below it are wrong from here on.
+            if flags.intersects(ReadFlags::DELETE_SELF | ReadFlags::MOVE_SELF)
+                && seen.directories.get(&event.wd()) == Some(&self.root)
+            {
+                let kind = if flags.contains(ReadFlags::MOVE_SELF) { RENAME } else { REMOVE };
+                self.note(seen, &self.root, kind);
+                for number in std::mem::take(&mut seen.directories).into_keys() {
+                    let _ = inotify::remove_watch(&self.inotify, number);
+                }
             }
             let (Some(directory), Some(name)) =
                 (seen.directories.get(&event.wd()), event.file_name())

@@ -401,3 +401,33 @@ async fn a_tenant_runs_a_command_over_https_and_its_token_is_good_for_no_other_m
     assert_eq!(succeeds(&mut exec("vole")).await, "hello\n");
     assert!(fails(&mut exec("other")).await.contains("forbidden"));
 }
+
+/// The kernel follows a link in a sticky directory only for its owner, and the agent is root.
+#[tokio::test]
+async fn file_calls_follow_their_users_links_in_a_sticky_directory_and_nobody_elses() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let links = "cd /tmp; mkdir v1; echo old >v1/log; ln -s v1 mine; ln -s v1 theirs
+        ln -s mine/log latest; ln -s v1/log planted; ln -s theirs chained; ln -s /tmp/latest ~/far";
+    lab.sh("vole", links).await;
+    succeeds(&mut lab.cli("exec vole --user root -- chown -h nobody /tmp/theirs /tmp/planted"))
+        .await;
+    std::fs::write(lab.dir().join("new"), "new").unwrap();
+    for words in
+        ["new vole:/tmp/planted", "new vole:/tmp/theirs/made", "new vole:/tmp/chained/made"]
+    {
+        assert!(
+            !lab.cli(&format!("cp {words}")).output().await.unwrap().status.success(),
+            "{words}"
+        );
+    }
+    assert_eq!(lab.sh("vole", "ls /tmp/v1; cat /tmp/v1/log").await, "log\nold");
+    for words in
+        ["new vole:/tmp/mine/made", "new vole:far", "vole:/tmp/latest log", "vole:/tmp/mine out"]
+    {
+        succeeds(&mut lab.cli(&format!("cp {words}"))).await;
+    }
+    for name in ["log", "out/log", "out/made"] {
+        assert_eq!(std::fs::read(lab.dir().join(name)).unwrap(), b"new", "{name}");
+    }
+}
