@@ -30,6 +30,8 @@ pub const EXIT_GRACE: Duration = Duration::from_millis(500);
 /// How long a drain waits for an answer that has begun and has no stated length, and so may be
 /// endless.
 pub const FINISH_STREAMS_FOR: Duration = Duration::from_secs(15);
+/// How long after its client's timeout a stream from an agent is cut off, if it has not ended.
+pub const STREAM_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
 /// How long a command's output may take to be confirmed, by the client's TCP and back through any
 /// hosts between. A piece may wait for two such answers, and the agent must hear of a doubt before
 /// it takes that piece for received.

@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use base64::Engine;
 use bytes::Bytes;
@@ -21,13 +22,14 @@ use roost_node::{INTERRUPTION_TTL, MachineInfo, MachineState, Node, Target, Tran
 use roost_peer::{Content, Recipient};
 use roost_types::{Code, Env, Instant, Name, Pairs, Result, Settings};
 
+use super::cut_off::cut_off;
 use super::forward::{GuestResponse, RequestHead};
 use super::headers::TOKEN;
 use super::http1::{Head, Parsed, Rest, header_room};
 use crate::body::{Body, whole};
 use crate::connection::WatchedClient;
 use crate::error::{Reason, add_e2b_error_fields};
-use crate::tuning::{HEALTH_POLL_INTERVAL, MAX_IN_FLIGHT};
+use crate::tuning::{HEALTH_POLL_INTERVAL, MAX_IN_FLIGHT, STREAM_TIMEOUT_MARGIN};
 
 pub const PORT: Option<u16> = Some(Settings::AGENT_PORT);
 
@@ -81,6 +83,28 @@ pub fn asks_for_output(request: &RequestHead) -> bool {
 /// The client of a request, if that is such a call.
 pub fn take_client(request: &mut Parts, port: Option<u16>) -> Option<Arc<dyn Recipient>> {
     Some(request.extensions.remove::<Arc<WatchedClient>>().filter(|_| port == PORT)?)
+}
+
+/// The timeout that a client has set on a command's output or on a watch. As for the agent, 0 is none.
+pub fn stream_timeout(request: &Parts, port: Option<u16>) -> Option<Duration> {
+    let is_stream = |path| is_for_output(path) || path == "/filesystem.Filesystem/WatchDir";
+    if port != PORT || !is_stream(request.uri.path()) {
+        return None;
+    }
+    let ms: u32 = request.headers.get("connect-timeout-ms")?.to_str().ok()?.parse().ok()?;
+    (ms > 0).then(|| Duration::from_millis(ms.into()))
+}
+
+/// Cuts off a stream that outlasts its client's `timeout`. The agent ends it first, unless that end
+/// is stuck behind output which the client does not read.
+pub fn end_after(env: &Env, timeout: Option<Duration>, content: Content) -> Content {
+    match (content, timeout) {
+        (Content::Stream(pieces), Some(timeout)) => {
+            let (clock, due) = (env.clone(), env.now() + timeout + STREAM_TIMEOUT_MARGIN);
+            Content::Stream(cut_off(env, pieces, async move { clock.sleep_until(due).await }))
+        }
+        (content, _) => content,
+    }
 }
 
 fn is_agents(path: &str) -> bool {

@@ -1,14 +1,12 @@
 //! Ends a request once whatever let it in has ended, since an open shell is the whole machine.
 
-use std::sync::Arc;
-use std::task::{Context, Poll};
-
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use roost_node::{Node, REQUEST_DEADLINE, TokenInfo};
 use roost_peer::{Broken, Content, ContentStream, Piece};
 use roost_types::tuning::ACCESS_RECHECK_INTERVAL;
 use roost_types::{Code, Env, Error, Instant, Name, Result};
+
+use super::cut_off::cut_off;
 
 /// What let a request in: a machine token, or else only that its port was public.
 #[derive(Clone)]
@@ -39,30 +37,21 @@ impl Grant {
     /// Makes `content` break off when the grant ends. While this host cannot tell, nothing passes.
     pub fn limit(&self, content: Content) -> Content {
         let Content::Stream(pieces) = content else { return content };
-        let pieces = self.clone().drop_when_ended(pieces);
+        let pieces = cut_off(&self.env, pieces, self.clone().has_ended());
         let next = async |(mut grant, mut pieces): (Self, ContentStream)| {
             Ok(grant.next(&mut pieces).await?.map(|piece| (piece, (grant, pieces))))
         };
         Content::Stream(stream::try_unfold((self.clone(), pieces), next).boxed())
     }
 
-    /// A stream whose client reads nothing is not polled, and would go on holding its guest.
-    fn drop_when_ended(self, pieces: ContentStream) -> ContentStream {
-        let kept = Arc::new(Mutex::new(Some(pieces)));
-        let (env, to_drop) = (self.env.clone(), kept.clone());
-        let watching = env.spawn_owned(async move {
-            loop {
-                self.env.sleep_coarsely(ACCESS_RECHECK_INTERVAL).await;
-                if Box::pin(self.holds()).await == Ok(false) {
-                    return drop(to_drop.lock().take());
-                }
+    /// Completes once the grant is known to have ended.
+    async fn has_ended(self) {
+        loop {
+            self.env.sleep_coarsely(ACCESS_RECHECK_INTERVAL).await;
+            if Box::pin(self.holds()).await == Ok(false) {
+                return;
             }
-        });
-        let poll = move |context: &mut Context| match (&mut *kept.lock(), &watching) {
-            (Some(pieces), _) => pieces.poll_next_unpin(context),
-            (None, _) => Poll::Ready(Some(Err(Broken))),
-        };
-        stream::poll_fn(poll).boxed()
+        }
     }
 
     async fn next(&mut self, pieces: &mut ContentStream) -> Result<Option<Piece>, Broken> {

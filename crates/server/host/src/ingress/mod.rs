@@ -8,6 +8,7 @@
 
 pub mod agent;
 mod backlog;
+mod cut_off;
 mod delivery;
 mod forward;
 mod grant;
@@ -150,6 +151,7 @@ impl Ingress {
         let (content, confirming) = request_body::confirm_end(content, pings);
         let is_safe = matches!(request.method, Method::GET | Method::HEAD);
         let client = agent::take_client(&mut request, port);
+        let timeout = agent::stream_timeout(&request, port);
         // The parsed headers keep the 8 KiB buffer that they were read into, and the request may
         // wait long.
         drop(request);
@@ -179,7 +181,7 @@ impl Ingress {
         }
         let mut response = outcome?;
         self.node.note_answer(machine, arrived);
-        response.content = limit(response.content);
+        response.content = limit(agent::end_after(&self.env, timeout, response.content));
         let waited = self.env.now() - arrived;
         self.waits.record(response.head.wake, waited);
         to_client(response, waited, guard, upgrade, upload)

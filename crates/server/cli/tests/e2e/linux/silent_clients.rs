@@ -16,10 +16,14 @@ use crate::harness::*;
 const BPF_RET: u16 = 6;
 
 async fn call(lab: &Lab, host: usize, name: &str, message: Value) -> TcpStream {
+    call_with(lab, host, name, "", message).await
+}
+
+async fn call_with(lab: &Lab, host: usize, name: &str, headers: &str, message: Value) -> TcpStream {
     let (body, token) = (envelope(&message), &lab.spec().token);
     let head = format!(
         "POST /process.Process/{name} HTTP/1.0\r\nhost: localhost\r\ne2b-sandbox-id: vole\r\nx-access-token: {token}\r\n\
-         content-type: {STREAM_TYPE}\r\ncontent-length: {}\r\n\r\n",
+         {headers}content-type: {STREAM_TYPE}\r\ncontent-length: {}\r\n\r\n",
         body.len()
     );
     let mut socket = TcpStream::connect(lab.client(host).addr()).await.unwrap();
@@ -144,4 +148,26 @@ async fn a_client_with_a_token_may_read_nothing_for_longer_than_a_minute() {
     for (bytes, stream) in streams {
         assert_eq!(output(stream).await.len(), bytes);
     }
+}
+
+/// The output is too large for the buffers on its way. One of the two hosts is the owner.
+#[tokio::test]
+async fn a_stream_that_is_not_read_ends_at_its_timeout_and_its_output_is_kept() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "").await;
+    let mut unread = Vec::new();
+    for host in 0..2 {
+        let words = format!("head -c 20M /dev/zero; echo last; touch done{host}");
+        let start =
+            json!({"process": {"cmd": "sh", "args": ["-c", words]}, "tag": host.to_string()});
+        unread.push(call_with(&lab, host, "Start", "connect-timeout-ms: 8000\r\n", start).await);
+    }
+    let count = "ls | grep -c done; true";
+    until("the commands end", async || lab.sh("vole", count).await == "2").await;
+    for tag in ["0", "1"] {
+        assert!(output(attach(&lab, tag).await).await.ends_with(b"\0last\n"), "{tag}");
+    }
+    lab.client(0).call(&update("vole", json!({"idle_timeout_ms": 500}))).await.unwrap();
+    let is_running = async || lab.client(0).machine("vole").await.unwrap().state == "running";
+    until("the machine sleeps", async || !is_running().await).await;
 }
