@@ -61,23 +61,54 @@ The fix also measured an idle link with samples, which [L26](L26-busy-volumes-st
 `a_young_write_waits_for_a_checkpoint_and_voids_no_saved_memory` failed without this, and `but_it_goes_ahead_of_a_save_that_would_take_it_past_its_minute` tests the other side.
 The tester's script now resumes the machine for all three calls, and the first script still holds. The price is that on an idle link a machine with saved memory is protected less, as the list below says.
 
-## What is left
-
-A write still waits for all of a capture that was not staged. If that takes a minute, the machine stops answering in time, but a crash loses the write. That can be:
-
-- a sleep from which the machine has been woken, as `testing/blackbox/known-bugs/L45-write-waits-behind-a-long-sleep.py` shows;
-- a checkpoint or a fork of a guest that changes its memory faster than the link carries it;
-- a flush of a Linux guest, which has up to 256 MiB;
-- on a link that has been idle, the first 64 MiB of a checkpoint or a fork, or all of a sleep. If the machine has saved memory, earlier writes wait for these too.
-
-Staging has not been tried for sleeps. It would keep idle guests running while the link is full, and bypass the deferral of their uploads. Nor have the two complete fixes been tried:
-a capture that is committed without becoming the machine's saved state, or making every write wait for the upload.
-
 ## Staging got a sandbox destroyed
 
 **Found by:** a tester of this fix.
 
 Staging keeps a machine's other commands out. On a narrow link a call to put a timeout off got 503 during a snapshot, and the sandbox was then killed, in 4 runs of 4. A machine
-whose timeout would delete it is now not staged, so its writes wait behind a checkpoint or a fork as before. Only the tester's script shows that, and no test in the project does.
+whose timeout would delete it is now not staged, so its writes wait behind a checkpoint or a fork as before.
+`a_timeout_that_kills_can_be_removed_while_a_large_checkpoint_waits_for_the_bucket` failed without that rule. Since [L50](L50-move-keeps-a-new-timeout-out.md) a new timeout
+is taken during staging too, so the test also demands that nothing is staged.
 
-Other machines' calls, even a wake or a list of checkpoints, still get 503 while they are staged. In an outage that error wrongly says that the host has no memory.
+Other machines' calls, even a wake or a list of checkpoints, still get 503 while they are staged. In an outage the error of the save itself wrongly said that the host had no memory.
+It now says that the bucket has not taken the memory: `a_checkpoint_whose_staging_meets_an_outage_blames_the_bucket` failed without that.
+
+## A write waited behind a long sleep
+
+A probe with 200 MiB of new memory was suspended on a link of 2 MiB/s. A write of one page woke it during the upload, and a power cut 62 s later lost the page.
+
+The flush of that write would have voided the sleep's memory as soon as that had landed. So a sleep of 8 MiB or more now gives way to it
+(`crates/core/node/src/machine/log_writer/give_way.rs`). Once a write is 40 s old, on a link that is full or has lately been, the upload is given up, its packs are deleted, and the later disk is committed.
+That leaves the saved state that the sleep and the flush would have left together, so the suspend is then answered with success. No request waits for this, and an entry that has been sent is never given up.
+
+If the later disk turns out to be the same as the sleep's, the memory is not void, and its upload begins again. So it does if the late write is one that the sleep itself holds, once that has been flushed.
+The memory that a void sleep leaves is staged in steps of the usual size, or the next write would wait for all of it.
+
+`a_long_sleep_gives_way_to_a_write_that_has_woken_its_machine` and `and_to_an_earlier_write_once_the_link_has_turned_out_narrow` failed without the fix, and the script that showed the bug now holds.
+These ran once each on real processes. The probe had 130 MiB of new memory on 2 MiB/s, which takes some 69 s to upload.
+
+| Case | Outcome |
+| --- | --- |
+| The probe is woken and writes every 2 s, and is then checkpointed. | The suspend took 41 s and the checkpoint 70 s. Each of 60 writes was answered within 2 s. |
+| It sleeps for idleness three times, and writes in its last run. | The write was flushed in time. The last sleep was resumed after a power cut. |
+| It writes what its disk already had. | The suspend took 118 s. The memory was resumed, and `fsck` found no garbage. |
+| It has saved memory, and writes just before the suspend. | The suspend took 113 s, with the same result. |
+| The bucket is frozen for 12 s when the write is 33 s old. | The suspend got 502. The disk was flushed afterwards, and a second suspend was resumed. |
+| A Linux guest with 200 MiB on 3 MiB/s is woken, and syncs a file every 3 s. | The suspend took 41 s. Every command was answered, one of them after 6 s. The memory was saved again 2 minutes after the wake. |
+
+The cost is up to 40 s of upload that is thrown away, even if the sleep had nearly landed. The pages of a void sleep stay in the host's memory until the machine is next captured, and `roost_unsaved_bytes` does not count them.
+
+Holding such a write back until the sleep had landed was considered and not built. A link is known to be full only 3 s into an upload, so a write that came sooner would still be answered, and lost.
+
+## What is left
+
+A write still waits for all of a capture that was not staged and cannot give way. If that takes a minute, the machine stops answering in time, but a crash loses the write. That can be:
+
+- a sleep for which a checkpoint or a fork is waiting, as `testing/blackbox/known-bugs/L45-write-waits-behind-a-checkpoint-of-a-long-sleep.py` shows;
+- a sleep on a host that is leaving or resigning, which has no time to upload the memory twice, or a sleep that has begun again because the guest wrote what its disk already had;
+- a checkpoint or a fork of a guest that changes its memory faster than the link carries it, or whose timeout kills;
+- a flush of a Linux guest, which has up to 256 MiB, or a step of its staging, which has 64 MiB;
+- on a link that has been idle, the first 64 MiB of a checkpoint or a fork. If the machine has saved memory, earlier writes wait for these too.
+
+A checkpoint or a fork cannot give way as a sleep does, since its memory is wanted whatever is written later. The two complete fixes for these have not been tried:
+a capture that is committed without becoming the machine's saved state, or making every write wait for the upload.

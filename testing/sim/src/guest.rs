@@ -466,6 +466,15 @@ impl SimGuest {
         *self.churn_pages.lock() = pages;
     }
 
+    /// Has its host copy this many pages of zeros from the far end of its memory, as if they had
+    /// changed. That changes nothing that the oracle knows of.
+    pub fn copy_zeros(&self, pages: u64) {
+        let memory = &self.io.launch.memory;
+        for page in memory.pages() - pages..memory.pages() {
+            memory.write(page, &[0; PAGE_BYTES]);
+        }
+    }
+
     /// Gives it `count` writes to make at its next sync, each of which takes `time`.
     pub fn cache(&self, work: Work, count: usize, time: Duration) {
         self.cache.lock().writes.extend(vec![(work, time); count]);

@@ -344,6 +344,24 @@ impl Space {
         }
     }
 
+    /// A step towards a later commit: all that is unsaved, or if that is over half as much again as
+    /// `pages`, the oldest writes that make up so many. Those need not be of one moment.
+    pub fn freeze_step(&self, pages: usize) -> Frozen {
+        let state = self.0.state.lock();
+        let mut writes = state.writes;
+        if state.unsaved.len() > pages + pages / 2 {
+            let mut all: Vec<u64> = state.unsaved.values().map(|(write, _)| *write).collect();
+            writes = *all.select_nth_unstable(pages.saturating_sub(1)).1;
+        }
+        let oldest = state.unsaved.iter().filter(|(_, (write, _))| *write <= writes);
+        Frozen {
+            space: self.clone(),
+            writes,
+            unsaved: oldest.map(|(&page, (_, it))| (page, it.clone())).collect(),
+            working_set: state.working_set.clone(),
+        }
+    }
+
     /// Drops what the cache or the bucket can give back. Call it when the machine goes to sleep.
     pub fn rest(&self) {
         self.0.node_cache.clear();

@@ -1,9 +1,10 @@
-//! A pause saves a machine and removes its timeout together.
+//! A pause saves a machine and removes its timeout together, and no save keeps a timeout from being
+//! put off.
 
 use futures::future::join;
 use roost_node::{MachineState, Timeout};
-use roost_sim::{Ask, Setup, Symptom, World};
-use roost_types::{Code, LogName, Name};
+use roost_sim::{Ask, BucketFault, Setup, Symptom, World, name};
+use roost_types::{Code, LogName, Name, PAGES_PER_MIB, Settings};
 
 use crate::script::*;
 
@@ -68,5 +69,53 @@ fn a_timeout_can_be_put_off_while_its_machine_is_being_moved() {
         drop(stalled);
         world.pass_ms(40_000).await;
         assert!(is_on(world, name, &others[0]), "it was killed");
+    });
+}
+
+/// A machine that has changed so much memory that a checkpoint would first stage it.
+async fn with_much_to_stage(world: &World) -> Name {
+    let (machine, settings) = (name("m"), Settings { memory_mib: 128, ..Settings::default() });
+    let settings = Settings { idle_timeout_ms: 0, ..settings };
+    world.call(Ask::Create { settings, is_named: true }.of(&machine)).await.expect("it is free");
+    count(world, &machine).await.expect("all is well");
+    world.guests()[0].copy_zeros(64 * PAGES_PER_MIB);
+    world.guests()[0].fall_behind(1);
+    machine
+}
+
+/// The call's client gives up after 2 s, and the timeout is due soon after. Such a machine is
+/// not staged.
+#[test]
+fn a_timeout_that_kills_can_be_removed_while_a_large_checkpoint_waits_for_the_bucket() {
+    scenario_times(3, with_timeouts(), async |world| {
+        let name = &with_much_to_stage(world).await;
+        let node = world.hosts()[0].node().expect("it has started");
+        world.pass_ms(96_000).await;
+        let stall = BucketFault { spares_leases: true, ..bucket(None, Symptom::NoLogWrites) };
+        let stalled = world.break_bucket(stall);
+        let remove = async {
+            world.pass_ms(100).await;
+            tokio::select! {
+                biased;
+                _ = node.set_timeout(name.into(), Timeout::Never) => {}
+                () = world.pass_ms(2000) => {}
+            }
+        };
+        drop(join(world.call(Ask::Checkpoint.of(name)), remove).await.0);
+        drop(stalled);
+        world.pass_ms(20_000).await;
+        assert_eq!(code(&count(world, name).await), None, "its timeout has deleted it");
+        assert_eq!(world.oracle().counted("steps of staging"), 0, "it was staged");
+    });
+}
+
+#[test]
+fn a_checkpoint_whose_staging_meets_an_outage_blames_the_bucket() {
+    scenario_times(3, hosts(1), async |world| {
+        let name = &with_much_to_stage(world).await;
+        let stall = BucketFault { spares_leases: true, ..bucket(None, Symptom::NoLogWrites) };
+        let _stalled = world.break_bucket(stall);
+        let refusal = format!("{:?}", world.call(Ask::Checkpoint.of(name)).await);
+        assert!(refusal.contains("the bucket has not taken"), "{refusal}");
     });
 }

@@ -83,6 +83,12 @@ impl Draft {
         Ok(Added { manifest, changed })
     }
 
+    /// Waits until the side packs are durable. Unlike [`Draft::finish`], this can be cut short, and
+    /// the draft then abandoned.
+    pub async fn uploaded(&mut self) -> Result<(), DraftError> {
+        self.writer.await_uploads(0).await
+    }
+
     /// Gives the draft up. Returns its side packs, which nothing will ever refer to.
     pub async fn abandon(self) -> Vec<PackId> {
         self.writer.abandon().await

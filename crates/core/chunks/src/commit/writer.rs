@@ -152,7 +152,7 @@ impl PackWriter {
         self.chunks.compute(4 * count, keep).await
     }
 
-    async fn await_uploads(&mut self, leave: usize) -> Result<(), DraftError> {
+    pub async fn await_uploads(&mut self, leave: usize) -> Result<(), DraftError> {
         while self.failure.is_none() && self.uploads.len() > leave {
             self.failure = (&mut self.uploads[0].1).await.unwrap_or(Err(StoreError::Busy)).err();
             self.uploads.pop_front();

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join;
-use roost_chunks::{Draft, Manifest, Space, verify};
+use roost_chunks::{Draft, Manifest, PageRun, Space, verify};
 use roost_store::{Class, Condition};
 use roost_types::Position;
 
-use crate::rig::{Rig, fill, log, run};
+use crate::rig::{Rig, fill, log, read, run};
 
 #[test]
 fn a_draft_that_keeps_trying_stores_each_pack_once() {
@@ -94,5 +94,25 @@ fn a_draft_that_is_given_up_names_every_pack_that_it_has_stored() {
         draft.add(&space.freeze()).await.unwrap();
         let named = BTreeSet::from_iter(draft.abandon().await.iter().map(|pack| pack.key()));
         assert!(!named.is_empty() && rig.meter().sizes.keys().eq(&named));
+    });
+}
+
+#[test]
+fn a_space_can_be_committed_in_steps_while_it_is_written() {
+    run(async {
+        let mut rig = Rig::new();
+        let (host, all) = (rig.host(), [PageRun { first: 0, count: 400 }]);
+        let space = Space::open(&host, Manifest::default(), 400);
+        fill(&space, 0..400, 1);
+        for (seed, left) in [(1000, 310), (2000, 210), (3000, 110), (4000, 10)] {
+            let step = space.freeze_step(100);
+            fill(&space, 0..10, seed);
+            let before = read(&space, &all).await;
+            rig.commit_all(&host, "vole", &[step]).await;
+            assert_eq!(space.unsaved_pages(), left);
+            assert!(read(&space, &all).await == before);
+        }
+        rig.commit_all(&host, "vole", &[space.freeze()]).await;
+        assert!(read(&space.as_committed(), &all).await == read(&space, &all).await);
     });
 }

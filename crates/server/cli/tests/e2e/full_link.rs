@@ -228,3 +228,62 @@ async fn but_it_goes_ahead_of_a_save_that_would_take_it_past_its_minute() {
     retried(async || lab.client(0).status("vole").await).await;
     lab.client(0).check("vole", Disk, 0..4, Some(3)).await;
 }
+
+/// The link would take 75 s for the sleep. The suspend is answered once the write has
+/// taken its place, and the memory that it did not save is saved by the next one.
+#[tokio::test]
+async fn a_long_sleep_gives_way_to_a_write_that_has_woken_its_machine() {
+    let wake = async |is_suspended_again| {
+        let (lab, memory) = (Lab::start(1).await, 100..150 << 8);
+        let client = lab.client(0).with_timeout(2 * TEST_TIMEOUT);
+        client.create(&NewMachine { memory_mib: Some(160), ..sleepless("vole") }).await.unwrap();
+        client.fill("vole", Memory, memory.clone(), 1).await;
+        lab.tap.set(Mode::Narrow(2));
+        let writing = async {
+            until_within(MINUTE, "memory is on its way", async || {
+                lab.total("roost_unsaved_bytes").await > 0.0
+            })
+            .await;
+            client.fill("vole", Disk, 0..4, 2).await;
+            let is_flushed = async || has_flushed_a_disk_alone(&lab).await;
+            until_within(MINUTE, "the write is in the bucket", is_flushed).await;
+        };
+        tokio::join!(client.suspend("vole"), writing).0.unwrap();
+        lab.tap.set(Mode::Normal);
+        if is_suspended_again {
+            client.suspend("vole").await.unwrap();
+        }
+        lab.cut_power(0).await;
+        lab.replace_every_host().await;
+        retried(async || lab.client(0).status("vole").await).await;
+        lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
+        for pages in [memory.start..memory.start + 16, memory.end - 16..memory.end] {
+            lab.client(0).check("vole", Memory, pages, is_suspended_again.then_some(1)).await;
+        }
+    };
+    join_all([false, true].map(wake)).await;
+}
+
+/// The sleep begins on an idle link, where saved memory is not voided on a guess.
+#[tokio::test]
+async fn and_to_an_earlier_write_once_the_link_has_turned_out_narrow() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(2 * TEST_TIMEOUT);
+    client.create(&NewMachine { memory_mib: Some(160), ..sleepless("vole") }).await.unwrap();
+    client.fill("vole", Memory, 100..101, 3).await;
+    client.call(&post("/v1/machines/vole/checkpoints")).await.unwrap();
+    client.fill("vole", Memory, 100..150 << 8, 1).await;
+    lab.tap.set(Mode::Narrow(2));
+    client.fill("vole", Disk, 0..4, 2).await;
+    let flushing = async {
+        let is_flushed = async || has_flushed_a_disk_alone(&lab).await;
+        until_within(MINUTE, "the write is in the bucket", is_flushed).await;
+        lab.tap.set(Mode::Normal);
+    };
+    tokio::join!(client.suspend("vole"), flushing).0.unwrap();
+    lab.cut_power(0).await;
+    lab.replace_every_host().await;
+    retried(async || lab.client(0).status("vole").await).await;
+    lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
+    lab.client(0).check("vole", Memory, 100..116, Some(1)).await;
+}

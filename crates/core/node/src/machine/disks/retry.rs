@@ -21,16 +21,21 @@ pub enum CommitError {
     Volume(#[from] DiskError),
     #[error("its machine is being deleted")]
     Abandoned,
+    #[error("it has given way to its root disk")]
+    GaveWay,
 }
 
-/// Packs `spaces` for `writer`'s next entry, trying for as long as the bucket is merely away.
+/// Packs `spaces` for `writer`'s next entry, trying for as long as the bucket is merely away, unless
+/// `give_way` completes first.
 pub async fn draft(
     machines: &Machines,
     writer: &Writer,
     spaces: &[&Frozen],
     class: Class,
     progress: &SaveProgress,
+    give_way: impl Future<Output = ()>,
 ) -> Result<(Vec<roost_chunks::Added>, Vec<Bytes>, roost_chunks::Staged), CommitError> {
+    let mut give_way = std::pin::pin!(give_way);
     loop {
         let (chunks, log) = (&machines.host.parts.chunks, writer.log().name().clone());
         let (env, progress) = (machines.env.clone(), progress.clone());
@@ -42,9 +47,20 @@ pub async fn draft(
             for frozen in spaces {
                 added.push(draft.add(frozen).await?);
             }
-            Ok::<_, roost_chunks::DraftError>(added)
+            draft.uploaded().await.map(|()| added)
         };
-        let error = match adding.await {
+        let added = tokio::select! {
+            biased;
+            added = adding => Some(added),
+            () = &mut give_way => None,
+        };
+        let Some(added) = added else {
+            // Its last packs are still on their way, and the next entry must not wait for them.
+            let delete_queue = machines.host.delete_queue.clone();
+            machines.env.spawn(async move { delete_queue.discard(draft.abandon().await) });
+            return Err(CommitError::GaveWay);
+        };
+        let error = match added {
             Ok(added) => {
                 let (pack, staged) = draft.finish().await?;
                 return Ok((added, pack, staged));

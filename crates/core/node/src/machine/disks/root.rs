@@ -122,6 +122,11 @@ impl FrozenDisk {
         self.disk.space.unsaved_pages()
     }
 
+    /// Whether it has writes that an `earlier` moment of the same disk lacks.
+    pub fn is_newer_than(&self, earlier: &Self) -> bool {
+        Arc::ptr_eq(&self.disk, &earlier.disk) && self.writes > earlier.writes
+    }
+
     /// The age of the oldest write that is not in the bucket.
     pub fn unflushed_for(&self) -> Duration {
         let since = self.disk.unflushed.lock().since;

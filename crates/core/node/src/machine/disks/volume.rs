@@ -187,7 +187,8 @@ impl Volume {
                 self.uploads.begin_large_commit(self.env.now());
             }
             let (added, bytes, chunks) =
-                draft(machines, writer, &[frozen], class, &self.uploads).await?;
+                draft(machines, writer, &[frozen], class, &self.uploads, std::future::pending())
+                    .await?;
             assert!(writes > record.writes, "a volume's count of writes must rise with its data");
             (record.data, record.writes) = (added[0].manifest.clone(), writes);
             (pack, staged) = (bytes, Some(chunks));

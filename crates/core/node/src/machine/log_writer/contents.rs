@@ -6,6 +6,7 @@ use roost_types::Platform;
 
 use crate::machine::disks::{FrozenDisk, Spaces};
 use crate::machine::memory_age::CapturedRuns;
+use crate::tuning::machine::LARGE_COMMIT_PAGES;
 
 /// The pages that an entry saves.
 pub enum Contents {
@@ -27,6 +28,9 @@ pub struct Capture {
     pub(super) runs: CapturedRuns,
     /// Whether this is the first capture since the guest booted.
     pub(super) is_first: bool,
+    /// Whether a later root disk that differs from its own has been committed. Its memory could then
+    /// never be resumed, so none of its pages are saved.
+    pub(super) is_void: bool,
     /// Whether the guest ends or is frozen with this capture. The machine is asleep or paused once
     /// that is committed.
     pub is_sleep: bool,
@@ -56,6 +60,7 @@ impl Capture {
             spaces: spaces.clone(),
             runs,
             is_first,
+            is_void: false,
             is_sleep: false,
             keeps_running: false,
             drops_timeout: false,
@@ -74,6 +79,12 @@ impl Contents {
         }
     }
 
+    /// Whether it is a sleep whose memory may keep the link busy for long.
+    pub(super) fn is_large_sleep(&self) -> bool {
+        matches!(self, Self::All(all)
+            if all.is_sleep && !all.is_void && all.memory.unsaved_pages() >= LARGE_COMMIT_PAGES)
+    }
+
     /// The spaces to pack. A sleep is packed even if it has no new page, to save its working set.
     /// So is the first capture after a boot, which must replace the old memory, and one whose pages
     /// have all been staged in `saved` already.
@@ -81,6 +92,7 @@ impl Contents {
         let has_staged = saved.staged != Manifest::default();
         match self {
             Self::Staged(memory) => vec![memory],
+            Self::All(all) if all.is_void => Vec::new(),
             Self::Disk(disk) if disk.unsaved_pages() > 0 => vec![&disk.frozen],
             Self::All(all)
                 if all.is_sleep || all.is_first || has_staged || all.spaces.unsaved_pages() > 0 =>
@@ -93,7 +105,9 @@ impl Contents {
 
     pub(super) fn apply(&self, saved: &mut Snapshot, added: Vec<Added>) {
         let mut added = added.into_iter();
-        if let Self::All(capture) = self {
+        if let Self::All(capture) = self
+            && !capture.is_void
+        {
             (saved.resume, saved.platform) = (Some(capture.resume.clone()), capture.platform);
             saved.staged = Manifest::default();
             for (manifest, added) in
@@ -123,6 +137,7 @@ impl Contents {
         match self {
             Self::None | Self::Staged(_) => {}
             Self::Disk(disk) => disk.mark_durable(),
+            Self::All(capture) if capture.is_void => {}
             Self::All(capture) => {
                 capture.disk.mark_durable();
                 capture.runs.mark_durable();

@@ -7,6 +7,7 @@ use tokio::sync::mpsc;
 
 use super::{Contents, Edit, Job};
 use crate::admission::{CommitQueue, UploadPermit};
+use crate::machine::disks::FrozenDisk;
 use crate::machine::table::Machines;
 
 /// The writer's end of the queue.
@@ -72,6 +73,29 @@ impl Jobs {
         Some(UploadPermit::default())
     }
 
+    /// The root disk of the first waiting job that has newer writes than a sleep's `disk`, unless
+    /// a job before that one needs the sleep to be saved.
+    pub fn disk_newer_than(&mut self, disk: &FrozenDisk) -> Option<FrozenDisk> {
+        self.waiting.extend(std::iter::from_fn(|| self.arriving.try_recv().ok()));
+        for job in &self.waiting {
+            match job.disk() {
+                Some(later) if later.is_newer_than(disk) => return Some(later.clone()),
+                _ if job.needs_saved_state() => return None,
+                _ => {}
+            }
+        }
+        None
+    }
+
+    /// Voids the waiting sleeps whose root disks are older than one that has been `committed`.
+    pub fn void_sleeps_before(&mut self, committed: &FrozenDisk) {
+        for job in &mut self.waiting {
+            if let Contents::All(capture) = &mut job.contents {
+                capture.is_void |= capture.is_sleep && committed.is_newer_than(&capture.disk);
+            }
+        }
+    }
+
     /// Forks of the present that are waiting in a row all take the last one's moment, which came
     /// after each was asked for, so that they cost one entry between them.
     fn merge_forks(&mut self, job: &mut Job) {
@@ -91,6 +115,22 @@ impl Jobs {
 }
 
 impl Job {
+    fn disk(&self) -> Option<&FrozenDisk> {
+        match &self.contents {
+            Contents::Disk(disk) => Some(disk),
+            Contents::All(capture) => Some(&capture.disk),
+            Contents::None | Contents::Staged(_) => None,
+        }
+    }
+
+    /// Whether it keeps or passes on the state of its moment, so that no later disk may go first.
+    fn needs_saved_state(&self) -> bool {
+        matches!(self.contents, Contents::All(_)) && !self.is_sleep()
+            || self.edit.begins_epoch()
+            || matches!(self.edit, Edit::Checkpoint(_) | Edit::Share(None))
+            || matches!(self.edit, Edit::Release | Edit::Delete)
+    }
+
     /// Whether it only saves a guest that has ended. A caller who waits for that queues another
     /// job behind it.
     fn is_sleep(&self) -> bool {

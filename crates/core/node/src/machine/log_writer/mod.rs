@@ -4,8 +4,10 @@
 
 mod contents;
 mod edit;
+mod give_way;
 mod jobs;
 
+use std::future::pending;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
@@ -23,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::contents::{Capture, Contents};
 pub use self::edit::{Edit, check_room_for_checkpoint, check_share, checkpoint, list_checkpoints};
 use self::jobs::Jobs;
-use super::disks::{self, CommitError};
+use super::disks::{self, CommitError, FrozenDisk};
 use super::message::Reply;
 use super::status::MachineStatus;
 use crate::admission::{CommitQueue, QueuedCommit};
@@ -41,6 +43,13 @@ struct Job {
     queued: QueuedCommit,
     /// The id of the checkpoint that this job drops, if it drops one.
     _dropped: Option<Arc<str>>,
+}
+
+/// What an entry came to.
+struct Committed {
+    /// The outcome of its edit.
+    detail: Result<Detail, Error>,
+    has_changed_pages: bool,
 }
 
 /// Why the commits that the actor has queued will not be written.
@@ -189,7 +198,7 @@ impl WriterTask {
         let mut must_roll_back = false;
         let mut jobs = Jobs::new(queue);
         while let Some(job) = jobs.next(&self.machines, &self.status.commits).await {
-            let Job { contents, edit, class, reply, is_cancelled, queued, _dropped } = *job;
+            let Job { mut contents, edit, class, reply, is_cancelled, queued, _dropped } = *job;
             let answer = |outcome| {
                 if let Some(reply) = reply {
                     drop(reply.send(outcome));
@@ -213,7 +222,8 @@ impl WriterTask {
                 continue;
             }
             must_roll_back = false;
-            let outcome = Box::pin(self.save(&mut writer, &contents, edit, class)).await;
+            let outcome =
+                Box::pin(self.save(&mut writer, &mut contents, edit, class, &mut jobs)).await;
             // A sleep that was not saved must not be shown as one that was.
             self.status.is_epoch_ending.fetch_or(outcome.is_err(), SeqCst);
             if matches!(outcome, Err(CommitError::Fenced(_))) {
@@ -251,19 +261,33 @@ impl WriterTask {
     async fn save(
         &self,
         writer: &mut Writer,
-        contents: &Contents,
+        contents: &mut Contents,
         edit: Edit,
         class: Class,
+        jobs: &mut Jobs,
     ) -> Result<Result<Detail, Error>, CommitError> {
+        let mut is_disk_saved = false;
         if class != Class::Flush
             && let Contents::All(capture) = contents
+            && !capture.is_void
             && capture.disk.unsaved_pages() > 0
             && self.is_disk_at_risk(capture, writer.last())
         {
-            let disk = Contents::Disk(capture.disk.clone());
-            drop(Box::pin(self.commit(writer, &disk, Edit::None, Class::Flush)).await?);
+            self.flush(writer, &capture.disk).await?;
+            is_disk_saved = true;
         }
-        self.commit(writer, contents, edit, class).await
+        if matches!(edit, Edit::None) && contents.is_large_sleep() {
+            let saving = self.save_large_sleep(writer, contents, class, jobs, is_disk_saved);
+            return Box::pin(saving).await.map(|()| Ok(Detail::None));
+        }
+        Ok(self.commit(writer, contents, edit, class, pending()).await?.detail)
+    }
+
+    /// Commits a root disk alone, and says whether it differs from the one before.
+    async fn flush(&self, writer: &mut Writer, disk: &FrozenDisk) -> Result<bool, CommitError> {
+        let disk = Contents::Disk(disk.clone());
+        let committing = self.commit(writer, &disk, Edit::None, Class::Flush, pending());
+        Ok(Box::pin(committing).await?.has_changed_pages)
     }
 
     /// Whether a write to the root disk might pass its minute if it waited for the whole capture.
@@ -277,14 +301,16 @@ impl WriterTask {
             || commits.would_outlast(time_left, limiter).unwrap_or(may_guess && is_large)
     }
 
-    /// Writes one entry. The contents are saved even if the edit is refused.
+    /// Writes one entry. The contents are saved even if the edit is refused. Nothing is written if
+    /// `give_way` completes while its packs are being uploaded.
     async fn commit(
         &self,
         writer: &mut Writer,
         contents: &Contents,
         edit: Edit,
         class: Class,
-    ) -> Result<Result<Detail, Error>, CommitError> {
+        give_way: impl Future<Output = ()>,
+    ) -> Result<Committed, CommitError> {
         let progress = &self.status.progress;
         if contents.unsaved_pages() >= LARGE_COMMIT_PAGES {
             progress.begin_large_commit(self.machines.env.now());
@@ -301,13 +327,14 @@ impl WriterTask {
         let (added, pack, staged) = match frozen.is_empty() {
             true => (Vec::new(), Vec::new(), None),
             false => {
-                let (added, pack, staged) = self
-                    .unless_deleted(disks::draft(&self.machines, writer, &frozen, class, progress))
-                    .await??;
+                let drafting =
+                    disks::draft(&self.machines, writer, &frozen, class, progress, give_way);
+                let (added, pack, staged) = self.unless_deleted(drafting).await??;
                 (added, pack, Some(staged))
             }
         };
 
+        let has_changed_pages = added.iter().any(|added| added.changed);
         let mut machine = before.clone();
         contents.apply(&mut machine.saved, added);
         if let Contents::All(capture) = contents
@@ -339,7 +366,7 @@ impl WriterTask {
             }
         }
         contents.mark_durable();
-        Ok(detail)
+        Ok(Committed { detail, has_changed_pages })
     }
 
     /// Waits for `work` that prepares an entry. The write of the entry itself must never be

@@ -200,10 +200,13 @@ impl Owner<'_> {
                 self.mark_if_busy().await;
                 self.capture_between_requests(gate, sync_began, by).await
             }
-            Ok(false) => Ok(Contents::Staged(memory.freeze())),
+            Ok(false) => Ok(Contents::Staged(memory.freeze_step(max_pages))),
             Err(why) => Err(why),
         };
-        let pages = memory.unsaved_pages();
+        let pages = match &outcome {
+            Ok(Contents::Staged(step)) => step.unsaved_pages(),
+            _ => memory.unsaved_pages(),
+        };
         // No entry overtakes another, so memory that this one would let get too old expires first.
         if outcome.is_ok()
             && pages > self.flushes().pages_in_time(env.now())

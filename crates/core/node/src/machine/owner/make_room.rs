@@ -47,7 +47,8 @@ impl Owner<'_> {
                 if !self.context.status.commits.has_urgent_pages() {
                     self.log_writer.submit(Contents::Staged(memory.freeze()), Edit::None, None);
                 }
-                self.await_upload(&mut room, purpose).await?;
+                let why = "its host has no memory for a copy of it, and is waiting for the bucket";
+                self.await_upload(&mut room, purpose, why).await?;
             }
             Ok(())
         };
@@ -63,10 +64,12 @@ impl Owner<'_> {
         ((pages as u64) < self.spaces.memory.pages()).then_some(pages)
     }
 
+    /// Waits for a step of staging to land. If the save must be refused, its caller is told `why`.
     pub(super) async fn await_upload(
         &self,
         room: &mut Room,
         purpose: SyncFor,
+        why: &str,
     ) -> Result<(), Uncaptured> {
         let (env, progress) = (&self.context.machines.env, &self.context.status.progress);
         loop {
@@ -81,7 +84,6 @@ impl Owner<'_> {
             }
             let gives_way = purpose == SyncFor::Idleness && !self.context.mailbox.is_empty();
             if gives_way || env.now() + SYNC_CHECK_INTERVAL > room.by {
-                let why = "its host has no memory for a copy of it, and is waiting for the bucket";
                 return Err(Uncaptured::Refused(self.not_saved(why)));
             }
             if !self.context.status.commits.has_urgent_pages() {

@@ -34,21 +34,22 @@ impl Owner<'_> {
         let (mut staged, mut staged_pages) = (PageSet::default(), 0);
         let staging = async {
             while staged_pages <= 2 * staged.len()
-                && self.has_much_to_stage(gate, staged_pages == 0).await?
+                && let Some(pages) = self.pages_to_stage(gate, staged_pages == 0).await?
             {
                 if !self.context.status.commits.has_urgent_pages() {
                     self.expire_memory_if_due();
                     if self.is_disk_due_before_step() {
                         self.flush_disk();
                     }
-                    let step = memory.freeze();
+                    let step = memory.freeze_step(pages);
                     staged.add(&step.unsaved());
                     staged_pages += step.unsaved_pages().max(LARGE_COMMIT_PAGES);
                     // With a reply it counts as awaited, and leaves the share of flushes to the disks.
                     let reply = tokio::sync::oneshot::channel().0;
                     self.log_writer.submit(Contents::Staged(step), Edit::None, Some(reply));
                 }
-                self.await_upload(&mut room, SyncFor::Save).await?;
+                let why = "the bucket has not taken the first part of its memory in time";
+                self.await_upload(&mut room, SyncFor::Save, why).await?;
             }
             Ok(())
         };
@@ -66,12 +67,13 @@ impl Owner<'_> {
         }
     }
 
-    /// Copies a step of the guest's changes, and says whether that is to be uploaded ahead of the rest.
-    async fn has_much_to_stage(
+    /// Copies a step of the guest's changes, and gives its size if it is to be uploaded ahead of the
+    /// rest. A sleep that gave way has left several steps that are copied already.
+    async fn pages_to_stage(
         &self,
         gate: &RequestGate,
         is_first: bool,
-    ) -> Result<bool, Uncaptured> {
+    ) -> Result<Option<usize>, Uncaptured> {
         let (machines, memory) = (&self.context.machines, &self.spaces.memory);
         let limiter = machines.host.parts.bucket.limiter();
         let known = limiter
@@ -80,13 +82,14 @@ impl Owner<'_> {
         let all = memory.pages() as usize;
         let may_take_long = |step_pages: usize| all > UNSTAGED_STEPS * step_pages;
         if !known.map_or(is_first && all > UNMEASURED_CAPTURE_PAGES, may_take_long) {
-            return Ok(false);
+            return Ok(None);
         }
         let pages = known.unwrap_or(UNMEASURED_CAPTURE_PAGES);
         let pages = self.pages_that_fit().map_or(pages, |that_fit| that_fit.min(pages));
         match gate.guest.copy_ahead(pages.saturating_sub(memory.unsaved_pages())).await {
             Err(GuestError::Gone) => Err(Uncaptured::Crashed),
-            copied => Ok(matches!(copied, Ok(false)) && memory.unsaved_pages() >= pages / 2),
+            Ok(false) => Ok((memory.unsaved_pages() >= pages / 2).then_some(pages)),
+            _ => Ok((memory.unsaved_pages() > 2 * pages).then_some(pages)),
         }
     }
 }
