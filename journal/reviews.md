@@ -1110,3 +1110,26 @@ No limit, size or seed was changed. The last column counts failures under the sa
 
 On that SeaweedFS, `the_root_disk_of_a_machine_that_goes_to_sleep_does_not_wait_for_its_memory` failed once. By reading, its host had not yet found the link full, which is
 what is left of [L45](bugs/L45-root-disk-waits-behind-a-checkpoint.md). It then passed 80 runs, half of them with delays, and is unchanged.
+
+
+## The tests that were changed after `c2907c86`
+
+A reviewer who had written none of them read every change to an existing test, oracle or script, up to `6fecece0`. Nothing was built or run.
+
+| Change | Verdict |
+| --- | --- |
+| The oracle's `was_acknowledged` | The old oracle was wrong to end an upload when it landed, since no host can know that moment. The new one allows more, by the time that one answer takes, but the limit is still 10 s both before and after that answer. It counts once for each pack, and only for its writer. Any read of the pack by its writer counts too, even one for another purpose, which could excuse one late call. |
+| The two tests of H29 | They keep their text, and are no longer expected to fail. One passes only because of the oracle, as its record says. |
+| The flood of unknown names | The old test was wrong to count a repeat as a look. The new one is the same where no listing fails. It subtracts failed listings of any prefix, but never counts fewer than the names that reached the bucket. |
+| The save that makes no progress | The old gateway was wrong, since four saves rightly succeeded, and the new one is as strict about packs. **But the three saves that had no answer in 30 s look like a real bug, which the new gateway can no longer reach.** Only a side pack reports a failure to `SaveProgress`. If every side pack lands and the entry then keeps failing, the save still counts as waiting its turn, and other machines' uploads keep its call open for up to 60 s. The promise allows 10 s without progress. |
+| The copy of a live bucket | Right. Nothing promises that a mark has landed, and the demands are the same. |
+| Junk | Right. The same findings are demanded, and the host still starts with all the junk in place. |
+| The console | Right. It demands that the machine sleeps both before and after its console is read. |
+| The swamped machines | Right. Its text is the same, and it runs alone. |
+| The log that is put back | Right. It raced with a rightful collection. Scans run again before anything is demanded of the rows. The two tests of a replaced volume ended up unchanged. |
+| Output between two hosts | Stricter. The expected failure became a test of both outcomes, through a relay too. |
+| The two older tests of `WatchedClient` | The old ones took a piece that was dropped for one that was written, which was the bug. They now write it and demand the same, and a new test demands that a dropped piece is lost. |
+| Knocks | The witness's test was only renamed. The simulator's `is_refused` needs both ways to carry, as a real refusal does. The test of replacement keeps its limits and gains a case. |
+| P38 | A scripted test replaces an expected failure that rested on a seed. It demands success. |
+| The upgrade | Only the number of the newest format changed. |
+| The script of L45 | Right. Its old case is fixed, and `a_long_sleep_gives_way_to_a_write_that_has_woken_its_machine` holds it. The new script has the same sizes, link and 62 s. |

@@ -125,7 +125,7 @@ which nobody else has checked. [H2](H02-fleet-short-of-cpu-collapses.md) has sin
 ## In a fresh seed
 
 Seed 154244264170511 of the simulator shows what is left, on `a3ad8b9a`. A host without priority shared two cores with 1,000 busy threads, and lost its lease after 7.3 s.
-That is just short of the starvation that the oracle excuses. The oracle was left as it is. It was one seed of 48,000, so about one run of `scripts/test simulator` in 50 can fail for it.
+That is just short of the starvation that the oracle excuses. The oracle was left as it is. It was one seed of 48,000, and was not traced further. Two later seeds that failed alike had the cause below.
 
 ## A lost knock was taken for a dead holder
 

@@ -38,3 +38,6 @@ A token of 60 machines had 60 budgets, and a neighbour's writes took 2 s again. 
 
 The machines of a token now share one budget, and a question costs as much as the epochs that it reaches back, up to the whole burst. `the_machines_of_one_token_share_that_budget` failed without the first.
 The price is that the limit of 32 repeated saves at once is now for the whole token.
+
+The same tester slowed a neighbour with the token of one deleted machine, on a bucket of 300 calls a second. Those calls keep to the host's budget of 100 lookups a second, which is
+what `floods` promises, and that is about all that such a bucket takes. The budget is unchanged.

@@ -189,4 +189,4 @@ the row, and a save writes none. The guide therefore says to put a log back in t
 `a_log_that_is_put_back_behind_its_row_with_an_owner_that_is_alive_is_listed_again` failed in 4 runs of 200. It deletes a machine, waits until that has been collected, and puts its log back.
 A scan of the index in those 2 s began a second collection, which outlasted the first and deleted the log again. The system was right, since the machine had been deleted.
 
-The test now holds scans back until the log is there again, and demands the same as before. It passed 400 runs of 400. The two tests of a volume in place of a lost one had the same race, and do likewise.
+The test now holds scans back until the log is there again, and demands the same as before. It passed 400 runs of 400. The two tests of a volume in place of a lost one cannot do likewise, since only a scan collects a volume's delete.

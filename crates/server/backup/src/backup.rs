@@ -6,6 +6,7 @@
 //! | `<kind>s/<name>/<position>[.<tag>]` | the chunks of a pack, under the name that [`crate::copier`] gave it |
 //! | `exports/<number>` | a catalog, which is written once all of its packs are there and verified |
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -170,10 +171,13 @@ impl Backup {
         loop {
             number += 1;
             let key = key_of(number);
-            // The key may be taken by another export that has finished meanwhile, or by an attempt
-            // of this one that got no clear answer.
+            // The key may be taken by an attempt of this export that got no clear answer, or by
+            // another export that has finished meanwhile, perhaps with the same bytes.
+            let has_tried = Cell::new(false);
             let write = async || {
-                Ok(self.create(&key, bytes.clone()).await? || self.holds(&key, &bytes).await?)
+                let is_repeat = has_tried.replace(true);
+                Ok(self.create(&key, bytes.clone()).await?
+                    || (is_repeat && self.holds(&key, &bytes).await?))
             };
             if crate::retried(write).await? {
                 return Ok(number);

@@ -222,6 +222,15 @@ async fn an_export_whose_catalog_is_slow_to_be_written_succeeds_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_exports_with_the_same_catalog_get_a_number_each() {
+    let [backup] = stores();
+    let open = async || Backup::open_for(Place::Bucket(backup.bucket()), "fleet").await.unwrap();
+    let (first, second) = (open().await, open().await);
+    assert_eq!(first.add_export(HOUR_MS, &[]).await.unwrap(), 1);
+    assert_eq!(second.add_export(HOUR_MS, &[]).await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_read_that() {
     for format in [FleetFormat::OLDEST, FleetFormat::UNSYNCED_MEMORY] {
         let [fleet, backup, mut empty] = stores();
