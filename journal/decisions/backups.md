@@ -20,7 +20,8 @@ was committed during the one before, and it ends once a round takes under two se
 writes faster than the export can copy is given up after 50 rounds, with an error. A pack that is
 missing, and that the log still names afterwards, is damage and not a race.
 
-A machine's volume is read after the machine, in the same round. The pair is then one that a crash
+A machine's volume is read after the machine, in the same round. The two are read in turn until one of them
+has stood still ([L53](../bugs/L53-export-pairs-a-disk-with-a-later-volume.md)). The pair is then one that a crash
 could have left, and the existing rule decides whether its memory may be resumed.
 
 ## Packs or chunks

@@ -147,11 +147,31 @@ impl Source {
         Err(StoreError::Busy.into())
     }
 
-    /// What lives in `log` now, and then its volume. The volume is read second, so it has every
-    /// write that the machine's saved memory has seen.
+    /// What lives in `log` now, and its volume as of the same instant. The two logs are read in turn,
+    /// until the root disk or the volume is the same on both sides of a reading of the other.
     async fn read(&self, log: &LogName) -> anyhow::Result<Vec<Item>> {
-        let Some(item) = self.last_record(log).await?.and_then(|it| Item::new(log.clone(), it))
-        else {
+        let disk_of = |record: &Record| {
+            record.machine().map(|machine| (record.epoch, machine.saved.disk.clone()))
+        };
+        let (mut last, mut volume_before) = (self.last_record(log).await?, None);
+        for _ in 0..MAX_ROUNDS {
+            let items = self.with_volume(log, last).await?;
+            let [machine, volume] = &items[..] else { return Ok(items) };
+            if volume_before.replace(volume.record.position) == Some(volume.record.position) {
+                return Ok(items);
+            }
+            last = self.last_record(log).await?;
+            if last.as_ref().and_then(disk_of) == disk_of(&machine.record) {
+                return Ok(items);
+            }
+        }
+        bail!(TOO_FAST)
+    }
+
+    /// What `last` has, and then its volume. The volume is read second, so it has every write that
+    /// the machine's saved memory has seen.
+    async fn with_volume(&self, log: &LogName, last: Option<Record>) -> anyhow::Result<Vec<Item>> {
+        let Some(item) = last.and_then(|it| Item::new(log.clone(), it)) else {
             return Ok(Vec::new());
         };
         let (Some(machine), Some(name)) = (item.record.machine(), item.volume()) else {
@@ -182,6 +202,7 @@ impl Source {
 }
 
 const FSCK: &str = "`roost fsck` says what to do";
+const TOO_FAST: &str = "it changes faster than it can be copied. Suspend it, or try again later";
 
 /// Adds an item and its volume. If the volume went from one machine to another during the export,
 /// the first machine has been deleted, and is left out.
@@ -235,7 +256,7 @@ impl Exporter<'_> {
             }
             failed_before = failed;
         }
-        bail!("it changes faster than it can be copied. Suspend it, or try again later")
+        bail!(TOO_FAST)
     }
 
     /// Returns the name of the copy of each pack that was not gone.

@@ -292,7 +292,6 @@ fn a_restore_that_cannot_wait_for_its_check_has_no_effect_and_its_repeat_gets_th
     });
 }
 
-/// The client of the first call may have given up, and made the second.
 /// W57. Each of these changes the machine's epoch or its host, and none is a later call.
 #[test]
 fn a_restore_is_not_overtaken_by_a_move_or_a_rescue_during_its_check() {
@@ -328,6 +327,7 @@ fn a_restore_is_not_overtaken_by_a_move_or_a_rescue_during_its_check() {
     }
 }
 
+/// The client of the first call may have given up, and made the second.
 #[test]
 fn a_restore_that_is_overtaken_during_its_check_has_no_effect() {
     for is_repeated in [false, true] {

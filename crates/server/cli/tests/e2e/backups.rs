@@ -147,6 +147,35 @@ async fn an_export_whose_packs_are_collected_under_it_takes_the_later_state() {
     empty.client(0).check("vole", Memory, 1000..4000, Some(2)).await;
 }
 
+#[tokio::test]
+async fn an_export_has_a_root_disk_and_its_volume_as_of_one_instant() {
+    let (lab, empty) = tokio::join!(Lab::start(1), Lab::start(1));
+    let client = lab.client(0);
+    client.create_volume("data", 16).await.unwrap();
+    client.create(&NewMachine { volume: Some("data".into()), ..sleepless("vole") }).await.unwrap();
+    client.fill("vole", Volume, 0..1, 1).await;
+
+    let hold = lab.tap.hold_reads("volumes/data/");
+    let file = lab.dir().join("backup.tar").display().to_string();
+    let export = on_bucket(&lab, &format!("export {file}")).stdout(Stdio::null()).spawn();
+    let mut export = export.unwrap();
+    hold.caught_one().await;
+    freeze(export.id().unwrap()).await;
+    lab.tap.stop_catching();
+    // The page goes from the volume to the root disk, in the order that no crash can spoil.
+    client.fill("vole", Disk, 0..1, 1).await;
+    retried(async || client.call(&post("/v1/machines/vole/flush")).await).await;
+    client.fill("vole", Volume, 0..1, 2).await;
+    hold.release().await;
+    signal(export.id().unwrap(), Signal::CONT);
+    assert!(export.wait().await.unwrap().success());
+
+    succeeds(&mut on_bucket(&empty, &format!("import {file}"))).await;
+    retried(async || empty.client(0).wake("vole").await).await;
+    empty.client(0).check("vole", Volume, 0..1, Some(2)).await;
+    empty.client(0).check("vole", Disk, 0..1, Some(1)).await;
+}
+
 /// Kills the command once it has got as far as a write under `prefix` in the store of `lab`. That
 /// write never lands.
 async fn interrupt(lab: &Lab, prefix: &str, mut command: Command) {
