@@ -292,6 +292,19 @@ fn a_restore_that_cannot_wait_for_its_check_has_no_effect_and_its_repeat_gets_th
     });
 }
 
+#[test]
+fn a_restore_that_was_refused_behind_an_upload_keeps_nothing_else_waiting() {
+    scenario_times(3, hosts(2), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Request(Work::Count).of(machine)).await.expect("all is well");
+        let _fault = world.break_bucket(bucket(None, Symptom::NoLogWrites));
+        assert!(world.call(Ask::Suspend.of(machine)).await.is_err());
+        let restored = world.call(Ask::Restore("mistyped".into()).of(machine)).await;
+        assert_eq!(code(&restored), Some(Code::Unavailable));
+        world.call(Ask::Request(Work::Count).of(machine)).await.expect("it wakes");
+    });
+}
+
 /// W57. Each of these changes the machine's epoch or its host, and none is a later call.
 #[test]
 fn a_restore_is_not_overtaken_by_a_move_or_a_rescue_during_its_check() {

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::SeqCst;
 
-use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Code, Instant};
 
 use super::capture::Uncaptured;
@@ -102,8 +102,13 @@ impl Owner<'_> {
             // A restore that has preempted other work found none under way. It can no longer be
             // refused as late, so it must not leave the guest answering while it waits.
             if !envelope.has_begun() {
-                let earlier_commits = self.log_writer.commit(Edit::None);
-                let _ = self.unless_preempted(Priority::Restore, earlier_commits).await?;
+                // The machine neither wakes nor flushes meanwhile, so this ends once its caller
+                // has stopped waiting.
+                let (env, by) = (&self.context.machines.env, envelope.deadline + SHORT_PAUSE);
+                let earlier_commits = env.timeout_at(by, self.log_writer.commit(Edit::None));
+                if self.unless_preempted(Priority::Restore, earlier_commits).await?.is_err() {
+                    return Err(self.busy_for_too_long());
+                }
             }
             log_writer::checkpoint(machine_of(&self.record()), id).map_err(RouteError::Failed)?;
             if !envelope.is_checked {
@@ -152,11 +157,13 @@ impl Owner<'_> {
 
     /// Marks the command as begun, unless its caller has been told that it had no effect.
     pub(super) fn begin(&self, envelope: &Envelope) -> Result<(), RouteError> {
-        if envelope.begin(self.context.machines.env.now()) {
-            return Ok(());
-        }
+        let has_begun = envelope.begin(self.context.machines.env.now());
+        has_begun.then_some(()).ok_or_else(|| self.busy_for_too_long())
+    }
+
+    fn busy_for_too_long(&self) -> RouteError {
         let why = format!("machine {} was busy for too long", self.context.name);
-        Err(RouteError::Failed(Code::Unavailable.because(why)))
+        RouteError::Failed(Code::Unavailable.because(why))
     }
 
     /// Notes that a client wants the machine asleep, and perhaps with no timeout.
