@@ -2,12 +2,13 @@
 //!
 //! Wherever it can, a check does the very thing that a host does, and not something like it.
 
+use std::cell::Cell;
 use std::fmt::Display;
 use std::fs::File;
 use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::ensure;
 use roost_driver::ProbeDriver;
@@ -274,18 +275,21 @@ async fn bucket(url: &str, endpoint: Option<&str>, max_format: FleetFormat) -> F
         return Skipped.because("it cannot be checked without its keys");
     }
     let env = Env::new(SystemRuntime::current()).with_max_format(max_format);
-    let bucket = match roost_store::connect(&env, url, endpoint) {
-        Ok(backend) => Bucket::new(env.clone(), backend),
-        Err(error) => return Broken.because(error),
-    };
+    match roost_store::connect(&env, url, endpoint) {
+        Ok(backend) => examine_bucket(&env, Bucket::new(env.clone(), backend)).await,
+        Err(error) => Broken.because(error),
+    }
+}
+
+async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
     let key = format!("selftest/{:016x}", env.random());
-    let keys = cluster_keys().ok();
+    let (keys, is_fleet_read) = (cluster_keys().ok(), Cell::new(false));
     let examined = async {
         // These errors say what to do. Without a key, which is reported apart, the rest is checked.
         let fingerprints = |id: &str| keys.iter().flat_map(|keys| keys.fingerprints(id)).collect();
         let fence = Fence::new(env.clone(), bucket.clone());
         let fleet = fence.check_fleet(fingerprints).await;
-        let is_fleet_read = fleet.is_ok();
+        is_fleet_read.set(fleet.is_ok());
         // If it is the bucket that failed, the checks below say more about why.
         if let Some(refusal) = fleet.err().filter(|error| !error.is_transient()) {
             return Err(Broken.because(refusal));
@@ -309,16 +313,22 @@ async fn bucket(url: &str, endpoint: Option<&str>, max_format: FleetFormat) -> F
         if let Err(FenceError::Store(error)) = fence.read_lease(lease, Class::Waiting).await {
             return Err(unreadable("leases/", &error));
         }
-        if !is_fleet_read {
+        if !is_fleet_read.get() {
             match fence.check_fleet(fingerprints).await {
                 Err(error) if error.is_transient() => return Err(unreadable("fleet.json", &error)),
                 fleet => fleet.map_err(|refusal| Broken.because(refusal))?,
             };
         }
-        let timed = time_writes(&bucket, &key).await;
+        let timed = time_writes(env, &bucket, &key).await;
         timed.map_err(|error| Broken.because(ConditionsError::Unavailable(error)))
     };
-    match env.timeout(BUCKET_STARTUP_TIMEOUT, examined).await {
+    let mut examined = std::pin::pin!(examined);
+    let outcome = match env.timeout(BUCKET_STARTUP_TIMEOUT, &mut examined).await {
+        // A bucket that has answered may only be slow, and each call has a limit of its own.
+        Err(_) if is_fleet_read.get() => Ok(examined.await),
+        outcome => outcome,
+    };
+    match outcome {
         Ok(Ok(write)) if write > SLOW_WRITE => Weak
             .because(format!("a write takes {write:.0?}, so leases may lapse"))
             .fix("use a bucket in the hosts' own region"),
@@ -339,14 +349,68 @@ async fn check_listing(bucket: &Bucket, missing_key: &str) -> Result<(), StoreEr
 }
 
 /// The median time of a small write.
-async fn time_writes(bucket: &Bucket, key: &str) -> Result<Duration, StoreError> {
+async fn time_writes(env: &Env, bucket: &Bucket, key: &str) -> Result<Duration, StoreError> {
     let mut times = Vec::new();
     for _ in 0..TIMED_WRITES {
-        let began = Instant::now();
+        let began = env.now();
         bucket.put(key, vec!["timed".into()], Condition::None, Class::Waiting).await?;
-        times.push(began.elapsed());
+        times.push(env.now() - began);
     }
     bucket.delete(&[key.to_owned()], Class::Waiting).await?;
     times.sort();
     Ok(times[TIMED_WRITES / 2])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+    use roost_store::{Backend, ETag, MemoryBackend, Object, Page};
+    use roost_types::TokioTimeRuntime;
+
+    use super::*;
+
+    /// A store whose every call takes over a second.
+    struct Distant(MemoryBackend);
+
+    impl Distant {
+        async fn reach(&self) -> &MemoryBackend {
+            tokio::time::sleep(Duration::from_millis(1400)).await;
+            &self.0
+        }
+    }
+
+    #[async_trait::async_trait]
+    impl Backend for Distant {
+        async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+            self.reach().await.get(key, part).await
+        }
+
+        async fn put(
+            &self,
+            key: &str,
+            body: Vec<Bytes>,
+            when: Condition,
+        ) -> Result<ETag, StoreError> {
+            self.reach().await.put(key, body, when).await
+        }
+
+        async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
+            self.reach().await.list(prefix, after).await
+        }
+
+        async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+            self.reach().await.delete(keys).await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_bucket_is_called_slow_and_left_empty() {
+        let (env, objects) = (Env::new(TokioTimeRuntime::seeded(1)), MemoryBackend::default());
+        let bucket = Bucket::new(env.clone(), Arc::new(Distant(objects.clone())));
+        let finding = examine_bucket(&env, bucket).await;
+        assert!(finding.what.contains("leases may lapse"), "{}", finding.what);
+        assert_eq!(objects.list("", None).await.unwrap().objects, []);
+    }
 }
