@@ -10,6 +10,7 @@ from trial import Trial, Verdict, main
 
 WRITE = "for f in {0} /volume/{0}; do head -c 600000 /dev/urandom > $f && sync $f $(dirname $f) && md5sum $f; done; true"
 LOOK = "sync; echo 3 | sudo tee /proc/sys/vm/drop_caches > /dev/null; md5sum kept-* /volume/kept-* 2> /dev/null; true"
+TIMEOUT_S = 90  # `shell` gives up after this long. Such a try was left hanging, and not broken off.
 
 
 class LinuxDamage(Trial):
@@ -93,8 +94,15 @@ class LinuxDamageVerdict(Verdict):
         for note in self.notes["answered"]:
             note.whole and self.expect("F12", note.held, "a machine did not answer once its packs were back", note)
             if note.damaged and not note.held:
-                self.expect("F12", note.error == "damaged", "a damaged machine was refused for another reason", note)
+                self.expect("F12", note.error == "damaged" or self.cut_then_refused(note.name), "a damaged machine was neither served nor refused as damaged", note)
                 self.expect("F12", any(f"/{note.name}/" in key for key in self.notes["named"][0].keys), "no log names the damaged pack", note)
+
+    def cut_then_refused(self, name):
+        """A command that meets the damage is broken off with its guest, which is no refusal. The next clear answer must then be `damaged`."""
+        last = [op for op in self.of(name, "look") if op.damaged][-1]
+        later = [op for op in self.of(name, "write") if op.sent >= last.done]
+        answer = next((op for op in [last, *later] if not op.unknown or op.done - op.sent >= TIMEOUT_S), last)
+        return answer.status == 503 and (answer.json or {}).get("error", {}).get("code") == "damaged" and answer is not last
 
 
 if __name__ == "__main__":
