@@ -575,3 +575,84 @@ repair. The verdict has not been changed.
 `linux` noted four failovers of over 10 s, which it does not count as breaches. Two needed a boot, and took 30 and 37 s (bug P7), with another fault
 meanwhile. One of 20 s met an outage of the bucket. One of 13 s had neither a boot nor another fault. By its own clock that guest had the request 4.6 s after the crash,
 and the rest went on a step that reads its memory and its files back, on a host that was booting another machine.
+
+## `6fecece0`
+
+All 47 mixes ran once on a release build, four at a time on eight cores, in 31 minutes. The computer's load average was often over 50. 44 held, two broke, and
+one showed nothing. No run lost data or read a wrong byte. `selftest.py` caught 32 of 32 on the history of `slow-link`. Both rolling mixes raised the format from 1 to 5.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `disks` | 302427935 | held |  |
+| `saves` | 618165663 | held |  |
+| `linux-cache` | 333434189 | held |  |
+| `linux-gentle` | 682459657 | held |  |
+| `linux` | 976912398 | held |  |
+| `linux-with-backup` | 990284584 | held |  |
+| `commands` | 949010079 | held |  |
+| `commands-moves` | 785508516 | held |  |
+| `streams` | 62200036 | held |  |
+| `streams-moves` | 870720332 | showed nothing | Every download was within 10 s of a move, so none was judged under `plain-http`. All 92 were whole. |
+| `interruptions` | 920809336 | held |  |
+| `awake` | 967407384 | held |  |
+| `deadlines` | 281211959 | held |  |
+| `sandboxes` | 160659248 | held |  |
+| `storm` | 796761682 | held |  |
+| `crashes` | 46871549 | held |  |
+| `zombies` | 210966824 | held |  |
+| `bucket` | 756418568 | held |  |
+| `gentle` | 28865374 | held |  |
+| `moves` | 900954035 | held |  |
+| `single` | 132238484 | held |  |
+| `starve` | 102002170 | held |  |
+| `slow-link` | 334378363 | held |  |
+| `narrow-link` | 348880244 | held |  |
+| `cache` | 908475823 | held |  |
+| `minute` | 165527838 | held |  |
+| `sick-cache` | 19110645 | held |  |
+| `clocks` | 31221453 | held |  |
+| `short-of-cpu` | 27592362 | **broken** | `answer-in-time` (10). Beside 16 busy loops, a host refused nine requests after up to 11 s, and a slow upload after 15 s (bug H2). |
+| `rolling` | 881614721 | held |  |
+| `tight` | 399459751 | held |  |
+| `last-resorts` | 162037416 | **broken** | `F4` (1). A host that was signalled twice exited with 0, as told below. |
+| `rolling-crashes` | 537129801 | held |  |
+| `http2` | 867219650 | held |  |
+| `http2-moves` | 476196262 | held |  |
+| `collected` | 269460893 | held |  |
+| `long-ride-out` | 996707961 | held |  |
+| `damage` | 16778529 | held |  |
+| `retries` | 832186773 | held |  |
+| `breakages` | 672225390 | held |  |
+| `linux-damage` | 569001905 | held |  |
+| `lineage` | 903180598 | held |  |
+| `listings` | 319235668 | held |  |
+| `all-short-of-cpu` | 453539540 | held |  |
+| `backups` | 137614361 | held |  |
+| `imports` | 838923340 | held |  |
+| `floods` | 154216635 | held |  |
+
+In `last-resorts`, two machines with hung guests kept a host from leaving. After the second signal, while the host still gave their requests time, clients deleted both.
+It then exited with 0, 21 s after that signal, having lost nothing. F4 says that a host which is signalled again exits with 1. The guide that F4 was taken from said so only
+of a host that had logged that it was waiting, which this one had not. The verdict has not been changed. Another host in that run ended five hung guests, and exited with 1.
+
+`linux` noted two failovers of over 10 s, which it does not count as breaches. They were not examined.
+
+### The verdict of `linux-damage`
+
+The verdict on seed 409450917 of `7ef4810f` was wrong, going by the account above; that history was not judged again. It said that a machine "was refused for another reason". The frozen list calls
+a request refused only if it got a 4xx, a 503 or a 507, and F12 does not forbid a command to be broken off when its guest meets the damage. The same event passed at any try but the last.
+
+The verdict was changed after the run above, which held under both forms. If the last try of the 30 s is a 502 or is broken off, and did not time out, it now looks at the
+writes that follow before the repair. The first clear answer among them must be 503 `damaged`, and a log must still name the pack. The workload and its times are the same.
+To check the change, edit the last `look` that is marked `damaged` of a refused machine, its `answered` note and the `write`s after it, and run `linux_damage.py --judge`. These were planted in the history of seed 569001905:
+
+| The last try | The writes after it | Old verdict | New verdict |
+| --- | --- | --- | --- |
+| broken off, or 502 | `damaged` | broken | held |
+| `unavailable`, 404, or no connection | `damaged` | broken | broken |
+| no answer for 90 s | `damaged` | broken | broken |
+| broken off | `unavailable`, all broken off, or served | broken | broken |
+| broken off, and no log names the pack | `damaged` | broken | broken |
+
+Neither form checks the words "No host takes it over" in the table that F12 cites, and for the packs of this mix they are not kept. Their chunks are damaged and their records are readable. New hosts took all four machines over, and found
+the damage only on reading it. Three were then refused as `damaged`, and one was served with the right bytes.
