@@ -635,7 +635,7 @@ In `last-resorts`, two machines with hung guests kept a host from leaving. After
 It then exited with 0, 21 s after that signal, having lost nothing. F4 says that a host which is signalled again exits with 1. The guide that F4 was taken from said so only
 of a host that had logged that it was waiting, which this one had not. The verdict has not been changed. Another host in that run ended five hung guests, and exited with 1.
 
-`linux` noted two failovers of over 10 s, which it does not count as breaches. They were not examined.
+`linux` noted two failovers of over 10 s, which it does not count as breaches. Both followed a loss of power and needed a boot, and took 17 and 28 s (bug P7).
 
 ### The verdict of `linux-damage`
 
