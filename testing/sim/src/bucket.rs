@@ -5,6 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use roost_chunks::PackId;
 use roost_store::{Backend, Condition, ETag, Object, Page, Part, StoreError};
 use tokio::sync::oneshot;
 
@@ -239,6 +240,11 @@ impl Backend for Remote {
         }
         if is_in_a_log(key) && self.symptom_of_logs() == Some(Symptom::SwallowedLogWrites) {
             return std::future::pending().await;
+        }
+        if let Some(log) = &*self.world.failing_entries.lock()
+            && PackId::parse(key).is_some_and(|pack| pack.log == *log && pack.side.is_none())
+        {
+            return Err(StoreError::Unknown("it answered 500".into()));
         }
         let (owned, writer) = (key.to_owned(), self.process);
         if !key.starts_with("leases/") {

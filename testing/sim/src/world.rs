@@ -157,6 +157,8 @@ pub struct Shared {
     pub unlisted_lease_percent: Mutex<u64>,
     /// The store fails every read of a key that begins with one of these. This excuses nothing.
     pub unreadable_prefixes: Mutex<Vec<String>>,
+    /// The store fails this log's entries, and takes its side packs. This excuses nothing.
+    pub failing_entries: Mutex<Option<LogName>>,
     pub(crate) bucket_faults: Mutex<BTreeMap<u64, BucketFault>>,
     pub(crate) network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
     /// Is told of the next process that sends a write other than a lease.
@@ -229,6 +231,7 @@ impl World {
             throttle: Mutex::default(),
             unlisted_lease_percent: Mutex::default(),
             unreadable_prefixes: Mutex::default(),
+            failing_entries: Mutex::default(),
             bucket_faults: Mutex::default(),
             network_faults: Mutex::default(),
             next_writer: Mutex::default(),

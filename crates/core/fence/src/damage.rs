@@ -491,7 +491,7 @@ impl Log {
         // intent record.
         self.fence.write_intent(&Intent { log: self.name().clone(), position }, class).await?;
         let landed = async {
-            self.create(Vec::new(), &tombstone, class, false).await?;
+            self.create(Vec::new(), &tombstone, class, false, None).await?;
             self.confirm_is_last(position, class).await
         };
         Ok(landed.await.map(|()| tombstone))
@@ -509,7 +509,7 @@ impl Log {
             Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
         self.fence.write_intent(&Intent { log: self.name().clone(), position }, class).await?;
         // Whoever wins, it is a tombstone.
-        let (Ok(()) | Err(Fenced)) = self.create(Vec::new(), &tombstone, class, false).await;
+        let (Ok(()) | Err(Fenced)) = self.create(Vec::new(), &tombstone, class, false, None).await;
         Ok(position)
     }
 

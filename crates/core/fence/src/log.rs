@@ -26,6 +26,9 @@ use crate::tuning::{
 };
 use crate::{Fence, FenceError};
 
+/// See [`Writer::set_failure_observer`].
+type Observer = Box<dyn Fn() + Send + Sync>;
+
 /// One name's log.
 #[derive(Clone)]
 pub struct Log {
@@ -265,7 +268,7 @@ impl Log {
         let nonce = self.fence.env.random();
         let record =
             Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
-        self.create(Vec::new(), &record, class, false).await?;
+        self.create(Vec::new(), &record, class, false, None).await?;
         // Where the log had no writer, only a fence entry can have come next, and none is ever
         // deleted.
         if last.is_some_and(Record::has_writer) {
@@ -276,7 +279,14 @@ impl Log {
             self.fence.note_birth(self.name.clone(), position);
         }
         let (log, share_mark) = (self.clone(), None);
-        Ok(Writer { log, last: record, is_hedged: false, is_marked_early: false, share_mark })
+        Ok(Writer {
+            log,
+            last: record,
+            is_hedged: false,
+            observer: None,
+            is_marked_early: false,
+            share_mark,
+        })
     }
 
     /// Creates an entry. A write with no clear answer is sent again, unchanged, until there is one.
@@ -286,6 +296,7 @@ impl Log {
         record: &Record,
         class: Class,
         is_hedged: bool,
+        observer: Option<&Observer>,
     ) -> Result<(), Fenced> {
         let key = self.entry(record.position).key();
         let mut body = pack;
@@ -318,6 +329,9 @@ impl Log {
                 self.sweep_after(record);
             }
             tracing::debug!(key, %error, failures, "writing a log entry again");
+            if let Some(observer) = observer.filter(|_| failures > 0) {
+                observer();
+            }
             self.fence.back_off(failures).await;
             failures += 1;
         }
@@ -346,6 +360,7 @@ pub struct Writer {
     log: Log,
     last: Record,
     is_hedged: bool,
+    observer: Option<Observer>,
     /// Whether [`Writer::mark_progress_early`] has left a mark in the last entry's generation.
     is_marked_early: bool,
     /// The progress mark that was left only for the latest share, and goes with the next.
@@ -367,6 +382,12 @@ impl Writer {
     /// makes it quicker. The copies are the same bytes under the same condition, as any repeat is.
     pub fn set_hedged(&mut self, is_hedged: bool) {
         self.is_hedged = is_hedged;
+    }
+
+    /// Tells `observer` whenever the write of a commit has failed again. One failure is not told,
+    /// since it may be chance, or a timeout that was too short for a narrow link.
+    pub fn set_failure_observer(&mut self, observer: impl Fn() + Send + Sync + 'static) {
+        self.observer = Some(Box::new(observer));
     }
 
     /// Commits `state`, and the `pack` that it refers to, in one write at `self.last().next()`.
@@ -403,7 +424,8 @@ impl Writer {
         let revived = kept.iter().find(|pack| !is_new(pack) && !dropped.contains(pack));
         assert_eq!(revived, None, "{name} refers at {position} to a pack that it had let go of");
 
-        let created = self.log.create(pack, &record, class, self.is_hedged).await;
+        let created =
+            self.log.create(pack, &record, class, self.is_hedged, self.observer.as_ref()).await;
         // The side packs cannot simply be deleted, since the entry may have landed all the same.
         created.inspect_err(|Fenced| self.log.sweep_after(&record))?;
         self.log.note_acknowledged(&record);
@@ -438,7 +460,7 @@ impl Writer {
         let epoch = self.last.epoch;
         let record =
             Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
-        let created = self.log.create(Vec::new(), &record, class, false).await;
+        let created = self.log.create(Vec::new(), &record, class, false, None).await;
         // An upload may have been abandoned for this entry's sake.
         created.inspect_err(|Fenced| self.log.sweep_after(&record))?;
         Ok(record)

@@ -26,6 +26,7 @@ mod saves;
 mod script;
 mod second_claim;
 mod slow_bucket;
+mod stalled_saves;
 mod starting;
 mod syncing;
 mod throttled;

@@ -60,6 +60,10 @@ struct Own {
     moved_at: Instant,
     /// Since when a large commit has been under way with no pack of it failing or landing.
     waiting_since: Option<Instant>,
+    /// Whether the bucket has failed a write of the commit, and has taken none since.
+    is_failing: bool,
+    /// The progress of a volume whose commit must land before this one can go on.
+    volume: Option<Arc<Mutex<Own>>>,
 }
 
 impl SaveProgress {
@@ -69,11 +73,22 @@ impl SaveProgress {
     }
 
     pub fn begin_large_commit(&self, now: Instant) {
-        self.own.lock().waiting_since = Some(now);
+        let mut own = self.own.lock();
+        (own.waiting_since, own.is_failing) = (Some(now), false);
+    }
+
+    /// Says which volume the commit is waiting for, if any.
+    pub fn wait_for(&self, volume: Option<&Self>) {
+        self.own.lock().volume = volume.map(|volume| volume.own.clone());
+    }
+
+    pub fn note_failure(&self) {
+        self.own.lock().is_failing = true;
     }
 
     pub fn note_pack(&self, has_landed: bool, now: Instant) {
         self.own.lock().waiting_since = has_landed.then_some(now);
+        self.own.lock().is_failing = !has_landed;
         if has_landed {
             self.note_moved(now);
             *self.host_landed_at.lock() = now;
@@ -82,8 +97,10 @@ impl SaveProgress {
 
     /// The entry of a large commit is the last of its packs. One that is given up has moved nothing.
     pub fn end_commit(&self, has_landed: bool, now: Instant) {
-        if self.own.lock().waiting_since.take().is_some() && has_landed {
-            self.note_moved(now);
+        let mut own = self.own.lock();
+        (own.is_failing, own.volume) = (false, None);
+        if own.waiting_since.take().is_some() && has_landed {
+            own.moved_at = now;
         }
     }
 
@@ -94,7 +111,10 @@ impl SaveProgress {
     /// A large commit that is only waiting its turn for the link counts as moving with the others.
     pub fn moved_at(&self) -> Instant {
         let (own, others) = (self.own.lock(), *self.host_landed_at.lock());
-        let in_turn = own.waiting_since.map(|since| others.min(since + LONGEST_TURN_WAIT));
+        let is_failing =
+            own.is_failing || own.volume.as_ref().is_some_and(|it| it.lock().is_failing);
+        let waiting_since = own.waiting_since.filter(|_| !is_failing);
+        let in_turn = waiting_since.map(|since| others.min(since + LONGEST_TURN_WAIT));
         own.moved_at.max(in_turn.unwrap_or_default())
     }
 }
@@ -116,5 +136,35 @@ mod tests {
             progress.moved_at()
         });
         assert_eq!(moved_at, [at(8), at(2)]);
+    }
+
+    #[test]
+    fn an_entry_that_keeps_failing_is_not_waiting_its_turn_but_is_progress_when_it_lands() {
+        let at = |seconds| Instant::default() + Duration::from_secs(seconds);
+        let progress = SaveProgress::default();
+        progress.note_pack(true, at(2));
+        progress.sibling().note_pack(true, at(3));
+        assert_eq!(progress.moved_at(), at(3));
+        progress.note_failure();
+        assert_eq!(progress.moved_at(), at(2));
+        progress.end_commit(true, at(8));
+        assert_eq!(progress.moved_at(), at(8));
+    }
+
+    #[test]
+    fn a_commit_is_not_waiting_its_turn_while_the_volume_that_it_waits_for_is_failing() {
+        let at = |seconds| Instant::default() + Duration::from_secs(seconds);
+        let progress = SaveProgress::default();
+        let (volume, neighbour) = (progress.sibling(), progress.sibling());
+        progress.begin_large_commit(at(1));
+        progress.wait_for(Some(&volume));
+        neighbour.note_pack(true, at(3));
+        volume.note_failure();
+        assert_eq!(progress.moved_at(), at(0));
+        volume.end_commit(true, at(4));
+        assert_eq!(progress.moved_at(), at(3));
+        progress.wait_for(None);
+        volume.note_failure();
+        assert_eq!(progress.moved_at(), at(3));
     }
 }

@@ -26,7 +26,7 @@ pub struct Volume {
     pub(super) space: Space,
     tenure: Tenure,
     progress: Mutex<Progress>,
-    uploads: SaveProgress,
+    pub(in crate::machine) uploads: SaveProgress,
     wanted: Notify,
     committed: Notify,
     /// No commit will succeed any more.
@@ -150,6 +150,8 @@ impl Volume {
 
     async fn commit_on_demand(self: Arc<Self>, machines: Arc<Machines>, mut writer: Writer) {
         let _failed_when_dropped = self.failed.drop_guard_ref();
+        let uploads = self.uploads.clone();
+        writer.set_failure_observer(move || uploads.note_failure());
         let mut hurry_until = Instant::default();
         loop {
             self.wanted.notified().await;

@@ -194,6 +194,8 @@ struct WriterTask {
 
 impl WriterTask {
     async fn work(self, mut writer: Writer, queue: mpsc::UnboundedReceiver<Box<Job>>) {
+        let progress = self.status.progress.clone();
+        writer.set_failure_observer(move || progress.note_failure());
         // Once a commit has failed, nothing that builds on its pages may be saved or acknowledged.
         let mut must_roll_back = false;
         let mut jobs = Jobs::new(queue);
@@ -319,7 +321,9 @@ impl WriterTask {
             // The memory is tied to the volume by its count of writes. If those writes were lost,
             // later ones could reach the same count with other contents.
             if let Some(volume) = &capture.spaces.volume {
+                progress.wait_for(Some(&volume.uploads));
                 self.unless_deleted(volume.until_durable(capture.resume.volume_writes)).await??;
+                progress.wait_for(None);
             }
         }
         let before = writer.last().machine().expect("a machine's writer holds a machine");
