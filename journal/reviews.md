@@ -1133,3 +1133,21 @@ A reviewer who had written none of them read every change to an existing test, o
 | P38 | A scripted test replaces an expected failure that rested on a seed. It demands success. |
 | The upgrade | Only the number of the newest format changed. |
 | The script of L45 | Right. Its old case is fixed, and `a_long_sleep_gives_way_to_a_write_that_has_woken_its_machine` holds it. The new script has the same sizes, link and 62 s. |
+
+## The agent's memory, links and watchers, unread streams, daemons and accounts
+
+A tester who had not written them read `744530c4`, `8f86b76d`, `307b784c`, `57b45b90` and `5ac6bb29`, and attacked a release build that has them all, under emulation on a crowded computer, with `c2907c86` for comparison.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L51 | Twelve commands and eight copies of 6 MiB each, through a SIGTERM of the owner. 128 uploads, or 16 unread inputs of 4 MiB, beside a program of 100 MiB. | It held. Every byte arrived, and the program lived. |
+| L51 | Much unread input in a guest whose `/tmp` had been removed. | **Worse than before.** `roost exec` hung with no message, and its command never got the end of its input. |
+| L51 | Streamed input, unread downloads, one message of 11 MiB, and as many calls as a host lets through. | **Each still gets a program killed.** Sixteen streams killed the agent too. E2B's Python SDK does have a call for streamed input. |
+| L51 | Its costs. | 32 uploads of 2 MiB took 6 to 8 s where they took 3 s. On a full root disk, 6 MiB of input for a command that was reading was refused. |
+| H34 | Unread streams of 4 kB to 7 MB, through the owner and through another host, and one of 15 MB in the Python SDK. | It held. Each command ended, and attaching gave the end of its output and its exit. |
+| P52 | Chains, loops, dangling links and other accounts' links. | No other account's link was followed in a write. **A command cannot start in a user's link, and an upload to a link inside one is refused.** |
+| P53 | The directory was removed, renamed and replaced, and its parent was renamed. | The first three are told. **After the last, changes in new subdirectories are missed, and no gap is told.** |
+| P54 | Daemons with and without their own session. | **One with its own session gets no SIGTERM while the service's first process runs.** The others do. |
+| P41 | An imported archive with names in Latin-1 in both files. | It held. But `user` was given a group id that another group already had. |
+
+What is in bold has since been fixed, but for the message of 11 MiB, the many calls and the costs, which are in [L51](bugs/L51-uploads-and-input-fill-a-guest.md).

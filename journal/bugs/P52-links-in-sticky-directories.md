@@ -18,9 +18,14 @@ same owner. The agent is root.
 Where the kernel refuses, the agent applies the same rule for the call's user (`crates/guest/agent/src/files/links.rs`). The kernel's setting
 stays on, and another account's link is refused as before.
 
+## What the first fix missed
+
+A tester found that a command could not start in such a link, and that an upload to a link inside it got 403. Both now follow it by the same rule.
+
 ## Tests
 
-`working::file_calls_follow_their_users_links_in_a_sticky_directory_and_nobody_elses` failed without the fix.
+`working::file_calls_follow_their_users_links_in_a_sticky_directory_and_nobody_elses` failed without the fix. It now has those two cases too,
+for its own link and for another's. The tester's script for them failed before, and now holds.
 
 ## Cost
 

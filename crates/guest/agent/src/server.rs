@@ -43,9 +43,11 @@ use roost_init::accounts::{Accounts, User};
 
 pub type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
 
+const JSON_TYPE: &str = "application/json";
+
 #[derive(Default)]
 struct Agent {
-    intake: Intake,
+    intake: Arc<Intake>,
     commands: Commands,
     backlog: Backlog,
     watchers: Watchers,
@@ -99,7 +101,8 @@ impl Agent {
         let outcome = match (&head.method, head.uri.path().rsplit_once('/')) {
             (&Method::GET, Some(("", "health"))) => Ok(with_status(204, Answer::default())),
             (&Method::GET | &Method::POST, Some(("", "files"))) => {
-                self.copies.in_turn(place, self.intake.count(move_file(&head, body))).await
+                let moving = move_file(&head, body, &self.intake);
+                self.copies.in_turn(place, self.intake.count(moving)).await
             }
             (&Method::POST, Some(("/process.Process", call))) => {
                 self.on_process(call, &head.headers, body, connection).await
@@ -139,30 +142,34 @@ impl Agent {
             "List" => unary::<Empty>(body).await.map(|_| json(&commands.list()))?,
             "Update" => json(&commands.resize(unary(body).await?)?),
             "SendSignal" => json(&commands.signal(unary(body).await?)?),
-            "SendInput" => {
-                let stated_bytes = http_body::Body::size_hint(&body).lower() as usize;
-                let input = self.backlog.receive(stated_bytes, body.into_data_stream());
-                json(&self.intake.count(async { commands.feed(input.await?).await }).await?)
-            }
+            "SendInput" => json(&self.intake.count(self.send_input(body)).await?),
             "CloseStdin" => json(&commands.close_input(unary(body).await?).await?),
             "StreamInput" => {
-                self.stream_input(Envelopes::new(body)).await?;
+                self.intake.count(self.stream_input(Envelopes::new(body))).await?;
                 whole(STREAM_TYPE, [envelope(&Empty {}), last_envelope(None)].concat().into())
             }
             _ => return Err(no_call(call)),
         })
     }
 
+    async fn send_input(&self, body: Incoming) -> Result<Empty, RpcError> {
+        let stated_bytes = http_body::Body::size_hint(&body).lower() as usize;
+        let pieces = body.into_data_stream().map_err(|error| Code::InvalidArgument.because(error));
+        let (SendInput { process, place, .. }, bytes) =
+            self.backlog.receive(stated_bytes, pieces).await?;
+        self.commands.feed(Pending { process, place, bytes }).await
+    }
+
     async fn stream_input(&self, mut messages: Envelopes<Incoming>) -> Result<(), RpcError> {
         let mut which = None;
-        while let Some(message) = messages.next().await? {
+        while let Some((length, pieces)) = messages.next_in_pieces().await? {
+            let (message, bytes) = self.backlog.receive(length, pieces).await?;
             match message {
                 StreamInput::Start(Select { process, .. }) => which = Some(process),
-                StreamInput::Data { input } => {
+                StreamInput::Data { .. } => {
                     let unnamed = || Code::InvalidArgument.because("the stream names no command");
                     let process = which.clone().ok_or_else(unnamed)?;
-                    let message = SendInput { process, input, place: None };
-                    self.commands.feed(Pending::new(message, None)).await?;
+                    self.commands.feed(Pending { process, place: None, bytes }).await?;
                 }
                 StreamInput::Keepalive(_) => {}
             }
@@ -181,7 +188,11 @@ impl Agent {
             "Stat" => on_disk(files::stat, user, body).await?,
             "MakeDir" => on_disk(files::make_directory, user, body).await?,
             "Move" => on_disk(files::rename, user, body).await?,
-            "ListDir" => on_disk(files::list, user, body).await?,
+            "ListDir" => {
+                let at = unary(body).await?;
+                let listing = files::in_thread_pool(move || files::list(&user, at)).await?;
+                in_pieces(JSON_TYPE, listing.length(), self.intake.pace(listing.into_pieces()))
+            }
             "Remove" => on_disk(files::remove, user, body).await?,
             // Roost's own. That it has come this far is the answer.
             "ConfirmCopy" => unary::<Empty>(body).await.map(|it| json(&it))?,
@@ -206,7 +217,7 @@ async fn on_disk<Q: DeserializeOwned + Send + 'static, A: Serialize + 'static>(
     files::in_thread_pool(move || Ok(json(&call(&user, question)?))).await
 }
 
-async fn move_file(head: &Parts, body: Incoming) -> Result<Answer, RpcError> {
+async fn move_file(head: &Parts, body: Incoming, intake: &Arc<Intake>) -> Result<Answer, RpcError> {
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
     let Transfer { path, raw, username, mode } =
         query.map_err(|error| Code::InvalidArgument.because(error))?;
@@ -216,10 +227,8 @@ async fn move_file(head: &Parts, body: Incoming) -> Result<Answer, RpcError> {
         let written = transfer::upload(&user, path, mode, &head.headers, body.into_data_stream());
         return Ok(json(&written.await?));
     }
-    let (length, pieces) = transfer::download(&user, path).await?;
-    let mut answer = typed("application/octet-stream", StreamBody::new(pieces.map_ok(Frame::data)));
-    answer.headers_mut().insert(CONTENT_LENGTH, length.into());
-    Ok(answer)
+    let (length, pieces) = transfer::download(&user, path, intake.clone()).await?;
+    Ok(in_pieces("application/octet-stream", length, intake.pace(pieces)))
 }
 
 fn no_call(call: &str) -> RpcError {
@@ -290,11 +299,21 @@ fn streamed<T: Serialize + 'static>(
 }
 
 fn json(message: &impl Serialize) -> Answer {
-    whole("application/json", serde_json::to_vec(message).expect("a message is plain data").into())
+    whole(JSON_TYPE, serde_json::to_vec(message).expect("a message is plain data").into())
 }
 
 fn whole(content_type: &'static str, bytes: Bytes) -> Answer {
     typed(content_type, Full::new(bytes).map_err(|never| match never {}))
+}
+
+fn in_pieces(
+    content_type: &'static str,
+    length: u64,
+    pieces: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+) -> Answer {
+    let mut answer = typed(content_type, StreamBody::new(pieces.map_ok(Frame::data)));
+    answer.headers_mut().insert(CONTENT_LENGTH, length.into());
+    answer
 }
 
 fn typed(

@@ -68,8 +68,12 @@ pub const MAX_FILE_THREADS: usize = 8;
 pub const MAX_LISTED: usize = 50_000;
 /// How many of the latest copies the agent remembers the progress of.
 pub const MAX_COPIES: usize = 1024;
-/// How much of a file is transferred at a time.
-pub const PIECE_BYTES: usize = 128 << 10;
+/// The most of a file that is sent at a time.
+pub const PIECE_BYTES: usize = (2 * MAX_READ_BYTES).next_power_of_two();
+/// How many pieces of a download or a listing may wait for its client.
+pub const UNSENT_PIECES: usize = 2;
+/// A listing is compressed in pieces of about this size.
+pub const LISTING_PIECE_BYTES: usize = 64 << 10;
 /// The most that is read into memory of a file that does not know its length.
 pub const MAX_UNMEASURED_BYTES: u64 = 64 * PIECE_BYTES as u64;
 /// How many pieces of a transfer may wait between the disk and the network.

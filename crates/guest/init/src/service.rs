@@ -60,10 +60,11 @@ impl Supervisor {
             let wait = start_at.map_or(Duration::MAX, |at: Instant| at - Instant::now());
             let failure = match (events.recv_timeout(wait), running) {
                 (Ok(Event::Declared(command)), _) if command != wanted => {
-                    if running.is_none() {
-                        ask_leftovers_to_end();
-                    }
-                    stop(running.take().map(|(leader, _)| leader));
+                    let processes = fs::read_to_string(format!("{SERVICE}/cgroup.procs"));
+                    let leader = running.take().map(|(leader, _)| leader);
+                    ask_to_end(leader, &processes.unwrap_or_default());
+                    await_their_end();
+                    stop();
                     start_at = command.is_some().then(Instant::now);
                     (wanted, delay) = (command, MIN_RESTART_DELAY);
                     continue;
@@ -92,7 +93,7 @@ impl Supervisor {
                 (Err(RecvTimeoutError::Disconnected), _) => return,
             };
             report(format_args!("roost-init: the service {failure}; it starts again in {delay:?}"));
-            stop(None);
+            stop();
             start_at = Some(Instant::now() + delay);
             delay = MAX_RESTART_DELAY.min(2 * delay);
         }
@@ -115,25 +116,25 @@ impl Supervisor {
     }
 }
 
-/// Ends all the service's processes, so that none keeps its port. If it still has its `leader`,
-/// they are asked first.
-fn stop(leader: Option<Pid>) {
-    if leader.is_some_and(|it| rustix::process::kill_process_group(it, Signal::TERM).is_ok()) {
-        await_their_end();
-    }
+/// Kills all the service's processes, so that none keeps its port.
+fn stop() {
     // This fails if the cgroup is gone, and then so are they.
     let _ = fs::write(format!("{SERVICE}/cgroup.kill"), "1");
     await_their_end();
 }
 
-/// Asks what a service has left behind that exited with 0. The number of its process group may be
-/// another's by now, so its processes are found by their cgroup.
-fn ask_leftovers_to_end() {
-    let processes = fs::read_to_string(format!("{SERVICE}/cgroup.procs")).unwrap_or_default();
+/// Sends one SIGTERM to each of the service's `processes`, as its cgroup lists them. Once it has lost
+/// its `leader`, the number of its process group may be another's.
+fn ask_to_end(leader: Option<Pid>, processes: &str) {
     for pid in processes.lines().filter_map(|line| Pid::from_raw(line.parse().ok()?)) {
-        let _ = rustix::process::kill_process(pid, Signal::TERM);
+        if leader.is_none() || rustix::process::getpgid(Some(pid)).ok() != leader {
+            let _ = rustix::process::kill_process(pid, Signal::TERM);
+        }
     }
-    await_their_end();
+    // This also reaches a process that has been forked since the list was read.
+    if let Some(leader) = leader {
+        let _ = rustix::process::kill_process_group(leader, Signal::TERM);
+    }
 }
 
 fn await_their_end() {
@@ -144,5 +145,23 @@ fn await_their_end() {
     let began = Instant::now();
     while has_any() && began.elapsed() < STOP_TIMEOUT {
         std::thread::sleep(STOP_CHECK_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::{CommandExt, ExitStatusExt};
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_daemon_is_asked_to_end_while_the_first_process_runs() {
+        let start = || Command::new("sleep").arg("30").process_group(0).spawn().unwrap();
+        let (leader, daemon) = (start(), start());
+        ask_to_end(Some(Pid::from_child(&leader)), &format!("{}\n{}\n", leader.id(), daemon.id()));
+        for mut process in [leader, daemon] {
+            assert_eq!(process.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
+        }
     }
 }

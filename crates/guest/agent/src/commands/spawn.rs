@@ -14,6 +14,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::process::{Child, Command};
 
 use super::output_log::Channel;
+use crate::files::links::follow;
 use crate::protocol::process::{Output, Size, Start};
 use crate::protocol::{Code, RpcError};
 use roost_init::accounts::User;
@@ -67,12 +68,13 @@ pub struct Pipes {
 pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, Pipes), RpcError> {
     let program = &start.process;
     let directory = user.resolve(program.cwd.as_deref().unwrap_or_default());
-    if !directory.is_dir() {
+    let reached = follow(user, &directory);
+    if !reached.is_dir() {
         let why = format!("there is no directory {} to start in", directory.display());
         return Err(Code::InvalidArgument.because(why));
     }
     let mut command = Command::new(&program.cmd);
-    command.args(&program.args).current_dir(directory).env_clear();
+    command.args(&program.args).current_dir(reached).env_clear();
     command.envs(user.environment()).envs(environment).envs(&program.envs);
     roost_init::cgroups::confine(command.as_std_mut())
         .map_err(|error| RpcError::of("cannot make a command's cgroup", error))?;

@@ -4,21 +4,25 @@
 pub mod copies;
 mod entry;
 mod form;
-mod links;
+pub mod links;
 mod overwrites;
+mod packed;
 pub mod staging;
 #[cfg(test)]
 mod tests;
 pub mod transfer;
 pub mod watch;
 
+use std::ffi::OsStr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::rc::Rc;
 use std::{fs, io};
 
 use self::entry::describe;
 use self::links::follow;
-use crate::protocol::filesystem::{At, Entry, Found, Kind, Listing, Move, exactly};
+use self::packed::Packed;
+use crate::protocol::filesystem::{At, Entry, Found, Kind, Move, exactly};
 use crate::protocol::{Code, Empty, RpcError};
 use crate::tuning::MAX_LISTED;
 use roost_init::accounts::{Accounts, User};
@@ -102,12 +106,15 @@ pub fn remove(user: &User, At { path, raw, .. }: At) -> Result<Empty, RpcError> 
     Ok(Empty {})
 }
 
-pub fn list(user: &User, At { path, raw, depth, .. }: At) -> Result<Listing, RpcError> {
-    let (accounts, mut entries) = (Accounts::read(), Vec::new());
+/// Gives a [`crate::protocol::filesystem::Listing`] in JSON.
+pub fn list(user: &User, At { path, raw, depth, .. }: At) -> Result<Packed, RpcError> {
+    let (accounts, mut json, mut count) = (Accounts::read(), Packed::default(), 0);
+    json.push(br#"{"entries":["#);
     let path = user.resolve(exactly(&path, &raw));
     let mut unseen = children(user, &path, 1).map_err(at(&path))?;
-    while let Some((path, level)) = unseen.pop() {
-        if entries.len() + unseen.len() >= MAX_LISTED {
+    while let Some(Child { directory, name, level }) = unseen.pop() {
+        let path = directory.join(&*name);
+        if count + unseen.len() >= MAX_LISTED {
             let why = format!("a listing may have {MAX_LISTED} entries");
             return Err(Code::InvalidArgument.because(why));
         }
@@ -120,21 +127,30 @@ pub fn list(user: &User, At { path, raw, depth, .. }: At) -> Result<Listing, Rpc
         {
             unseen.extend(children(user, &path, level + 1).unwrap_or_default());
         }
-        entries.push(entry);
+        if count > 0 {
+            json.push(b",");
+        }
+        json.push(&serde_json::to_vec(&entry).expect("an entry is plain data"));
+        count += 1;
     }
-    Ok(Listing { entries })
+    json.push(b"]}");
+    Ok(json)
+}
+
+/// What has yet to be listed. A whole path for each would take several times the memory.
+struct Child {
+    directory: Rc<Path>,
+    name: Box<OsStr>,
+    level: u32,
 }
 
 /// What a directory holds, each with `level`, the last name first.
-fn children(
-    user: &User,
-    directory: &Path,
-    level: u32,
-) -> io::Result<Vec<(std::path::PathBuf, u32)>> {
+fn children(user: &User, directory: &Path, level: u32) -> io::Result<Vec<Child>> {
     let children = fs::read_dir(follow(user, directory))?.take(MAX_LISTED + 1);
+    let directory = Rc::<Path>::from(directory);
     let mut children = children
-        .map(|child| Ok((directory.join(child?.file_name()), level)))
+        .map(|it| Ok(Child { directory: directory.clone(), name: it?.file_name().into(), level }))
         .collect::<io::Result<Vec<_>>>()?;
-    children.sort_unstable_by(|a, b| b.cmp(a));
+    children.sort_unstable_by(|a, b| b.name.cmp(&a.name));
     Ok(children)
 }

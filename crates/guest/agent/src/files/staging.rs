@@ -37,7 +37,7 @@ pub struct Staged {
 impl Staged {
     /// `old` is the file at `path`, open for writing, if there is one.
     pub fn new(path: &Path, old: Option<File>) -> io::Result<Self> {
-        let target = follow_links(std::path::absolute(path)?)?;
+        let target = follow_links(std::path::absolute(path)?, Path::to_owned)?;
         let unnamed = |directory: &Path| {
             let flags = OFlags::TMPFILE.bits().cast_signed();
             File::options().read(true).write(true).custom_flags(flags).open(directory)
@@ -132,12 +132,17 @@ fn directory_of(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }
 
-/// Where `path` leads, even if nothing is there.
-pub(super) fn follow_links(mut path: PathBuf) -> io::Result<PathBuf> {
+/// Where `path` leads, even if nothing is there. `reach` gives a path by which to look at a directory.
+pub(super) fn follow_links(
+    mut path: PathBuf,
+    reach: impl Fn(&Path) -> PathBuf,
+) -> io::Result<PathBuf> {
     for _ in 0..=MAX_LINKS {
         match path.read_link() {
             // A link such as /proc/self/fd/1 leads to an open file, and not to the path that it shows.
-            Ok(_) if statfs(directory_of(&path))?.f_type == PROC_SUPER_MAGIC => return Ok(path),
+            Ok(_) if statfs(reach(directory_of(&path)))?.f_type == PROC_SUPER_MAGIC => {
+                return Ok(path);
+            }
             Ok(target) => path = directory_of(&path).join(target),
             Err(_) => return Ok(path),
         }

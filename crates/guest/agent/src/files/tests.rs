@@ -4,10 +4,11 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, symlink};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use roost_init::accounts::User;
@@ -17,6 +18,8 @@ use tempfile::TempDir;
 use super::staging::Staged;
 use super::transfer::{download, upload};
 use super::watch::Watchers;
+use crate::intake::Intake;
+use crate::protocol::filesystem::{At, Listing};
 use crate::protocol::{Code, RpcError};
 use crate::tuning::{MAX_FILE_THREADS, MAX_UNREAD_CHANGES, PIECE_BYTES};
 
@@ -97,7 +100,7 @@ fn uploads_that_wait_for_their_bodies_leave_the_threads_to_other_calls() {
     fs::write(home.path("source"), &contents).unwrap();
     let copy = async |number: usize| {
         let (user, name) = (home.user(), number.to_string());
-        let (_, pieces) = download(&user, Some("source".as_ref())).await.unwrap();
+        let (_, pieces) = download(&user, Some("source".as_ref()), Arc::default()).await.unwrap();
         let pieces = pieces.map_err(|error| panic!("{error}")).boxed();
         upload(&user, Some(name.as_ref()), None, &HeaderMap::new(), pieces).await.unwrap();
         assert!(home.read(&name) == contents);
@@ -191,7 +194,8 @@ fn two_uploads_that_overwrite_one_file_take_turns() {
 async fn a_download_gives_one_version_of_a_file_or_fails() {
     let (home, contents) = (Home::new(), |byte| Bytes::from(vec![byte; 3 * PIECE_BYTES]));
     home.send(Some("file"), HeaderMap::new(), contents(1)).await.unwrap();
-    let begin = async || download(&home.user(), Some("file".as_ref())).await.unwrap().1;
+    let begin =
+        async || download(&home.user(), Some("file".as_ref()), Arc::default()).await.unwrap().1;
     let pieces = begin().await;
     home.send(Some("file"), HeaderMap::new(), contents(2)).await.unwrap();
     assert!(pieces.try_collect::<Vec<_>>().await.unwrap().concat() == contents(1));
@@ -201,6 +205,59 @@ async fn a_download_gives_one_version_of_a_file_or_fails() {
     home.send(Some("other"), HeaderMap::new(), contents(3)).await.unwrap();
     assert!(pieces.try_collect::<Vec<_>>().await.is_err());
     assert!(begin().await.try_collect::<Vec<_>>().await.unwrap().concat() == contents(3));
+}
+
+#[tokio::test]
+async fn downloads_that_are_not_read_hold_little_and_go_on_when_they_are() {
+    let (home, intake) = (Home::new(), Arc::new(Intake::new(8 << 20)));
+    let contents = Vec::from_iter((0..3 * PIECE_BYTES + 1).map(|n| (n % 251) as u8));
+    fs::write(home.path("file"), &contents).unwrap();
+    let mut unread = Vec::new();
+    for _ in 0..100 {
+        let begun = download(&home.user(), Some("file".as_ref()), intake.clone()).await;
+        let mut pieces = intake.pace(begun.unwrap().1).map(Result::unwrap).boxed();
+        let held = [pieces.next().await.unwrap(), pieces.next().await.unwrap()];
+        unread.push((held, pieces));
+    }
+    let held_bytes: usize = unread.iter().flat_map(|it| &it.0).map(Bytes::len).sum();
+    assert!(held_bytes < 10 << 20, "{held_bytes}");
+    let (held, mut pieces) = unread.pop().unwrap();
+    let mut read = held.concat();
+    drop(held);
+    while let Some(piece) = pieces.next().await {
+        read.extend(piece);
+    }
+    assert!(read == contents);
+    drop(unread);
+    assert_eq!(intake.piece_bytes(), PIECE_BYTES);
+
+    let mut ready = intake.pace(stream::repeat_with(|| Ok("piece".into()))).boxed();
+    let held = [ready.next().await, ready.next().await];
+    assert!(ready.next().now_or_never().is_none());
+    drop(held);
+    ready.next().await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_long_listing_takes_a_fraction_of_its_length_and_arrives_whole() {
+    let (home, mut names) = (Home::new(), vec!["file".to_owned()]);
+    for directory in ["one", "two"] {
+        fs::create_dir(home.path(directory)).unwrap();
+        names.push(directory.into());
+        for name in (0..2000).map(|number| format!("{directory}/module-{number:04}.js")) {
+            fs::hard_link(home.path("file"), home.path(&name)).unwrap();
+            names.push(name);
+        }
+    }
+    let packed = super::list(&home.user(), At { depth: 2, ..At::default() }).unwrap();
+    let length = packed.length() as usize;
+    assert!(packed.kept_bytes() < length / 4, "{} of {length}", packed.kept_bytes());
+    let json = packed.into_pieces().try_collect::<Vec<_>>().await.unwrap().concat();
+    assert_eq!(json.len(), length);
+    let listing: Listing = serde_json::from_slice(&json).unwrap();
+    assert!(serde_json::to_vec(&listing).unwrap() == json);
+    let paths = names.iter().map(|name| home.path(name).display().to_string());
+    assert!(listing.entries.into_iter().map(|it| it.path).eq(paths));
 }
 
 /// The upload is empty, since any write drops the bits unless the tests run as root, as an agent does.
@@ -248,6 +305,31 @@ async fn a_watcher_tells_when_its_own_directory_is_removed_or_renamed() {
         let events = watchers.poll(&watcher).unwrap().events;
         let seen = Vec::from_iter(events.iter().map(|it| format!("{} {}", it.name, it.kind)));
         assert_eq!(seen, ["sub EVENT_TYPE_REMOVE".to_owned(), format!(". EVENT_TYPE_{kind}")]);
+    }
+}
+
+#[tokio::test]
+async fn a_watcher_tells_when_it_cannot_follow_a_directory_whose_parent_was_renamed() {
+    for fate in ["renamed", "replaced", "removed"] {
+        let (home, watchers) = (Home::new(), Watchers::default());
+        fs::create_dir_all(home.path("app/src")).unwrap();
+        let watch = serde_json::from_str(r#"{"path": "app/src", "recursive": true}"#).unwrap();
+        let watcher = watchers.create(&home.user(), watch).await.unwrap();
+        fs::rename(home.path("app"), home.path("other")).unwrap();
+        fs::create_dir(home.path("other/src/new")).unwrap();
+        let mut expected = vec!["new EVENT_TYPE_CREATE", ". EVENT_TYPE_RENAME"];
+        match fate {
+            "replaced" => fs::create_dir_all(home.path("app/src/new/stranger")).unwrap(),
+            "removed" => {
+                fs::remove_dir(home.path("other/src/new")).unwrap();
+                fs::remove_dir(home.path("other/src")).unwrap();
+                expected.splice(1.., ["new EVENT_TYPE_REMOVE", ". EVENT_TYPE_REMOVE"]);
+            }
+            _ => {}
+        }
+        let events = watchers.poll(&watcher).unwrap().events;
+        let seen = Vec::from_iter(events.iter().map(|it| format!("{} {}", it.name, it.kind)));
+        assert_eq!(seen, expected, "{fate}");
     }
 }
 

@@ -5,6 +5,7 @@ use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use flate2::write::MultiGzDecoder;
@@ -13,18 +14,17 @@ use http::HeaderMap;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use roost_types::Pairs;
 use rustix::fs::OFlags;
-use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc;
-use tokio_util::io::ReaderStream;
 
 use super::entry::{name_of, set_metadata};
 use super::links::follow;
 use super::overwrites::Overwrites;
 use super::staging::{Staged, follow_links};
 use super::{at, form, in_thread_pool, make_directories};
+use crate::intake::Intake;
 use crate::protocol::filesystem::Written;
 use crate::protocol::{Code, RpcError};
-use crate::tuning::{MAX_UNMEASURED_BYTES, PIECE_BYTES, PIECES_AHEAD};
+use crate::tuning::{MAX_UNMEASURED_BYTES, PIECES_AHEAD};
 use roost_init::accounts::User;
 
 const METADATA_HEADER_PREFIX: &str = "x-metadata-";
@@ -47,9 +47,10 @@ fn open(path: &Path, options: &mut std::fs::OpenOptions) -> Result<File, RpcErro
 pub async fn download(
     user: &User,
     path: Option<&Path>,
+    intake: Arc<Intake>,
 ) -> Result<(u64, impl Stream<Item = io::Result<Bytes>> + use<>), RpcError> {
     let path = user.resolve(path.ok_or_else(|| bad("the query has no path"))?);
-    let user = user.clone();
+    let (user, first_bytes) = (user.clone(), intake.piece_bytes());
     let (first, rest_bytes, file, overwrites, count) = in_thread_pool(move || {
         let file = open(&follow(&user, &path), File::options().read(true))?;
         let overwrites = Overwrites::of(&file).map_err(at(&path))?;
@@ -57,9 +58,9 @@ pub async fn download(
         // Files in /proc and /sys do not know their lengths, so what is small is measured by
         // reading.
         let mut first = Vec::new();
-        (&file).take(PIECE_BYTES as u64).read_to_end(&mut first).map_err(at(&path))?;
+        (&file).take(first_bytes as u64).read_to_end(&mut first).map_err(at(&path))?;
         let rest_bytes = match file.metadata().map_err(at(&path))?.len() {
-            _ if first.len() < PIECE_BYTES => 0,
+            _ if first.len() < first_bytes => 0,
             0 => {
                 let mut rest = (&file).take(MAX_UNMEASURED_BYTES);
                 rest.read_to_end(&mut first).map_err(at(&path))?;
@@ -71,13 +72,26 @@ pub async fn download(
                 }
                 0
             }
-            length => length.saturating_sub(PIECE_BYTES as u64),
+            length => length.saturating_sub(first_bytes as u64),
         };
         Ok((first, rest_bytes, file, overwrites.clone(), overwrites.count()))
     })
     .await?;
-    let rest =
-        ReaderStream::with_capacity(tokio::fs::File::from(file).take(rest_bytes), PIECE_BYTES);
+    let rest = futures::stream::try_unfold(file.take(rest_bytes), move |mut file| {
+        let most = file.limit().min(intake.piece_bytes() as u64) as usize;
+        async move {
+            if most == 0 {
+                return Ok(None);
+            }
+            let read = move || {
+                let mut piece = vec![0; most];
+                let length = file.read(&mut piece)?;
+                piece.truncate(length);
+                Ok((length > 0).then(|| (Bytes::from(piece), file)))
+            };
+            tokio::task::spawn_blocking(read).await?
+        }
+    });
     // Holding the upload back instead would let a client that does not read block it for ever.
     let rest = rest.map(move |piece| match overwrites.count() == count {
         true => piece,
@@ -213,9 +227,10 @@ impl Draft {
             old => Some(old?),
         };
         // The directory in which the new file is made may be such a link too.
-        let mut target = follow_links(path.clone()).map_err(at(&path))?;
+        let reach = |directory: &Path| follow(&upload.user, directory);
+        let mut target = follow_links(path.clone(), reach).map_err(at(&path))?;
         if let Some((directory, name)) = target.parent().zip(target.file_name()) {
-            target = follow(&upload.user, directory).join(name);
+            target = reach(directory).join(name);
         }
         let staged = Staged::new(&target, old).map_err(at(&path))?;
         let decoder = upload.is_gzip.then(|| staged.file.try_clone().map(MultiGzDecoder::new));

@@ -5,6 +5,7 @@ use std::ffi::OsStr;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -39,6 +40,8 @@ struct DirectoryWatch {
     inotify: AsyncFd<OwnedFd>,
     user: User,
     root: PathBuf,
+    /// What `root` led to at first.
+    identity: Option<(u64, u64)>,
     watch: Watch,
     seen: Mutex<Seen>,
 }
@@ -56,12 +59,22 @@ struct Seen {
 impl DirectoryWatch {
     async fn open(user: &User, watch: Watch) -> Result<Arc<Self>, RpcError> {
         let (own, path) = (user.clone(), user.resolve(&watch.path));
-        let root = in_thread_pool(move || Ok(links::follow(&own, &path))).await?;
+        let (identity, root) = in_thread_pool(move || {
+            let root = links::follow(&own, &path);
+            Ok((identity_of(&root), root))
+        })
+        .await?;
         let inotify =
             inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).map_err(at(&root))?;
         let inotify = crate::pollable(inotify).map_err(at(&root))?;
-        let this =
-            Arc::new(Self { inotify, user: user.clone(), root, watch, seen: Mutex::default() });
+        let this = Arc::new(Self {
+            inotify,
+            user: user.clone(),
+            root,
+            identity,
+            watch,
+            seen: Mutex::default(),
+        });
         in_thread_pool(move || {
             this.add(&mut this.seen.lock(), &this.root, false)?;
             Ok(this)
@@ -112,6 +125,8 @@ impl DirectoryWatch {
         let seen = &mut *self.seen.lock();
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
+        let is_in_place = || identity_of(&self.root) == self.identity;
+        let mut is_adrift = false;
         while let Ok(event) = events.next() {
             let flags = event.events();
             seen.has_lost_some |= flags.contains(ReadFlags::QUEUE_OVERFLOW);
@@ -123,10 +138,7 @@ impl DirectoryWatch {
                 && seen.directories.get(&event.wd()) == Some(&self.root)
             {
                 let kind = if flags.contains(ReadFlags::MOVE_SELF) { RENAME } else { REMOVE };
-                self.note(seen, &self.root, kind);
-                for number in std::mem::take(&mut seen.directories).into_keys() {
-                    let _ = inotify::remove_watch(&self.inotify, number);
-                }
+                self.end(seen, kind);
             }
             let (Some(directory), Some(name)) =
                 (seen.directories.get(&event.wd()), event.file_name())
@@ -150,7 +162,11 @@ impl DirectoryWatch {
             for (_, kind) in KINDS.into_iter().filter(|(these, _)| flags.intersects(*these)) {
                 self.note(seen, &path, kind);
                 if kind == CREATE && flags.contains(ReadFlags::ISDIR) && self.watch.recursive {
-                    seen.has_lost_some |= self.add(seen, &path, true).is_err();
+                    is_adrift |= !is_in_place();
+                    if !is_adrift {
+                        seen.has_lost_some |= self.add(seen, &path, true).is_err();
+                        is_adrift = !is_in_place();
+                    }
                 }
             }
             // The kernel would follow it out of the tree. If it comes back, it is added again.
@@ -159,6 +175,18 @@ impl DirectoryWatch {
                     let _ = inotify::remove_watch(&self.inotify, number);
                 }
             }
+        }
+        // The kernel tells nothing when an ancestor is renamed. What it does tell has come by now.
+        if is_adrift && !seen.directories.is_empty() {
+            self.end(seen, RENAME);
+        }
+    }
+
+    /// Tells what has become of the root, and watches no more.
+    fn end(&self, seen: &mut Seen, kind: &'static str) {
+        self.note(seen, &self.root, kind);
+        for number in std::mem::take(&mut seen.directories).into_keys() {
+            let _ = inotify::remove_watch(&self.inotify, number);
         }
     }
 
@@ -177,6 +205,11 @@ impl DirectoryWatch {
         let count = most.min(seen.unread.len());
         Ok(seen.unread.drain(..count).collect())
     }
+}
+
+/// The device and the inode that `path` leads to.
+fn identity_of(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|it| (it.dev(), it.ino()))
 }
 
 /// The kernel calls a file that has no name, such as an upload under way, `#` and its inode's number.

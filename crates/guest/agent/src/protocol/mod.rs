@@ -11,6 +11,7 @@ use std::io;
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use bytes::{Buf, Bytes, BytesMut};
+use futures::{Stream, stream};
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -207,16 +208,45 @@ impl<B: http_body::Body<Data = Bytes, Error: Display> + Unpin> Envelopes<B> {
                 }
                 None => {}
             }
-            match self.body.frame().await {
-                Some(Ok(frame)) => self.unread.extend(frame.into_data()),
-                None if self.unread.is_empty() => return Ok(None),
-                None => return Err(Code::Unavailable.because("the stream ended in a message")),
-                Some(Err(error)) => return Err(Code::Unavailable.because(error)),
+            if !self.read_more().await? {
+                return if self.unread.is_empty() { Ok(None) } else { Err(cut_short()) };
             }
         }
     }
 
-    fn cut(&mut self) -> Result<Option<(u8, BytesMut)>, RpcError> {
+    /// The length of the next message and its bytes as they come, unless the stream has ended. They
+    /// must all be read before the next call.
+    pub(crate) async fn next_in_pieces(
+        &mut self,
+    ) -> Result<Option<(usize, impl Stream<Item = Result<Bytes, RpcError>>)>, RpcError> {
+        while self.unread.len() < HEAD_BYTES && self.read_more().await? {}
+        let Some((0, length)) = self.head()? else {
+            return self.next::<Empty>().await.map(|_| None);
+        };
+        self.unread.advance(HEAD_BYTES);
+        let pieces = stream::try_unfold((self, length), async |(this, left)| {
+            if left == 0 {
+                return Ok(None);
+            }
+            if this.unread.is_empty() && !this.read_more().await? {
+                return Err(cut_short());
+            }
+            let piece = this.unread.split_to(left.min(this.unread.len()));
+            let left = left - piece.len();
+            Ok(Some((piece.freeze(), (this, left))))
+        });
+        Ok(Some((length, pieces)))
+    }
+
+    /// Returns false at the end of the body.
+    async fn read_more(&mut self) -> Result<bool, RpcError> {
+        let Some(frame) = self.body.frame().await else { return Ok(false) };
+        self.unread.extend(frame.map_err(|error| Code::Unavailable.because(error))?.into_data());
+        Ok(true)
+    }
+
+    /// The flags and the length of the next envelope, if they have come.
+    fn head(&self) -> Result<Option<(u8, usize)>, RpcError> {
         let Some(&[flags, ref length @ ..]) = self.unread.first_chunk::<HEAD_BYTES>() else {
             return Ok(None);
         };
@@ -225,6 +255,11 @@ impl<B: http_body::Body<Data = Bytes, Error: Display> + Unpin> Envelopes<B> {
             let why = format!("a message may have {MAX_MESSAGE_BYTES} bytes");
             return Err(Code::InvalidArgument.because(why));
         }
+        Ok(Some((flags, length)))
+    }
+
+    fn cut(&mut self) -> Result<Option<(u8, BytesMut)>, RpcError> {
+        let Some((flags, length)) = self.head()? else { return Ok(None) };
         Ok((self.unread.len() >= HEAD_BYTES + length).then(|| {
             self.unread.advance(HEAD_BYTES);
             (flags, self.unread.split_to(length))
@@ -232,9 +267,13 @@ impl<B: http_body::Body<Data = Bytes, Error: Display> + Unpin> Envelopes<B> {
     }
 }
 
+fn cut_short() -> RpcError {
+    Code::Unavailable.because("the stream ended in a message")
+}
+
 #[cfg(test)]
 mod tests {
-    use futures::{FutureExt, stream};
+    use futures::FutureExt;
     use http_body::Frame;
     use http_body_util::StreamBody;
     use proptest::prelude::*;

@@ -430,4 +430,11 @@ async fn file_calls_follow_their_users_links_in_a_sticky_directory_and_nobody_el
     for name in ["log", "out/log", "out/made"] {
         assert_eq!(std::fs::read(lab.dir().join(name)).unwrap(), b"new", "{name}");
     }
+    lab.sh("vole", "ln -s real /tmp/v1/alias").await;
+    for words in ["cp new vole:/tmp/theirs/alias", "exec vole --cwd /tmp/theirs -- true"] {
+        assert!(!lab.cli(words).output().await.unwrap().status.success(), "{words}");
+    }
+    for words in ["cp new vole:/tmp/mine/alias", "exec vole --cwd /tmp/mine -- grep new real"] {
+        succeeds(&mut lab.cli(words)).await;
+    }
 }

@@ -1,0 +1,31 @@
+# L55. Long listings filled a guest with the agent's buffers, and its programs were killed
+
+**State:** fixed
+
+**Found by:** a tester of the clients.
+
+## How it showed
+
+In a machine of 256 MiB, a program held 100 MiB. A tree of 30,000 files was listed three times at once, as `files.list` of E2B's SDKs does
+with a depth of 10, and the program was killed.
+
+## Cause
+
+The agent kept every entry of a listing in memory, and then all of its JSON beside them.
+
+## Fix
+
+Each entry is turned into JSON at once. That is kept compressed, in pieces of 64 KiB (`crates/guest/agent/src/files/packed.rs`), and each piece is
+expanded only when the client is ready for it. The answer has the same bytes as before, and still states its length. A file would have taken even
+less memory, but then a full disk could not have been listed.
+
+A listing still takes some memory, and only the host's limits bound how many there are. That is part of what is left of
+[L51](L51-uploads-and-input-fill-a-guest.md).
+
+## Tests
+
+`a_long_listing_takes_a_fraction_of_its_length_and_arrives_whole` failed without the compression. The tester's script now holds.
+
+## Cost
+
+A listing of over 64 KiB, which is some 200 entries, is compressed and expanded. It takes a new image.

@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""The agent's buffers leave a guest's programs their memory. This is what L51's fix leaves: each call has a least cost.
+
+As many calls as a host lets through are made at once: 128 uploads, and 256 calls with input that a command does not read. Each has 1 MiB.
+A program that holds 140 MiB of the 165 that commands may have is killed. With CONTROL=1 there are a 32nd as many.
+"""
+from rig import *
+import base64
+
+AGENT, CONTROL = {"Host": "localhost", "E2b-Sandbox-Id": "m", "X-Access-Token": TOKEN}, os.environ.get("CONTROL")
+HELD_MIB, UPLOADS = 140, 4 if CONTROL else 128
+
+
+def envelope(message):
+    body = json.dumps(message).encode()
+    return b"\0" + len(body).to_bytes(4, "big") + body
+
+
+def start(script):
+    """Starts a command whose input stays open, and gives its pid."""
+    with contextlib.closing(http.client.HTTPConnection(Fleet.ip(0), PORT, timeout=60)) as connection:
+        message = {"process": {"cmd": "sh", "args": ["-c", script]}, "stdin": True}
+        connection.request("POST", "/process.Process/Start", envelope(message), {**AGENT, "Content-Type": "application/connect+json"})
+        events = connection.getresponse()
+        return json.loads(events.read(int.from_bytes(events.read(5)[1:], "big")))["event"]["start"]["pid"]
+
+
+with Fleet(linux=True) as fleet:
+    fleet.start(1)
+    given(fleet.insist("POST", "/v1/machines", {"name": "m", "image": "base", "idle_timeout_ms": 600_000}).status == 201, "no machine")
+    given(until(lambda: fleet.sh("m", "true").returncode == 0, 120), "it did not boot")
+    program = "import os, time; held = b'x' * (%d << 20); print(os.getpid(), file=open('pid', 'w'), flush=True); time.sleep(999)" % HELD_MIB
+    given(fleet.cli("exec", "m", "--detach", "--", "python3", "-c", program).returncode == 0, "the program did not start")
+    given(until(lambda: fleet.sh("m", "test -s pid").returncode == 0, 60), "the program did not get its memory")
+    data = bytes(1 << 20)
+    message = json.dumps({"process": {"pid": start("sleep 999")}, "input": {"stdin": base64.b64encode(data).decode()}}).encode()
+    calls = [(f"/files?path=file{n}", data) for n in range(UPLOADS)] + [("/process.Process/SendInput", message)] * (2 * UPLOADS)
+    for path, body in calls:
+        threading.Thread(target=fleet.exchange, args=[0, "POST", path, body, AGENT, 90], daemon=True).start()
+    killed = until(lambda: [line for line in fleet.cli("logs", "m").stdout.splitlines() if "out of memory" in line.lower()], 50, every=1)
+    given(killed or fleet.sh("m", "kill -0 $(cat pid)").returncode == 0, "the program has gone for another reason")
+    verdict(not killed, f"beside {len(calls)} calls, the program of {HELD_MIB} MiB " + (f"was killed: {killed[0]}" if killed else "lives"))
