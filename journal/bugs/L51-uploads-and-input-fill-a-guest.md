@@ -66,4 +66,4 @@ disk, and if that is full the call gets 507 and the command gets none of that me
 
 A tester measured that 32 uploads of 2 MiB at once take 6 to 8 s where they took 3 s. On a full root disk, 6 MiB of input in one call was refused
 though its command was reading. Streamed input can now be refused in the same way. An open stream of input and an unread download count as calls, so
-many of them slow the other transfers.
+many of them slow the other transfers. One download of 32 MiB took 0.25 to 0.45 s, and 0.30 to 0.37 s before.

@@ -28,4 +28,5 @@ A listing still takes some memory, and only the host's limits bound how many the
 
 ## Cost
 
-A listing of over 64 KiB, which is some 200 entries, is compressed and expanded. It takes a new image.
+A listing of over 64 KiB, which is some 200 entries, is compressed and expanded. Under emulation, one of 10,000 entries took 1.0 to 1.2 s,
+and 0.9 to 1.4 s before. It takes a new image.
