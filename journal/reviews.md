@@ -1151,3 +1151,21 @@ A tester who had not written them read `744530c4`, `8f86b76d`, `307b784c`, `57b4
 | P41 | An imported archive with names in Latin-1 in both files. | It held. But `user` was given a group id that another group already had. |
 
 What is in bold has since been fixed, but for the message of 11 MiB, the many calls and the costs, which are in [L51](bugs/L51-uploads-and-input-fill-a-guest.md).
+
+## Outbound connections, output between hosts, and six smaller fixes
+
+A tester who had written none of them read `ac53bbae`, `343485e0`, `c65e9aa6`, `bcb6d108`, `7c3fc83e`, `7bfe8410`, `ca196ed0` and `6c0e0c9e`, and attacked a release build that had them all, with `c2907c86` for comparison.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| P50 | A guest shut down its sending half and waited up to 75 s for an answer, which came at once or in pieces between keepalives. | Held. Every byte came unchanged, with an orderly end. |
+| P50 | A guest uploaded to a server that read late, and closed. | **Worse than before.** The host lets go once the data is in its own kernel. The upload lost its tail, with a reset, if the server sent something after 72 s or after an idle sleep, or stayed silent for 420 s. The earlier build delivered all of these. Silence for 270 s did no harm. |
+| P50 | A guest reset 256 stalled uploads, and its machine slept. | **Not fixed.** All 256 kept their places, and the guest could reach no other server. With uploads of 100 bytes all were freed. |
+| P51 | Servers answered early and closed, or sent up to 500,000 bytes and reset. | Held. All 60 early answers came, against 10 before, and all 60 resets came after the whole data. No cut stream looked complete. A guest that read nothing for 15 s lost the rest of one answer, which is the stated cost. |
+| W56 | Both SDKs disconnected and attached again, with and without TLS, at the owner, at another host, and through a proxy that delayed the traffic between hosts. Six commands at once wrote 4 MB each. | Held. With the delay, no line of a steady command was lost in 48 tries, where the earlier build lost some in 45. Lines came again in 46. No quiet command's output came again, and the large outputs had their full length. |
+| P42 | A name of 40 addresses, other ports of the host, a sleep, and `outbound` turned off. | Held. But a sleep ends a connection to the name server in good order, and not with a reset, since `hang_up` takes it for one to a server in the guest. |
+| P43 | Consoles were read through 18 restarts, and while a host was killed or stopped. | Held. All of some 24,000 reads during the restarts got 200. Reads for a killed or stopped owner got 503. |
+| S14 | A token for two machines asked about one, after the other's name had gone to another tenant. | **Worse than before.** The budget goes by the bare name of the token's first machine, so the other tenant's questions were refused, 10 times of 10. |
+| P40 | One name was built and deleted three times, while images were listed 2,400 times. | Held. The list after each build and each delete was right. Hundreds of names were not tried. |
+| P44 | An image was built with 26 packages, three times. | Held, and the archive was used again. |
+| W53 | The bucket denied the reading of leases, or their listing. | Held. The doctor failed both, and passed the bucket otherwise. |

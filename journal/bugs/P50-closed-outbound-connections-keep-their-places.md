@@ -1,6 +1,6 @@
 # P50. Outbound connections that a guest had closed kept their places for ever
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
 
@@ -26,3 +26,16 @@ forgotten the connection resets it.
 
 A packet every 5 s for each such connection. A place is free about 65 s after the close, since Linux remembers a connection for 60 s.
 A connection with data that the far end has yet to take keeps its place until that end reads or goes, so that no upload loses its tail.
+
+## The first fix lost the tail of an upload
+
+**Found by:** a tester of this fix.
+
+The host took an upload for passed on once it was in its own kernel, and closed the socket when the guest had forgotten it. If the server then spoke before it read, or stayed silent for 7 minutes, it got a reset in place of the tail.
+
+The socket is now kept until all of its data has been sent. `but_it_outlasts_the_guest_until_the_server_has_taken_the_upload` failed without that.
+
+## What is left
+
+While the host waits to write an upload to a server that reads nothing, it does not look at the guest's side. So such a connection keeps its place though the guest has reset it, or has slept. `testing/blackbox/known-bugs/P50-stalled-uploads-keep-their-places.py` shows that.
+The host would have to tell a reset from an orderly end before it has read up to either, which has not been tried.

@@ -41,3 +41,10 @@ The price is that the limit of 32 repeated saves at once is now for the whole to
 
 The same tester slowed a neighbour with the token of one deleted machine, on a bucket of 300 calls a second. Those calls keep to the host's budget of 100 lookups a second, which is
 what `floods` promises, and that is about all that such a bucket takes. The budget is unchanged.
+
+## One token spent another's budget
+
+**Found by:** a tester of the last correction.
+
+A token's budget went by the name of its first machine. So it could use up that of a later machine of that name, or of another token that began with it. A budget now belongs to a token's whole set of machines, and the operator has its own for each machine.
+`a_token_spends_no_budget_of_another_that_names_the_same_machine` failed without that.

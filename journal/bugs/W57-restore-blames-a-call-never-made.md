@@ -26,3 +26,12 @@ waits for a restore from its arrival (`crates/core/node/src/machine/restorable.r
 ## Cost
 
 The next owner reads the checkpoint back again, in what is left of the call's time.
+
+## The fix let an overtaken restore follow a move
+
+**Found by:** a tester of this fix.
+
+A client gave a restore up during its check, rebooted the machine, and wrote and flushed a page. A drain then sent the old restore on to the next owner, which carried it out, and the page was gone.
+
+A restore that has been overtaken by the time of the release now gets 502, as it does without a move. `a_restore_that_was_overtaken_does_not_follow_its_machine_in_a_move` failed without that.
+By reading, a call that lands in the last 20 ms before the release, or at the next owner before the restore gets there, is still not noticed. Both are within the 10 s in which a call of unknown fate may take effect.

@@ -11,7 +11,7 @@ use roost_fence::log::Fenced;
 use roost_fence::record::Record;
 use roost_gossip::Gossip;
 use roost_store::Class;
-use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Position, Result, Row, Value};
+use roost_types::{Code, Env, Error, Instant, Kind, LogName, Position, Result, Row, Value};
 
 use crate::rate_limit::RateLimit;
 use crate::tuning::routing::{
@@ -31,7 +31,7 @@ pub(crate) struct LookupBudgets {
     fleet: RateLimit,
     rechecks: RateLimit,
     anonymous_waits: RateLimit,
-    moves: Mutex<BTreeMap<Name, RateLimit>>,
+    moves: Mutex<BTreeMap<u64, RateLimit>>,
 }
 
 impl Replica {
@@ -124,14 +124,14 @@ impl LookupBudgets {
         self.host.spend(now).then_some(()).ok_or_else(flood)
     }
 
-    /// Spends the budget for reading so many `epochs` of a log. That of the machine `name` comes
+    /// Spends the budget for reading so many `epochs` of a log. That of `payer` comes
     /// first, so that one tenant's flood leaves the host's to the others.
-    pub fn spend_move_lookup(&self, name: &Name, epochs: u64, now: Instant) -> Result<()> {
+    pub fn spend_move_lookup(&self, payer: u64, epochs: u64, now: Instant) -> Result<()> {
         let mut moves = self.moves.lock();
-        if !moves.contains_key(name) {
+        if !moves.contains_key(&payer) {
             moves.retain(|_, budget| !budget.is_full(now));
         }
-        let budget = moves.entry(name.clone()).or_insert_with(|| MOVE_LOOKUPS.into());
+        let budget = moves.entry(payer).or_insert_with(|| MOVE_LOOKUPS.into());
         let flood = || Code::Overloaded.because("too many questions about moves");
         let cost = epochs.clamp(1, u32::MAX.into()) as usize;
         (budget.spend_many(cost, now) && self.host.spend(now)).then_some(()).ok_or_else(flood)

@@ -4,7 +4,7 @@
 
 use std::ffi::CString;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 
 use rustix::thread::UnshareFlags;
 
@@ -21,6 +21,16 @@ pub fn unshare(users_too: bool) -> io::Result<()> {
     flags.set(UnshareFlags::NEWUSER, users_too);
     // SAFETY: only unsharing the table of descriptors is unsafe, and this does not.
     Ok(unsafe { rustix::thread::unshare_unsafe(flags) }?)
+}
+
+/// How much of what was written to a TCP socket has yet to be sent.
+pub fn unsent_bytes(socket: RawFd) -> io::Result<usize> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the call writes one integer to the address that it is given, and changes nothing else.
+    match unsafe { libc::ioctl(socket, libc::SIOCOUTQNSD as _, &raw mut bytes) } {
+        0 => Ok(bytes as usize),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// Makes the mount at `path`, and all below it, read-only.

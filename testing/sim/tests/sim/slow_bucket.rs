@@ -340,6 +340,28 @@ fn a_restore_is_not_overtaken_by_a_move_or_a_rescue_during_its_check() {
     }
 }
 
+#[test]
+fn a_restore_that_was_overtaken_does_not_follow_its_machine_in_a_move() {
+    scenario_times(3, hosts(2), async move |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Request(Work::Disk).of(machine)).await.expect("all is well");
+        let made = world.call(Ask::Checkpoint.of(machine)).await.expect("all is well");
+        let restore = Ask::Restore(made.checkpoint.expect("it has an id"));
+        let (owner, others) = owner_and_others(world, machine);
+        world.pass_ms(2000).await;
+        let slow = world.break_bucket(bucket(None, Symptom::SlowLogListings(2900)));
+        let meanwhile = async {
+            world.pass_ms(1200).await;
+            drop(slow);
+            world.call(Ask::Reboot.of(machine)).await.expect("it is the last");
+            world.drain(&owner, true).await;
+        };
+        let (restored, ()) =
+            tokio::join!(world.call_at(&others[0], restore.of(machine)), meanwhile);
+        assert_eq!(code(&restored), Some(Code::Interrupted));
+    });
+}
+
 /// The client of the first call may have given up, and made the second.
 #[test]
 fn a_restore_that_is_overtaken_during_its_check_has_no_effect() {

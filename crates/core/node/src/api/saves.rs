@@ -25,13 +25,8 @@ pub(super) struct Unfinished {
 impl Node {
     /// The latest epoch that a machine has reached from `from` by moves alone. A client that repeats
     /// a save asks this, since no host knows of all its attempts. Each epoch since then costs a read,
-    /// and is charged to the budget of the machine `payer`.
-    pub async fn moved_to(
-        &self,
-        machine: &MachineInfo,
-        from: Epoch,
-        payer: &Name,
-    ) -> Result<Epoch> {
+    /// and is charged to the budget of `payer`.
+    pub async fn moved_to(&self, machine: &MachineInfo, from: Epoch, payer: u64) -> Result<Epoch> {
         let (local, name) = (self.local(), &machine.name);
         let epochs = machine.epoch.0.saturating_sub(from.0);
         local.replica.budgets.spend_move_lookup(payer, epochs, self.env().now())?;

@@ -15,7 +15,7 @@ use roost_fence::FenceError;
 use roost_fence::record::{Record, Snapshot};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Instant, LogName, Name};
+use roost_types::{Code, Epoch, Instant, LogName, Name};
 use tokio::sync::Notify;
 
 use super::message::Preconditions;
@@ -86,12 +86,25 @@ impl Machines {
         let last_epoch = first_epoch.or(row.and_then(|row| Some(row.machine()?.epoch.next())));
         // The rest of the time is for the restore itself.
         let give_up_at = began + (deadline.max(began) - began) * 2 / 3;
+        // Its client may have given up, and gone on to build on a later call.
+        let is_overtaken = |seen: Option<Epoch>, check: Option<&Arc<Check>>| {
+            self.env.now() - began >= LONG_WAIT_FOR_CHECK
+                && (seen > last_epoch || check.is_some_and(|it| *it.asked_by.lock() != call))
+        };
+        // This is no 503, which a client would repeat unasked, on top of the later call's work.
+        let overtaken = || {
+            let why = format!("a later call has overtaken this restore of machine {name}");
+            RouteError::Failed(Code::Interrupted.because(why))
+        };
+        let mut seen = first_epoch;
         let outcome = loop {
             let ended = self.checks.ended.notified();
             check = check.or_else(|| self.join_check(name, id, call));
             let outcome = check.as_ref().and_then(|check| check.outcome.lock().clone());
+            seen = seen.max(epoch());
             if first_epoch.is_some() && epoch().is_none() {
-                return Err(RouteError::Moved(None));
+                let is_overtaken = is_overtaken(seen, check.as_ref());
+                return Err(if is_overtaken { overtaken() } else { RouteError::Moved(None) });
             }
             if outcome.is_some() || self.env.now() >= give_up_at {
                 break outcome;
@@ -109,16 +122,9 @@ impl Machines {
         if self.record(name).is_some_and(is_refused) {
             return Ok(Checked::No);
         }
-        // Its client may have given up, and gone on to build on a later call.
-        let is_overtaken = self.env.now() - began >= LONG_WAIT_FOR_CHECK
-            && (epoch() > last_epoch || *check.asked_by.lock() != call);
         match outcome {
             None => refuse("that is still being read back from the bucket, so call again"),
-            // This is no 503, which a client would repeat unasked, on top of the later call's work.
-            Some(Ok(Checked::Whole)) if is_overtaken => {
-                let why = format!("a later call has overtaken this restore of machine {name}");
-                Err(RouteError::Failed(Code::Interrupted.because(why)))
-            }
+            Some(Ok(Checked::Whole)) if is_overtaken(seen, Some(&check)) => Err(overtaken()),
             Some(Ok(Checked::Whole)) => {
                 check.passed.lock().insert(call);
                 Ok(Checked::Whole)

@@ -305,6 +305,29 @@ async fn a_flood_of_questions_about_one_machines_moves_has_a_budget_and_spares_a
 }
 
 #[tokio::test]
+async fn a_token_spends_no_budget_of_another_that_names_the_same_machine() {
+    let lab = Lab::start(1).await;
+    for name in ["a", "b", "c"] {
+        lab.client(0).make(name).await;
+    }
+    let mut tenants = Vec::new();
+    for names in [["a", "b"], ["a", "c"]] {
+        let token = lab.client(0).create_token(&names, 600).await.unwrap();
+        tenants.push(lab.client(0).with_token(&token.token));
+    }
+    let is_answered = async |tenant: usize, name: &str| {
+        let request = get(format!("/v1/machines/{name}")).header("roost-moved-from", 0);
+        tenants[tenant].send(&request).await.unwrap().header("roost-moved-to").is_some()
+    };
+    for _ in 0..3 {
+        for _ in 0..40 {
+            is_answered(0, "b").await;
+        }
+        assert!(is_answered(1, "c").await);
+    }
+}
+
+#[tokio::test]
 async fn the_machines_of_one_token_share_that_budget() {
     let lab = Lab::start(1).await;
     let names = ["a", "b", "c", "d"];

@@ -1,5 +1,6 @@
 //! The parts of a call, checked. Whatever is wrong with one is told in Roost's own error shape.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
@@ -136,12 +137,10 @@ impl MachineCall {
         Target { name: &self.name, if_epoch: self.if_epoch, life }
     }
 
-    /// The machine whose budgets the call spends. All the machines of a token share its first one's.
-    pub fn payer(&self) -> &Name {
-        match &self.caller {
-            Caller::Tenant(machines) => machines.first().map_or(&self.name, |(name, _)| name),
-            _ => &self.name,
-        }
+    /// Whose budgets the call spends: its token's, or for the operator its machine's.
+    pub fn payer(&self) -> u64 {
+        let machine = self.is_operators().then_some(&self.name);
+        BuildHasherDefault::<DefaultHasher>::default().hash_one((&self.caller, machine))
     }
 
     pub fn is_operators(&self) -> bool {

@@ -61,6 +61,9 @@ pub struct Args {
     /// The newest format that it would read or write
     #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
     max_format: FleetFormat,
+    /// How it would run Linux guests
+    #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
+    accel: Accel,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -111,7 +114,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let without = |flag: &str| Skipped.because(format!("give {flag} to have it checked"));
 
     tell("kernel", runtime.block_on(kernel()));
-    tell("QEMU", qemu());
+    tell("QEMU", qemu(args.accel));
     tell("open files", descriptors());
     tell("priority", priority());
     tell("settings", settings());
@@ -164,7 +167,7 @@ async fn kernel() -> Finding {
 }
 
 /// A host without it runs probes, and is given no Linux machine.
-fn qemu() -> Finding {
+fn qemu(accel: Accel) -> Finding {
     if let Err(error) = QemuDriver::new(Accel::Auto, Policy::default().into()) {
         return Weak.because(format!("Linux guests cannot run here: {error:#}")).fix(
             "install QEMU 9 or later (on Debian 12: `apt install -t bookworm-backports \
@@ -173,10 +176,17 @@ fn qemu() -> Finding {
     }
     match File::options().read(true).write(true).open("/dev/kvm") {
         Ok(_) => Fine.because("it and its jail are fit; a host tries KVM at its first boot"),
-        Err(error) => Weak
-            .because(format!("Linux guests will be emulated, and slow: /dev/kvm: {error}"))
-            .fix("use a computer with KVM, and put the host's user in the group kvm"),
+        Err(error) => without_kvm(accel, error),
     }
+}
+
+fn without_kvm(accel: Accel, error: impl Display) -> Finding {
+    let outcome = match accel {
+        Accel::Kvm => "cannot run here, since ROOST_ACCEL is kvm",
+        Accel::Auto | Accel::Tcg => "will be emulated, and slow",
+    };
+    Weak.because(format!("Linux guests {outcome}: /dev/kvm: {error}"))
+        .fix("use a computer with KVM, and put the host's user in the group kvm")
 }
 
 fn descriptors() -> Finding {
@@ -403,6 +413,12 @@ mod tests {
         async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
             self.reach().await.delete(keys).await
         }
+    }
+
+    #[test]
+    fn a_host_that_is_told_to_use_kvm_is_promised_no_emulation() {
+        assert!(without_kvm(Accel::Kvm, "denied").what.contains("cannot run"));
+        assert!(without_kvm(Accel::Auto, "denied").what.contains("emulated"));
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -21,7 +22,10 @@ use super::connection::Connection;
 use super::ethernet::NAME_SERVER;
 use super::policy::Policy;
 use super::shared_stack::SharedStack;
-use crate::tuning::{CONNECT_TIMEOUT, LINGER, RELAY_BYTES, RESOLVE_TIMEOUT};
+use crate::sys::unsent_bytes;
+use crate::tuning::{
+    CONNECT_TIMEOUT, HALF_CLOSED_PROBE_INTERVAL, LINGER, RELAY_BYTES, RESOLVE_TIMEOUT,
+};
 
 const MAX_DNS_BYTES: usize = 4096;
 
@@ -70,7 +74,7 @@ impl Egress {
         let (forgotten, has_guest_ended) = (guest.forgotten(), SetOnce::new());
         // What the far end sent before it broke the connection still goes to the guest, as in a kernel.
         let has_far_broken = SetOnce::new();
-        let (mut from_far, mut to_far) = far.split();
+        let (descriptor, (mut from_far, mut to_far)) = (far.as_raw_fd(), far.split());
         let (mut from_guest, mut to_guest) = tokio::io::split(guest);
         let carried = async {
             let outward = async {
@@ -97,13 +101,21 @@ impl Egress {
                 sleep(ACCESS_RECHECK_INTERVAL).await;
             }
         };
+        // Until the guest's data has ended, reading notices that it has gone, after all that it sent.
+        let deserted = async {
+            has_guest_ended.wait().await;
+            forgotten.await;
+            // A kernel does not keep a closed socket's data for long.
+            while unsent_bytes(descriptor).is_ok_and(|bytes| bytes > 0) {
+                sleep(HALF_CLOSED_PROBE_INTERVAL).await;
+            }
+        };
         tokio::select! {
             biased;
             () = turned_off => Err(io::ErrorKind::PermissionDenied.into()),
             carried = carried => carried,
             () = has_far_broken.wait().then(|()| sleep(LINGER)) => Err(io::ErrorKind::TimedOut.into()),
-            // Until its data has ended, this is noticed by reading, after all that the guest has sent.
-            () = has_guest_ended.wait().then(|()| forgotten) => Err(io::ErrorKind::ConnectionReset.into()),
+            () = deserted => Err(io::ErrorKind::ConnectionReset.into()),
         }
     }
 
@@ -191,6 +203,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
     use std::time::Duration;
 
+    use rustix::net::sockopt::{set_socket_recv_buffer_size, set_socket_send_buffer_size};
     use smoltcp::socket::tcp::State;
     use tokio::net::TcpListener;
 
@@ -296,6 +309,30 @@ mod tests {
             assert!(timeout(Duration::from_secs(1), carrying).await.unwrap().unwrap().is_err());
             tokio::time::resume();
         }
+    }
+
+    #[tokio::test]
+    async fn but_it_outlasts_the_guest_until_the_server_has_taken_the_upload() {
+        let (shared, (stack, handle)) = (Arc::new(SharedStack::default()), answered(5));
+        *shared.stack.lock() = stack;
+        shared.change(end_data);
+        let mut guest = Connection::accepted(shared.clone(), handle);
+        // This stands for an upload of which the server's kernel can take only a part.
+        let (listener, sent) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), 100_000);
+        set_socket_recv_buffer_size(&listener, 1 << 14).unwrap();
+        let mut far = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut server, _) = listener.accept().await.unwrap();
+        set_socket_send_buffer_size(&far, 3 << 16).unwrap();
+        far.write_all(&vec![0; sent]).await.unwrap();
+        let carrying = tokio::spawn(async move { open_egress().carry(&mut guest, far).await });
+        tokio::time::pause();
+        sleep(Duration::from_secs(60)).await;
+        shared.change(reset);
+        sleep(Duration::from_secs(600)).await;
+        assert!(!carrying.is_finished());
+        tokio::time::resume();
+        assert_eq!(server.read_to_end(&mut Vec::new()).await.unwrap(), sent + 5);
+        assert!(timeout(Duration::from_secs(60), carrying).await.unwrap().unwrap().is_err());
     }
 
     #[tokio::test]
