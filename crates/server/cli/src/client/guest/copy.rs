@@ -66,7 +66,8 @@ pub async fn copy(api: &Api, Copy { source, destination, user }: Copy) -> anyhow
 
 /// Where a copy of `source` goes.
 fn destination(source: &Path, given: &Path, is_directory: bool) -> PathBuf {
-    let is_inside = is_directory || given.as_os_str().as_encoded_bytes().ends_with(b"/");
+    let spelt = given.as_os_str().as_encoded_bytes();
+    let is_inside = is_directory || spelt.ends_with(b"/") || spelt.ends_with(b"/.");
     // As for `cp`, `project/.` means what is in the directory. `file_name` overlooks the dot.
     let mut parts = source.as_os_str().as_encoded_bytes().rsplit(|&byte| byte == b'/');
     let has_name = parts.find(|part| !part.is_empty()) != Some(b".");
@@ -299,5 +300,14 @@ mod tests {
         }
         assert_eq!(to("./project/"), Path::new("app/project"));
         assert_eq!(to("project."), Path::new("app/project."));
+    }
+
+    #[test]
+    fn a_destination_that_ends_in_a_dot_is_a_directory_though_there_is_none_yet() {
+        let to = |given: &str| destination("first".as_ref(), given.as_ref(), false);
+        for given in ["results/.", "results/./", "results/"] {
+            assert_eq!(to(given), Path::new("results/first"), "{given}");
+        }
+        assert_eq!(to("results."), Path::new("results."));
     }
 }
