@@ -2,6 +2,7 @@
 //! did not get, and is refused if the machine has gone back to before an earlier piece.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
@@ -15,6 +16,8 @@ pub struct Inlet {
     pipe: tokio::sync::Mutex<Option<Pipe>>,
     /// How many of each client's bytes the kernel has taken.
     taken: Mutex<BTreeMap<u64, u64>>,
+    /// Whether the pipe was closed by a client that had not started the command.
+    is_cut_off: AtomicBool,
 }
 
 pub fn closed() -> RpcError {
@@ -23,7 +26,7 @@ pub fn closed() -> RpcError {
 
 impl Inlet {
     pub fn new(pipe: Option<Pipe>) -> Self {
-        Self { pipe: pipe.into(), taken: Mutex::default() }
+        Self { pipe: pipe.into(), taken: Mutex::default(), is_cut_off: false.into() }
     }
 
     /// Refuses a place that has a gap before it, and gives how many bytes after it were taken.
@@ -43,7 +46,7 @@ impl Inlet {
         let pipe = self.pipe.lock().await;
         let mut offset = self.check(place)?;
         let pipe = pipe.as_ref().ok_or_else(|| match place {
-            Some(Place { offset: 1.., .. }) => {
+            Some(place) if place.offset > 0 || self.is_cut_off.load(Ordering::Relaxed) => {
                 Code::DataLoss.because("another client has closed the command's input")
             }
             _ => closed(),
@@ -69,6 +72,12 @@ impl Inlet {
         self.check(place)?;
         *pipe = None;
         Ok(())
+    }
+
+    /// Closes it for a client that did not start the command. Whoever has input left is told so.
+    pub async fn cut_off(&self) {
+        let was_open = self.pipe.lock().await.take().is_some();
+        self.is_cut_off.fetch_or(was_open, Ordering::Relaxed);
     }
 }
 

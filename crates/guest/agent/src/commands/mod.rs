@@ -13,7 +13,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
@@ -54,6 +54,8 @@ struct Command {
     /// Where the agent's own remarks go among the output.
     remarks: Channel,
     input: Inlet,
+    /// Starts the task that closes the input for another client, once its starter has gone.
+    late_close: Once,
     terminal: Mutex<Option<Pipe>>,
     exited: CancellationToken,
 }
@@ -78,11 +80,15 @@ impl Commands {
             budget: self.budget.clone(),
             remarks: if start.pty.is_some() { Output::Pty } else { Output::Stderr },
             input: Inlet::new(pipes.input),
+            late_close: Once::new(),
             terminal: pipes.terminal.into(),
             exited: CancellationToken::new(),
         });
-        let events =
-            command.events(command.output_log.read(None, start.reading, reset)?, start.reading);
+        let reader = command.output_log.read(None, start.reading, reset)?;
+        if start.reading == Reading::Acknowledged && command.listed.tag.is_some() {
+            reader.mark_as_starters();
+        }
+        let events = command.events(reader, start.reading);
         self.known.lock().push_back(command.clone());
         tokio::spawn(async move {
             command.attend(child, pipes.outputs).await;
@@ -133,11 +139,22 @@ impl Commands {
             let why = "the machine has gone back to saved state, and the output differs this time";
             return Err(Code::DataLoss.because(why));
         }
+        if reading == Reading::Acknowledged {
+            if is_starter(&process) {
+                reader.mark_as_starters();
+            } else if offset.is_some() && input.is_none() {
+                // This is how a new `roost exec` carries on for one that a suspend has ended.
+                command.output_log.give_up_on_starter();
+            }
+        }
         Ok(command.events(reader, reading))
     }
 
     pub fn acknowledge(&self, message: Acknowledge) -> Result<Empty, RpcError> {
         let command = self.find(&message.process, |_| true)?;
+        if is_starter(&message.process) {
+            command.output_log.acknowledge_for_starter(message.offset, message.is_leaving);
+        }
         command.output_log.acknowledge(message.offset, message.is_leaving);
         Ok(Empty {})
     }
@@ -184,7 +201,23 @@ impl Commands {
         if command.terminal.lock().is_some() {
             return Err(Code::FailedPrecondition.because("a terminal's input ends with Ctrl-D"));
         }
-        command.input.close(place).await?;
+        if is_starter(&process) {
+            return command.input.close(place).await.map(|()| Empty {});
+        }
+        command.input.check(place)?;
+        // `roost exec --attach` sends the end of its own input unasked, and the starter may have more.
+        if place.is_some() && command.output_log.has_starter() {
+            let own = command.clone();
+            let close = async move {
+                if own.exited.run_until_cancelled(own.output_log.outlast_starter()).await.is_some()
+                {
+                    own.input.cut_off().await;
+                }
+            };
+            command.late_close.call_once(|| drop(tokio::spawn(close)));
+        } else {
+            command.input.cut_off().await;
+        }
         Ok(Empty {})
     }
 
@@ -273,6 +306,11 @@ impl Command {
         // Whatever holds the pipe now would die of SIGPIPE if nobody read it.
         tokio::spawn(async move { while pipe.read(&mut buffer).await > 0 {} });
     }
+}
+
+/// The `roost exec` that started a command names it by its tag, and every other by its process id.
+fn is_starter(which: &Which) -> bool {
+    matches!(which, Which::Tag(_))
 }
 
 /// Keeps the machine awake until the task is dropped. Init asks whether anyone does by taking the

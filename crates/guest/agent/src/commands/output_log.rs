@@ -6,7 +6,7 @@
 //! Output that has been sent may never arrive. A client that acknowledges says what has. For any
 //! other the log has to judge, and where it is in doubt it sends output again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
 use std::sync::{Arc, Weak};
 
@@ -59,8 +59,21 @@ struct State {
     sent: Option<Sent>,
     /// Until when a client that acknowledges is expected back.
     expected_until: Option<Instant>,
+    /// When a client last said that it was leaving.
+    left_at: Option<Instant>,
+    starter: Option<Starter>,
     end: Option<End>,
     ended_at: Option<Instant>,
+}
+
+/// The `roost exec` that started the command. What other clients have, or say, does not hold for it.
+#[derive(Default)]
+struct Starter {
+    /// The numbers of its readers. A stream that has broken may outlast the next one's start.
+    readers: BTreeSet<u64>,
+    received: u64,
+    /// Until when it is expected back, if it has no reader.
+    expected_until: Option<Instant>,
 }
 
 /// Whether a client has heard a command's end, as far as can be told.
@@ -141,17 +154,23 @@ impl State {
         self.kept_bytes + self.pieces.len() * PIECE_OVERHEAD_BYTES
     }
 
+    fn starter_expected_until(&self) -> Option<Instant> {
+        self.starter.as_ref()?.expected_until
+    }
+
     fn trim(&mut self) {
         self.trim_while(Self::is_overfull);
     }
 
     fn trim_while(&mut self, is_too_large: impl Fn(&Self) -> bool) {
         self.expected_until.take_if(|until| *until <= Instant::now());
+        self.starter.take_if(|it| it.expected_until.is_some_and(|until| until <= Instant::now()));
         let needed = self.readers.values().map(|&(offset, reading)| match reading {
             Reading::Acknowledged => offset.min(self.received),
             _ => offset,
         });
-        let needed = needed.chain(self.expected_until.map(|_| self.received)).min();
+        let needed = needed.chain(self.expected_until.map(|_| self.received));
+        let needed = needed.chain(self.starter.as_ref().map(|it| it.received)).min();
         while is_too_large(self)
             && let Some(piece) =
                 self.pieces.pop_front_if(|piece| needed.is_none_or(|it| piece.end() <= it))
@@ -246,13 +265,52 @@ impl OutputLog {
         });
         let mut changes = self.0.subscribe();
         while changes.borrow_and_update().is_overfull() {
-            let until = changes.borrow().expected_until;
-            match until {
-                None => drop(changes.changed().await),
-                Some(until) if timeout_at(until, changes.changed()).await.is_ok() => {}
-                Some(_) => self.0.send_modify(State::trim),
-            }
+            self.await_change(&mut changes).await;
         }
+    }
+
+    /// Returns at a change, which may be that a client is no longer expected back.
+    async fn await_change(&self, changes: &mut watch::Receiver<State>) {
+        let until = {
+            let state = changes.borrow();
+            state.expected_until.into_iter().chain(state.starter_expected_until()).min()
+        };
+        match until {
+            None => drop(changes.changed().await),
+            Some(until) if timeout_at(until, changes.changed()).await.is_ok() => {}
+            Some(_) => self.0.send_modify(State::trim),
+        }
+    }
+
+    /// Returns once the `roost exec` that started the command is neither attached nor expected back.
+    pub async fn outlast_starter(&self) {
+        let mut changes = self.0.subscribe();
+        while changes.borrow_and_update().starter.is_some() {
+            self.await_change(&mut changes).await;
+        }
+    }
+
+    pub fn has_starter(&self) -> bool {
+        self.0.borrow().starter.is_some()
+    }
+
+    /// Stops waiting for that `roost exec`, unless it is attached.
+    pub fn give_up_on_starter(&self) {
+        self.0.send_modify(|state| {
+            state.starter.take_if(|it| it.readers.is_empty());
+            state.trim();
+        });
+    }
+
+    /// Notes that an acknowledgement is from that `roost exec`.
+    pub fn acknowledge_for_starter(&self, offset: u64, is_leaving: bool) {
+        self.0.send_modify(|state| {
+            state.starter.take_if(|_| is_leaving);
+            if let Some(starter) = &mut state.starter {
+                starter.received = starter.received.max(offset.min(state.written));
+            }
+            state.trim();
+        });
     }
 
     pub fn finish(&self, end: End) {
@@ -285,7 +343,8 @@ impl OutputLog {
     pub fn is_awaited(&self) -> bool {
         let state = self.0.borrow();
         let is_attached = state.readers.values().any(|it| it.1 == Reading::Acknowledged);
-        let is_expected = state.expected_until.is_some_and(|until| until > Instant::now());
+        let until = state.expected_until.max(state.starter_expected_until());
+        let is_expected = until.is_some_and(|until| until > Instant::now());
         is_attached || (is_expected && !state.unharmed().is_some_and(|sent| sent.has_end))
     }
 
@@ -294,6 +353,7 @@ impl OutputLog {
             state.received = state.received.max(offset.min(state.written));
             if is_leaving {
                 (state.expected_until, state.sent) = (None, None);
+                state.left_at = Some(Instant::now());
             }
             state.trim();
         });
@@ -348,6 +408,16 @@ pub struct Reader {
 }
 
 impl Reader {
+    /// Notes that it reads for the `roost exec` that started the command.
+    pub fn mark_as_starters(&self) {
+        self.output_log.0.send_modify(|state| {
+            let new = || Starter { received: self.began_at, ..Starter::default() };
+            let starter = state.starter.get_or_insert_with(new);
+            starter.readers.insert(self.number);
+            starter.expected_until = None;
+        });
+    }
+
     /// More output, or else the end. This is cancel-safe.
     pub async fn next(&mut self) -> Event {
         let mut changes = self.output_log.0.subscribe();
@@ -369,11 +439,21 @@ impl Reader {
 impl Drop for Reader {
     fn drop(&mut self) {
         self.output_log.0.send_modify(|state| {
-            // A client that has said it is leaving has taken `sent` away.
+            let until = Some(Instant::now() + RETURN_TIMEOUT);
+            // A client that has said it is leaving has taken `sent` away. A stream that ends much
+            // later is another client's.
+            let has_left = state.sent.is_none()
+                && state.left_at.is_some_and(|at| at.elapsed() < DELIVERY_TIME);
             if let Some((_, Reading::Acknowledged)) = state.readers.remove(&self.number)
-                && state.sent.is_some()
+                && !has_left
             {
-                state.expected_until = Some(Instant::now() + RETURN_TIMEOUT);
+                state.expected_until = until;
+            }
+            if let Some(starter) = &mut state.starter
+                && starter.readers.remove(&self.number)
+                && starter.readers.is_empty()
+            {
+                starter.expected_until = until;
             }
             state.trim();
         });

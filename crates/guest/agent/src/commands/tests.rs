@@ -1,17 +1,23 @@
 use futures::FutureExt;
 
 use super::*;
+use crate::protocol::process::Place;
 use crate::tuning::{CLIENT_BUFFER_BYTES, DELIVERY_TIME, RETURN_TIMEOUT};
 
 /// Adds a command that has no process.
 fn add(commands: &Commands, pid: u32) -> Arc<Command> {
+    add_with_input(commands, pid, None)
+}
+
+fn add_with_input(commands: &Commands, pid: u32, input: Option<Pipe>) -> Arc<Command> {
     let config = serde_json::from_str(r#"{"cmd": "true"}"#).unwrap();
     let command = Arc::new(Command {
-        listed: Listed { config, pid, tag: None },
+        listed: Listed { config, pid, tag: Some(pid.to_string()) },
         output_log: OutputLog::new(),
         budget: commands.budget.clone(),
         remarks: Output::Stderr,
-        input: Inlet::new(None),
+        input: Inlet::new(input),
+        late_close: Once::new(),
         terminal: None.into(),
         exited: CancellationToken::new(),
     });
@@ -106,4 +112,122 @@ async fn the_commands_whose_ends_are_likeliest_to_be_wanted_are_kept() {
         assert_eq!(commands.known.lock().len(), MAX_ENDED + besides);
         assert!(commands.find(&Which::Pid(0), |_| true).is_ok(), "{kept:?} among {others:?}");
     }
+}
+
+/// One command, and the calls that `roost exec` makes on it.
+struct Shared {
+    commands: Commands,
+    command: Arc<Command>,
+    _input: io::PipeReader,
+}
+
+fn starter() -> Which {
+    Which::Tag("1".into())
+}
+
+const VIEWER: Which = Which::Pid(1);
+
+impl Shared {
+    fn new() -> Self {
+        let (commands, (_input, ours)) = (Commands::default(), io::pipe().unwrap());
+        let command = add_with_input(&commands, 1, Some(Pipe::new(ours).unwrap()));
+        Self { commands, command, _input }
+    }
+
+    fn attach(&self, process: Which, offset: Option<u64>) -> Result<impl Sized + use<>, RpcError> {
+        let reading = Reading::Acknowledged;
+        let attach = Attach { process, offset, checksum: None, input: None, reading };
+        self.commands.attach(attach, &Reset::default())
+    }
+
+    fn acknowledge(&self, process: Which, offset: u64, is_leaving: bool) {
+        self.commands.acknowledge(Acknowledge { process, offset, is_leaving }).unwrap();
+    }
+
+    /// Writes more than is kept, and says whether the command could go on.
+    fn flood(&self) -> bool {
+        let write = || self.command.output_log.write(Output::Stdout, &[0; PIPE_READ_BYTES]);
+        (0..2 * MAX_OUTPUT_BYTES / PIPE_READ_BYTES).all(|_| write().now_or_never().is_some())
+    }
+
+    async fn close(&self, process: Which) {
+        let place = Some(Place { client: 1, offset: 0 });
+        self.commands.close_input(Select { process, place }).await.unwrap();
+    }
+
+    /// How the first input of another client would be refused, a moment from now.
+    async fn refusal(&self) -> Option<Code> {
+        tokio::time::sleep(SHORT_PAUSE).await;
+        let (nothing, place) = (Vec::new().into(), Some(Place { client: 2, offset: 0 }));
+        let written = self.command.input.write(&backlog::Kept::Memory(nothing, None), place).await;
+        written.err().map(|error| error.code)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_viewer_ends_the_input_only_once_the_starter_has_gone_and_that_is_told() {
+    let shared = Shared::new();
+    let first = shared.attach(starter(), None).unwrap();
+    shared.close(VIEWER).await;
+    tokio::time::sleep(2 * RETURN_TIMEOUT).await;
+    drop(first);
+    assert_eq!(shared.refusal().await, None);
+    let second = shared.attach(starter(), Some(0)).unwrap();
+    tokio::time::sleep(2 * RETURN_TIMEOUT).await;
+    assert_eq!(shared.refusal().await, None);
+    drop(second);
+    tokio::time::sleep(RETURN_TIMEOUT).await;
+    assert_eq!(shared.refusal().await, Some(Code::DataLoss));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_input_ends_at_once_for_the_starter_or_if_that_has_left_or_is_replaced() {
+    let [own, left, replaced] = [(); 3].map(|()| Shared::new());
+    let _attached = [&own, &left].map(|it| it.attach(starter(), None).unwrap());
+    own.close(starter()).await;
+    assert_eq!(own.refusal().await, Some(Code::FailedPrecondition));
+    left.acknowledge(starter(), 0, true);
+    drop(replaced.attach(starter(), None).unwrap());
+    let _next = replaced.attach(VIEWER, Some(0)).unwrap();
+    for shared in [&left, &replaced] {
+        shared.close(VIEWER).await;
+        assert_eq!(shared.refusal().await, Some(Code::DataLoss));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn output_is_kept_for_the_starter_whatever_a_viewer_has_said() {
+    let shared = Shared::new();
+    let first = shared.attach(starter(), None).unwrap();
+    drop(shared.attach(VIEWER, Some(0)).unwrap());
+    assert!(!shared.flood());
+    shared.acknowledge(VIEWER, u64::MAX, true);
+    drop(first);
+    assert!(!shared.flood());
+    drop(shared.attach(starter(), Some(0)).unwrap());
+    let began = tokio::time::Instant::now();
+    shared.command.output_log.write(Output::Stdout, b".").await;
+    assert_eq!(began.elapsed(), RETURN_TIMEOUT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn output_is_kept_for_a_viewer_though_another_has_left_earlier() {
+    let shared = Shared::new();
+    let first = shared.attach(VIEWER, None).unwrap();
+    drop(shared.attach(VIEWER, None).unwrap());
+    shared.acknowledge(VIEWER, 0, true);
+    tokio::time::sleep(DELIVERY_TIME).await;
+    drop(first);
+    assert!(!shared.flood());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is not kept")]
+async fn known_bug_output_is_kept_for_a_viewer_that_is_behind_another() {
+    let shared = Shared::new();
+    let slow = shared.attach(VIEWER, None).unwrap();
+    shared.flood();
+    shared.acknowledge(VIEWER, u64::MAX, false);
+    drop(slow);
+    shared.attach(VIEWER, Some(0)).unwrap();
 }

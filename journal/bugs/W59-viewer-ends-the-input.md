@@ -1,0 +1,39 @@
+# W59. `roost exec` exited with 0 though its input was lost, if another client had attached
+
+**State:** partly fixed
+
+**Found by:** a tester of the clients, on `6fecece0`.
+
+## How it showed
+
+A pipe that was slow to begin fed `cat > dump`. Before its first byte a script looked at the command with `roost exec --attach`, whose own input was `/dev/null`.
+The file stayed empty, and the first `exec` exited with 0.
+
+## Cause
+
+Every `exec` sends the end of its input, and the agent closed the pipe at the first that came. The fix for W1 told the other client so only if that had given a byte already.
+
+## Fix
+
+The agent now knows the `exec` that started a command, which names it by its tag where every other names it by its process id. Another `exec`'s end of input takes effect only once that one
+has said that it is leaving, or has had no stream for 30 s. An `--attach` with `--offset`, as after a suspend, takes its place at once if it has no stream (`crates/guest/agent/src/commands/mod.rs`).
+
+Input that finds the pipe closed by any client but the one that started the command now fails with `data_loss`, even at its first byte. No message has changed.
+
+## Tests
+
+In `roost-agent`:
+
+- `a_viewer_ends_the_input_only_once_the_starter_has_gone_and_that_is_told`
+- `the_input_ends_at_once_for_the_starter_or_if_that_has_left_or_is_replaced`
+
+## Cost
+
+It needs a new image. After an `exec` that was killed, the end of an `--attach`'s input can be up to 30 s late. While the first `exec` is attached with its input open, as on a terminal, an `--attach` cannot end the input.
+
+## What is left
+
+An SDK's `close_stdin` still closes the pipe at once, since its caller has asked for that. So does an `--attach` once the first `exec` is gone, though another `--attach` may be feeding the command.
+If the command then ends before the feeding client's next byte, that client exits as the command did. `testing/blackbox/known-bugs/W59-sdk-ends-the-input.py` shows it.
+
+The client cannot tell this from a command that wanted no more. It would need a new field in the command's end, or one more call after every command whose input is still open. Neither has been tried.
