@@ -207,7 +207,7 @@ impl Agent {
             // Roost's own. That it has come this far is the answer.
             "ConfirmCopy" => unary::<Empty>(body).await.map(|it| json(&it))?,
             "WatchDir" => {
-                let changes = watch::follow(&user, only(body).await?).await?;
+                let changes = watch::follow(&self.watchers, &user, only(body).await?).await?;
                 streamed(headers, changes, || Watched::Keepalive(Empty {}))
             }
             "CreateWatcher" => json(&self.watchers.create(&user, unary(body).await?).await?),

@@ -82,3 +82,7 @@ pub const PIECES_AHEAD: usize = 4;
 pub const MAX_POLLED_WATCHERS: usize = 64;
 /// How many changes a watcher keeps for a client that has not read them.
 pub const MAX_UNREAD_CHANGES: usize = 16_384;
+/// The unread changes of all watchers may take one part in this many of the guest's memory.
+pub const CHANGES_SHARE: usize = 16;
+/// What an allocation counts for besides its bytes.
+pub const ALLOCATION_OVERHEAD_BYTES: usize = 32;

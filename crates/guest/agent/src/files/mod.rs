@@ -11,6 +11,7 @@ pub mod staging;
 #[cfg(test)]
 mod tests;
 pub mod transfer;
+mod unread;
 pub mod watch;
 
 use std::ffi::OsStr;

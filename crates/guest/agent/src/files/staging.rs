@@ -124,7 +124,11 @@ impl Staged {
         io::copy(&mut self.file, &mut old)?;
         old.set_len(length)?;
         drop(turn);
-        old.sync_all()
+        match old.sync_all() {
+            // Such filesystems as /proc have nothing to sync, and the write has taken effect.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => Ok(()),
+            synced => synced,
+        }
     }
 }
 

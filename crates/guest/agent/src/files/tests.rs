@@ -334,6 +334,36 @@ async fn a_watcher_tells_when_it_cannot_follow_a_directory_whose_parent_was_rena
 }
 
 #[tokio::test]
+async fn a_watcher_follows_two_directories_that_are_exchanged_and_none_that_has_left() {
+    let (home, watchers) = (Home::new(), Watchers::default());
+    for name in ["top/live/sub", "top/next/sub", "outside/sub"] {
+        fs::create_dir_all(home.path(name)).unwrap();
+    }
+    let watch = serde_json::from_str(r#"{"path": "top", "recursive": true}"#).unwrap();
+    let watcher = watchers.create(&home.user(), watch).await.unwrap();
+    for (new, other) in [("a", "top/next"), ("b", "outside")] {
+        let (from, to) = (home.path(other), home.path("top/live"));
+        rustix::fs::renameat_with(CWD, from, CWD, to, rustix::fs::RenameFlags::EXCHANGE).unwrap();
+        watchers.poll(&watcher).unwrap();
+        let wanted = ["live", "live/sub", "next", "next/sub"].map(|it| format!("{it}/{new}"));
+        wanted.iter().for_each(|it| fs::create_dir(home.path("top").join(it)).unwrap());
+        fs::create_dir(home.path("outside/sub").join(format!("unwatched-{new}"))).unwrap();
+        let events = watchers.poll(&watcher).unwrap().events;
+        assert_eq!(Vec::from_iter(events.into_iter().map(|it| it.name)), wanted);
+    }
+}
+
+#[test]
+fn an_upload_succeeds_where_there_is_nothing_to_sync() {
+    let path = "/proc/thread-self/comm";
+    let old = File::options().write(true).open(path).unwrap();
+    let mut staged = Staged::new(path.as_ref(), Some(old)).unwrap();
+    staged.file.write_all(b"new").unwrap();
+    staged.commit(|_| Ok(())).unwrap();
+    assert_eq!(fs::read_to_string(path).unwrap(), "new\n");
+}
+
+#[tokio::test]
 async fn a_watcher_tells_of_a_gap_before_any_change_that_follows_it() {
     let (home, watchers) = (Home::new(), Watchers::default());
     let watch = serde_json::from_str(r#"{"path": "."}"#).unwrap();

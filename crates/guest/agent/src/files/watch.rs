@@ -17,10 +17,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::entry::describe;
 use super::staging::TEMPORARY_PREFIX;
+use super::unread::{Room, Unread};
 use super::{at, in_thread_pool, links};
 use crate::protocol::filesystem::{Change, Changes, Watch, Watched, Watcher};
 use crate::protocol::{Code, Empty, RpcError};
-use crate::tuning::{MAX_POLLED_WATCHERS, MAX_UNREAD_CHANGES};
+use crate::tuning::MAX_POLLED_WATCHERS;
 use roost_init::accounts::{Accounts, User};
 
 const CREATE: &str = "EVENT_TYPE_CREATE";
@@ -44,20 +45,19 @@ struct DirectoryWatch {
     identity: Option<(u64, u64)>,
     watch: Watch,
     seen: Mutex<Seen>,
+    unread: Unread,
 }
 
 #[derive(Default)]
 struct Seen {
     /// By the kernel's number for each.
     directories: BTreeMap<i32, PathBuf>,
-    unread: VecDeque<Change>,
-    has_lost_some: bool,
     /// The kernel's number for the last rename by which an upload replaced a file.
     upload_cookie: Option<u32>,
 }
 
 impl DirectoryWatch {
-    async fn open(user: &User, watch: Watch) -> Result<Arc<Self>, RpcError> {
+    async fn open(room: &Room, user: &User, watch: Watch) -> Result<Arc<Self>, RpcError> {
         let (own, path) = (user.clone(), user.resolve(&watch.path));
         let (identity, root) = in_thread_pool(move || {
             let root = links::follow(&own, &path);
@@ -74,6 +74,7 @@ impl DirectoryWatch {
             identity,
             watch,
             seen: Mutex::default(),
+            unread: room.open_queue(),
         });
         in_thread_pool(move || {
             this.add(&mut this.seen.lock(), &this.root, false)?;
@@ -96,7 +97,7 @@ impl DirectoryWatch {
             let children = self.watch.recursive.then(|| directory.read_dir().ok()).flatten();
             for child in children.into_iter().flatten().flatten() {
                 if is_new {
-                    self.note(seen, &child.path(), CREATE);
+                    self.note(&child.path(), CREATE);
                 }
                 if child.file_type().is_ok_and(|kind| kind.is_dir()) {
                     unseen.push(child.path());
@@ -107,17 +108,15 @@ impl DirectoryWatch {
         Ok(())
     }
 
-    fn note(&self, seen: &mut Seen, path: &Path, kind: &'static str) {
-        seen.has_lost_some |= seen.unread.len() >= MAX_UNREAD_CHANGES;
-        // A gap lasts until it has been told, or else later changes would put that off for ever.
-        if seen.has_lost_some {
+    fn note(&self, path: &Path, kind: &'static str) {
+        if self.unread.has_gap() {
             return;
         }
         let name = path.strip_prefix(&self.root).unwrap_or(path).display().to_string();
         let name = if name.is_empty() { ".".to_owned() } else { name };
         let entry =
             self.watch.include_entry.then(|| describe(&self.user, path, &Accounts::read()).ok());
-        seen.unread.push_back(Change { name, kind, entry: entry.flatten().map(Box::new) });
+        self.unread.push(Change { name, kind, entry: entry.flatten().map(Box::new) });
     }
 
     /// Takes in all that the kernel has to tell.
@@ -129,7 +128,9 @@ impl DirectoryWatch {
         let mut is_adrift = false;
         while let Ok(event) = events.next() {
             let flags = event.events();
-            seen.has_lost_some |= flags.contains(ReadFlags::QUEUE_OVERFLOW);
+            if flags.contains(ReadFlags::QUEUE_OVERFLOW) {
+                self.unread.note_gap();
+            }
             if flags.contains(ReadFlags::IGNORED) {
                 seen.directories.remove(&event.wd());
             }
@@ -153,27 +154,25 @@ impl DirectoryWatch {
                 continue;
             }
             if flags.contains(ReadFlags::MOVED_TO) && seen.upload_cookie == Some(event.cookie()) {
-                self.note(seen, &path, WRITE);
+                self.note(&path, WRITE);
                 continue;
             }
             if flags.intersects(ReadFlags::MODIFY | ReadFlags::ATTRIB) && is_unnamed(&path) {
                 continue;
             }
             for (_, kind) in KINDS.into_iter().filter(|(these, _)| flags.intersects(*these)) {
-                self.note(seen, &path, kind);
+                self.note(&path, kind);
                 if kind == CREATE && flags.contains(ReadFlags::ISDIR) && self.watch.recursive {
                     is_adrift |= !is_in_place();
                     if !is_adrift {
-                        seen.has_lost_some |= self.add(seen, &path, true).is_err();
+                        self.add(seen, &path, true).unwrap_or_else(|_| self.unread.note_gap());
                         is_adrift = !is_in_place();
                     }
                 }
             }
             // The kernel would follow it out of the tree. If it comes back, it is added again.
             if flags.contains(ReadFlags::MOVED_FROM | ReadFlags::ISDIR) {
-                for (number, _) in seen.directories.extract_if(.., |_, at| at.starts_with(&path)) {
-                    let _ = inotify::remove_watch(&self.inotify, number);
-                }
+                self.forget(seen, &path);
             }
         }
         // The kernel tells nothing when an ancestor is renamed. What it does tell has come by now.
@@ -184,8 +183,27 @@ impl DirectoryWatch {
 
     /// Tells what has become of the root, and watches no more.
     fn end(&self, seen: &mut Seen, kind: &'static str) {
-        self.note(seen, &self.root, kind);
+        self.note(&self.root, kind);
         for number in std::mem::take(&mut seen.directories).into_keys() {
+            let _ = inotify::remove_watch(&self.inotify, number);
+        }
+    }
+
+    /// Stops watching the directories that have left `path`. After an exchange of two, the kernel
+    /// tells of the one's arrival before the other's departure, so some may have just come.
+    fn forget(&self, seen: &mut Seen, path: &Path) {
+        let flags = WatchFlags::MASK_ADD | WatchFlags::DELETE_SELF | WatchFlags::DONT_FOLLOW;
+        let mut unwanted = Vec::new();
+        seen.directories.retain(|&number, at| {
+            if !at.starts_with(path) {
+                return true;
+            }
+            // This gives the number of what is there now, and makes a watch if that has none.
+            let present = inotify::add_watch(&self.inotify, &*at, flags).ok();
+            unwanted.extend(present.into_iter().chain([number]));
+            present == Some(number)
+        });
+        for number in unwanted.into_iter().filter(|it| !seen.directories.contains_key(it)) {
             let _ = inotify::remove_watch(&self.inotify, number);
         }
     }
@@ -194,16 +212,6 @@ impl DirectoryWatch {
         self.inotify.readable().await.map_err(at(&self.root))?.clear_ready();
         self.read_events();
         Ok(())
-    }
-
-    /// Up to `most` changes. A gap is told once, after the changes before it.
-    fn take(&self, most: usize) -> Result<Vec<Change>, RpcError> {
-        let mut seen = self.seen.lock();
-        if seen.unread.is_empty() && std::mem::take(&mut seen.has_lost_some) {
-            return Err(Code::DataLoss.because("more has changed than could be kept"));
-        }
-        let count = most.min(seen.unread.len());
-        Ok(seen.unread.drain(..count).collect())
     }
 }
 
@@ -220,12 +228,14 @@ fn is_unnamed(path: &Path) -> bool {
 
 /// A directory's changes, for as long as the stream is kept.
 pub async fn follow(
+    watchers: &Watchers,
     user: &User,
     watch: Watch,
 ) -> Result<impl Stream<Item = Result<Watched, RpcError>> + use<>, RpcError> {
-    let changes = stream::try_unfold(DirectoryWatch::open(user, watch).await?, async |directory| {
+    let directory = DirectoryWatch::open(&watchers.room, user, watch).await?;
+    let changes = stream::try_unfold(directory, async |directory| {
         loop {
-            match directory.take(1)?.pop() {
+            match directory.unread.take(1)?.pop() {
                 Some(change) => {
                     return Ok(Some((Watched::Filesystem(change), directory)));
                 }
@@ -236,9 +246,12 @@ pub async fn follow(
     Ok(stream::iter([Ok(Watched::Start(Empty {}))]).chain(changes))
 }
 
-/// The watchers that are polled, oldest first.
 #[derive(Default)]
-pub struct Watchers(Mutex<VecDeque<Polled>>);
+pub struct Watchers {
+    /// The watchers that are polled, oldest first.
+    polled: Mutex<VecDeque<Polled>>,
+    room: Room,
+}
 
 struct Polled {
     id: String,
@@ -252,10 +265,10 @@ impl Watchers {
         let id = std::fs::read_to_string("/proc/sys/kernel/random/uuid")
             .map_err(|error| RpcError::of("an id for the watcher", error))?;
         let id = id.trim().to_owned();
-        let directory = DirectoryWatch::open(user, watch).await?;
+        let directory = DirectoryWatch::open(&self.room, user, watch).await?;
         let own = directory.clone();
         let task = tokio::spawn(async move { while own.wait_for_events().await.is_ok() {} });
-        let mut watchers = self.0.lock();
+        let mut watchers = self.polled.lock();
         if watchers.len() >= MAX_POLLED_WATCHERS {
             watchers.pop_front();
         }
@@ -268,14 +281,14 @@ impl Watchers {
     }
 
     pub fn poll(&self, watcher: &Watcher) -> Result<Changes, RpcError> {
-        let watchers = self.0.lock();
+        let watchers = self.polled.lock();
         let directory = &watchers[place(&watchers, watcher)?].directory;
         directory.read_events();
-        Ok(Changes { events: directory.take(usize::MAX)? })
+        Ok(Changes { events: directory.unread.take(usize::MAX)? })
     }
 
     pub fn remove(&self, watcher: &Watcher) -> Result<Empty, RpcError> {
-        let mut watchers = self.0.lock();
+        let mut watchers = self.polled.lock();
         let place = place(&watchers, watcher)?;
         watchers.remove(place);
         Ok(Empty {})
