@@ -18,7 +18,8 @@ Every `exec` sends the end of its input, and the agent closed the pipe at the fi
 The agent now knows the `exec` that started a command, which names it by its tag where every other names it by its process id. Another `exec`'s end of input takes effect only once that one
 has said that it is leaving, or has had no stream for 30 s. An `--attach` with `--offset`, as after a suspend, takes its place at once if it has no stream (`crates/guest/agent/src/commands/mod.rs`).
 
-Input that finds the pipe closed by any client but the one that started the command now fails with `data_loss`, even at its first byte. No message has changed.
+Input that finds the pipe closed by any client but the one that started the command now fails with `data_loss`, even at its first byte. An SDK's `close_stdin` still closes the pipe at once.
+If the command then exits with 0, the `exec` that started it gets `data_loss` in place of that end. No message has changed.
 
 ## Tests
 
@@ -26,14 +27,17 @@ In `roost-agent`:
 
 - `a_viewer_ends_the_input_only_once_the_starter_has_gone_and_that_is_told`
 - `the_input_ends_at_once_for_the_starter_or_if_that_has_left_or_is_replaced`
+- `the_starter_is_told_of_no_success_if_an_sdk_has_closed_the_input_before_it`
 
 ## Cost
 
 It needs a new image. After an `exec` that was killed, the end of an `--attach`'s input can be up to 30 s late. While the first `exec` is attached with its input open, as on a terminal, an `--attach` cannot end the input.
 
+If another client does close the input first, the first `exec` fails, even if it had no more to give.
+
 ## What is left
 
-An SDK's `close_stdin` still closes the pipe at once, since its caller has asked for that. So does an `--attach` once the first `exec` is gone, though another `--attach` may be feeding the command.
-If the command then ends before the feeding client's next byte, that client exits as the command did. `testing/blackbox/known-bugs/W59-sdk-ends-the-input.py` shows it.
+A client that feeds a command through `--attach` has no such protection. If another client closes the input, and the command ends before the next byte, it exits as the command did.
+`testing/blackbox/known-bugs/W59-sdk-ends-the-input.py` shows it.
 
-The client cannot tell this from a command that wanted no more. It would need a new field in the command's end, or one more call after every command whose input is still open. Neither has been tried.
+The agent cannot tell that client's stream from the stream of the one that closed the input. That would need a new field in a message, or one more call after every command whose input is still open. Neither has been tried.

@@ -2,6 +2,7 @@
 //! did not get, and is refused if the machine has gone back to before an earlier piece.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
@@ -17,7 +18,7 @@ pub struct Inlet {
     /// How many of each client's bytes the kernel has taken.
     taken: Mutex<BTreeMap<u64, u64>>,
     /// Whether the pipe was closed by a client that had not started the command.
-    is_cut_off: AtomicBool,
+    is_cut_off: Arc<AtomicBool>,
 }
 
 pub fn closed() -> RpcError {
@@ -26,7 +27,7 @@ pub fn closed() -> RpcError {
 
 impl Inlet {
     pub fn new(pipe: Option<Pipe>) -> Self {
-        Self { pipe: pipe.into(), taken: Mutex::default(), is_cut_off: false.into() }
+        Self { pipe: pipe.into(), taken: Mutex::default(), is_cut_off: Arc::default() }
     }
 
     /// Refuses a place that has a gap before it, and gives how many bytes after it were taken.
@@ -72,6 +73,12 @@ impl Inlet {
         self.check(place)?;
         *pipe = None;
         Ok(())
+    }
+
+    /// Gives a way to ask later whether it has been cut off.
+    pub fn watch_cut_off(&self) -> impl Fn() -> bool + use<> {
+        let is_cut_off = self.is_cut_off.clone();
+        move || is_cut_off.load(Ordering::Relaxed)
     }
 
     /// Closes it for a client that did not start the command. Whoever has input left is told so.

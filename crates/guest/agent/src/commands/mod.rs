@@ -270,6 +270,7 @@ impl Command {
             let text = format!("roost: {dropped} bytes of earlier output are no longer kept\r\n");
             Event::Data((self.remarks)(Blob(text.into())))
         });
+        let (is_starters, is_cut_off) = (reader.is_starters(), self.input.watch_cut_off());
         let rest =
             stream::unfold((reading != Reading::Detached).then_some(reader), async |reader| {
                 let mut reader = reader?;
@@ -277,10 +278,17 @@ impl Command {
                 let reader = (!matches!(event, Event::End(_))).then_some(reader);
                 Some((event, reader))
             });
-        stream::iter([start])
-            .chain(stream::iter(remark))
-            .chain(rest)
-            .map(|event| Ok(EventMessage { event }))
+        stream::iter([start]).chain(stream::iter(remark)).chain(rest).map(
+            move |event| match event {
+                // The starter had not ended its input, so this success may be for want of the rest.
+                Event::End(End { exit_code: 0, .. }) if is_starters && is_cut_off() => {
+                    Err(Code::DataLoss.because(
+                        "the command has exited with 0, but another client had closed its input",
+                    ))
+                }
+                event => Ok(EventMessage { event }),
+            },
+        )
     }
 
     async fn copy(&self, channel: Channel, pipe: Pipe) {

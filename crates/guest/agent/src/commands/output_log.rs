@@ -418,6 +418,11 @@ impl Reader {
         });
     }
 
+    pub fn is_starters(&self) -> bool {
+        let state = self.output_log.0.borrow();
+        state.starter.as_ref().is_some_and(|it| it.readers.contains(&self.number))
+    }
+
     /// More output, or else the end. This is cancel-safe.
     pub async fn next(&mut self) -> Event {
         let mut changes = self.output_log.0.subscribe();

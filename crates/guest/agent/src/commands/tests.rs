@@ -134,7 +134,11 @@ impl Shared {
         Self { commands, command, _input }
     }
 
-    fn attach(&self, process: Which, offset: Option<u64>) -> Result<impl Sized + use<>, RpcError> {
+    fn attach(
+        &self,
+        process: Which,
+        offset: Option<u64>,
+    ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
         let reading = Reading::Acknowledged;
         let attach = Attach { process, offset, checksum: None, input: None, reading };
         self.commands.attach(attach, &Reset::default())
@@ -196,6 +200,21 @@ async fn the_input_ends_at_once_for_the_starter_or_if_that_has_left_or_is_replac
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_starter_is_told_of_no_success_if_an_sdk_has_closed_the_input_before_it() {
+    for is_starter_first in [false, true] {
+        let shared = Shared::new();
+        let streams = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
+        if is_starter_first {
+            shared.close(starter()).await;
+        }
+        shared.commands.close_input(Select { process: VIEWER, place: None }).await.unwrap();
+        shared.command.output_log.finish(end_of(Ok(ExitStatus::default())));
+        let succeeded = join_all(streams.map(|it| it.all(async |event| event.is_ok()))).await;
+        assert_eq!(succeeded, [is_starter_first, true]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn output_is_kept_for_the_starter_whatever_a_viewer_has_said() {
     let shared = Shared::new();
     let first = shared.attach(starter(), None).unwrap();
@@ -229,5 +248,5 @@ async fn known_bug_output_is_kept_for_a_viewer_that_is_behind_another() {
     shared.flood();
     shared.acknowledge(VIEWER, u64::MAX, false);
     drop(slow);
-    shared.attach(VIEWER, Some(0)).unwrap();
+    drop(shared.attach(VIEWER, Some(0)).unwrap());
 }
