@@ -1169,3 +1169,22 @@ A tester who had written none of them read `ac53bbae`, `343485e0`, `c65e9aa6`, `
 | P40 | One name was built and deleted three times, while images were listed 2,400 times. | Held. The list after each build and each delete was right. Hundreds of names were not tried. |
 | P44 | An image was built with 26 packages, three times. | Held, and the archive was used again. |
 | W53 | The bucket denied the reading of leases, or their listing. | Held. The doctor failed both, and passed the bucket otherwise. |
+
+## A sleep that gives way, the age of progress, and six fixes to moves and leases
+
+A tester who had not written them read `6fecece0`, `730c3001`, `3c2fd23d`, `e5b542b3`, `2d0eb317`, `ec6dff9d`, `1949bc93` and `1e7d2b35`, and attacked a release build of `6fecece0`, with `c2907c86` for comparison.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L45 | A probe with 130 MiB on 2 MiB/s had an idle timeout of 2 s, and a page of its root disk was written every 10 s. | **Made worse.** Every sleep gave way, so in 200 s none landed, the link stayed full, and a power cut lost the memory. The older build had saved it after 74 s. |
+| L45 | Eight probes with 24 MiB each fell asleep together and were written, and the power was cut 62 s later. | **Four or five writes were lost,** where the older build lost seven. A sleep cannot give way while its entry, which holds its last pack, waits for the link. |
+| L45 | A client's flush waited behind the sleep, and a write then woke the machine. | **The write was lost after 62 s,** as in the older build. |
+| L45 | Six random runs mixed writes, suspends, flushes, checkpoints and forks with a sleep that gave way, and then replaced every host. A Linux guest with 200 MiB was woken during its sleep, and later flushed and crashed. | Memory, disks, checkpoints and forks were right, and `fsck` found no damage. The Linux guest kept its memory, but two of its commands failed after 9 s. |
+| W57 | The owner was drained, or got SIGTERM, during a restore's check. | Both restores succeeded, where the older build gave 502. |
+| W57 | The client gave the restore up, rebooted, wrote and flushed, and the owner was then drained. | **Made worse.** The next owner carried out the overtaken restore, and the flushed page was lost, in 3 runs of 3. The older build kept it. |
+| H29 | Long suspends ran during an upgrade to format 5 with a rollback. Saves ran at 1 MiB/s. The bucket and then the owner were frozen under a save. | Held. The stalled save was answered 6.3 s after the bucket froze, and 13.4 s after in the older build. At 1 and 2 MiB/s, saves that waited behind a drain got 502 in both builds. |
+| L52 | A host with four sleeps under way was stopped for 6 s. In other runs it then lost its power, with and without a restart. | Held. It kept all four in both runs, and the older build lost two. After the power cut the machine was rescued in 4 s, or 22 s with the restart. |
+| L22 | A host without `CAP_SYS_NICE` was killed, lost its power, or lost its network too. | Held. Its machine answered after 0.2 s, 2.7 s and at most 7.3 s. |
+| L50 | E2B's Python SDK put off a timeout that kills, during a drain and a SIGTERM that took some 40 s. | The sandbox lived. The SDK raised a 502 after 35 s, which is the stated cost. |
+| P38 | Creates, forks and suspends ran through twelve restarts. | All 4,902 calls succeeded. It is not known whether any met the race. |
+| P39 | The host that forwarded a suspend, a checkpoint or a fork of 20 s got SIGTERM. | Held. |

@@ -100,11 +100,48 @@ The cost is up to 40 s of upload that is thrown away, even if the sleep had near
 
 Holding such a write back until the sleep had landed was considered and not built. A link is known to be full only 3 s into an upload, so a write that came sooner would still be answered, and lost.
 
+## Sleeps gave way for ever
+
+**Found by:** a tester of the core, and a tester of this fix.
+
+A probe with 130 MiB of new memory on 2 MiB/s had an idle timeout of 2 s, and a page of its root disk was written every 10 s. Each sleep gave way and the next began from nothing.
+So it was never asleep, the link stayed full, and a power cut lost its memory. Before the fix above it had slept after 74 s.
+
+Once a sleep has given way, the machine's sleeps now stage their memory in steps until one lands. The steps of a host's sleeps together take the link about 5 s. A sleep gives way between steps and
+during one, and keeps those that have landed. Steps have the priority of flushes, since their entries cannot give way.
+
+`a_machine_whose_sleeps_keep_giving_way_falls_asleep_in_the_end` failed without this. `a_moment_that_is_staged_in_steps_is_committed_without_any_later_write` tests the steps.
+
+| Probes on 2 MiB/s, with writes every 10 to 15 s | All had slept after | Sent to the bucket |
+| --- | --- | --- |
+| One of 100 MiB | 112 s | 213 MiB |
+| One of 130 MiB | 130 s | 244 MiB |
+| Eight of 24 MiB, in two runs | 135 to 137 s | 264 to 268 MiB |
+| Six of 40 MiB, in four runs | 161 to 210 s | 328 to 412 MiB |
+
+The first upload is still thrown away, so such a machine sleeps about a minute later than it did before sleeps gave way. One tester's script allows 105 s for the first row and the other's 110 s for the second,
+and both pass only if they wait longer. Each step costs one entry.
+
+## Three more sleeps that did not give way
+
+**Found by:** a tester of this fix, who found the first two, and a tester of the core.
+
+In each case a power cut lost a write to the root disk that was 62 s old. The three scripts now hold.
+
+- **A client's flush was waiting behind the sleep.** It had the sleep's own disk, and no other flush is queued while one waits, so the sleep had nothing to give way to. One more is now queued if the disk has been
+  written since the sleep and no waiting commit has that write. `a_long_sleep_gives_way_though_a_flush_was_waiting_for_it_before_the_write` failed without this.
+- **Eight sleeps of 24 MiB shared 2 MiB/s.** An entry cannot give way, and each queued behind the packs of all the other sleeps. On a full link, an entry whose other packs or steps have landed now has the priority of a flush.
+  `the_entry_of_a_sleep_does_not_wait_for_the_packs_of_other_sleeps` failed without this. A large flush can wait for such entries.
+- **A sleep of 5,200 MiB had a link of 75 MiB/s.** One commit cannot fill so wide a link, and a sleep gave way only on a full one. It now also does once its packs have been landing for 3 s, and the next sleep has steps of 64 MiB.
+  The script needs 11 GiB of memory and ran once. CI tests only the rule, in `an_upload_that_keeps_moving_may_give_way_but_not_in_an_outage_or_just_after`.
+
 ## What is left
 
 A write still waits for all of a capture that was not staged and cannot give way. If that takes a minute, the machine stops answering in time, but a crash loses the write. That can be:
 
 - a sleep for which a checkpoint or a fork is waiting, as `testing/blackbox/known-bugs/L45-write-waits-behind-a-checkpoint-of-a-long-sleep.py` shows;
+- the entry of a sleep that has under 8 MiB, or no other pack, if it queues behind many other sleeps. Of forty probes with 6 MiB on 2 MiB/s, 19 lost a write, as
+  `testing/blackbox/known-bugs/L45-write-waits-behind-many-small-sleeps.py` shows. A fix would have to take an entry back while it waits for the link, and has not been tried;
 - a sleep on a host that is leaving or resigning, which has no time to upload the memory twice, or a sleep that has begun again because the guest wrote what its disk already had;
 - a checkpoint or a fork of a guest that changes its memory faster than the link carries it, or whose timeout kills;
 - a flush of a Linux guest, which has up to 256 MiB, or a step of its staging, which has 64 MiB;

@@ -74,6 +74,13 @@ impl Frozen {
     pub fn unsaved(&self) -> PageSet {
         self.unsaved.iter().map(|(page, _)| *page).collect()
     }
+
+    /// A step of about `pages` towards its own commit, unless no more than that is left. It has no
+    /// later write, so this moment can still be committed after it.
+    pub fn step(&self, pages: usize) -> Option<Frozen> {
+        let step = self.space.freeze_step_until(self.writes, pages);
+        (step.writes < self.writes).then_some(step)
+    }
 }
 
 /// The part of a read that unsaved writes do not answer.
@@ -347,10 +354,16 @@ impl Space {
     /// A step towards a later commit: all that is unsaved, or if that is over half as much again as
     /// `pages`, the oldest writes that make up so many. Those need not be of one moment.
     pub fn freeze_step(&self, pages: usize) -> Frozen {
+        self.freeze_step_until(u64::MAX, pages)
+    }
+
+    /// The same, of the writes up to the `last`.
+    fn freeze_step_until(&self, last: u64, pages: usize) -> Frozen {
         let state = self.0.state.lock();
-        let mut writes = state.writes;
-        if state.unsaved.len() > pages + pages / 2 {
-            let mut all: Vec<u64> = state.unsaved.values().map(|(write, _)| *write).collect();
+        let mut writes = state.writes.min(last);
+        let all = state.unsaved.values().map(|(write, _)| *write);
+        let mut all: Vec<u64> = all.filter(|write| *write <= last).collect();
+        if all.len() > pages + pages / 2 {
             writes = *all.select_nth_unstable(pages.saturating_sub(1)).1;
         }
         let oldest = state.unsaved.iter().filter(|(_, (write, _))| *write <= writes);

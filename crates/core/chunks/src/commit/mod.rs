@@ -38,6 +38,8 @@ pub struct Added {
 /// A commit that is ready to be written. Dropping it loses nothing.
 #[must_use = "call `committed` once the entry has landed"]
 pub struct Staged {
+    /// Whether packs have gone ahead of the entry.
+    pub has_side_packs: bool,
     chunks: Chunks,
     advances: Vec<Advance>,
 }
@@ -97,7 +99,11 @@ impl Draft {
     /// Waits until the side packs are durable. The entry's object must begin with these bytes.
     pub async fn finish(self) -> Result<(Vec<Bytes>, Staged), DraftError> {
         let chunks = self.writer.chunks.clone();
-        Ok((self.writer.finish().await?, Staged { chunks, advances: self.advances }))
+        let has_side_packs = !self.writer.side_packs.is_empty();
+        Ok((
+            self.writer.finish().await?,
+            Staged { has_side_packs, chunks, advances: self.advances },
+        ))
     }
 }
 

@@ -45,7 +45,7 @@ pub(super) struct PackWriter {
     is_testing_link: bool,
     next_tag: u64,
     /// The side packs that it has begun to write.
-    side_packs: Vec<PackId>,
+    pub side_packs: Vec<PackId>,
     uploads: VecDeque<(Task, oneshot::Receiver<Result<(), StoreError>>)>,
     /// Once an upload has failed, manifests given out earlier may name a pack that is not there.
     failure: Option<StoreError>,

@@ -116,3 +116,24 @@ fn a_space_can_be_committed_in_steps_while_it_is_written() {
         assert!(read(&space.as_committed(), &all).await == read(&space, &all).await);
     });
 }
+
+#[test]
+fn a_moment_that_is_staged_in_steps_is_committed_without_any_later_write() {
+    run(async {
+        let mut rig = Rig::new();
+        let (host, all) = (rig.host(), [PageRun { first: 0, count: 500 }]);
+        let space = Space::open(&host, Manifest::default(), 500);
+        fill(&space, 0..400, 1);
+        let (moment, before) = (space.freeze(), read(&space, &all).await);
+        fill(&space, 390..500, 1000);
+        fill(&space, 0..10, 2000);
+        let latest = read(&space, &all).await;
+        while let Some(step) = moment.step(100) {
+            rig.commit_all(&host, "vole", &[step]).await;
+        }
+        assert_eq!(space.unsaved_pages(), 200);
+        rig.commit_all(&host, "vole", &[moment]).await;
+        assert!(read(&space.as_committed(), &all).await == before);
+        assert!(read(&space, &all).await == latest);
+    });
+}

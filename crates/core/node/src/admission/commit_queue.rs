@@ -160,6 +160,11 @@ impl CommitQueue {
         limiter.lately_full_link_carries(time).map(|bytes| waiting_bytes > bytes)
     }
 
+    /// How many sleeps this host is uploading.
+    pub fn host_uploads(&self) -> usize {
+        self.host.counts.lock().uploads.len()
+    }
+
     /// Whether a running guest may be saved because the lease is at risk. One such save may wait
     /// behind another, but on a slow link they must not pile up.
     pub fn admits_save_ahead(&self) -> bool {

@@ -93,6 +93,12 @@ pub const UNMEASURED_CAPTURE_PAGES: usize = COMMIT_AT_PAGES;
 /// A checkpoint or a fork is staged in steps of [`FLUSH_BUDGET`], unless the guest's whole memory
 /// would take no more than this many. A write can wait that long, and still be flushed in time.
 pub const UNSTAGED_STEPS: usize = 3;
+/// Sleeps that follow one which has given way are staged, in steps that together take the link this long.
+pub const SLEEP_STEP_TIME: Duration = fraction(FLUSH_BUDGET, 1, 2);
+/// Over a link that is not full, a sleep gives way only once its packs have been landing for this long.
+pub const SLEEP_MOVES_FOR: Duration = Duration::from_secs(3);
+/// A step of a sleep has at least this many pages (1 MiB).
+pub const MIN_SLEEP_STEP_PAGES: usize = 256;
 /// How often a write that waits looks for room.
 pub const FLUSH_BUDGET_INTERVAL: Duration = Duration::from_secs(1);
 /// A capture's root disk voids saved memory by going ahead, so it does that only if a write would

@@ -287,3 +287,92 @@ async fn and_to_an_earlier_write_once_the_link_has_turned_out_narrow() {
     lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
     lab.client(0).check("vole", Memory, 100..116, Some(1)).await;
 }
+
+/// The link would take a minute for the sleep, so the first one gives way. A machine whose root disk
+/// is late stops answering, so the writes also show that they are flushed in time.
+#[tokio::test]
+async fn a_machine_whose_sleeps_keep_giving_way_falls_asleep_in_the_end() {
+    let (lab, memory) = (Lab::start(1).await, 100..120 << 8);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    let idle = NewMachine { idle_timeout_ms: Some(1000), ..sleepless("vole") };
+    client.create(&NewMachine { memory_mib: Some(128), ..idle }).await.unwrap();
+    lab.tap.set(Mode::Narrow(2));
+    client.fill("vole", Memory, memory.clone(), 1).await;
+    let (began, mut seed) = (std::time::Instant::now(), 1);
+    'writing: loop {
+        for _ in 0..32 {
+            tokio::time::sleep(Duration::from_millis(250)).await;
+            if client.machine("vole").await.unwrap().state == "asleep" {
+                break 'writing;
+            }
+        }
+        assert!(began.elapsed() < 4 * MINUTE, "it has never been asleep");
+        seed += 1;
+        client.fill("vole", Disk, 0..1, seed).await;
+    }
+    lab.cut_power(0).await;
+    lab.tap.set(Mode::Normal);
+    lab.replace_every_host().await;
+    retried(async || lab.client(0).status("vole").await).await;
+    lab.client(0).check("vole", Disk, 0..1, Some(seed)).await;
+    for first in memory.step_by(1000) {
+        lab.client(0).check("vole", Memory, first..first + 16, Some(1)).await;
+    }
+}
+
+/// The flush has the sleep's own disk, so the sleep cannot give way to that.
+#[tokio::test]
+async fn a_long_sleep_gives_way_though_a_flush_was_waiting_for_it_before_the_write() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(2 * TEST_TIMEOUT);
+    client.create(&NewMachine { memory_mib: Some(160), ..sleepless("vole") }).await.unwrap();
+    client.fill("vole", Memory, 100..150 << 8, 1).await;
+    lab.tap.set(Mode::Narrow(2));
+    let writing = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        client.fill("vole", Disk, 0..4, 2).await;
+        let is_flushed = async || has_flushed_a_disk_alone(&lab).await;
+        until_within(MINUTE, "the write is in the bucket", is_flushed).await;
+    };
+    let flushing = async {
+        until_within(MINUTE, "memory is on its way", async || {
+            lab.total("roost_unsaved_bytes").await > 0.0
+        })
+        .await;
+        let flush = post("/v1/machines/vole/flush");
+        tokio::join!(client.call(&flush), writing).0.unwrap();
+    };
+    tokio::join!(client.suspend("vole"), flushing).0.unwrap();
+    lab.cut_power(0).await;
+    lab.tap.set(Mode::Normal);
+    lab.replace_every_host().await;
+    retried(async || lab.client(0).status("vole").await).await;
+    lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
+}
+
+/// An entry cannot give way, so a write would wait as long as it does. These sleeps have some 130 MiB
+/// of packs that go ahead of their entries.
+#[tokio::test]
+async fn the_entry_of_a_sleep_does_not_wait_for_the_packs_of_other_sleeps() {
+    let (lab, names) = (Lab::start(1).await, ["a", "b", "c", "d", "e", "f", "g", "h"]);
+    let client = lab.client(0).with_timeout(2 * TEST_TIMEOUT);
+    for (seed, name) in (1..).zip(names) {
+        client.create(&NewMachine { memory_mib: Some(256), ..sleepless(name) }).await.unwrap();
+        client.fill(name, Memory, 100..24 << 8, seed).await;
+    }
+    lab.tap.set(Mode::Narrow(2));
+    let suspending = async {
+        join_all(names.map(|name| client.suspend(name))).await;
+        std::future::pending().await
+    };
+    let one_has_landed = until_within(3 * MINUTE, "a sleep has landed", async || {
+        client.metrics().await.unwrap().sum("roost_commits_total", "sleep") > Some(0.0)
+    });
+    tokio::select! {
+        () = one_has_landed => {}
+        () = suspending => {}
+    }
+    let mib = lab.stored_bytes().await >> 20;
+    assert!(mib < 112, "the first entry landed only after {mib} MiB");
+    lab.cut_power(0).await;
+}

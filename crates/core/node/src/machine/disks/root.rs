@@ -41,7 +41,8 @@ struct Unflushed {
 pub struct FrozenDisk {
     pub frozen: Frozen,
     disk: Arc<RootDisk>,
-    writes: u64,
+    /// See [`RootDisk::writes`].
+    pub writes: u64,
     at: Instant,
 }
 
@@ -65,6 +66,11 @@ impl RootDisk {
 
     pub fn in_use(&self) -> InUse {
         self.space.in_use()
+    }
+
+    /// How many writes it has taken.
+    pub fn writes(&self) -> u64 {
+        self.unflushed.lock().writes
     }
 
     pub fn is_dirty(&self) -> bool {

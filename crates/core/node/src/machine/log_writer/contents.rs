@@ -19,7 +19,7 @@ pub enum Contents {
 
 /// A paused guest's memory and disks, at one moment.
 pub struct Capture {
-    memory: Frozen,
+    pub(super) memory: Frozen,
     devices: Frozen,
     pub(super) disk: FrozenDisk,
     pub resume: Resume,
@@ -31,6 +31,8 @@ pub struct Capture {
     /// Whether a later root disk that differs from its own has been committed. Its memory could then
     /// never be resumed, so none of its pages are saved.
     pub(super) is_void: bool,
+    /// Whether it is a sleep whose memory is being staged, so that its entry is only the last step.
+    pub(super) is_stepped: bool,
     /// Whether the guest ends or is frozen with this capture. The machine is asleep or paused once
     /// that is committed.
     pub is_sleep: bool,
@@ -61,6 +63,7 @@ impl Capture {
             runs,
             is_first,
             is_void: false,
+            is_stepped: false,
             is_sleep: false,
             keeps_running: false,
             drops_timeout: false,
@@ -76,6 +79,14 @@ impl Contents {
             Self::Disk(disk) => disk.unsaved_pages(),
             Self::Staged(memory) => memory.unsaved_pages(),
             Self::All(capture) => capture.spaces.unsaved_pages(),
+        }
+    }
+
+    pub(super) fn disk(&self) -> Option<&FrozenDisk> {
+        match self {
+            Self::Disk(disk) => Some(disk),
+            Self::All(capture) => Some(&capture.disk),
+            Self::None | Self::Staged(_) => None,
         }
     }
 

@@ -7,16 +7,24 @@
 //!
 //! The sleep's own root disk may be late too, if the link was not known to be narrow at first. That
 //! disk is then flushed, and the upload begins again.
+//!
+//! A machine that keeps writing would have every sleep give way, and none would ever land. So once one
+//! has, the memory is staged in steps until a sleep lands. Giving way then wastes one step at most.
 
 use std::future::pending;
 
+use roost_chunks::Staged;
 use roost_fence::log::Writer;
 use roost_store::Class;
+use roost_types::{Instant, PAGE_BYTES};
 
 use super::jobs::Jobs;
 use super::{Contents, Edit, WriterTask};
 use crate::machine::disks::{CommitError, FrozenDisk};
-use crate::tuning::admission::{DISK_AHEAD_AT_AGE, FLUSH_BUDGET, FLUSH_BUDGET_INTERVAL};
+use crate::tuning::admission::{
+    DISK_AHEAD_AT_AGE, FLUSH_BUDGET, FLUSH_BUDGET_INTERVAL, MIN_SLEEP_STEP_PAGES, SLEEP_MOVES_FOR,
+    SLEEP_STEP_TIME, UNMEASURED_CAPTURE_PAGES,
+};
 
 impl WriterTask {
     /// Commits a sleep, or else a later root disk that voids it.
@@ -32,11 +40,28 @@ impl WriterTask {
         let own = capture.disk.clone();
         let mut is_disk_saved = is_disk_saved || own.frozen.unsaved_pages() == 0;
         let later = loop {
+            let step = self.next_step(sleep, jobs);
+            // The last pack of a step cannot give way, so it must not queue behind whole sleeps.
+            let (contents, class) = step.as_ref().map_or((&*sleep, class), |it| (it, Class::Flush));
             let mut later = None;
-            let give_way = async { later = self.disk_at_risk(&own, is_disk_saved, jobs).await };
-            match self.commit(writer, sleep, Edit::None, class, give_way).await {
-                Err(CommitError::GaveWay) => {}
-                outcome => return outcome.map(drop),
+            if step.is_some() && self.is_disk_late(&own, is_disk_saved, jobs) {
+                later = jobs.disk_newer_than(&own);
+            } else {
+                let give_way = async { later = self.disk_at_risk(&own, is_disk_saved, jobs).await };
+                match self.commit(writer, contents, Edit::None, class, give_way).await {
+                    Err(CommitError::GaveWay) => {
+                        let known = self.step_pages().or(jobs.step_pages);
+                        jobs.step_pages = known.or(Some(UNMEASURED_CAPTURE_PAGES));
+                    }
+                    Ok(_) if step.is_some() => {
+                        self.status.progress.note_pack(true, self.machines.env.now());
+                        continue;
+                    }
+                    outcome => {
+                        jobs.step_pages = None;
+                        return outcome.map(drop);
+                    }
+                }
             }
             // A later disk voids the sleep only if it differs from this one, which so goes first.
             if !std::mem::replace(&mut is_disk_saved, true) {
@@ -64,20 +89,94 @@ impl WriterTask {
         is_saved: bool,
         jobs: &mut Jobs,
     ) -> Option<FrozenDisk> {
-        let (machines, limiter) = (&self.machines, self.machines.host.parts.bucket.limiter());
+        let (env, mut upload) = (&self.machines.env, Upload::default());
         loop {
-            machines.env.sleep(FLUSH_BUDGET_INTERVAL).await;
-            // In an outage the disk would land no sooner. A host that is giving its machines up needs
-            // every page of their memory, and has no time to upload them twice.
-            if disk.unflushed_for() >= DISK_AHEAD_AT_AGE
-                && limiter.lately_full_link_carries(FLUSH_BUDGET).is_some()
-                && !(machines.is_leaving() || machines.is_resigning())
+            env.sleep(FLUSH_BUDGET_INTERVAL).await;
+            // In an outage the disk would land no sooner. One commit cannot fill a wide link.
+            let is_moving = upload.keeps_moving(self.status.progress.moved_at(), env.now());
+            if (is_moving || self.step_pages().is_some()) && self.is_disk_late(disk, is_saved, jobs)
             {
-                let later = jobs.disk_newer_than(disk);
-                if later.is_some() || !is_saved {
-                    return later;
-                }
+                return jobs.disk_newer_than(disk);
             }
         }
+    }
+
+    /// An entry cannot give way once it is on its way. So on a full link, that of a sleep whose other
+    /// packs have landed goes ahead of the packs of other sleeps.
+    pub(super) fn class_of_entry(
+        &self,
+        class: Class,
+        contents: &Contents,
+        staged: Option<&Staged>,
+    ) -> Class {
+        let ends_upload = staged.is_some_and(|it| it.has_side_packs)
+            || matches!(contents, Contents::All(capture) if capture.is_stepped);
+        if class == Class::Suspend && ends_upload && self.step_pages().is_some() {
+            Class::Flush
+        } else {
+            class
+        }
+    }
+
+    /// Whether a write is old, and there is a disk that may go ahead of the sleep.
+    fn is_disk_late(&self, disk: &FrozenDisk, is_saved: bool, jobs: &mut Jobs) -> bool {
+        disk.unflushed_for() >= DISK_AHEAD_AT_AGE
+            && self.may_give_way()
+            && (!is_saved || jobs.disk_newer_than(disk).is_some())
+    }
+
+    /// A host that is giving its machines up needs every page of their memory, and has no time to
+    /// upload them twice.
+    fn may_give_way(&self) -> bool {
+        !(self.machines.is_leaving() || self.machines.is_resigning())
+    }
+
+    /// The part of a sleep's memory that is to be staged next. Steps may leave the link short of full,
+    /// so their last known size is kept.
+    fn next_step(&self, sleep: &mut Contents, jobs: &Jobs) -> Option<Contents> {
+        let Contents::All(capture) = sleep else { unreachable!("it is a sleep") };
+        let known = jobs.step_pages.filter(|_| self.may_give_way())?;
+        capture.is_stepped = true;
+        capture.memory.step(self.step_pages().unwrap_or(known)).map(Contents::Staged)
+    }
+
+    /// One sleep's share of what the link carries in the time of a step, if it is full or has lately
+    /// been.
+    fn step_pages(&self) -> Option<usize> {
+        let limiter = self.machines.host.parts.bucket.limiter();
+        let pages = limiter.lately_full_link_carries(SLEEP_STEP_TIME)? as usize / PAGE_BYTES;
+        Some((pages / self.status.commits.host_uploads().max(1)).max(MIN_SLEEP_STEP_PAGES))
+    }
+}
+
+/// Watches an upload over a link that is not full.
+#[derive(Default)]
+struct Upload {
+    moving_since: Option<Instant>,
+}
+
+impl Upload {
+    /// Whether its packs have been landing for a while. One that only waited for an outage to end is
+    /// soon done, and should not be thrown away.
+    fn keeps_moving(&mut self, moved_at: Instant, now: Instant) -> bool {
+        let has_moved = now < moved_at + FLUSH_BUDGET;
+        self.moving_since = self.moving_since.or(Some(now)).filter(|_| has_moved);
+        self.moving_since.is_some_and(|since| now >= since + SLEEP_MOVES_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn an_upload_that_keeps_moving_may_give_way_but_not_in_an_outage_or_just_after() {
+        let at = |seconds| Instant::default() + Duration::from_secs(seconds);
+        let mut upload = Upload::default();
+        let looks = [(1, 1), (3, 4), (39, 40), (40, 50), (90, 90), (92, 92), (93, 93)];
+        let verdicts = looks.map(|(moved_at, now)| upload.keeps_moving(at(moved_at), at(now)));
+        assert_eq!(verdicts, [false, true, true, false, false, false, true]);
     }
 }

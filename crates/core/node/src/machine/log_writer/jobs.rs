@@ -15,11 +15,13 @@ pub(super) struct Jobs {
     arriving: mpsc::UnboundedReceiver<Box<Job>>,
     /// Jobs that have been looked at and not yet taken. They come before those still arriving.
     waiting: VecDeque<Box<Job>>,
+    /// The size of a step of staging, if the last large sleep has given way.
+    pub step_pages: Option<usize>,
 }
 
 impl Jobs {
     pub fn new(arriving: mpsc::UnboundedReceiver<Box<Job>>) -> Self {
-        Self { arriving, waiting: VecDeque::new() }
+        Self { arriving, waiting: VecDeque::new(), step_pages: None }
     }
 
     /// The next job, once it may be written.
@@ -78,7 +80,7 @@ impl Jobs {
     pub fn disk_newer_than(&mut self, disk: &FrozenDisk) -> Option<FrozenDisk> {
         self.waiting.extend(std::iter::from_fn(|| self.arriving.try_recv().ok()));
         for job in &self.waiting {
-            match job.disk() {
+            match job.contents.disk() {
                 Some(later) if later.is_newer_than(disk) => return Some(later.clone()),
                 _ if job.needs_saved_state() => return None,
                 _ => {}
@@ -115,14 +117,6 @@ impl Jobs {
 }
 
 impl Job {
-    fn disk(&self) -> Option<&FrozenDisk> {
-        match &self.contents {
-            Contents::Disk(disk) => Some(disk),
-            Contents::All(capture) => Some(&capture.disk),
-            Contents::None | Contents::Staged(_) => None,
-        }
-    }
-
     /// Whether it keeps or passes on the state of its moment, so that no later disk may go first.
     fn needs_saved_state(&self) -> bool {
         matches!(self.contents, Contents::All(_)) && !self.is_sleep()

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::contents::{Capture, Contents};
 pub use self::edit::{Edit, check_room_for_checkpoint, check_share, checkpoint, list_checkpoints};
 use self::jobs::Jobs;
-use super::disks::{self, CommitError, FrozenDisk};
+use super::disks::{self, CommitError, FrozenDisk, RootDisk};
 use super::message::Reply;
 use super::status::MachineStatus;
 use crate::admission::{CommitQueue, QueuedCommit};
@@ -70,6 +70,8 @@ pub struct LogWriter {
     drops: Mutex<Vec<Weak<str>>>,
     /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
     is_cancelled: Arc<AtomicBool>,
+    /// The writes that the last sleep's root disk has, until a newer disk is queued.
+    sleeps_writes: Mutex<Option<u64>>,
     deleting: CancellationToken,
     failure: mpsc::Receiver<WriterFailure>,
     _task: Task,
@@ -104,6 +106,7 @@ impl LogWriter {
             queue: commits,
             drops: Mutex::default(),
             is_cancelled: Arc::default(),
+            sleeps_writes: Mutex::default(),
             deleting,
             failure,
             _task: task,
@@ -128,12 +131,23 @@ impl LogWriter {
         self.drops.lock().iter().filter_map(Weak::upgrade).any(|dropped| *dropped == *id)
     }
 
+    /// Whether a sleep is waiting, and `disk` has been written since, but nothing is queued that the
+    /// sleep could give way to.
+    pub fn lacks_disk_behind_sleep(&self, disk: &RootDisk) -> bool {
+        let writes = *self.sleeps_writes.lock();
+        self.queue.has_sleeps() && writes.is_some_and(|writes| disk.writes() > writes)
+    }
+
     /// Queues an entry. One that would change nothing is not written, but is still answered only
     /// after all earlier ones.
     pub fn submit(&self, contents: Contents, edit: Edit, reply: Option<Reply<Report>>) {
         let bytes =
             (!matches!(contents, Contents::None)).then(|| contents.unsaved_pages() * PAGE_BYTES);
         let is_sleep = matches!(&contents, Contents::All(capture) if capture.is_sleep);
+        if let Some(disk) = contents.disk() {
+            let mut writes = self.sleeps_writes.lock();
+            *writes = Some(disk.writes).filter(|it| is_sleep || *writes == Some(*it));
+        }
         // No entry is background work, since all the machine's later ones wait behind it.
         let class = match reply {
             Some(_) => Class::Waiting,
@@ -355,6 +369,7 @@ impl WriterTask {
         let is_new_epoch = edit.begins_epoch() && detail.is_ok();
         if staged.is_some() || is_new_epoch || machine != *before {
             let epoch = if is_new_epoch { writer.last().epoch.next() } else { writer.last().epoch };
+            let class = self.class_of_entry(class, contents, staged.as_ref());
             let dropped = writer.append(pack, epoch, State::Machine(machine.into()), class).await?;
             staged.into_iter().for_each(roost_chunks::Staged::committed);
             self.machines.host.delete_queue.discard_dropped(dropped, writer.last(), &self.tenure);

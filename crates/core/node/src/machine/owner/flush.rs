@@ -84,6 +84,9 @@ impl Owner<'_> {
         // If the bucket delays one step, the next may be overdue as soon as that one lands.
         *tick_at = (*tick_at).min(now + MAX_TICK_INTERVAL / 32);
         if is_uploading {
+            if disk.needs_flush_at_once(now) && self.log_writer.lacks_disk_behind_sleep(&disk) {
+                self.flush_disk();
+            }
             return Continue(());
         }
         let Some(gate) = gate.filter(|_| !disk.needs_flush_at_once(now)) else {
@@ -278,7 +281,9 @@ impl Owner<'_> {
     }
 
     pub(super) fn flush_disk(&self) {
-        if !self.context.status.commits.has_urgent_pages() {
+        if !self.context.status.commits.has_urgent_pages()
+            || self.log_writer.lacks_disk_behind_sleep(&self.spaces.disk)
+        {
             self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
         }
     }
