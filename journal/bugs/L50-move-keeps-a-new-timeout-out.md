@@ -16,6 +16,7 @@ A release keeps the owner's other commands waiting for the whole upload. So does
 ## Fix
 
 An owner now carries out changes of timeout during both waits (`take_timeouts`, in `crates/core/node/src/machine/owner/execute.rs`). Their entries land before the release.
+[L56](L56-reboot-keeps-a-new-timeout-out.md) covers its other waits.
 
 ## Test
 

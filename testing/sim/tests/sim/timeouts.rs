@@ -72,6 +72,46 @@ fn a_timeout_can_be_put_off_while_its_machine_is_being_moved() {
     });
 }
 
+/// Has a reboot wait for a checkpoint's commit until the old timeout has passed. The call that puts
+/// the timeout off is sent at `sent_ms`, and the reboot at `reboot_ms`.
+fn put_off_beside_a_reboot(sent_ms: u64, reboot_ms: u64) {
+    scenario_times(3, Setup { timeout_s: Some(20), ..hosts(2) }, async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        let stall = bucket(Some(&owner), Symptom::NoLogWrites);
+        let stalled = world.break_bucket(BucketFault { spares_leases: true, ..stall });
+        let reboot = async {
+            world.pass_ms(reboot_ms).await;
+            drop(world.call_at(&owner, Ask::Reboot.of(name)).await);
+        };
+        let put_off = async {
+            world.pass_ms(sent_ms).await;
+            let node = others[0].node().expect("it has started");
+            drop(node.set_timeout(name.into(), Timeout::In(600)).await);
+        };
+        let recover = async {
+            world.pass_ms(22_000).await;
+            drop(stalled);
+        };
+        let checkpoint = world.call_at(&owner, Ask::Checkpoint.of(name));
+        drop(futures::join!(checkpoint, reboot, put_off, recover).0);
+        world.pass_ms(40_000).await;
+        assert_eq!(code(&count(world, name).await), None, "its timeout has deleted it");
+    });
+}
+
+/// L56. The call runs out of time before the reboot ends.
+#[test]
+fn a_timeout_can_be_put_off_while_a_reboot_waits_for_an_upload() {
+    put_off_beside_a_reboot(3000, 1000);
+}
+
+/// L56. The call has had its 502, and its entry is still queued.
+#[test]
+fn a_reboot_does_not_cancel_a_new_timeout_that_waits_for_an_upload() {
+    put_off_beside_a_reboot(1000, 12_000);
+}
+
 /// A machine that has changed so much memory that a checkpoint would first stage it.
 async fn with_much_to_stage(world: &World) -> Name {
     let (machine, settings) = (name("m"), Settings { memory_mib: 128, ..Settings::default() });

@@ -15,7 +15,9 @@ impl ActorContext {
     /// message.
     pub async fn run(mut self, mut message: Box<Message>) {
         loop {
-            if !message.is_abandoned() {
+            // A timeout that was left with an owner must not outlive it. Another host may have
+            // acknowledged a later one since.
+            if !message.is_abandoned() && !message.is_unawaited_timeout() {
                 self.acquire_and_serve(message).await;
                 self.slot = None;
             }

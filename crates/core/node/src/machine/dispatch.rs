@@ -88,6 +88,7 @@ impl Machines {
     ) -> Result<Answer, RouteError> {
         let is_checked = checked == Checked::Whole;
         let may_repeat = command.may_repeat();
+        let sets_timeout = matches!(command, Command::SetTimeout(_));
         let ends_guest =
             matches!(command, Command::Reboot | Command::Restore { .. } | Command::Delete);
         let (moves_data, arrived) = (command.moves_data(), self.env.now());
@@ -127,7 +128,10 @@ impl Machines {
                 break outcome;
             }
         };
-        let has_begun = *posted.decided.get_or_init(|| false);
+        // A new timeout stays in the mailbox of an owner that is busy, whatever with. If it were
+        // refused, the old one could kill the machine as soon as the owner was free.
+        let is_kept = sets_timeout && outcome.is_err() && self.record(name).is_some();
+        let has_begun = *posted.decided.get_or_init(|| is_kept);
         // What ends a guest does nothing until the sync is done, and then only for a caller who
         // waits.
         let is_moving = || {

@@ -41,7 +41,8 @@ pub(super) struct Envelope {
     pub arrived: Instant,
     pub deadline: Instant,
     /// Whether the command has begun. The actor sets this to true before the command has any
-    /// effect, and the caller sets it to false as it gives up. The first to do so decides.
+    /// effect, and the caller sets it to false as it gives up. The first to do so decides. A caller
+    /// that leaves a new timeout with the owner sets it to true.
     pub decided: Arc<OnceLock<bool>>,
     /// For a restore, whether its checkpoint has been read back and found whole.
     pub is_checked: bool,
@@ -72,6 +73,11 @@ impl Message {
             Self::Request { reply, .. } => reply.is_closed(),
             Self::Command { reply, envelope, .. } => reply.is_closed() && !envelope.has_begun(),
         }
+    }
+
+    /// Whether it is a new timeout whose caller has stopped waiting.
+    pub fn is_unawaited_timeout(&self) -> bool {
+        matches!(self, Self::Command { command: Command::SetTimeout(_), reply, .. } if reply.is_closed())
     }
 
     /// The only epoch in which it may be carried out on `machine`, if there is one. A repeated

@@ -113,8 +113,8 @@ impl LogWriter {
         }
     }
 
-    /// Refuses every job that has not begun. Their pages go unsaved, so the next job must end the
-    /// epoch.
+    /// Refuses every job that has not begun, except a new timeout. Their pages go unsaved, so the
+    /// next job must end the epoch.
     pub fn cancel_waiting(&mut self) {
         std::mem::take(&mut self.is_cancelled).store(true, SeqCst);
     }
@@ -220,7 +220,9 @@ impl WriterTask {
                     drop(reply.send(outcome));
                 }
             };
-            if is_cancelled.load(SeqCst) {
+            // A new timeout builds on no pages, and the old one could kill the rebooted machine.
+            let is_spared = matches!(edit, Edit::Timeout(_)) && !self.deleting.is_cancelled();
+            if is_cancelled.load(SeqCst) && !is_spared {
                 answer(Err(match (preempted(&self.name), edit) {
                     // The sleep before it may have removed the timeout.
                     (RouteError::Later(why), Edit::StayAsleep { drops_timeout: true }) => {

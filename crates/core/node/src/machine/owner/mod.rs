@@ -395,10 +395,13 @@ fn awaits_next_attempt(context: &ActorContext, message: &Message) -> bool {
         && context.machines.env.now() + MIN_TIME_TO_SAVE > envelope.deadline
 }
 
-/// Completes when the machine is to be deleted, unless a pause is waiting to remove its timeout.
+/// Completes when the machine is to be deleted, unless a command is waiting to change its timeout.
 async fn deletion_due(context: &ActorContext, timer: &Timer) {
     timer.deletion_due(&context.machines.env).await;
-    if context.mailbox.has(|it| matches!(it, Message::Command { command: Command::Pause, .. })) {
+    let changes_it = |it: &Message| {
+        matches!(it, Message::Command { command: Command::Pause | Command::SetTimeout(_), .. })
+    };
+    if context.mailbox.has(changes_it) {
         std::future::pending().await
     }
 }
