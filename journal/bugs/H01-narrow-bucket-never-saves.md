@@ -28,6 +28,7 @@ its whole commit away. A burst of uploads began with 16 MiB, whatever that did t
   be, and commits cut packs of 1 MiB. Until a renewal has met a burst, it is held to 4 MiB or one pack.
 - That alone still lost the lease at 2 MiB/s, to the first pack. So if no upload has lately been quick,
   a commit of over 4 MiB first sends 1 MiB alone. If that is slow, the link counts as narrow.
+  That is 1 MiB after compression, since [L57](L57-compressible-pages-pass-the-link-test.md).
 - A bucket that has only become slow also makes renewals late, and would be sent 1 MiB at a time for
   ever. So after 4 s of late renewals, uploads pause until one has been timed alone.
 - If a link turns narrow in the middle of a burst, what was sent cannot be called back. So the host says in its heartbeats

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::Page;
 
 /// Every manifest lists the frames, at a byte each: 4 KiB for each GiB that compresses.
-const FRAME_CHUNKS: u32 = 64;
+pub(crate) const FRAME_CHUNKS: u32 = 64;
 const KIB: usize = 1024;
 const LENGTH_BYTES: usize = 4;
 /// A sample of a page that is this long has 101 different bytes, give or take 4, if it is random.
@@ -102,6 +102,12 @@ pub(crate) fn pack(chunks: Vec<Page>, at: Offset) -> (Bytes, Option<Arc<Frames>>
     let lengths_kib = frames.iter().map(|frame| (frame.len() / KIB - 1) as u8).collect();
     let offset_kib = (at.bytes / KIB) as u32;
     (frames.concat().into(), Some(Arc::new(Frames { offset_kib, lengths_kib })))
+}
+
+/// How many bytes [`pack`] makes of chunks that begin a frame.
+pub(crate) fn packed_bytes(chunks: &[Page]) -> usize {
+    let bytes = |plain| compress(plain).map_or(size_of_val(plain), |frame| frame.len());
+    chunks.chunks(FRAME_CHUNKS as usize).map(bytes).sum()
 }
 
 /// Returns None unless compression saves an eighth. It is not tried on data that looks random.

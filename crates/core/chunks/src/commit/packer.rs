@@ -49,6 +49,9 @@ impl<'a> Packer<'a> {
 
     /// Stores a chunk, with one reference to it.
     pub async fn push(&mut self, hash: Hash, bytes: &Page) -> Result<Chunk, DraftError> {
+        if (self.max_for_link..self.capacity).contains(&self.batch.pages.len()) {
+            self.max_for_link += self.writer.chunks_short_of_test(&mut self.batch).await;
+        }
         if self.batch.pages.len() >= self.capacity.min(self.max_for_link) {
             let (id, frames) = self.writer.upload(std::mem::take(&mut self.batch)).await?;
             self.layout

@@ -12,7 +12,7 @@ use roost_types::{PAGE_BYTES, Task};
 use tokio::sync::oneshot;
 
 use crate::cache::Segment;
-use crate::frames::{self, Frames, Offset};
+use crate::frames::{self, FRAME_CHUNKS, Frames, Offset};
 use crate::hash::Hash;
 use crate::pack::SIDE_PACK_CHUNKS;
 use crate::tuning::PARALLEL_PACKS;
@@ -25,6 +25,8 @@ pub(super) struct Batch {
     pub hashes: Vec<Hash>,
     /// The hashes of those that are not merely moving within their space.
     pub novel: Vec<Hash>,
+    /// How many of the pages have been weighed for a test of the link, and their compressed bytes.
+    weighed: Offset,
 }
 
 /// Is told of each attempt at a side pack, and whether it landed.
@@ -41,8 +43,10 @@ pub(super) struct PackWriter {
     pub observer: Option<Observer>,
     body: Vec<Bytes>,
     body_end: Offset,
-    /// Whether the next side pack tests the link, so that the others must wait for its outcome.
-    is_testing_link: bool,
+    /// What the next side pack must weigh to test the link, if that needs a test.
+    test_bytes: Option<usize>,
+    /// Whether a side pack has tested the link, or has had no need to.
+    is_past_test: bool,
     next_tag: u64,
     /// The side packs that it has begun to write.
     pub side_packs: Vec<PackId>,
@@ -59,7 +63,8 @@ impl PackWriter {
             class,
             keeps_trying: false,
             observer: None,
-            is_testing_link: false,
+            test_bytes: None,
+            is_past_test: false,
             body: Vec::new(),
             body_end: Offset::default(),
             next_tag: chunks.0.env.random(),
@@ -72,11 +77,25 @@ impl PackWriter {
     /// The most chunks that the next pack should have for the link's sake, out of those `expected`.
     pub fn max_pack_chunks(&mut self, expected: usize) -> usize {
         let limiter = self.chunks.0.bucket.limiter();
-        let is_first_of_much = self.side_packs.is_empty() && expected > SIDE_PACK_CHUNKS as usize;
+        let is_first_of_much = !self.is_past_test && expected > SIDE_PACK_CHUNKS as usize;
         let test_bytes = is_first_of_much.then(|| limiter.test_upload_bytes()).flatten();
-        self.is_testing_link = test_bytes.is_some();
+        self.test_bytes = test_bytes.map(|bytes| bytes as usize);
         let max_bytes = test_bytes.or_else(|| limiter.max_upload_bytes());
         max_bytes.map_or(usize::MAX, |bytes| bytes as usize / PAGE_BYTES)
+    }
+
+    /// How many more chunks `batch` needs at least, if it is to test the link. Pages that compress
+    /// well are quick on any link, so it is their compressed bytes that count.
+    pub async fn chunks_short_of_test(&self, batch: &mut Batch) -> usize {
+        let Some(test_bytes) = self.test_bytes else { return 0 };
+        let (pages, from) = (std::mem::take(&mut batch.pages), batch.weighed.chunks as usize);
+        let count = pages.len() - from;
+        let weigh = move || (frames::packed_bytes(&pages[from..]), pages);
+        let (bytes, pages) = self.chunks.compute(4 * count, weigh).await;
+        batch.weighed = Offset { chunks: pages.len() as u32, bytes: batch.weighed.bytes + bytes };
+        batch.pages = pages;
+        let short_bytes = test_bytes.saturating_sub(batch.weighed.bytes);
+        short_bytes.div_ceil(PAGE_BYTES).next_multiple_of(FRAME_CHUNKS as usize)
     }
 
     /// Waits until the side packs are durable, and returns the entry's body.
@@ -109,6 +128,12 @@ impl PackWriter {
         let id = PackId { side: Some(self.next_tag), ..self.entry.clone() };
         self.next_tag = self.next_tag.wrapping_add(1);
         let (bytes, frames) = self.encode(batch, Offset::default(), Segment::Probationary).await;
+        // A pack that is full and still too light leaves the test to a later one.
+        let is_test = self.test_bytes.is_some_and(|test_bytes| bytes.len() >= test_bytes);
+        self.is_past_test |= is_test || self.test_bytes.is_none();
+        if is_test {
+            self.await_uploads(0).await?;
+        }
         let (bucket, key, class) = (self.chunks.0.bucket.clone(), id.key(), self.class);
         let (sender, receiver) = oneshot::channel();
         let (env, keeps_trying) = (self.chunks.0.env.clone(), self.keeps_trying);
@@ -128,7 +153,7 @@ impl PackWriter {
         self.side_packs.push(id.clone());
         self.uploads.push_back((task, receiver));
         counter!("roost_chunks_side_packs_total").increment(1);
-        if self.is_testing_link {
+        if is_test {
             self.await_uploads(0).await?;
         }
         Ok((id, frames))

@@ -68,6 +68,8 @@ pub struct Meter {
     pub is_down: bool,
     /// Every write takes this long.
     pub write_time: Duration,
+    /// It takes this much longer for each MiB.
+    pub write_time_per_mib: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -94,11 +96,12 @@ impl Backend for Metered {
         if self.meter.lock().is_down {
             return Err(StoreError::Unreachable("down".into()));
         }
-        let write_time = self.meter.lock().write_time;
+        let size = body.iter().map(|bytes| bytes.len() as u64).sum();
+        let on_link = self.meter.lock().write_time_per_mib * size as u32 / (1 << 20);
+        let write_time = self.meter.lock().write_time + on_link;
         if !write_time.is_zero() {
             tokio::time::sleep_until(tokio::time::Instant::now() + write_time).await;
         }
-        let size = body.iter().map(|bytes| bytes.len() as u64).sum();
         let etag = self.objects.put(key, body, when).await?;
         let mut meter = self.meter.lock();
         meter.puts += 1;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join;
 use roost_chunks::{Draft, Manifest, PageRun, Space, verify};
 use roost_store::{Class, Condition};
-use roost_types::Position;
+use roost_types::{PAGE_BYTES, Position};
 
 use crate::rig::{Rig, fill, log, read, run};
 
@@ -80,6 +80,41 @@ fn one_small_pack_goes_ahead_to_find_out_whether_the_link_is_narrow() {
             assert_eq!(largest < 1100 << 10, is_narrow, "{largest}");
         });
     }
+}
+
+/// Commits so many pages that are like text, and then so many of noise, over a link of which
+/// nothing is known. Returns the objects' sizes.
+fn sizes_of_text_and_noise(ms_per_mib: u64, text: u64, noise: u64) -> Vec<u64> {
+    run(async {
+        let mut rig = Rig::new();
+        rig.bucket.put("lease", Vec::new(), Condition::None, Class::Lease).await.unwrap();
+        rig.env.sleep(Duration::from_millis(10)).await;
+        rig.meter().write_time_per_mib = Duration::from_millis(ms_per_mib);
+        let host = rig.host();
+        let space = Space::open(&host, Manifest::default(), 1 << 18);
+        (0..text)
+            .for_each(|number| space.write(number, format!("{number:PAGE_BYTES$}").as_bytes()));
+        fill(&space, text..text + noise, 1);
+        let manifest = rig.commit(&host, "vole", &space).await.manifest;
+        let report = verify(&rig.bucket, &manifest).await.unwrap();
+        assert_eq!((report.pages, report.problems), (text + noise, Vec::new()));
+        rig.meter().sizes.values().copied().collect()
+    })
+}
+
+/// L57. The link carries 2 MiB/s. After 1900 pages of text, a pack is full at about 600 KiB.
+#[test]
+fn pages_that_compress_do_not_pass_the_test_of_a_narrow_link() {
+    for text in [64, 256, 1900, 5000] {
+        let largest = sizes_of_text_and_noise(500, text, 6000).into_iter().max().unwrap();
+        assert!(largest < 1300 << 10, "{largest} bytes, after {text} pages of text");
+    }
+}
+
+#[test]
+fn pages_that_compress_are_not_cut_into_small_packs_to_test_a_link() {
+    let objects = sizes_of_text_and_noise(10, 16_000, 0).len();
+    assert!(objects <= 10, "{objects}");
 }
 
 #[test]

@@ -102,7 +102,12 @@ impl Link {
     /// large one might hold them up for longer than a lease lasts.
     pub fn record_upload(&mut self, bytes: u64, latency: Duration, was_alone: bool, now: Instant) {
         if latency <= self.tolerable_latency() {
-            self.quick_upload_at = Some(now);
+            // An upload that is lighter than a test has only its share of the time.
+            let idle = self.idle_latency.unwrap_or_default();
+            let share = (bytes as f64 / NARROW_LINK_OBJECT_BYTES as f64).min(1.0);
+            if latency <= idle + (self.tolerable_latency() - idle).mul_f64(share) {
+                self.quick_upload_at = Some(now);
+            }
         } else if was_alone
             && bytes <= 2 * NARROW_LINK_OBJECT_BYTES
             && self.idle_latency.is_some_and(|idle| idle < MAX_LEASE_DELAY)
