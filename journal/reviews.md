@@ -1188,3 +1188,6 @@ A tester who had not written them read `6fecece0`, `730c3001`, `3c2fd23d`, `e5b5
 | L50 | E2B's Python SDK put off a timeout that kills, during a drain and a SIGTERM that took some 40 s. | The sandbox lived. The SDK raised a 502 after 35 s, which is the stated cost. |
 | P38 | Creates, forks and suspends ran through twelve restarts. | All 4,902 calls succeeded. It is not known whether any met the race. |
 | P39 | The host that forwarded a suspend, a checkpoint or a fork of 20 s got SIGTERM. | Held. |
+## H32 and P33 to P36
+
+The tester of the operator's tools attacked these fixes on `7ef4810f`, and reported that they held. The details of those attacks were not kept.
