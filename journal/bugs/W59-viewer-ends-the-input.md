@@ -35,6 +35,19 @@ It needs a new image. After an `exec` that was killed, the end of an `--attach`'
 
 If another client does close the input first, the first `exec` fails, even if it had no more to give.
 
+## What the fix broke, and what it missed
+
+A tester of the fix, on `ead9dcb8`, found that a viewer's end of input still took effect long after that viewer had gone:
+
+- The first `exec` was stopped for over 30 s during a move. It then failed, though its command had succeeded and had never read its input.
+- After a suspend, the `--attach --offset` that `exec` advised set off the viewer's end of input. It exited with 0, and the command had got nothing.
+
+An end of input that is put off now lapses with the streams that other clients had when it came, and an `exec` sends it again with each new stream. It also lapses when an `--attach --offset` takes the first `exec`'s place,
+and the input then ends with that client's. The agent cannot tell which stream is whose, so if two viewers were attached at the time, it holds until both have gone.
+
+The tests are `a_viewer_that_has_gone_ends_the_input_only_if_it_comes_back_and_asks_again` and `the_input_stays_open_for_the_starters_successor_whatever_a_viewer_asked_before`.
+The viewer in the first of the earlier tests now has a stream, as a real one has. This correction has not been attacked.
+
 ## What is left
 
 A client that feeds a command through `--attach` has no such protection. If another client closes the input, and the command ends before the next byte, it exits as the command did.

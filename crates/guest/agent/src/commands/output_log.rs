@@ -62,6 +62,8 @@ struct State {
     /// When a client last said that it was leaving.
     left_at: Option<Instant>,
     starter: Option<Starter>,
+    /// The readers of which one is a client's that has asked to end the input after the starter.
+    closers: BTreeSet<u64>,
     end: Option<End>,
     ended_at: Option<Instant>,
 }
@@ -156,6 +158,10 @@ impl State {
 
     fn starter_expected_until(&self) -> Option<Instant> {
         self.starter.as_ref()?.expected_until
+    }
+
+    fn is_close_due(&self) -> bool {
+        self.starter.is_none() && self.closers.iter().any(|it| self.readers.contains_key(it))
     }
 
     fn trim(&mut self) {
@@ -282,10 +288,23 @@ impl OutputLog {
         }
     }
 
-    /// Returns once the `roost exec` that started the command is neither attached nor expected back.
+    /// Notes that another `roost exec` has ended its input. That holds for as long as its stream
+    /// lasts, since it says so again with each new one.
+    pub fn note_closer(&self) {
+        self.0.send_modify(|state| {
+            let starters = state.starter.as_ref().map(|it| &it.readers);
+            let others = state.readers.iter().filter(|(number, (_, reading))| {
+                *reading == Reading::Acknowledged && !starters.is_some_and(|it| it.contains(number))
+            });
+            state.closers = others.map(|(number, _)| *number).collect();
+        });
+    }
+
+    /// Returns once such a client is attached, and the `roost exec` that started the command is
+    /// neither attached nor expected back.
     pub async fn outlast_starter(&self) {
         let mut changes = self.0.subscribe();
-        while changes.borrow_and_update().starter.is_some() {
+        while !changes.borrow_and_update().is_close_due() {
             self.await_change(&mut changes).await;
         }
     }
@@ -294,10 +313,12 @@ impl OutputLog {
         self.0.borrow().starter.is_some()
     }
 
-    /// Stops waiting for that `roost exec`, unless it is attached.
+    /// Stops waiting for that `roost exec`, unless it is attached. Its successor ends the input.
     pub fn give_up_on_starter(&self) {
         self.0.send_modify(|state| {
-            state.starter.take_if(|it| it.readers.is_empty());
+            if state.starter.take_if(|it| it.readers.is_empty()).is_some() {
+                state.closers.clear();
+            }
             state.trim();
         });
     }

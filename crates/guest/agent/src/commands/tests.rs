@@ -172,6 +172,7 @@ impl Shared {
 async fn a_viewer_ends_the_input_only_once_the_starter_has_gone_and_that_is_told() {
     let shared = Shared::new();
     let first = shared.attach(starter(), None).unwrap();
+    let _viewer = shared.attach(VIEWER, None).unwrap();
     shared.close(VIEWER).await;
     tokio::time::sleep(2 * RETURN_TIMEOUT).await;
     drop(first);
@@ -182,6 +183,36 @@ async fn a_viewer_ends_the_input_only_once_the_starter_has_gone_and_that_is_told
     drop(second);
     tokio::time::sleep(RETURN_TIMEOUT).await;
     assert_eq!(shared.refusal().await, Some(Code::DataLoss));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_viewer_that_has_gone_ends_the_input_only_if_it_comes_back_and_asks_again() {
+    let shared = Shared::new();
+    let [first, viewer] = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
+    shared.close(VIEWER).await;
+    drop((viewer, first));
+    let _another = shared.attach(VIEWER, None).unwrap();
+    tokio::time::sleep(2 * RETURN_TIMEOUT).await;
+    assert_eq!(shared.refusal().await, None);
+    let [first, _viewer] = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
+    shared.close(VIEWER).await;
+    drop(first);
+    tokio::time::sleep(RETURN_TIMEOUT).await;
+    assert_eq!(shared.refusal().await, Some(Code::DataLoss));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_input_stays_open_for_the_starters_successor_whatever_a_viewer_asked_before() {
+    for viewer_stays in [false, true] {
+        let shared = Shared::new();
+        let [first, viewer] = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
+        shared.close(VIEWER).await;
+        let _viewer = viewer_stays.then_some(viewer);
+        drop(first);
+        let _successor = shared.attach(VIEWER, Some(0)).unwrap();
+        tokio::time::sleep(2 * RETURN_TIMEOUT).await;
+        assert_eq!(shared.refusal().await, None, "{viewer_stays}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
