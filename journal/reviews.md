@@ -1191,3 +1191,23 @@ A tester who had not written them read `6fecece0`, `730c3001`, `3c2fd23d`, `e5b5
 ## H32 and P33 to P36
 
 The tester of the operator's tools attacked these fixes on `7ef4810f`, and reported that they held. The details of those attacks were not kept.
+
+## The fixes for `roost exec`, `roost cp` and watchers
+
+A tester read `ec5912cf`, `4a94eddc`, `c54d86cc` and `830e42d1`, and attacked a release build of `ead9dcb8`, with one of `4dca82cb` for comparison.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| W59, P48 | Three commands echoed 10 MB each through two drains. One had a viewer, and one had a viewer that left. | Held. The older build lost the input of those two. |
+| W59, P48 | `--attach` carried on after a suspend, after two Ctrl-Cs, after a SIGHUP and in a fork. An `exec` went through its owner's power cut. | Held. After the SIGHUP it took 29 s without `--offset`, which is the stated cost. |
+| W59 | A viewer looked at a command that reads no input, and left. The first `exec` was then stopped for over 35 s during a move. | **Made worse.** It exited with 1 though the command succeeded. The older build exited with 0. |
+| W59 | A viewer looked and left, the machine was suspended, and the `--attach` that `exec` advised was given a slow pipe. | **The input was lost, and it exited with 0.** The older build ended the command when the viewer looked. |
+| W59 | E2B's two SDKs sent input, attached again and closed the input, and JavaScript's paused in between. | Held. |
+| L58 | A stream followed a quiet directory while two newer watchers, which nobody polled, filled the room. | **Made worse.** The stream ended with `data_loss` at its first change. The older build told all. |
+| L58 | JavaScript's SDK followed 3,000 new files. | It was told of all. |
+| W61 | Sixteen runs of 150 random steps made, renamed, exchanged and removed directories, inside and outside the tree. | Held. The older build missed changes in 11 runs. |
+| W61 | A directory was moved out, and a link to it was put in its place and later removed. | **Made worse.** The watcher told of files outside its directory. |
+| W62 | A valid and an invalid value were written to `/proc/sys/vm/swappiness`. | The first succeeded, and the second was refused. |
+| W60 | Nine copies of files and directories, in both directions, went to a destination that ends in a dot. | Held. None wrote to a wrong place, and three were refused. |
+
+The four faults were then corrected, as the files of W59, L58 and W61 describe.

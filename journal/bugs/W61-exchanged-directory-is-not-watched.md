@@ -23,3 +23,11 @@ A watch is kept if its path still leads to its directory (`crates/guest/agent/sr
 ## Cost
 
 It needs a new image. A rename costs one more system call for each watched directory that it moves.
+
+## What the fix broke
+
+A tester of the fix, on `ead9dcb8`, moved a directory out of the tree and put a link to it in its place. The paths of its subdirectories still led to them through the link, so their watches were kept,
+and the watcher told of files outside its directory.
+
+A watch is now kept only if no part of its path below the watched directory is a link, which costs one more system call for each such part. The test is `a_watcher_follows_no_directory_that_has_left_a_link_in_its_place`.
+This correction has not been attacked.

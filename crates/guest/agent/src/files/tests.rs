@@ -17,9 +17,9 @@ use tempfile::TempDir;
 
 use super::staging::Staged;
 use super::transfer::{download, upload};
-use super::watch::Watchers;
+use super::watch::{Watchers, follow};
 use crate::intake::Intake;
-use crate::protocol::filesystem::{At, Listing};
+use crate::protocol::filesystem::{At, Listing, Watched};
 use crate::protocol::{Code, RpcError};
 use crate::tuning::{MAX_FILE_THREADS, MAX_UNREAD_CHANGES, PIECE_BYTES};
 
@@ -351,6 +351,36 @@ async fn a_watcher_follows_two_directories_that_are_exchanged_and_none_that_has_
         let events = watchers.poll(&watcher).unwrap().events;
         assert_eq!(Vec::from_iter(events.into_iter().map(|it| it.name)), wanted);
     }
+}
+
+#[tokio::test]
+async fn a_watcher_follows_no_directory_that_has_left_a_link_in_its_place() {
+    let (home, watchers) = (Home::new(), Watchers::default());
+    fs::create_dir_all(home.path("top/moved/sub")).unwrap();
+    let watch = serde_json::from_str(r#"{"path": "top", "recursive": true}"#).unwrap();
+    let watcher = watchers.create(&home.user(), watch).await.unwrap();
+    fs::rename(home.path("top/moved"), home.path("outside")).unwrap();
+    symlink("../outside", home.path("top/moved")).unwrap();
+    watchers.poll(&watcher).unwrap();
+    fs::create_dir(home.path("outside/sub/new")).unwrap();
+    assert!(watchers.poll(&watcher).unwrap().events.is_empty());
+}
+
+#[tokio::test]
+async fn a_stream_that_has_waited_takes_room_from_a_newer_watcher_that_nobody_polls() {
+    let (home, watchers) = (Home::new(), Watchers::with_room(4096));
+    let watch = |path| {
+        fs::create_dir(home.path(path)).unwrap();
+        serde_json::from_value(serde_json::json!({ "path": path })).unwrap()
+    };
+    let mut stream = Box::pin(follow(&watchers, &home.user(), watch("quiet")).await.unwrap());
+    assert!(matches!(stream.next().await, Some(Ok(Watched::Start(_)))));
+    assert!(stream.next().now_or_never().is_none());
+    let watcher = watchers.create(&home.user(), watch("busy")).await.unwrap();
+    (100..300).for_each(|name| fs::create_dir(home.path(&format!("busy/{name}"))).unwrap());
+    watchers.take_in(&watcher);
+    fs::create_dir(home.path("quiet/a-longer-name")).unwrap();
+    assert!(matches!(stream.next().await, Some(Ok(Watched::Filesystem(_)))));
 }
 
 #[test]

@@ -44,7 +44,7 @@ impl Default for Room {
 }
 
 impl Room {
-    fn new(max_bytes: usize) -> Self {
+    pub fn new(max_bytes: usize) -> Self {
         Self(Arc::new(Mutex::new(State { max_bytes, ..State::default() })))
     }
 
@@ -70,6 +70,13 @@ impl Unread {
 
     pub fn note_gap(&self) {
         self.state.lock().queue(self.number).has_gap = true;
+    }
+
+    /// Counts it as read just now.
+    pub fn renew(&self) {
+        let state = &mut *self.state.lock();
+        state.clock += 1;
+        state.queue(self.number).read_at = state.clock;
     }
 
     pub fn push(&self, change: Change) {

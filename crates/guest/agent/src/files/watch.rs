@@ -201,7 +201,9 @@ impl DirectoryWatch {
             // This gives the number of what is there now, and makes a watch if that has none.
             let present = inotify::add_watch(&self.inotify, &*at, flags).ok();
             unwanted.extend(present.into_iter().chain([number]));
-            present == Some(number)
+            // `DONT_FOLLOW` holds only for the last part of a path.
+            let mut way = at.ancestors().take_while(|it| *it != self.root);
+            present == Some(number) && !way.any(Path::is_symlink)
         });
         for number in unwanted.into_iter().filter(|it| !seen.directories.contains_key(it)) {
             let _ = inotify::remove_watch(&self.inotify, number);
@@ -210,7 +212,6 @@ impl DirectoryWatch {
 
     async fn wait_for_events(&self) -> Result<(), RpcError> {
         self.inotify.readable().await.map_err(at(&self.root))?.clear_ready();
-        self.read_events();
         Ok(())
     }
 }
@@ -239,7 +240,12 @@ pub async fn follow(
                 Some(change) => {
                     return Ok(Some((Watched::Filesystem(change), directory)));
                 }
-                None => directory.wait_for_events().await?,
+                None => {
+                    directory.wait_for_events().await?;
+                    // Its client has been waiting all this time, so it was not left behind.
+                    directory.unread.renew();
+                    directory.read_events();
+                }
             }
         }
     });
@@ -267,7 +273,11 @@ impl Watchers {
         let id = id.trim().to_owned();
         let directory = DirectoryWatch::open(&self.room, user, watch).await?;
         let own = directory.clone();
-        let task = tokio::spawn(async move { while own.wait_for_events().await.is_ok() {} });
+        let task = tokio::spawn(async move {
+            while own.wait_for_events().await.is_ok() {
+                own.read_events();
+            }
+        });
         let mut watchers = self.polled.lock();
         if watchers.len() >= MAX_POLLED_WATCHERS {
             watchers.pop_front();
@@ -298,4 +308,17 @@ impl Watchers {
 fn place(watchers: &VecDeque<Polled>, Watcher { watcher_id }: &Watcher) -> Result<usize, RpcError> {
     let place = watchers.iter().position(|polled| polled.id == *watcher_id);
     place.ok_or_else(|| Code::NotFound.because(format!("there is no watcher {watcher_id:?}")))
+}
+
+#[cfg(test)]
+impl Watchers {
+    pub fn with_room(max_bytes: usize) -> Self {
+        Self { polled: Mutex::default(), room: Room::new(max_bytes) }
+    }
+
+    /// Does now what the watcher's task would do soon.
+    pub fn take_in(&self, watcher: &Watcher) {
+        let watchers = self.polled.lock();
+        watchers[place(&watchers, watcher).unwrap()].directory.read_events();
+    }
 }
