@@ -1211,3 +1211,19 @@ A tester read `ec5912cf`, `4a94eddc`, `c54d86cc` and `830e42d1`, and attacked a 
 | W60 | Nine copies of files and directories, in both directions, went to a destination that ends in a dot. | Held. None wrote to a wrong place, and three were refused. |
 
 The four faults were then corrected, as the files of W59, L58 and W61 describe.
+## Failing entries, refused restores, exports, the doctor, and three corrections
+
+A tester who had written none of them read `c0825ce2`, `a2c56c21`, `c98a3b55`, `73981482`, `2b719753` and `4dca82cb`, and attacked a release build of the last, with `6fecece0` for comparison. The verdict in `8f907de7` was only read.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| H35 | An entry always failed beside a neighbour's uploads. Three suspends of 40 MiB shared 6 MiB/s, and each entry failed up to four times, once after it had landed. A power cut followed. | Held. The first got 502 after 9 s. The others all got 200, as before, and their disks and volumes were whole. |
+| L54 | Its two scripts were run again. Then restores were sent so that one was always waiting. | The scripts held. **With restores that overlap, all refused, a power cut still lost a write that was 62 s old**, in 8 runs of 8, as it did before. By reading, a tick that is due loses to a waiting message. |
+| L53 | Its script, and 36 exports of a program that flushed its root disk and wrote its volume in a loop. | All 27 exports that succeeded had a pair that a crash could leave. **The cost is greater than stated.** With 100 ms added to the export's calls, 3 of 12 left out a machine that flushed twice a second. With 50 ms and 15 flushes a second, all did. |
+| W58 | Eight exports ran at once. A catalog landed, and its answer was lost, late, a 500 or a 503. | Held, with a number for each. After the 503 the catalog was stored under two numbers. |
+| P46 | Calls took 1.1 to 4.5 s. Writes, listings or deletes were never answered, or writes failed. | Held. The doctor passed the buckets on which a host started, and failed the others. It took 55 s at most. |
+| P49 | `ROOST_ACCEL` was `kvm` without KVM, mistyped, or empty. | The first held. **With a bad value the doctor now stops with a usage error**, where it used to report that and check the rest. |
+| W57 | A drain or a SIGTERM met a restore's check, with and without a later reboot and flush. So did a kill, with them. | Held. An overtaken restore got 502 and the later write was kept. The others got 200. |
+| S14 | The script that showed it. | Held. None of the other tenant's questions was refused. |
+| P50 | The script that showed the lost tail, a server that spoke after 75 s, one that spoke twice, and 256 closed uploads of 20,000 bytes to a hung server. | The first two held. A server that spoke twice before it read lost the tail, as on `c2907c86`. **The closed uploads keep their places again**, through an idle sleep, which is the stated cost. A suspend or a delete freed them. |
+| The verdict of `linux-damage` | Read against the frozen promises. | The old one was wrong. It called a 502 or a broken answer a refusal, which the list calls unknown, and it passed the same event at any try but the last. The new one is as strict about refusals, bytes and the log. It passes one more case: a last try of unknown fate, whose next clear answer is `damaged`. Such a try may have taken up to 90 s, as earlier tries always could. It can still fail a sound run, if the writes that follow are all broken off, or the first clear answer is a success or another 503. Neither form checks "No host takes it over", which F12 cites and which is not kept for damaged chunks. A command can be broken off in this way only because of that. |

@@ -24,3 +24,4 @@ The two logs are read in turn, until the root disk or the volume is the same on 
 ## Cost
 
 Each machine with a volume has its log read once more. If both its root disk and its volume are committed between every two readings, 50 times in a row, the export is made without it and exits with 1.
+A tester of this fix added 100 ms to the export's calls, and 3 of 12 exports then left out a machine that flushed twice a second and kept writing its volume. All 27 exports that succeeded were consistent.

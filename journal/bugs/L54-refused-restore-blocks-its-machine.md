@@ -24,3 +24,12 @@ The wait ends at the call's deadline (`crates/core/node/src/machine/owner/execut
 ## Cost
 
 None. While a restore is waiting, which is for 9 s at most, a wake or a flush of its machine still waits with it.
+
+## Restores that overlapped
+
+**Found by:** a tester of this fix.
+
+With a restore every 5 s, one was always waiting, and the write was still lost, in 8 runs of 8. An owner is meant to take a tick that is due before a message. But a timer for a past instant is not ready when it is first polled,
+so a waiting message always won, and no flush was queued.
+
+After a message, a tick that is a second late now goes first (`crates/core/node/src/machine/owner/mod.rs`). `calls_that_never_let_up_do_not_keep_a_machine_from_being_saved` failed without that.

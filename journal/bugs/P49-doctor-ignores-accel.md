@@ -22,4 +22,4 @@ It reads it, and says that Linux guests cannot run (`crates/server/host/src/comm
 
 ## Cost
 
-None.
+None. The first fix made the setting a flag of the doctor, which then stopped at a bad value before any check. A tester of the fix found that, and the flag is gone.

@@ -25,7 +25,7 @@ forgotten the connection resets it.
 ## Cost
 
 A packet every 5 s for each such connection. A place is free about 65 s after the close, since Linux remembers a connection for 60 s.
-A connection with data that the far end has yet to take keeps its place until that end reads or goes, so that no upload loses its tail.
+A connection with data that the far end has yet to take keeps its place until that end reads or goes, so that the upload keeps its tail. It still loses that, with a reset, if the server speaks twice after the guest has gone and before it reads, as it would with any closed socket.
 
 ## The first fix lost the tail of an upload
 
@@ -39,3 +39,5 @@ The socket is now kept until all of its data has been sent. `but_it_outlasts_the
 
 While the host waits to write an upload to a server that reads nothing, it does not look at the guest's side. So such a connection keeps its place though the guest has reset it, or has slept. `testing/blackbox/known-bugs/P50-stalled-uploads-keep-their-places.py` shows that.
 The host would have to tell a reset from an orderly end before it has read up to either, which has not been tried.
+
+Since the correction above, 256 uploads that were closed in good order, and that a hung server does not read, use up the places too.

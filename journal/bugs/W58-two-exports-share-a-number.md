@@ -23,4 +23,4 @@ Only a repeat compares. A first attempt that is refused goes on to the next numb
 
 ## Cost
 
-If a proxy repeats the write of a catalog by itself, the backup gets that catalog under two numbers. An export that had no clear answer can still take an equal catalog of another's for its own, which it cannot tell apart.
+If a proxy repeats the write of a catalog by itself, or the store answers 503 to one that has landed, the backup gets that catalog under two numbers. An export that had no clear answer can still take an equal catalog of another's for its own, which it cannot tell apart.

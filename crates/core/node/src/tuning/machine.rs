@@ -56,6 +56,8 @@ pub const FREEZE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 6);
 pub const THAW_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 3);
 /// The longest and the shortest time between two checks of a running machine.
 pub const MAX_TICK_INTERVAL: Duration = Duration::from_secs(4);
+/// A tick that is this late takes turns with the messages that are waiting.
+pub const TICK_LATE_AFTER: Duration = Duration::from_secs(1);
 pub const MIN_TICK_INTERVAL: Duration = Duration::from_millis(5);
 /// How often an owner checks on a guest that is busy.
 pub const BUSY_GUEST_INTERVAL: Duration = Duration::from_secs(1);

@@ -98,3 +98,25 @@ async fn a_long_save_of_a_machine_that_keeps_writing_is_made_once_and_answered()
     };
     join_all(["flush", "fork"].map(save)).await;
 }
+
+/// Each restore waits for a commit that does not land, and the next comes before it is refused.
+#[tokio::test]
+async fn calls_that_never_let_up_do_not_keep_a_machine_from_being_saved() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.create(&NewMachine { idle_timeout_ms: Some(5000), ..sleepless("vole") }).await.unwrap();
+    lab.tap.hold_writes("machines/vole/", Stage::Request);
+    client.fill("vole", Memory, 100..116, 1).await;
+    let change = update("vole", serde_json::json!({ "public": true }));
+    let restores = (1..40).map(async |number| {
+        sleep(Duration::from_secs(2 * number)).await;
+        client.restore("vole", "mistyped").await
+    });
+    let is_captured =
+        async || client.metrics().await.unwrap().sum("roost_unsaved_bytes", "") > Some(0.0);
+    let calls = async { tokio::join!(client.send(&change), join_all(restores)) };
+    tokio::select! {
+        () = until("its sleep is queued", is_captured) => {}
+        _ = calls => panic!("it was not put to sleep while the calls lasted"),
+    }
+}

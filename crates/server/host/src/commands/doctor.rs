@@ -61,9 +61,6 @@ pub struct Args {
     /// The newest format that it would read or write
     #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
     max_format: FleetFormat,
-    /// How it would run Linux guests
-    #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
-    accel: Accel,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,7 +111,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let without = |flag: &str| Skipped.because(format!("give {flag} to have it checked"));
 
     tell("kernel", runtime.block_on(kernel()));
-    tell("QEMU", qemu(args.accel));
+    tell("QEMU", qemu());
     tell("open files", descriptors());
     tell("priority", priority());
     tell("settings", settings());
@@ -167,16 +164,18 @@ async fn kernel() -> Finding {
 }
 
 /// A host without it runs probes, and is given no Linux machine.
-fn qemu(accel: Accel) -> Finding {
+fn qemu() -> Finding {
     if let Err(error) = QemuDriver::new(Accel::Auto, Policy::default().into()) {
         return Weak.because(format!("Linux guests cannot run here: {error:#}")).fix(
             "install QEMU 9 or later (on Debian 12: `apt install -t bookworm-backports \
              qemu-system-x86`), and let the host's user open /dev/fuse and make user namespaces",
         );
     }
+    // A value that a host would refuse is reported with the other settings.
+    let is_kvm = std::env::var_os("ROOST_ACCEL").is_some_and(|accel| accel == "kvm");
     match File::options().read(true).write(true).open("/dev/kvm") {
         Ok(_) => Fine.because("it and its jail are fit; a host tries KVM at its first boot"),
-        Err(error) => without_kvm(accel, error),
+        Err(error) => without_kvm(if is_kvm { Accel::Kvm } else { Accel::Auto }, error),
     }
 }
 

@@ -53,7 +53,7 @@ use super::ownership::{Claim, Ownership};
 use crate::admission::{PausedGuest, WakeHistory};
 use crate::calls::{Command, Detail, Priority, Report, RouteError};
 use crate::machine::log_writer::{self};
-use crate::tuning::machine::MIN_TIME_TO_SAVE;
+use crate::tuning::machine::{MIN_TIME_TO_SAVE, TICK_LATE_AFTER};
 
 /// Whether the machine is still this host's.
 type Step = ControlFlow<()>;
@@ -173,7 +173,11 @@ impl<'a> Owner<'a> {
     /// Serves, beginning with `first`, until the machine is no longer this host's.
     pub async fn serve(mut self, first: Box<Message>) {
         let mut event = Event::Message(first);
-        while self.handle(event).await.is_continue() {
+        loop {
+            let is_message = matches!(event, Event::Message(_));
+            if self.handle(event).await.is_break() {
+                break;
+            }
             // The restore or delete was refused. Whoever takes the machine next will find the
             // damage, and will have a slot for it.
             let is_extra = self.context.slot.as_ref().is_some_and(|slot| slot.is_extra);
@@ -183,7 +187,7 @@ impl<'a> Owner<'a> {
             }
             // A mailbox that is never empty must not keep this thread from other work.
             tokio::task::coop::consume_budget().await;
-            event = self.next_event().await;
+            event = self.next_event(is_message).await;
         }
         self.sweep_if_lost();
         let status = &self.context.status;
@@ -199,7 +203,7 @@ impl<'a> Owner<'a> {
         self.context.status.console.clear();
     }
 
-    async fn next_event(&mut self) -> Event {
+    async fn next_event(&mut self, follows_message: bool) -> Event {
         let (has_failed_start, wake_at) = (self.has_failed_start, self.wake_at);
         let Self { context, guest, spaces, timer, log_writer, unfenced, .. } = self;
         let env = &context.machines.env;
@@ -216,11 +220,14 @@ impl<'a> Owner<'a> {
                     return Event::WakeDue;
                 }
             };
+            // A timer is not ready when it is first polled, so a waiting message would always win.
+            let is_late = follows_message && env.now() >= *tick_at + TICK_LATE_AFTER;
             tokio::select! {
                 biased;
                 () = gate.guest.exited() => Event::Crashed,
                 () = context.status.lease_is_at_risk.notified() => Event::LeaseAtRisk,
                 () = spaces.disk.filling() => Event::Tick,
+                () = async {}, if is_late => Event::Tick,
                 () = env.sleep_until(*tick_at) => Event::Tick,
             }
         };
