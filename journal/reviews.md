@@ -1150,7 +1150,8 @@ A tester who had not written them read `744530c4`, `8f86b76d`, `307b784c`, `57b4
 | P54 | Daemons with and without their own session. | **One with its own session gets no SIGTERM while the service's first process runs.** The others do. |
 | P41 | An imported archive with names in Latin-1 in both files. | It held. But `user` was given a group id that another group already had. |
 
-What is in bold has since been fixed, but for the message of 11 MiB, the many calls and the costs, which are in [L51](bugs/L51-uploads-and-input-fill-a-guest.md).
+What is in bold has since been fixed, but for the message of 11 MiB, the many calls and the costs, which are in [L51](bugs/L51-uploads-and-input-fill-a-guest.md), and
+the daemon, which is in [P54](bugs/P54-daemon-of-a-service-gets-no-sigterm.md).
 
 ## Outbound connections, output between hosts, and six smaller fixes
 
@@ -1188,6 +1189,7 @@ A tester who had not written them read `6fecece0`, `730c3001`, `3c2fd23d`, `e5b5
 | L50 | E2B's Python SDK put off a timeout that kills, during a drain and a SIGTERM that took some 40 s. | The sandbox lived. The SDK raised a 502 after 35 s, which is the stated cost. |
 | P38 | Creates, forks and suspends ran through twelve restarts. | All 4,902 calls succeeded. It is not known whether any met the race. |
 | P39 | The host that forwarded a suspend, a checkpoint or a fork of 20 s got SIGTERM. | Held. |
+
 ## H32 and P33 to P36
 
 The tester of the operator's tools attacked these fixes on `7ef4810f`, and reported that they held. The details of those attacks were not kept.
@@ -1227,3 +1229,20 @@ A tester who had written none of them read `c0825ce2`, `a2c56c21`, `c98a3b55`, `
 | S14 | The script that showed it. | Held. None of the other tenant's questions was refused. |
 | P50 | The script that showed the lost tail, a server that spoke after 75 s, one that spoke twice, and 256 closed uploads of 20,000 bytes to a hung server. | The first two held. A server that spoke twice before it read lost the tail, as on `c2907c86`. **The closed uploads keep their places again**, through an idle sleep, which is the stated cost. A suspend or a delete freed them. |
 | The verdict of `linux-damage` | Read against the frozen promises. | The old one was wrong. It called a 502 or a broken answer a refusal, which the list calls unknown, and it passed the same event at any try but the last. The new one is as strict about refusals, bytes and the log. It passes one more case: a last try of unknown fate, whose next clear answer is `damaged`. Such a try may have taken up to 90 s, as earlier tries always could. It can still fail a sound run, if the writes that follow are all broken off, or the first clear answer is a success or another 503. Neither form checks "No host takes it over", which F12 cites and which is not kept for damaged chunks. A command can be broken off in this way only because of that. |
+## Streamed input, downloads, listings, links, watchers and daemons, a second time
+
+A tester who had not written them read `66a69ef0` and `f8f7e689`, and attacked a release build of `4dca82cb`, under emulation on a crowded computer, with `6fecece0` for comparison.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L51 | Twelve streams at once through two hosts, with messages of up to 2 MB. Seven empty or malformed streams. | It held. Every byte arrived, and the answers to the seven were as before. |
+| L51 | Downloads of twelve sizes around those of the pieces, and of files in `/proc` and `/sys`, with and without 40 open streams. | It held. The files had the right bytes, and those in `/proc` and `/sys` the same lengths as before. |
+| L51 | Input in one message on a full root disk, with `/tmp` in memory. | 4 MiB was taken. 7 MiB was refused, streamed or not, where it was taken before. That is the recorded cost. |
+| L55 | An empty directory, odd names, 40,040 entries, and a full disk. | It held. The long listing had the same paths, order and length as before, and took about as long. |
+| P52 | Commands, uploads and listings by ten paths, with chains, trailing slashes and another account's link. | It held. The user's links were followed, and the other account's was refused. |
+| P53 | An ancestor was renamed, renamed back and replaced. The directory was removed and renamed, a link to it was changed, and the machine was suspended. | It held. `.` was told only when the path no longer led to the directory. |
+| P54 | Services under `sudo`, `su`, `runuser`, `timeout`, `setsid` and supervisord. | Those under `sudo`, `timeout` and `setsid` now had time to save their state. Those under `su` and `runuser` did not, as before. **Worse than before for a supervisor.** Its child gets SIGTERM twice, or before the signal that it expects, and did not save its state. |
+| P58 | Twenty refused streams and forty refused uploads, each followed by another call. | It held. No later call failed, where twelve did after the streams before. |
+| P58 | A refused stream whose source does not end, in E2B's Python SDK. | **Worse than before.** The SDK goes on sending after its call has failed. That took half of the input meant for the next command, and kept the machine awake. |
+
+The second fix of [P54](bugs/P54-daemon-of-a-service-gets-no-sigterm.md) has since been undone, and the fix of [P58](bugs/P58-refused-input-fails-the-next-call.md) replaced.

@@ -14,14 +14,23 @@ failed 15 to 28 times in 40, with "the sandbox could not be reached".
 The agent answered with the stream's body unread, and then closed the connection, though its answer had not said that it would. The host closed its client's
 in turn. Either connection could have been given to another call by then.
 
+## The first fix, which was replaced
+
+The agent answered at once, and then read the rest of the body and dropped it. A tester found that E2B's Python SDK goes on sending after its call has failed,
+until the connection closes. So a refused stream with an endless source never ended. It took half of the lines that were meant for the next command, and kept
+the machine awake.
+
 ## Fix
 
-The agent still answers at once, and then reads the rest of the body and drops it.
+Both connections are closed as they were at first, but the answers now say so. The agent puts `Connection: close` on a refusal of a stream of input. A host
+cannot tell that from a success, since both have the status 200. So it puts the header on every answer to a stream of input in HTTP/1.
 
 ## Tests
 
-`a_stream_of_input_is_refused_at_once_and_its_connection_takes_the_next_call` failed without the fix. With the tester's script, none of 120 later calls failed.
+`a_stream_of_input_that_is_refused_ends_its_connection_and_says_so` replaces the first fix's test, and fails with that fix.
+`the_answer_to_a_stream_of_input_says_that_its_connection_ends` fails without the host's part. The scripts of both testers now hold.
 
 ## Cost
 
-A client that goes on sending after the refusal keeps its connection until it stops. It takes a new image.
+In HTTP/1, each stream of input uses up its client's connection. As before either fix, a host discards what a refused client sends for up to 5 s, so the SDK
+can take from its source for that long. The agent's part takes a new image.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use base64::Engine;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
+use http::header::{AUTHORIZATION, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode};
 use http_body::Frame;
@@ -112,10 +112,16 @@ impl Agent {
             }
             _ => Err(no_call(head.uri.path())),
         };
-        outcome.unwrap_or_else(|error| match head.headers.get(CONTENT_TYPE) {
+        // hyper closes the connection on an unread body, so the host must not put it to another call.
+        let is_last = outcome.is_err() && head.uri.path() == "/process.Process/StreamInput";
+        let mut answer = outcome.unwrap_or_else(|error| match head.headers.get(CONTENT_TYPE) {
             Some(kind) if kind == STREAM_TYPE => whole(STREAM_TYPE, last_envelope(Some(error))),
             _ => with_status(error.code.status(), json(&error)),
-        })
+        });
+        if is_last {
+            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        answer
     }
 
     async fn on_process(
@@ -145,7 +151,7 @@ impl Agent {
             "SendInput" => json(&self.intake.count(self.send_input(body)).await?),
             "CloseStdin" => json(&commands.close_input(unary(body).await?).await?),
             "StreamInput" => {
-                self.intake.count(self.stream_input(body)).await?;
+                self.intake.count(self.stream_input(Envelopes::new(body))).await?;
                 whole(STREAM_TYPE, [envelope(&Empty {}), last_envelope(None)].concat().into())
             }
             _ => return Err(no_call(call)),
@@ -160,17 +166,7 @@ impl Agent {
         self.commands.feed(Pending { process, place, bytes }).await
     }
 
-    async fn stream_input(&self, body: Incoming) -> Result<(), RpcError> {
-        let mut messages = Envelopes::new(body);
-        let outcome = self.feed_each(&mut messages).await;
-        // hyper would close the connection on an unread body, and the host may have put it to another
-        // call by then. The answer does not wait, since the client may send until it has one.
-        let mut rest = messages.into_body();
-        tokio::spawn(async move { while let Some(Ok(_)) = rest.frame().await {} });
-        outcome
-    }
-
-    async fn feed_each(&self, messages: &mut Envelopes<Incoming>) -> Result<(), RpcError> {
+    async fn stream_input(&self, mut messages: Envelopes<Incoming>) -> Result<(), RpcError> {
         let mut which = None;
         while let Some((length, pieces)) = messages.next_in_pieces().await? {
             let (message, bytes) = self.backlog.receive(length, pieces).await?;
@@ -347,7 +343,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_stream_of_input_is_refused_at_once_and_its_connection_takes_the_next_call() {
+    async fn a_stream_of_input_that_is_refused_ends_its_connection_and_says_so() {
         let (agent, connection) = (Agent::default(), Connection::default());
         let (mut host, socket) = tokio::io::duplex(1 << 20);
         let service = service_fn(async |request| {
@@ -355,26 +351,14 @@ mod tests {
         });
         let serving = hyper::server::conn::http1::Builder::new()
             .serve_connection(TokioIo::new(socket), service);
-        let calls = async {
-            let start = envelope(&serde_json::json!({"start": {"process": {"pid": 1}}}));
-            let data = envelope(&serde_json::json!({"data": {"input": {"stdin": "eA=="}}}));
-            let head = format!(
-                "POST /process.Process/StreamInput HTTP/1.1\r\nContent-Length: {}\r\n\r\n",
-                start.len() + 2 * data.len()
-            );
-            let first = [head.as_bytes(), &start, &data].concat();
-            let second = [&data[..], b"GET /health HTTP/1.1\r\n\r\n"].concat();
-            for (sent, expected) in [(first, "not_found"), (second, "HTTP/1.1 204")] {
-                host.write_all(&sent).await.unwrap();
-                let mut answer = Vec::new();
-                while !String::from_utf8_lossy(&answer).contains(expected) {
-                    answer.push(host.read_u8().await.unwrap());
-                }
-            }
-        };
-        tokio::select! {
-            _ = serving => panic!("the connection was closed"),
-            ended = tokio::time::timeout(Duration::from_secs(1), calls) => ended.unwrap(),
-        }
+        let start = envelope(&serde_json::json!({"start": {"process": {"pid": 1}}}));
+        let data = envelope(&serde_json::json!({"data": {"input": {"stdin": "eA=="}}}));
+        let head = b"POST /process.Process/StreamInput HTTP/1.1\r\nContent-Length: 9999\r\n\r\n";
+        host.write_all(&[&head[..], &start, &data].concat()).await.unwrap();
+        let ended = tokio::time::timeout(Duration::from_millis(1), serving).await;
+        assert!(ended.is_ok(), "the rest of the stream is still read");
+        let mut answer = String::new();
+        host.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.contains("not_found") && answer.contains("connection: close"), "{answer}");
     }
 }

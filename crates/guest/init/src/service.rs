@@ -123,17 +123,14 @@ fn stop() {
     await_their_end();
 }
 
-/// Sends one SIGTERM to each of the service's `processes`, as its cgroup lists them. Once it has lost
-/// its `leader`, the number of its process group may be another's.
+/// Sends SIGTERM to the group of the service's `leader`, which may want to end the others in its own way.
+/// Once that is lost its number may be another's, and the signal goes to the cgroup's `processes`.
 fn ask_to_end(leader: Option<Pid>, processes: &str) {
-    for pid in processes.lines().filter_map(|line| Pid::from_raw(line.parse().ok()?)) {
-        if leader.is_none() || rustix::process::getpgid(Some(pid)).ok() != leader {
-            let _ = rustix::process::kill_process(pid, Signal::TERM);
-        }
+    if leader.is_some_and(|it| rustix::process::kill_process_group(it, Signal::TERM).is_ok()) {
+        return;
     }
-    // This also reaches a process that has been forked since the list was read.
-    if let Some(leader) = leader {
-        let _ = rustix::process::kill_process_group(leader, Signal::TERM);
+    for pid in processes.lines().filter_map(|line| Pid::from_raw(line.parse().ok()?)) {
+        let _ = rustix::process::kill_process(pid, Signal::TERM);
     }
 }
 
@@ -156,12 +153,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_daemon_is_asked_to_end_while_the_first_process_runs() {
-        let start = || Command::new("sleep").arg("30").process_group(0).spawn().unwrap();
-        let (leader, daemon) = (start(), start());
-        ask_to_end(Some(Pid::from_child(&leader)), &format!("{}\n{}\n", leader.id(), daemon.id()));
-        for mut process in [leader, daemon] {
-            assert_eq!(process.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
-        }
+    fn a_child_in_a_group_of_its_own_is_left_to_its_supervisor() {
+        let start = || Command::new("sleep").arg("600").process_group(0).spawn().unwrap();
+        let (mut leader, mut child) = (start(), start());
+        ask_to_end(Some(Pid::from_child(&leader)), &format!("{}\n{}\n", leader.id(), child.id()));
+        assert_eq!(leader.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
+        child.kill().unwrap();
+        assert_eq!(child.wait().unwrap().signal(), Some(Signal::KILL.as_raw()));
     }
 }

@@ -238,11 +238,6 @@ impl<B: http_body::Body<Data = Bytes, Error: Display> + Unpin> Envelopes<B> {
         Ok(Some((length, pieces)))
     }
 
-    /// What has yet to be taken from the body.
-    pub(crate) fn into_body(self) -> B {
-        self.body
-    }
-
     /// Returns false at the end of the body.
     async fn read_more(&mut self) -> Result<bool, RpcError> {
         let Some(frame) = self.body.frame().await else { return Ok(false) };

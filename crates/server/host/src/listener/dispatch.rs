@@ -41,6 +41,9 @@ impl Dispatcher {
     /// Responds to any request.
     pub async fn respond(&self, request: Request<ClientBody>, arrived: Instant) -> Response<Body> {
         let has_http1_body = request.version() < Version::HTTP_2 && !request.body().is_end_stream();
+        // The agent may refuse this with a 200 before the body has ended, and the connection is then
+        // closed. A client that had not been told would have put it to another call.
+        let is_input = has_http1_body && request.uri().path() == "/process.Process/StreamInput";
         let counted = self.finite_requests.token();
         let deadline = deadline_of_request(&self.env, arrived);
         let mut response = self.dispatch(request, arrived).await;
@@ -54,10 +57,10 @@ impl Dispatcher {
             response.headers_mut().insert("server-timing", total);
         }
         // hyper would wait for the rest of a body that is not coming, and keep the connection.
-        if has_http1_body
+        let is_overdue = has_http1_body
             && response.status().is_server_error()
-            && self.env.now() >= deadline.min(arrived + BODY_OVERDUE_AFTER)
-        {
+            && self.env.now() >= deadline.min(arrived + BODY_OVERDUE_AFTER);
+        if is_overdue || is_input {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
@@ -174,25 +177,54 @@ async fn see_through<T: Send + 'static>(
 mod tests {
     use std::time::Duration;
 
+    use hyper::service::service_fn;
+    use hyper_util::rt::TokioIo;
     use roost_node::FINISH_REQUESTS_FOR;
     use roost_types::TokioTimeRuntime;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    fn starting_dispatcher(env: &Env) -> Dispatcher {
+        Dispatcher {
+            env: env.clone(),
+            domain: String::new(),
+            poll_clock: PollClock::start(env).unwrap(),
+            request_log: RequestLog::new(env.clone()),
+            api: Router::new(),
+            finite_requests: TaskTracker::new(),
+            uploads: TaskTracker::new(),
+            ingress: OnceLock::new(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_answer_to_a_stream_of_input_says_that_its_connection_ends() {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        let dispatcher = starting_dispatcher(&env);
+        for (call, ends) in [("StreamInput", true), ("SendInput", false)] {
+            let (mut client, socket) = tokio::io::duplex(1 << 16);
+            let request =
+                format!("POST /process.Process/{call} HTTP/1.1\r\nContent-Length: 1\r\n\r\nx");
+            client.write_all(request.as_bytes()).await.unwrap();
+            let service = service_fn(async |request| {
+                let response = dispatcher.respond(ClientBody::wrap(request, None), env.now()).await;
+                Ok::<_, std::convert::Infallible>(response)
+            });
+            let serving = hyper::server::conn::http1::Builder::new()
+                .serve_connection(TokioIo::new(socket), service);
+            let has_ended = tokio::time::timeout(Duration::from_secs(1), serving).await.is_ok();
+            let mut answer = String::new();
+            client.read_to_string(&mut answer).await.unwrap();
+            assert_eq!((has_ended, answer.contains("connection: close")), (ends, ends), "{answer}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_leaving_host_waits_as_long_for_an_accepted_upload_as_for_a_request() {
         for upload_time in [Duration::ZERO, FINISH_REQUESTS_FOR / 3, 2 * FINISH_REQUESTS_FOR] {
             let env = Env::new(TokioTimeRuntime::seeded(1));
-            let dispatcher = Dispatcher {
-                env: env.clone(),
-                domain: String::new(),
-                poll_clock: PollClock::start(&env).unwrap(),
-                request_log: RequestLog::new(env.clone()),
-                api: Router::new(),
-                finite_requests: TaskTracker::new(),
-                uploads: TaskTracker::new(),
-                ingress: OnceLock::new(),
-            };
+            let dispatcher = starting_dispatcher(&env);
             let began = env.now();
             dispatcher.uploads.spawn(tokio::time::sleep(upload_time));
             dispatcher.time_to_exit(began + FINISH_REQUESTS_FOR).await;
