@@ -1246,3 +1246,15 @@ A tester who had not written them read `66a69ef0` and `f8f7e689`, and attacked a
 | P58 | A refused stream whose source does not end, in E2B's Python SDK. | **Worse than before.** The SDK goes on sending after its call has failed. That took half of the input meant for the next command, and kept the machine awake. |
 
 The second fix of [P54](bugs/P54-daemon-of-a-service-gets-no-sigterm.md) has since been undone, and the fix of [P58](bugs/P58-refused-input-fails-the-next-call.md) replaced.
+
+## A timeout that is kept for a busy owner, and the test of a narrow link
+
+A tester who had not written them read `fc33fc1a` and `ead9dcb8`, and attacked a release build of `ead9dcb8`, with `4dca82cb` for comparison.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L56 | Two calls to connect got 502 during a slow wake, while a change of settings landed. The sandbox was paused after those answers. | **Made worse.** The pause overtook a kept timeout and got 204, and that timeout then deleted the paused sandbox, in 3 runs of 3. Without the change of settings it did so in 1 run of 8. The older build kept the sandbox. |
+| L56 | Two short timeouts were kept behind a reboot, and a long one was then acknowledged. Meanwhile the owner stayed, was drained, got SIGTERM or was frozen. | Held in all four runs. The long timeout stood. |
+| L56 | The case that showed the bug was run again. | Held. |
+| L57 | A probe was suspended at 0.42 to 0.6 MiB/s, with 100 MiB that compressed 8 to 18 times, or not at all. | Held. The neighbour kept its memory and no request was refused, as in the older build for the memory that compressed. Full packs of just under 1 MiB still go four at a time before any test, which is 9 s of the narrowest link. |
+| L57 | Eight probes with pages of mixed kinds were checkpointed and suspended on a wide link, and their host was then replaced. | All 3,000 sampled pages were right, and `fsck` found no damage. The saves took 3.4 s in all, against 3.2 s, in one run each. |

@@ -31,3 +31,11 @@ The second point of the fix has no test. It settles a race with an overdue timer
 
 Such a call gets 502 where it got 503, and its seconds count from when the owner is free. Like any call that got 502, it may come to nothing.
 It does if the host crashes or loses its lease meanwhile, or if it came through another host and two epochs begin before its turn.
+
+## The fix got a paused sandbox deleted
+
+**Found by:** a tester of this fix.
+
+During a slow wake a call to connect got 502, and its timeout stayed in the mailbox. The user then paused the sandbox. That pause overtook the timeout and got 204, and the timeout then deleted the sandbox, in 3 runs of 3.
+
+A pause that succeeds now drops the timeouts whose callers have stopped waiting. `a_timeout_that_nobody_waits_for_does_not_land_after_a_pause` failed without that.

@@ -3,7 +3,7 @@
 
 use futures::future::join;
 use roost_node::{MachineState, Timeout};
-use roost_sim::{Ask, BucketFault, Setup, Symptom, World, name};
+use roost_sim::{Ask, BucketFault, Setup, Symptom, Trouble, Work, World, name};
 use roost_types::{Code, LogName, Name, PAGES_PER_MIB, Settings};
 
 use crate::script::*;
@@ -157,5 +157,27 @@ fn a_checkpoint_whose_staging_meets_an_outage_blames_the_bucket() {
         let _stalled = world.break_bucket(stall);
         let refusal = format!("{:?}", world.call(Ask::Checkpoint.of(name)).await);
         assert!(refusal.contains("the bucket has not taken"), "{refusal}");
+    });
+}
+
+/// L56. The owner is busy with the pause's sync until long after the other call has had its 502.
+#[test]
+fn a_timeout_that_nobody_waits_for_does_not_land_after_a_pause() {
+    scenario(with_timeouts(), async |world| {
+        let (name, _slow) = (&name("m"), world.trouble(Trouble::Guest));
+        let settings = Settings { memory_mib: 128, idle_timeout_ms: 0, ..Settings::default() };
+        world.call(Ask::Create { settings, is_named: true }.of(name)).await.expect("it is free");
+        count(world, name).await.expect("all is well");
+        let node = world.hosts()[0].node().expect("it has started");
+        world.guests()[0].cache(Work::Bulk, 24, seconds(1) / 2);
+        world.pass_ms(10).await;
+        let set = async {
+            world.pass_ms(1000).await;
+            node.set_timeout(name.into(), Timeout::In(30)).await
+        };
+        let (paused, set) = join(node.pause(name.into(), None), set).await;
+        assert_eq!((paused, set.map_err(|error| error.code)), (Ok(()), Err(Code::Interrupted)));
+        world.pass_ms(5000).await;
+        assert!(!has_timeout(world, name), "the paused machine is going to be deleted");
     });
 }

@@ -172,6 +172,8 @@ impl Owner<'_> {
         self.wake_at = None;
         if drops_timeout {
             self.timer.change(&self.context.machines, Timeout::Never);
+            // One that was left here would land later, and delete the paused machine.
+            while self.context.mailbox.take_if(Message::is_unawaited_timeout).is_some() {}
         }
         Edit::StayAsleep { drops_timeout }
     }
