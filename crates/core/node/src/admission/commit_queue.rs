@@ -19,8 +19,8 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Env, Instant};
 
 use crate::tuning::admission::{
-    BEHIND_AFTER, BEHIND_SLEEPS, MAX_DEFERRED_BYTES, MAX_HOST_BYTES, MAX_MACHINE_BYTES,
-    MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS, YIELD_TO_WAKES_FOR,
+    BEHIND_AFTER, BEHIND_SLEEPS, DISK_AHEAD_AT_AGE, LARGE_FLUSH_BYTES, MAX_DEFERRED_BYTES,
+    MAX_HOST_BYTES, MAX_MACHINE_BYTES, MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS, YIELD_TO_WAKES_FOR,
 };
 
 /// The waiting commits of all this host's machines. Clones share the counts.
@@ -29,6 +29,8 @@ pub(crate) struct HostCommits {
     counts: Arc<Mutex<HostCounts>>,
     /// Deferred sleeps queue for this lock. It holds the last of them that was let go.
     deferred: Arc<tokio::sync::Mutex<Option<UploadKey>>>,
+    /// Held by the one entry of a sleep that has the priority of a flush.
+    urgent_entry: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// When a sleep's upload began, with a number that tells those of one instant apart.
@@ -37,6 +39,8 @@ type UploadKey = (Instant, u32);
 #[derive(Default)]
 struct HostCounts {
     bytes: usize,
+    /// The part of `bytes` that is not of sleeps.
+    urgent_bytes: usize,
     uploads: BTreeSet<UploadKey>,
 }
 
@@ -93,6 +97,7 @@ impl CommitQueue {
     pub fn push(&self, bytes: Option<usize>, is_sleep: bool) -> QueuedCommit {
         let (mut machine, mut host) = (self.machine.lock(), self.host.counts.lock());
         host.bytes += bytes.unwrap_or(0);
+        host.urgent_bytes += if is_sleep { 0 } else { bytes.unwrap_or(0) };
         machine.commits += 1;
         machine.with_pages += usize::from(bytes.is_some());
         machine.sleeps += usize::from(is_sleep);
@@ -120,6 +125,30 @@ impl CommitQueue {
             env.sleep(SHORT_PAUSE).await;
         }
         UploadPermit(Some(previous))
+    }
+
+    /// Waits for the turn of a sleep's entry to have the priority of a flush. Flushes would queue behind
+    /// such entries, so there is one at a time, and none while much is waiting to be flushed.
+    ///
+    /// An entry that gets no turn goes as a sleep. It waits neither while the link has no queue, nor for
+    /// ever behind one that is stuck.
+    pub async fn urgent_turn(
+        &self,
+        env: &Env,
+        limiter: &Limiter,
+    ) -> Option<tokio::sync::MutexGuard<'_, ()>> {
+        let until = env.now() + DISK_AHEAD_AT_AGE;
+        let give_up = async {
+            while limiter.is_queueing(Work::Upload) && env.now() < until {
+                env.sleep(SHORT_PAUSE).await;
+            }
+        };
+        let turn = tokio::select! {
+            biased;
+            turn = self.host.urgent_entry.lock() => turn,
+            () = give_up => return None,
+        };
+        (self.host.counts.lock().urgent_bytes < LARGE_FLUSH_BYTES).then_some(turn)
     }
 
     /// Whether more pages may be queued.
@@ -209,6 +238,7 @@ impl Drop for QueuedCommit {
             host.uploads.remove(&upload);
         }
         host.bytes -= bytes;
+        host.urgent_bytes -= if self.is_sleep { 0 } else { bytes };
         machine.commits -= 1;
         machine.with_pages -= usize::from(self.bytes.is_some());
         machine.sleeps -= usize::from(self.is_sleep);
@@ -243,6 +273,31 @@ mod tests {
             drop(queued);
         };
         tokio::join!(sleep, give_up).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_entry_of_a_sleep_is_urgent_at_a_time_and_none_beside_a_large_flush() {
+        let env = Env::new(TokioTimeRuntime::seeded(0));
+        let bucket = Bucket::new(env.clone(), Arc::new(MemoryBackend::default()));
+        let (limiter, queue) = (bucket.limiter(), CommitQueue::new(HostCommits::default()));
+        let turn = || queue.urgent_turn(&env, limiter);
+        let _sleep = queue.push(Some(LARGE_FLUSH_BYTES), true);
+        let flush = queue.push(Some(LARGE_FLUSH_BYTES), false);
+        assert!(turn().await.is_none());
+        drop(flush);
+
+        let (first, began) = (turn().await, env.now());
+        assert!(first.is_some() && turn().await.is_none() && env.now() == began);
+        let upload = || limiter.admit(Work::Upload, 1 << 30);
+        let _running = [upload().await, upload().await];
+        let mut queued = Box::pin(upload());
+        assert!(futures::poll!(&mut queued).is_pending());
+        let mut second = Box::pin(turn());
+        assert!(futures::poll!(&mut second).is_pending());
+        drop(first);
+        let second = second.await;
+        assert!(second.is_some() && turn().await.is_none());
+        assert_eq!((env.now() - began).as_secs(), DISK_AHEAD_AT_AGE.as_secs());
     }
 
     #[tokio::test(start_paused = true)]

@@ -99,6 +99,10 @@ pub const SLEEP_STEP_TIME: Duration = fraction(FLUSH_BUDGET, 1, 2);
 pub const SLEEP_MOVES_FOR: Duration = Duration::from_secs(3);
 /// A step of a sleep has at least this many pages (1 MiB).
 pub const MIN_SLEEP_STEP_PAGES: usize = 256;
+/// The entry of a sleep needs a turn to have the priority of a flush, if it is larger than this.
+pub const SMALL_ENTRY_BYTES: usize = 512 << 10;
+/// None gets a turn while this much is waiting in the host's other commits.
+pub const LARGE_FLUSH_BYTES: usize = 8 << 20;
 /// How often a write that waits looks for room.
 pub const FLUSH_BUDGET_INTERVAL: Duration = Duration::from_secs(1);
 /// A capture's root disk voids saved memory by going ahead, so it does that only if a write would

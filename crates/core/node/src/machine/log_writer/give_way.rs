@@ -13,17 +13,19 @@
 
 use std::future::pending;
 
+use bytes::Bytes;
 use roost_chunks::Staged;
 use roost_fence::log::Writer;
 use roost_store::Class;
 use roost_types::{Instant, PAGE_BYTES};
+use tokio::sync::MutexGuard;
 
 use super::jobs::Jobs;
 use super::{Contents, Edit, WriterTask};
 use crate::machine::disks::{CommitError, FrozenDisk};
 use crate::tuning::admission::{
     DISK_AHEAD_AT_AGE, FLUSH_BUDGET, FLUSH_BUDGET_INTERVAL, MIN_SLEEP_STEP_PAGES, SLEEP_MOVES_FOR,
-    SLEEP_STEP_TIME, UNMEASURED_CAPTURE_PAGES,
+    SLEEP_STEP_TIME, SMALL_ENTRY_BYTES, UNMEASURED_CAPTURE_PAGES,
 };
 
 impl WriterTask {
@@ -102,20 +104,25 @@ impl WriterTask {
     }
 
     /// An entry cannot give way once it is on its way. So on a full link, that of a sleep whose other
-    /// packs have landed goes ahead of the packs of other sleeps.
-    pub(super) fn class_of_entry(
+    /// packs have landed goes ahead of the packs of other sleeps, for as long as it has its turn.
+    pub(super) async fn class_of_entry(
         &self,
         class: Class,
         contents: &Contents,
         staged: Option<&Staged>,
-    ) -> Class {
+        pack: &[Bytes],
+    ) -> (Class, Option<MutexGuard<'_, ()>>) {
         let ends_upload = staged.is_some_and(|it| it.has_side_packs)
             || matches!(contents, Contents::All(capture) if capture.is_stepped);
-        if class == Class::Suspend && ends_upload && self.step_pages().is_some() {
-            Class::Flush
-        } else {
-            class
+        if class != Class::Suspend || !ends_upload || self.step_pages().is_none() {
+            return (class, None);
         }
+        if pack.iter().map(Bytes::len).sum::<usize>() <= SMALL_ENTRY_BYTES {
+            return (Class::Flush, None);
+        }
+        let limiter = self.machines.host.parts.bucket.limiter();
+        let turn = self.status.commits.urgent_turn(&self.machines.env, limiter).await;
+        (if turn.is_some() { Class::Flush } else { class }, turn)
     }
 
     /// Whether a write is old, and there is a disk that may go ahead of the sleep.

@@ -371,7 +371,7 @@ impl WriterTask {
         let is_new_epoch = edit.begins_epoch() && detail.is_ok();
         if staged.is_some() || is_new_epoch || machine != *before {
             let epoch = if is_new_epoch { writer.last().epoch.next() } else { writer.last().epoch };
-            let class = self.class_of_entry(class, contents, staged.as_ref());
+            let (class, _turn) = self.class_of_entry(class, contents, staged.as_ref(), &pack).await;
             let dropped = writer.append(pack, epoch, State::Machine(machine.into()), class).await?;
             staged.into_iter().for_each(roost_chunks::Staged::committed);
             self.machines.host.delete_queue.discard_dropped(dropped, writer.last(), &self.tenure);
