@@ -131,17 +131,51 @@ In each case a power cut lost a write to the root disk that was 62 s old. The th
 - **A client's flush was waiting behind the sleep.** It had the sleep's own disk, and no other flush is queued while one waits, so the sleep had nothing to give way to. One more is now queued if the disk has been
   written since the sleep and no waiting commit has that write. `a_long_sleep_gives_way_though_a_flush_was_waiting_for_it_before_the_write` failed without this.
 - **Eight sleeps of 24 MiB shared 2 MiB/s.** An entry cannot give way, and each queued behind the packs of all the other sleeps. On a full link, an entry whose other packs or steps have landed now has the priority of a flush.
-  `the_entry_of_a_sleep_does_not_wait_for_the_packs_of_other_sleeps` failed without this. A large flush can wait for such entries.
+  `the_entry_of_a_sleep_does_not_wait_for_the_packs_of_other_sleeps` failed without this. The next section limits this.
 - **A sleep of 5,200 MiB had a link of 75 MiB/s.** One commit cannot fill so wide a link, and a sleep gave way only on a full one. It now also does once its packs have been landing for 3 s, and the next sleep has steps of 64 MiB.
   The script needs 11 GiB of memory and ran once. CI tests only the rule, in `an_upload_that_keeps_moving_may_give_way_but_not_in_an_outage_or_just_after`.
+
+## The entries of sleeps starved a neighbour's flush
+
+**Found by:** a developer, while measuring the attempt in the next section.
+
+A probe wrote 8 or 24 MiB to its root disk on an idle link of 2 MiB/s. Forty others with 6 MiB of new memory each then fell asleep, and a power cut 62 s after the write lost it. The flush of 24 MiB landed
+only after 88 s. A build from before the second fix of the last section kept the write.
+
+That fix was the cause. Each sleep tested the link with a pack of 1 MiB, and its entry of 5 MiB then had the priority of a flush. So the real flush queued behind all those entries.
+
+An entry of over 512 KiB now needs a turn to have that priority. A host gives one turn at a time, and none while 8 MiB is waiting in its commits other than sleeps. An entry that gets no turn has the priority of a sleep.
+It waits for a turn only while the link has a queue, and for 40 s at most.
+
+Writes of 6, 8, 24 and 40 MiB were then kept, in five runs in all. The eight sleeps of the last section lost no write in three runs. `one_entry_of_a_sleep_is_urgent_at_a_time_and_none_beside_a_large_flush` tests
+the turns in virtual time. No test in CI has the whole case.
+
+The cost is that a sleep's entry can again wait behind the packs of other sleeps, while a large flush or checkpoint is waiting or once it has waited 40 s for its turn.
+
+## An attempt for many small sleeps
+
+This was tried for `L45-write-waits-behind-many-small-sleeps.py`, and was not kept. Sleeps could give way from 1 MiB up. The entries of those with no other pack could have 16 MiB in the link's queue together, and the rest waited outside it,
+where they could still give way. These runs were made before the fix of the last section, except for the last.
+
+| Build | Writes lost, of 40 |
+| --- | --- |
+| Without the attempt | 18 |
+| With it | 4 and 4 |
+| With it, and the priority of a flush for those entries | 4, 5 and 5 |
+| Without it, and with the last section's fix | 20 |
+
+With one write to each probe, all had slept by 134 s with or without it. The likely reason for the remaining losses is that a sleep which has tested the link has another pack, so its entry was not held back. That was not confirmed.
+Holding those back too, and deleting their packs when they give way, is the next thing to try.
+
+It was dropped because it still lost writes, and it changed the path of every sleep of over 1 MiB. A test in virtual time was begun and did not pass: 6 of its 60 writes failed, for a reason that was not found.
 
 ## What is left
 
 A write still waits for all of a capture that was not staged and cannot give way. If that takes a minute, the machine stops answering in time, but a crash loses the write. That can be:
 
 - a sleep for which a checkpoint or a fork is waiting, as `testing/blackbox/known-bugs/L45-write-waits-behind-a-checkpoint-of-a-long-sleep.py` shows;
-- the entry of a sleep that has under 8 MiB, or no other pack, if it queues behind many other sleeps. Of forty probes with 6 MiB on 2 MiB/s, 19 lost a write, as
-  `testing/blackbox/known-bugs/L45-write-waits-behind-many-small-sleeps.py` shows. A fix would have to take an entry back while it waits for the link, and has not been tried;
+- the entry of a sleep that has under 8 MiB, or no other pack, if it queues behind many other sleeps. Of forty probes with 6 MiB on 2 MiB/s, 18 to 20 lost a write, as
+  `testing/blackbox/known-bugs/L45-write-waits-behind-many-small-sleeps.py` shows. The attempt above did not close this;
 - a sleep on a host that is leaving or resigning, which has no time to upload the memory twice, or a sleep that has begun again because the guest wrote what its disk already had;
 - a checkpoint or a fork of a guest that changes its memory faster than the link carries it, or whose timeout kills;
 - a flush of a Linux guest, which has up to 256 MiB, or a step of its staging, which has 64 MiB;
