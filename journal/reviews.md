@@ -1258,3 +1258,18 @@ A tester who had not written them read `fc33fc1a` and `ead9dcb8`, and attacked a
 | L56 | The case that showed the bug was run again. | Held. |
 | L57 | A probe was suspended at 0.42 to 0.6 MiB/s, with 100 MiB that compressed 8 to 18 times, or not at all. | Held. The neighbour kept its memory and no request was refused, as in the older build for the memory that compressed. Full packs of just under 1 MiB still go four at a time before any test, which is 9 s of the narrowest link. |
 | L57 | Eight probes with pages of mixed kinds were checkpointed and suspended on a wide link, and their host was then replaced. | All 3,000 sampled pages were right, and `fsck` found no damage. The saves took 3.4 s in all, against 3.2 s, in one run each. |
+
+## Sleeps that are staged in steps
+
+A tester who had not written it read `2b32725a`, and attacked a release build of `ead9dcb8`, with `4dca82cb` for comparison.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L45 | Two probes with 100 MiB staged their sleeps on 2 MiB/s. Three others fell asleep with 1 MiB each and were written, and the power was cut 62 s later. | **Made worse.** All three writes were lost in 4 runs of 4, and none in the older build. Steps have the priority of flushes, which leaves a fifth of the link to other sleeps. With three large sleeps, both builds lost such a write. |
+| L45 | A sleep gave way on a narrow link, the link recovered, and 65 s later the machine was suspended with 300 MiB. | **Made worse.** It kept its steps of 3 MiB, and took 16 to 19 s and 99 entries. The older build took 2.4 s. |
+| L45 | In 27 random runs a sleep gave way, amid writes to memory and disk, suspends, flushes, checkpoints and forks. They ended with a suspend, a power cut, a kill, a SIGTERM, a drain, a reboot, a restore, a delete or an outage. | Held. The first word of every page was right in each machine, checkpoint and fork that was resumed, and `fsck` found no damage. The bucket shrank to about the live data within 130 s. |
+| L45 | A Linux guest with 100 MiB on 2 MiB/s wrote its root disk every 10 s, and the power was cut once it slept. | Held. It slept after 126 s, and kept its memory and its file. One command of eleven failed after 9 s. |
+| L45 | A running probe wrote 30 or 55 MiB to its root disk beside four sleeps in steps. | Held. A power cut 62 s later lost nothing. |
+| L45 | 24 probes with 20 MiB each were written every 10 s for 170 s on 2 MiB/s. | No request failed, and no write over 21 s old was lost, where the older build lost two of 164 s. No sleep had landed by then, against nine. |
+
+The first finding has since been fixed for up to 8 MiB of small sleeps at a time, and the second by letting steps grow. [L45](bugs/L45-root-disk-waits-behind-a-checkpoint.md) says what is left.

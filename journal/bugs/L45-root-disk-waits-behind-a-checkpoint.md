@@ -152,17 +152,48 @@ the turns in virtual time. No test in CI has the whole case.
 
 The cost is that a sleep's entry can again wait behind the packs of other sleeps, while a large flush or checkpoint is waiting or once it has waited 40 s for its turn.
 
+## Steps starved small sleeps
+
+**Found by:** a tester of the steps, on `ead9dcb8`.
+
+Two probes with 100 MiB staged their sleeps on 2 MiB/s. Three others fell asleep with 1 MiB each and were written, and a power cut 62 s later lost all three writes. A build from before the steps lost none.
+
+Steps have the priority of flushes, which leaves a fifth of the link to sleeps. A small sleep cannot give way, and it queued in that fifth behind the packs of the large ones.
+
+A sleep of under 8 MiB now has the priority of a flush, if the link would take over 40 s for the host's waiting commits when its upload begins. Such sleeps and the host's commits other than sleeps must
+come to under 8 MiB together, so that they starve no flush. A sleep that does not fit goes as before, and does not wait for room.
+
+| Sleeps on 2 MiB/s | Writes lost before, of 3 | After |
+| --- | --- | --- |
+| Three of 1 MiB, behind two large ones | 3 | none in four runs |
+| The same, begun before the large ones give way | not run | none in one run |
+| Three of 2 MiB, behind three large ones | not run | none in one run |
+| Three of 4 MiB, behind two large ones | 3 | 2, in both of two runs |
+
+The scripts of the eight sleeps and of the starved flush still hold. `only_a_few_small_sleeps_are_promoted_and_none_beside_a_large_flush` tests the limit. No test in CI has the whole case.
+The cost is that a flush can queue behind up to 8 MiB more.
+
+## Steps stayed small after the link had recovered
+
+**Found by:** the same tester.
+
+A sleep gave way on 2 MiB/s, and its machine stayed awake. The link became wide, and 65 s later a suspend with 300 MiB took 18 s and 99 steps, where another machine's took under 4 s.
+The last known size of a step was kept until a sleep landed, however old it was.
+
+While nothing is known of the link, that size now doubles after each step that lands within 2.5 s, up to 64 MiB. The suspend then took 7 steps and 4.2 to 4.4 s in three runs, against 3.3 to 3.4 s for the other machine.
+So that one sleep is still more than one write. `steps_grow_once_the_link_has_recovered_but_not_while_it_is_narrow` tests the rule.
+
 ## An attempt for many small sleeps
 
 This was tried for `L45-write-waits-behind-many-small-sleeps.py`, and was not kept. Sleeps could give way from 1 MiB up. The entries of those with no other pack could have 16 MiB in the link's queue together, and the rest waited outside it,
-where they could still give way. These runs were made before the fix of the last section, except for the last.
+where they could still give way. These runs were made before the turns for entries, except for the last.
 
 | Build | Writes lost, of 40 |
 | --- | --- |
 | Without the attempt | 18 |
 | With it | 4 and 4 |
 | With it, and the priority of a flush for those entries | 4, 5 and 5 |
-| Without it, and with the last section's fix | 20 |
+| Without it, and with the turns | 20 |
 
 With one write to each probe, all had slept by 134 s with or without it. The likely reason for the remaining losses is that a sleep which has tested the link has another pack, so its entry was not held back. That was not confirmed.
 Holding those back too, and deleting their packs when they give way, is the next thing to try.
@@ -174,7 +205,8 @@ It was dropped because it still lost writes, and it changed the path of every sl
 A write still waits for all of a capture that was not staged and cannot give way. If that takes a minute, the machine stops answering in time, but a crash loses the write. That can be:
 
 - a sleep for which a checkpoint or a fork is waiting, as `testing/blackbox/known-bugs/L45-write-waits-behind-a-checkpoint-of-a-long-sleep.py` shows;
-- the entry of a sleep that has under 8 MiB, or no other pack, if it queues behind many other sleeps. Of forty probes with 6 MiB on 2 MiB/s, 18 to 20 lost a write, as
+- the entry of a sleep that has under 8 MiB, or no other pack, if it queues behind other sleeps. Two or three large ones suffice, once the 8 MiB for small sleeps
+  are taken, or if it began before the link was known to be full. Of three probes with 4 MiB behind two large sleeps, two lost a write. Of forty probes with 6 MiB on 2 MiB/s, 18 to 20 lost a write, as
   `testing/blackbox/known-bugs/L45-write-waits-behind-many-small-sleeps.py` shows. The attempt above did not close this;
 - a sleep on a host that is leaving or resigning, which has no time to upload the memory twice, or a sleep that has begun again because the guest wrote what its disk already had;
 - a checkpoint or a fork of a guest that changes its memory faster than the link carries it, or whose timeout kills;

@@ -41,6 +41,8 @@ struct HostCounts {
     bytes: usize,
     /// The part of `bytes` that is not of sleeps.
     urgent_bytes: usize,
+    /// The part that is of small sleeps with the priority of a flush.
+    promoted_bytes: usize,
     uploads: BTreeSet<UploadKey>,
 }
 
@@ -64,6 +66,7 @@ pub(crate) struct QueuedCommit {
     queue: CommitQueue,
     bytes: Option<usize>,
     is_sleep: bool,
+    is_promoted: bool,
     upload: Option<UploadKey>,
 }
 
@@ -103,7 +106,7 @@ impl CommitQueue {
         machine.sleeps += usize::from(is_sleep);
         machine.bytes += bytes.unwrap_or(0);
         metrics::gauge!("roost_unsaved_bytes").set(host.bytes as f64);
-        QueuedCommit { queue: self.clone(), bytes, is_sleep, upload: None }
+        QueuedCommit { queue: self.clone(), bytes, is_sleep, is_promoted: false, upload: None }
     }
 
     /// Waits until a sleep that nobody is waiting for may be uploaded.
@@ -217,6 +220,18 @@ impl CommitQueue {
 }
 
 impl QueuedCommit {
+    /// Asks for the priority of a flush for this sleep. Flushes would queue behind such sleeps, so they
+    /// are small even together, and there is none while much is waiting to be flushed.
+    pub fn promote(&mut self) -> bool {
+        let (mut host, bytes) = (self.queue.host.counts.lock(), self.bytes.unwrap_or(0));
+        if !self.is_promoted && host.urgent_bytes + host.promoted_bytes + bytes < LARGE_FLUSH_BYTES
+        {
+            host.promoted_bytes += bytes;
+            self.is_promoted = true;
+        }
+        self.is_promoted
+    }
+
     /// Notes that this sleep is now on its way to the bucket.
     pub fn begin_upload(&mut self, UploadPermit(deferred): UploadPermit, now: Instant) {
         self.upload = Some(self.queue.host.counts.lock().begin_upload(now));
@@ -239,6 +254,7 @@ impl Drop for QueuedCommit {
         }
         host.bytes -= bytes;
         host.urgent_bytes -= if self.is_sleep { 0 } else { bytes };
+        host.promoted_bytes -= if self.is_promoted { bytes } else { 0 };
         machine.commits -= 1;
         machine.with_pages -= usize::from(self.bytes.is_some());
         machine.sleeps -= usize::from(self.is_sleep);
@@ -298,6 +314,20 @@ mod tests {
         let second = second.await;
         assert!(second.is_some() && turn().await.is_none());
         assert_eq!((env.now() - began).as_secs(), DISK_AHEAD_AT_AGE.as_secs());
+    }
+
+    #[test]
+    fn only_a_few_small_sleeps_are_promoted_and_none_beside_a_large_flush() {
+        let queue = CommitQueue::new(HostCommits::default());
+        let mut large = queue.push(Some(LARGE_FLUSH_BYTES), true);
+        let [mut a, mut b, mut c] =
+            [(); 3].map(|()| queue.push(Some(LARGE_FLUSH_BYTES / 5 * 2), true));
+        let flush = queue.push(Some(LARGE_FLUSH_BYTES), false);
+        assert!(!a.promote());
+        drop(flush);
+        assert!(!large.promote() && a.promote() && b.promote() && !c.promote());
+        drop(a);
+        assert!(c.promote());
     }
 
     #[tokio::test(start_paused = true)]

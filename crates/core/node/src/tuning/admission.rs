@@ -101,7 +101,8 @@ pub const SLEEP_MOVES_FOR: Duration = Duration::from_secs(3);
 pub const MIN_SLEEP_STEP_PAGES: usize = 256;
 /// The entry of a sleep needs a turn to have the priority of a flush, if it is larger than this.
 pub const SMALL_ENTRY_BYTES: usize = 512 << 10;
-/// None gets a turn while this much is waiting in the host's other commits.
+/// None gets a turn while this much is waiting in the host's other commits. Small sleeps have the
+/// priority of a flush only while they and those commits come to less.
 pub const LARGE_FLUSH_BYTES: usize = 8 << 20;
 /// How often a write that waits looks for room.
 pub const FLUSH_BUDGET_INTERVAL: Duration = Duration::from_secs(1);

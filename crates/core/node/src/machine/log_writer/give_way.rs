@@ -12,6 +12,7 @@
 //! has, the memory is staged in steps until a sleep lands. Giving way then wastes one step at most.
 
 use std::future::pending;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_chunks::Staged;
@@ -22,6 +23,7 @@ use tokio::sync::MutexGuard;
 
 use super::jobs::Jobs;
 use super::{Contents, Edit, WriterTask};
+use crate::admission::QueuedCommit;
 use crate::machine::disks::{CommitError, FrozenDisk};
 use crate::tuning::admission::{
     DISK_AHEAD_AT_AGE, FLUSH_BUDGET, FLUSH_BUDGET_INTERVAL, MIN_SLEEP_STEP_PAGES, SLEEP_MOVES_FOR,
@@ -45,7 +47,7 @@ impl WriterTask {
             let step = self.next_step(sleep, jobs);
             // The last pack of a step cannot give way, so it must not queue behind whole sleeps.
             let (contents, class) = step.as_ref().map_or((&*sleep, class), |it| (it, Class::Flush));
-            let mut later = None;
+            let (mut later, began) = (None, self.machines.env.now());
             if step.is_some() && self.is_disk_late(&own, is_disk_saved, jobs) {
                 later = jobs.disk_newer_than(&own);
             } else {
@@ -56,7 +58,11 @@ impl WriterTask {
                         jobs.step_pages = known.or(Some(UNMEASURED_CAPTURE_PAGES));
                     }
                     Ok(_) if step.is_some() => {
-                        self.status.progress.note_pack(true, self.machines.env.now());
+                        let now = self.machines.env.now();
+                        self.status.progress.note_pack(true, now);
+                        if self.step_pages().is_none() {
+                            jobs.step_pages = jobs.step_pages.map(|it| grown(it, now - began));
+                        }
                         continue;
                     }
                     outcome => {
@@ -101,6 +107,22 @@ impl WriterTask {
                 return jobs.disk_newer_than(disk);
             }
         }
+    }
+
+    /// A small sleep cannot give way, and the steps of large ones leave little of the link to sleeps. So
+    /// it goes as a flush, if a write might be late for waiting behind the host's other commits.
+    pub(super) fn class_of_small_sleep(
+        &self,
+        class: Class,
+        contents: &Contents,
+        queued: &mut QueuedCommit,
+    ) -> Class {
+        let limiter = self.machines.host.parts.bucket.limiter();
+        let is_urgent = class == Class::Suspend
+            && matches!(contents, Contents::All(capture) if capture.is_sleep)
+            && self.status.commits.would_outlast(DISK_AHEAD_AT_AGE, limiter) == Some(true)
+            && queued.promote();
+        if is_urgent { Class::Flush } else { class }
     }
 
     /// An entry cannot give way once it is on its way. So on a full link, that of a sleep whose other
@@ -156,6 +178,12 @@ impl WriterTask {
     }
 }
 
+/// The size of the next step over a link that is not full, after one of `pages` that `took` so long.
+fn grown(pages: usize, took: Duration) -> usize {
+    let has_room = 2 * took < SLEEP_STEP_TIME && pages < UNMEASURED_CAPTURE_PAGES;
+    if has_room { (2 * pages).min(UNMEASURED_CAPTURE_PAGES) } else { pages }
+}
+
 /// Watches an upload over a link that is not full.
 #[derive(Default)]
 struct Upload {
@@ -174,9 +202,18 @@ impl Upload {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
+
+    #[test]
+    fn steps_grow_once_the_link_has_recovered_but_not_while_it_is_narrow() {
+        let after_ten_steps = |pages_per_s: u32| {
+            let took = |pages| Duration::from_secs(pages as u64) / pages_per_s;
+            (0..10).fold(MIN_SLEEP_STEP_PAGES, |pages, _| grown(pages, took(pages)))
+        };
+        assert_eq!(after_ten_steps(100), MIN_SLEEP_STEP_PAGES);
+        assert_eq!(after_ten_steps(512), 8 * MIN_SLEEP_STEP_PAGES);
+        assert_eq!(after_ten_steps(50_000), UNMEASURED_CAPTURE_PAGES);
+    }
 
     #[test]
     fn an_upload_that_keeps_moving_may_give_way_but_not_in_an_outage_or_just_after() {

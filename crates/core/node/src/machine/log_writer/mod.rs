@@ -214,7 +214,7 @@ impl WriterTask {
         let mut must_roll_back = false;
         let mut jobs = Jobs::new(queue);
         while let Some(job) = jobs.next(&self.machines, &self.status.commits).await {
-            let Job { mut contents, edit, class, reply, is_cancelled, queued, _dropped } = *job;
+            let Job { mut contents, edit, class, reply, is_cancelled, mut queued, _dropped } = *job;
             let answer = |outcome| {
                 if let Some(reply) = reply {
                     drop(reply.send(outcome));
@@ -240,8 +240,15 @@ impl WriterTask {
                 continue;
             }
             must_roll_back = false;
-            let outcome =
-                Box::pin(self.save(&mut writer, &mut contents, edit, class, &mut jobs)).await;
+            let outcome = Box::pin(self.save(
+                &mut writer,
+                &mut contents,
+                edit,
+                class,
+                &mut queued,
+                &mut jobs,
+            ))
+            .await;
             // A sleep that was not saved must not be shown as one that was.
             self.status.is_epoch_ending.fetch_or(outcome.is_err(), SeqCst);
             if matches!(outcome, Err(CommitError::Fenced(_))) {
@@ -282,6 +289,7 @@ impl WriterTask {
         contents: &mut Contents,
         edit: Edit,
         class: Class,
+        queued: &mut QueuedCommit,
         jobs: &mut Jobs,
     ) -> Result<Result<Detail, Error>, CommitError> {
         let mut is_disk_saved = false;
@@ -298,6 +306,7 @@ impl WriterTask {
             let saving = self.save_large_sleep(writer, contents, class, jobs, is_disk_saved);
             return Box::pin(saving).await.map(|()| Ok(Detail::None));
         }
+        let class = self.class_of_small_sleep(class, contents, queued);
         Ok(self.commit(writer, contents, edit, class, pending()).await?.detail)
     }
 
