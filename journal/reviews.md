@@ -1273,3 +1273,21 @@ A tester who had not written it read `2b32725a`, and attacked a release build of
 | L45 | 24 probes with 20 MiB each were written every 10 s for 170 s on 2 MiB/s. | No request failed, and no write over 21 s old was lost, where the older build lost two of 164 s. No sleep had landed by then, against nine. |
 
 The first finding has since been fixed for up to 8 MiB of small sleeps at a time, and the second by letting steps grow. [L45](bugs/L45-root-disk-waits-behind-a-checkpoint.md) says what is left.
+## The last corrections
+
+A tester who had written none of them read `5b602419`, `68a5a851`, `6bddd7cd`, `b1f11ee8`, `a2287bb6` and `8a8ff557`, and attacked a release build of `6e2f7e5b`, with `ead9dcb8` for comparison. The last of those commits and the changed tests were only read. Each attack was run once unless it says otherwise.
+
+| Fix | Attack | Verdict |
+| --- | --- | --- |
+| L54 | The script with overlapping restores. Then six probes with short idle timeouts took counts, checkpoints, flushes, suspends, wakes and refused restores for 60 s on a slow bucket. | Held. The write was kept. All 1,167 calls got the expected status, no count went back, and the slowest call took 5.3 s, against 7.2 s before. |
+| L56 | The script that showed the deletion, through the owner and through another host. | Held. The paused sandbox was kept. |
+| L56 | The clients of the calls to connect gave up after 3 s, and the pause came before the host's own deadline. | The sandbox was deleted, as with `ead9dcb8` and `4dca82cb`. An unanswered connect took effect after the pause, so the sandbox was running again when its timeout came. That is allowed. |
+| P58 | The script with an endless source. Then E2B's Python SDK sent 25 streams that were taken and 24 that were refused, each followed by another call, through the owner and through another host. | Held. Every byte arrived, each refusal was `not_found`, and no later call failed. |
+| P54 | The script with a supervisor, and the new known bug's script with its control. | The supervisor's child saved its state. A daemon beside a running service gets no SIGTERM again, as is recorded. |
+| W59 | Both scripts of the last tester. Then seven commands were fed by `--attach`, with and without `--offset`, through a drain. Their first `exec` was killed early or late, left, or ended its own input. | Held. Each got all its input and its end. |
+| W59 | The first `exec` was killed, and an `--attach` gave all the input and stayed. Within 30 s a third client looked with `--offset 0` and an open input, and went away. | **Made worse.** The command never got the end of its input, and the `--attach` still waited after 80 s, in 3 runs of 3. It exited with 0 on the older build, and if the look had no `--offset`. |
+| L58, W61 | Both scripts of the last tester. Then directories were exchanged, and one was renamed and replaced by a link, under six spellings of the watched path, three of them through links. | Held. Each watcher told of the three new files under their right names. |
+| L45 | Read only. | No fault was found in the counts or the lock. An entry cannot give way while it waits up to 40 s for its turn, and it may then queue as a sleep, so a write behind it can wait longer than before. That cost is recorded. |
+| The test replaced for P58 | Read. | The old one required the connection to stay open, which was the fault. The new one is as strict about a refusal that comes at once, and requires the header and the close. It no longer makes a next call, and the host's new test sees no answer with the status 200. So neither shows that the next call succeeds, as the runs above did. |
+| The test replaced for P54 | Read. | The old one was not wrong. It went with the fix that was undone, and its case is kept as a script that is expected to fail. The new one asserts the opposite for the second process and the same for the first, and depends on no timing. |
+| The test changed for W59 | Read. | It is as strict. Its viewer now has a stream, as a real one has, and no assertion or time was changed. A viewer whose stream has gone has a new test. None has a client that gives input before it asks for the end. |

@@ -30,4 +30,4 @@ It needs a new image. Where many watchers have unread changes, one can tell of a
 A tester of the fix, on `ead9dcb8`, followed a quiet directory with a stream while two newer watchers, which nobody polled, filled the room. The stream ended with `data_loss` at its first change.
 It counted as last read when it began to wait, so no watcher gave way to it.
 
-A stream now counts as read when its wait ends. The test is `a_stream_that_has_waited_takes_room_from_a_newer_watcher_that_nobody_polls`. This correction has not been attacked.
+A stream now counts as read when its wait ends. The test is `a_stream_that_has_waited_takes_room_from_a_newer_watcher_that_nobody_polls`. This correction was attacked separately, and held.

@@ -46,7 +46,10 @@ An end of input that is put off now lapses with the streams that other clients h
 and the input then ends with that client's. The agent cannot tell which stream is whose, so if two viewers were attached at the time, it holds until both have gone.
 
 The tests are `a_viewer_that_has_gone_ends_the_input_only_if_it_comes_back_and_asks_again` and `the_input_stays_open_for_the_starters_successor_whatever_a_viewer_asked_before`.
-The viewer in the first of the earlier tests now has a stream, as a real one has. This correction has not been attacked.
+The viewer in the first of the earlier tests now has a stream, as a real one has.
+
+A tester of this correction found a hang. An `--attach` had given the command all its input, and a look with `--offset` then cancelled the end of that for good. A successor now cancels it only if its client gave no input.
+`but_it_ends_for_a_client_that_has_fed_the_command_and_is_still_there` failed without that. This last change has not been attacked.
 
 ## What is left
 

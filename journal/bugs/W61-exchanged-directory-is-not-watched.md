@@ -30,4 +30,4 @@ A tester of the fix, on `ead9dcb8`, moved a directory out of the tree and put a 
 and the watcher told of files outside its directory.
 
 A watch is now kept only if no part of its path below the watched directory is a link, which costs one more system call for each such part. The test is `a_watcher_follows_no_directory_that_has_left_a_link_in_its_place`.
-This correction has not been attacked.
+This correction was attacked separately, and held.

@@ -207,7 +207,7 @@ impl Commands {
         command.input.check(place)?;
         // `roost exec --attach` sends the end of its own input unasked, and the starter may have more.
         if place.is_some() && command.output_log.has_starter() {
-            command.output_log.note_closer();
+            command.output_log.note_closer(place.is_some_and(|place| place.offset > 0));
             let own = command.clone();
             let close = async move {
                 if own.exited.run_until_cancelled(own.output_log.outlast_starter()).await.is_some()

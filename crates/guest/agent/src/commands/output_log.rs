@@ -64,6 +64,8 @@ struct State {
     starter: Option<Starter>,
     /// The readers of which one is a client's that has asked to end the input after the starter.
     closers: BTreeSet<u64>,
+    /// Whether that client had given the command some input, and so did not only look.
+    has_closer_fed: bool,
     end: Option<End>,
     ended_at: Option<Instant>,
 }
@@ -290,8 +292,9 @@ impl OutputLog {
 
     /// Notes that another `roost exec` has ended its input. That holds for as long as its stream
     /// lasts, since it says so again with each new one.
-    pub fn note_closer(&self) {
+    pub fn note_closer(&self, has_fed: bool) {
         self.0.send_modify(|state| {
+            state.has_closer_fed |= has_fed;
             let starters = state.starter.as_ref().map(|it| &it.readers);
             let others = state.readers.iter().filter(|(number, (_, reading))| {
                 *reading == Reading::Acknowledged && !starters.is_some_and(|it| it.contains(number))
@@ -313,10 +316,12 @@ impl OutputLog {
         self.0.borrow().starter.is_some()
     }
 
-    /// Stops waiting for that `roost exec`, unless it is attached. Its successor ends the input.
+    /// Stops waiting for that `roost exec`, unless it is attached. Its successor ends the input,
+    /// unless another client has both fed and ended that.
     pub fn give_up_on_starter(&self) {
         self.0.send_modify(|state| {
-            if state.starter.take_if(|it| it.readers.is_empty()).is_some() {
+            if state.starter.take_if(|it| it.readers.is_empty()).is_some() && !state.has_closer_fed
+            {
                 state.closers.clear();
             }
             state.trim();

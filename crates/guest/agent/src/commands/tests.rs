@@ -216,6 +216,19 @@ async fn the_input_stays_open_for_the_starters_successor_whatever_a_viewer_asked
 }
 
 #[tokio::test(start_paused = true)]
+async fn but_it_ends_for_a_client_that_has_fed_the_command_and_is_still_there() {
+    let shared = Shared::new();
+    let [first, _feeder] = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
+    drop(first);
+    let place = |offset| Some(Place { client: 1, offset });
+    let line = backlog::Kept::Memory(b"line".to_vec().into(), None);
+    shared.command.input.write(&line, place(0)).await.unwrap();
+    shared.commands.close_input(Select { process: VIEWER, place: place(4) }).await.unwrap();
+    let _successor = shared.attach(VIEWER, Some(0)).unwrap();
+    assert_eq!(shared.refusal().await, Some(Code::DataLoss));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_input_ends_at_once_for_the_starter_or_if_that_has_left_or_is_replaced() {
     let [own, left, replaced] = [(); 3].map(|()| Shared::new());
     let _attached = [&own, &left].map(|it| it.attach(starter(), None).unwrap());
