@@ -1,10 +1,10 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 114 more in later builds.
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 139 more in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 212 below, 186 are fixed, 24 are partly fixed and 2 are open. The README's
+Of the 237 below, 204 are fixed, 30 are partly fixed and 3 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -60,8 +60,15 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | L46 | [A parent that had lost its last entry collected the packs of a whole fork](L46-lost-share-takes-a-forks-packs.md) | fixed | yes |
 | L47 | [Sandboxes that were imported before any host ran were destroyed as the first one started](L47-imported-sandboxes-die-before-a-host-starts.md) | fixed | yes |
 | L49 | [A guest whose sync waited for reads of the bucket counted as hung, and a reboot dropped its files](L49-sync-that-waits-for-reads.md) | fixed | yes |
-| L50 | [A drain kept a new timeout out until the old one had killed the sandbox](L50-move-keeps-a-new-timeout-out.md) | fixed | no |
-| L52 | [A host that was back lost a machine that nobody had asked for](L52-rescue-overtakes-a-second-claim.md) | fixed | no |
+| L50 | [A drain kept a new timeout out until the old one had killed the sandbox](L50-move-keeps-a-new-timeout-out.md) | fixed | yes |
+| L51 | [Parallel uploads or input filled a guest with the agent's buffers, and its programs were killed](L51-uploads-and-input-fill-a-guest.md) | partly fixed | yes |
+| L52 | [A host that was back lost a machine that nobody had asked for](L52-rescue-overtakes-a-second-claim.md) | fixed | yes |
+| L53 | [An export paired a root disk with a later volume](L53-export-pairs-a-disk-with-a-later-volume.md) | fixed | yes |
+| L54 | [A restore that had been refused kept its machine from waking and from flushing](L54-refused-restore-blocks-its-machine.md) | fixed | yes |
+| L55 | [Long listings filled a guest with the agent's buffers, and its programs were killed](L55-long-listings-fill-a-guest.md) | fixed | yes |
+| L56 | [A reboot that waited for an upload kept a new timeout out, and the old one killed the sandbox](L56-reboot-keeps-a-new-timeout-out.md) | fixed | yes |
+| L57 | [Pages that compress passed the test of a narrow link, and a neighbour lost its memory](L57-compressible-pages-pass-the-link-test.md) | fixed | yes |
+| L58 | [Watchers that nobody polled killed a guest's programs](L58-unread-changes-fill-a-guest.md) | fixed | yes |
 
 ## Security
 
@@ -87,7 +94,7 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | S11b | [An import did not validate settings](S11b-import-does-not-validate-settings.md) | fixed | yes |
 | S12 | [In a large fleet, a host that gossip did not reach accepted a revoked token for minutes](S12-revocation-is-found-late-in-a-large-fleet.md) | fixed | yes |
 | S13 | [A revoked token's stream went on holding its machine while its client read nothing](S13-unread-stream-outlives-its-token.md) | fixed | yes |
-| S14 | [A machine token swamped the bucket with `Roost-Moved-From`](S14-questions-about-moves-swamp-the-bucket.md) | fixed | no |
+| S14 | [A machine token swamped the bucket with `Roost-Moved-From`](S14-questions-about-moves-swamp-the-bucket.md) | fixed | yes |
 
 ## Wrong answers
 
@@ -150,11 +157,16 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | W50 | [A date after 2038 wrapped in an imported image](W50-late-date-wraps.md) | fixed | yes |
 | W51 | [E2B's SDKs repeated a save whose owner had died under it, and so it succeeded without the files](W51-sdks-repeat-a-lost-save.md) | partly fixed | yes |
 | W52 | [With `Connection: close`, an upload that was accepted early was dropped after 85 s](W52-closing-cuts-an-accepted-upload.md) | fixed | yes |
-| W53 | [`roost doctor` passed a bucket whose `fleet.json` or leases no host could read](W53-doctor-passes-an-unreadable-fleet.md) | partly fixed | no |
+| W53 | [`roost doctor` passed a bucket whose `fleet.json` or leases no host could read](W53-doctor-passes-an-unreadable-fleet.md) | partly fixed | yes |
 | W54 | [A volume whose first claim failed stayed unfenced, and its old owner's write was read back](W54-volume-left-unfenced.md) | fixed | yes |
 | W55 | [In HTTP/2, a pause lost output that was still waiting for the client's window](W55-output-that-waits-for-a-window-is-confirmed.md) | fixed | yes |
 | W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | partly fixed | yes |
-| W57 | [A restore that met a drain or a rescue blamed a call that was never made](W57-restore-blames-a-call-never-made.md) | fixed | no |
+| W57 | [A restore that met a drain or a rescue blamed a call that was never made](W57-restore-blames-a-call-never-made.md) | fixed | yes |
+| W58 | [Two exports that overlapped both reported one number](W58-two-exports-share-a-number.md) | fixed | yes |
+| W59 | [`roost exec` exited with 0 though its input was lost, if another client had attached](W59-viewer-ends-the-input.md) | partly fixed | yes |
+| W60 | [`roost cp FILE m:dir/.` wrote the file `dir`](W60-copy-to-a-dot-writes-a-file.md) | fixed | yes |
+| W61 | [After two directories were exchanged, a watcher was silent about one of them](W61-exchanged-directory-is-not-watched.md) | fixed | yes |
+| W62 | [An upload to `/proc/sys` got 400, and had taken effect](W62-upload-to-proc-is-refused-and-takes-effect.md) | fixed | yes |
 
 ## Hangs
 
@@ -188,11 +200,13 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | H26 | [One 503 from the bucket, on a link that had turned narrow, cost a host's guests their memory](H26-one-refusal-ends-the-wait-for-a-narrow-link.md) | fixed | yes |
 | H27 | [128 commands that had yet to read their input shut everyone out of the agent](H27-unread-input-shuts-the-agent.md) | fixed | by reading |
 | H28 | [A machine's own flushes overtook its saves and its move, with no bound](H28-flushes-overtake-saves.md) | fixed | by reading |
-| H29 | [A save that had moved data was answered over 10 s after it last did](H29-stalled-save-is-answered-late.md) | open | yes |
+| H29 | [A save that had moved data was answered over 10 s after it last did](H29-stalled-save-is-answered-late.md) | fixed | yes |
 | H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | partly fixed | yes |
 | H31 | [A fork spun on a host that had begun to lag](H31-late-fork-spins.md) | fixed | yes |
-| H32 | [An import with read-only keys never ended](H32-import-with-read-only-keys-never-ends.md) | fixed | no |
+| H32 | [An import with read-only keys never ended](H32-import-with-read-only-keys-never-ends.md) | fixed | yes |
 | H33 | [Linux guests hung on a host that ran Linux 6.18](H33-guests-hang-on-an-older-kernel.md) | fixed | yes |
+| H34 | [A stream that was not read outlived its timeout, and blocked its command](H34-unread-stream-outlives-its-timeout.md) | fixed | yes |
+| H35 | [A save whose entry kept failing was not answered for over a minute](H35-failing-entry-counts-as-waiting.md) | partly fixed | yes |
 
 ## Other broken promises
 
@@ -232,15 +246,26 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | P30 | [A second SIGTERM was dropped in silence for 65 s](P30-second-signal-is-dropped.md) | fixed | yes |
 | P31 | [Deleting a parent and then its forks cost a million listings, and freed nothing for minutes](P31-forks-collect-their-parent-again-and-again.md) | fixed | yes |
 | P32 | [In HTTP/2 a steady but slow download was cut after 95 s](P32-ping-cuts-a-slow-download.md) | fixed | yes |
-| P33 | [An import wrote a sandbox's snapshot into a fleet whose format could not say it](P33-import-writes-a-newer-purpose.md) | fixed | no |
-| P34 | [An import or a new image founded a fleet above `ROOST_MAX_FORMAT`](P34-tools-found-a-fleet-above-max-format.md) | fixed | no |
-| P35 | [An export into an empty file left it readable by others](P35-export-keeps-an-empty-files-mode.md) | fixed | no |
-| P36 | [A long chain of deleted forks outlasted the five minutes of garbage collection](P36-long-chain-of-forks-is-collected-late.md) | partly fixed | no |
+| P33 | [An import wrote a sandbox's snapshot into a fleet whose format could not say it](P33-import-writes-a-newer-purpose.md) | fixed | yes |
+| P34 | [An import or a new image founded a fleet above `ROOST_MAX_FORMAT`](P34-tools-found-a-fleet-above-max-format.md) | fixed | yes |
+| P35 | [An export into an empty file left it readable by others](P35-export-keeps-an-empty-files-mode.md) | fixed | yes |
+| P36 | [A long chain of deleted forks outlasted the five minutes of garbage collection](P36-long-chain-of-forks-is-collected-late.md) | partly fixed | yes |
 | P37 | [With two hosts in `ROOST_URL`, `roost exec` mostly failed to follow a drain](P37-two-calls-come-round-to-a-dead-host.md) | fixed | yes |
-| P38 | [A save got 502 for a machine that had been born on a host just as that left](P38-save-of-a-newborn-gets-502.md) | fixed |  |
-| P39 | [A long save got 502 if the host that forwarded it was restarted](P39-left-host-drops-a-long-call.md) | fixed | no |
-| P40 | [Images could not be listed once they had had some hundreds of names](P40-images-cannot-be-listed.md) | fixed | no |
-| P41 | [One byte of Latin-1 in an image's /etc/passwd gave `user` another account's id](P41-passwd-in-latin-1.md) | fixed | no |
-| P42 | [A guest could not resolve a name whose answer was over 512 bytes](P42-long-dns-answer-is-lost.md) | fixed | no |
-| P43 | [A console could not be read while its machine moved](P43-console-is-refused-in-a-move.md) | fixed | no |
-| P44 | [`roost image build` failed for a long list of packages](P44-long-list-of-packages.md) | fixed | no |
+| P38 | [A save got 502 for a machine that had been born on a host just as that left](P38-save-of-a-newborn-gets-502.md) | fixed | yes |
+| P39 | [A long save got 502 if the host that forwarded it was restarted](P39-left-host-drops-a-long-call.md) | fixed | yes |
+| P40 | [Images could not be listed once they had had some hundreds of names](P40-images-cannot-be-listed.md) | fixed | yes |
+| P41 | [One byte of Latin-1 in an image's /etc/passwd gave `user` another account's id](P41-passwd-in-latin-1.md) | fixed | yes |
+| P42 | [A guest could not resolve a name whose answer was over 512 bytes](P42-long-dns-answer-is-lost.md) | fixed | yes |
+| P43 | [A console could not be read while its machine moved](P43-console-is-refused-in-a-move.md) | fixed | yes |
+| P44 | [`roost image build` failed for a long list of packages](P44-long-list-of-packages.md) | fixed | yes |
+| P45 | [A drain or a SIGTERM refuses requests while a machine's unsaved memory is uploaded](P45-move-refuses-while-memory-uploads.md) | open |  |
+| P46 | [`roost doctor` said that a slow bucket did not answer, and left an object behind](P46-doctor-calls-a-slow-bucket-silent.md) | fixed | yes |
+| P47 | [The format rises while the last old host is still forwarding calls](P47-format-rises-under-a-leaving-host.md) | open |  |
+| P48 | [After another client had attached and left, `roost exec` lost output in a move](P48-viewer-loses-anothers-output.md) | partly fixed | yes |
+| P49 | [`roost doctor` promised emulation to a host that was told to use KVM](P49-doctor-ignores-accel.md) | fixed | yes |
+| P50 | [Outbound connections that a guest had closed kept their places for ever](P50-closed-outbound-connections-keep-their-places.md) | partly fixed | yes |
+| P51 | [An answer that was followed by a reset did not reach the guest](P51-answer-before-a-reset-is-lost.md) | fixed | yes |
+| P52 | [File calls could not follow a user's link in `/volume` or `/tmp`](P52-links-in-sticky-directories.md) | fixed | yes |
+| P53 | [A watcher did not say that its own directory had gone](P53-watcher-is-silent-about-its-directory.md) | fixed | yes |
+| P54 | [A daemon that a service had left was killed with no SIGTERM](P54-daemon-of-a-service-gets-no-sigterm.md) | partly fixed | yes |
+| P58 | [After a stream of input was refused, the next call failed](P58-refused-input-fails-the-next-call.md) | fixed | yes |
