@@ -94,4 +94,4 @@ An overtaken restore first got 503, with no fault. A client repeats that unasked
 
 If a Linux guest with a volume is hung, and its checkpoint takes 4 to 6 s to read, each call has too little time left to find the guest hung. The restore then gets through only after about
 65 s of repeats, and `roost restore` gives up sooner. Nothing is lost, which is better than restoring a damaged checkpoint. Spending a check only when its restore is carried out should mend it,
-and was not tried. No test shows it, since the script that did depends on that narrow window of time.
+and was not tried. `known_bug_a_hung_guest_with_a_volume_is_soon_restored_though_its_checkpoint_is_slow_to_read`, in the simulator, is expected to fail.

@@ -229,6 +229,25 @@ fn a_restore_or_a_delete_lets_the_guest_sync_its_volume_but_does_not_wait_for_lo
     }
 }
 
+/// L38. Each call reads the checkpoint back, and has too little time left to find the guest hung.
+#[test]
+#[should_panic(expected = "three calls were not enough")]
+fn known_bug_a_hung_guest_with_a_volume_is_soon_restored_though_its_checkpoint_is_slow_to_read() {
+    scenario_times(1, hosts(2), async |world| {
+        let (name, _hung) = (&create_with_volume(world).await, world.trouble(Trouble::Guest));
+        world.call(Ask::Request(Work::Disk).of(name)).await.expect("all is well");
+        let checkpoint = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+        let restore = Ask::Restore(checkpoint.checkpoint.expect("it has made one"));
+        world.guests()[0].cache(Work::Volume, 1, FOR_EVER);
+        let _slow = world.break_bucket(bucket(None, Symptom::SlowLogListings(1900)));
+        for _ in 0..3 {
+            let Err(refusal) = world.call(restore.clone().of(name)).await else { return };
+            assert!(format!("{refusal:?}").contains("its guest is busy"), "{refusal:?}");
+        }
+        panic!("three calls were not enough");
+    });
+}
+
 #[test]
 fn a_machine_that_never_sleeps_runs_on_after_a_move_that_began_with_a_long_sync() {
     for writes in [18, 24, 40] {
