@@ -656,3 +656,63 @@ To check the change, edit the last `look` that is marked `damaged` of a refused 
 
 Neither form checks the words "No host takes it over" in the table that F12 cites, and for the packs of this mix they are not kept. Their chunks are damaged and their records are readable. New hosts took all four machines over, and found
 the damage only on reading it. Three were then refused as `damaged`, and one was served with the right bytes.
+
+## `00a83900`
+
+All 47 mixes ran once on a release build, four at a time on eight cores, in 30 minutes, beside the project's other tests. The computer's load average was often over 30. 45 held, one broke, and
+one showed nothing. No run lost data that was promised to be kept, or read a wrong byte. `selftest.py` caught 31 of 31 on the history of `slow-link`.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `disks` | 954726061 | held |  |
+| `saves` | 318355793 | held |  |
+| `linux-cache` | 58266470 | held |  |
+| `linux-gentle` | 901226723 | held |  |
+| `linux` | 372047463 | held |  |
+| `linux-with-backup` | 937165946 | held |  |
+| `commands-moves` | 951016151 | held |  |
+| `commands` | 874057487 | held |  |
+| `streams` | 966640418 | held |  |
+| `streams-moves` | 963099582 | showed nothing | Every download was during a move or within 10 s after one, so none was judged under `plain-http`. All 82 were whole. |
+| `interruptions` | 877176597 | held |  |
+| `deadlines` | 416047139 | held |  |
+| `awake` | 58756340 | held |  |
+| `sandboxes` | 227399879 | held |  |
+| `storm` | 47438631 | held |  |
+| `crashes` | 98102860 | held |  |
+| `bucket` | 67935253 | held |  |
+| `zombies` | 184141442 | held |  |
+| `gentle` | 676931072 | held |  |
+| `single` | 254332724 | held |  |
+| `moves` | 174857050 | held |  |
+| `starve` | 329300449 | held |  |
+| `slow-link` | 681442229 | held |  |
+| `minute` | 553919311 | held |  |
+| `narrow-link` | 35344732 | held |  |
+| `cache` | 504575459 | held |  |
+| `sick-cache` | 228351406 | held |  |
+| `clocks` | 237368260 | held |  |
+| `short-of-cpu` | 360352906 | **broken** | `answer-in-time` (1). A host began to starve beside 16 busy loops during an upload of 2 s. It refused that 17 s after its start, as the loops ended (bug H2). |
+| `rolling` | 773498758 | held |  |
+| `tight` | 190774427 | held |  |
+| `collected` | 387098206 | held |  |
+| `rolling-crashes` | 92301002 | held |  |
+| `last-resorts` | 930646545 | held |  |
+| `http2-moves` | 327459133 | held |  |
+| `http2` | 180450372 | held |  |
+| `long-ride-out` | 634513920 | held |  |
+| `damage` | 821639417 | held |  |
+| `breakages` | 20794387 | held |  |
+| `retries` | 661030331 | held |  |
+| `linux-damage` | 683740919 | held |  |
+| `lineage` | 775964663 | held |  |
+| `all-short-of-cpu` | 148940241 | held |  |
+| `listings` | 476842472 | held |  |
+| `imports` | 648790088 | held |  |
+| `backups` | 549758641 | held |  |
+| `floods` | 49354454 | held |  |
+
+`streams-moves` has now shown nothing twice in a row, for the same reason. Its moves left no gap of 10 s, and its verdict needs a download in one. The promises that it did judge held:
+`drain`, `stream-ends`, `linux-network` and `bucket-sound`. The mix has not been changed, and was not run again.
+
+`linux` noted one failover of over 10 s, which it does not count as a breach. It followed a `kill -9` and needed a boot, and took 12 s (bug P7).
