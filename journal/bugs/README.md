@@ -1,10 +1,10 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 139 more in later builds.
+Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 140 more in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 237 below, 204 are fixed, 30 are partly fixed and 3 are open. The README's
+Of the 238 below, 204 are fixed, 30 are partly fixed and 4 are open. The README's
 [known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
 says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
 
@@ -268,4 +268,5 @@ says whether the fix has been attacked, separately from its making. The bug's fi
 | P52 | [File calls could not follow a user's link in `/volume` or `/tmp`](P52-links-in-sticky-directories.md) | fixed | yes |
 | P53 | [A watcher did not say that its own directory had gone](P53-watcher-is-silent-about-its-directory.md) | fixed | yes |
 | P54 | [A daemon that a service had left was killed with no SIGTERM](P54-daemon-of-a-service-gets-no-sigterm.md) | partly fixed | yes |
+| P55 | [A host that began to leave alone refuses a request that a newcomer could serve](P55-lone-leaver-refuses-beside-a-newcomer.md) | open |  |
 | P58 | [After a stream of input was refused, the next call failed](P58-refused-input-fails-the-next-call.md) | fixed | yes |

@@ -615,3 +615,26 @@ The 114 reproductions were run once each on `7ef4810f`. 112 held. That of P7 was
 Every stage of `scripts/test` passed on `7ef4810f`, in three parts side by side, with the scripts of `known_bugs` run on their own. `scripts/dev` started a fleet from a fresh clone.
 
 Seeds 956091, 670248 and 615734, the 502 with a heap of 600 MiB, and the host that gossiped 18 MB/s are all still unexplained.
+
+## Seeds, trials and reproductions of the last builds
+
+| Build | Fresh seeds | Failed | Why |
+| --- | ---: | ---: | --- |
+| `6fecece0` | 15,000 | 0 | |
+| `ead9dcb8` | 30,000 | 0 | |
+| `00a83900` | 100,000 | 1 | [P55](../bugs/P55-lone-leaver-refuses-beside-a-newcomer.md). So about one run of `scripts/test simulator` in 100 may fail in its fresh seeds. |
+
+These ran once each on `00a83900`, at scale 1, on eight cores of their own, while the simulator kept the others busy.
+
+| Scenario | Seed | Verdict |
+| --- | --- | --- |
+| `stampede` | 511079519 | **Missed.** Other machines' warm wakes had a p99 of 5.4 ms before and 42.5 ms during it, where twice is allowed. |
+| `bucket-outage` | 1955094974 | **Missed.** Of 499,940 requests, 29 met a connection that was closed at once, with no answer. Service was back 0.12 s after the bucket, and no epoch changed. |
+| `busy-cpus` | 3630714800 | It was ended after 170 s for want of time, and gave no verdict. |
+
+So both misses repeat without other tests on their cores, and are still not explained. The soak was not run.
+
+The 114 reproductions were run once each on `6e2f7e5b`. 112 held. That of P7 was broken, and that of H7a cannot be set up.
+
+Every stage of `scripts/test` passed on `00a83900`, in four parts side by side. Two expected failures were added to the simulator's tests afterwards. Eight new end-to-end tests, five of them in `full_link`,
+passed 21 times each on SeaweedFS, on `6e2f7e5b`.
