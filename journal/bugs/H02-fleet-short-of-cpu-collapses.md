@@ -152,3 +152,7 @@ A host that lags by 1.7 s or more gives a request or a call only 4 s. So a fleet
 To save two turns, an API call was at first polled once before it got a task of its own. A flood of calls whose clients hung up then took twice the memory, and
 `calls_that_wait_for_their_token_to_be_looked_up_end_when_their_client_hangs_up` failed in about half its runs. That poll is gone, with its test, so every call has
 its own task again. The figures above for API calls were measured with it, and have not been measured since.
+
+## The latest sightings
+
+On `6fecece0` a tester of the core saw a starved host answer after 18.8 s. On `00a83900` the check from outside saw one refusal after 16.8 s.
