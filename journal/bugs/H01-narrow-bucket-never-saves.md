@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Below about 1.1 MiB/s for each host, suspends and SIGTERM never ended, while the hosts uploaded the
@@ -129,3 +131,14 @@ These were made separately from the fix, on real processes.
   7.5 to 10.5 s, as at 1 MiB/s, which is worse. `known_bug_a_host_whose_bucket_falls_silent_in_a_burst_is_replaced_late` shows it.
 - The export at 12 MiB/s still holds, now that its writes are conditional. At 2 MiB/s, 64 MiB were
   imported in 76 s, and exported to a bucket in 99 s.
+
+## Known issue
+
+If a host's link to the bucket turns so narrow in the middle of a large upload that one pack takes over 10 s, or all
+that were sent take a minute (under about 1 MiB/s), the host can lose its lease and its guests' memory. So it can on a
+wider link, if it is cut off from all its witnesses just then. If the bucket falls silent for one host in the middle of
+such an upload, its machines are taken after about 11 s and not 7.5 s.
+
+Shown by `known_bug_a_host_whose_bucket_falls_silent_in_a_burst_is_replaced_late`,
+`testing/blackbox/known-bugs/H01-holder-cut-off-from-every-witness.py`,
+`testing/blackbox/known-bugs/H01-link-all-but-stops-in-a-burst.py`.

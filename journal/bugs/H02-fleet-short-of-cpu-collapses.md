@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 In `scripts/test overloaded`, a fifth of the load was served 40 s after the cut had healed, and
@@ -156,3 +158,14 @@ its own task again. The figures above for API calls were measured with it, and h
 ## The latest sightings
 
 On `6fecece0` a tester of the core saw a starved host answer after 18.8 s. On `00a83900` the check from outside saw one refusal after 16.8 s.
+
+## Known issue
+
+A fleet that is short of CPU no longer collapses at a fault, but while it lasts a cut-off host's machines can move late.
+A host whose tasks wait seconds for their turn can answer requests and API calls late (up to 19 s was seen), mostly
+those that came just as it began to starve. It can be as late to break off a WebSocket or another stream whose owner has
+stopped or been cut off. A host with too little CPU even to refuse what it is sent, such as 200 requests a second on
+under 1% of a core, answers late or never.
+
+Shown by `known_bug_a_host_refuses_in_time_however_it_lags`,
+`known_bug_a_starved_host_ends_its_streams_to_a_stopped_peer_in_time`.

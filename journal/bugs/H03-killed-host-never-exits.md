@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 20 s after `kill -9` the host was still there, with its ports, and could not be started again.

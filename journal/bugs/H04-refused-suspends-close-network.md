@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket held a volume's writes, and two suspends were refused. Afterwards the guest ran, and every

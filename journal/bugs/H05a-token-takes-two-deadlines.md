@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 `roost-test trial --scenario mixed --seed 3358858084 --hosts 6 --scale 0.2` broke `answer-in-time`. With

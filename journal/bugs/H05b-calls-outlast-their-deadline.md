@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A suspend whose packs the bucket refused was held for 15 minutes, with every call behind it. A flush or a

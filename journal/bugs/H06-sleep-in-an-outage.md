@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine with one unsynced write to its volume went idle while the bucket was frozen. Requests that needed

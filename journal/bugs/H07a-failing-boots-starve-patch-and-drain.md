@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With a broken init and 50 requests a second, a drain did not move the machine in 30 s, and PATCHes got 503.

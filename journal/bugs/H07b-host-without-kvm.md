@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 The host was healthy, logged nothing, and got its share of new Linux machines. Each wake was refused.

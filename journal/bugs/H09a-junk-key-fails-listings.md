@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With an object at `leases//x`, no new host became healthy, and `roost fsck` stopped.

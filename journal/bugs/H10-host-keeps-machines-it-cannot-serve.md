@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With only TCP to its peer port dropped, a host stayed healthy and kept its machines, and every other

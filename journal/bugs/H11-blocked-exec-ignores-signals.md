@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 `roost exec m -- yes`, with nobody reading, outlived two SIGINTs and two SIGTERMs.

@@ -4,6 +4,8 @@
 
 **Found by:** a fresh seed of the simulator, 69517591329475, on the build of `28983c20`. It has not been shown on real processes.
 
+**Attacked:** by reading
+
 ## How it showed
 
 About one fresh seed in 3,400 failed with "host-1 is not ready". The host had been stopped for a long time, and was silent afterwards.

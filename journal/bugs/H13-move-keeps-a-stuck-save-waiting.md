@@ -4,6 +4,8 @@
 
 **Found by:** fresh seeds of the simulator on `6a99c521`, such as 157955150518442. It has not been shown on real processes.
 
+**Attacked:** by reading
+
 ## How it showed
 
 About one seed in 1,000 broke `answer-in-time`. A flush, a checkpoint or a fork took 10 to 18 s, while none of its data moved.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 One bit was flipped in the last entry of a machine with 20 checkpoints. `roost fsck` advised a delete, but each one got 503, and its volume stayed attached.

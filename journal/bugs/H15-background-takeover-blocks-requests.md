@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6a99c521`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A host began to take a dead host's machine over in the background, and then volume writes came to use all of the bucket's

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools.
 
+**Attacked:** yes
+
 ## How it showed
 
 With 24,000 live tokens in the fleet, a killed host's machines were `orphaned` for 83 s and not 20 s.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With a certificate, a command that E2B's JavaScript SDK ran on Node 20 failed 85 s after its connection had opened, and
@@ -37,3 +39,11 @@ that undici 7 has in flight through that host, though the host would serve them 
 
 No fix has been tried. HTTP/2 has no other way to send new requests elsewhere. To hold the GOAWAY back until no stream is open
 would have a busy connection, such as a load balancer's, bring new requests until the host must exit and cut them.
+
+## Known issue
+
+With a certificate, E2B's JavaScript SDK on a Node below 22.19 fails the calls that it has in flight through a host that
+exits on SIGTERM, or is near its limit on connections. Its HTTP client takes a graceful GOAWAY for a failure.
+`httpVersion: "1.1"` avoids it.
+
+Shown by `testing/blackbox/known-bugs/H17-sigterm-fails-calls-of-undici-7.py`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Of 16 uploads at once over HTTP/2, none ended. Nor did 8 whose bodies were downloads from the same machine. Meanwhile

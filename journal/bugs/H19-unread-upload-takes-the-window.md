@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 While one guest left two uploads unread, a write of 4 KiB to another machine on the same connection waited 26 s, and a

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 An upload of 400 kB from a source that gave a line at a time failed with a broken pipe. A command in another sandbox, on

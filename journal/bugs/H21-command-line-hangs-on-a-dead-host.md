@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** yes
+
 ## How it showed
 
 With two hosts in `ROOST_URL`, the first one's packets vanished. An `exec` that had begun hung for ever, and each `roost ls` took

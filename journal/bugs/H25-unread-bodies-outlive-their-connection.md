@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for W21, on `9576bf3d`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A public machine answered uploads at once, and read none. A client with no token sent 32,000 frames of one byte on each of its connections in

@@ -4,6 +4,8 @@
 
 **Found by:** a review of the fix for H1, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host's link dropped to 1 MiB/s in the middle of a large suspend, and the bucket answered one write of its lease with 503.

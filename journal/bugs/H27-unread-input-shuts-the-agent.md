@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `821b80c3`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 130 `roost exec` each had 200 kB of input for a command that was waiting for a lock. Every other call on the agent then got 503,

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `821b80c3`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 With no fault, a probe wrote its root disk faster than the bucket took it. A flush, a checkpoint and a suspend each had no answer in 60 s, and a

@@ -4,6 +4,8 @@
 
 **Found by:** the simulator, in seed 13963622104296 on `f9b1cd6e`, and in seeds 76788045861252 and 1266861372550 on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 On a slow and flaky bucket, two reboots waited behind an upload and then behind a delete. They got 502 after 11 s and 12.3 s without progress. In the other seeds, a suspend

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine whose name had been used before lost its log, and the operator deleted its intent record as `roost fsck` advised. Every attachment and every delete of its volume then
@@ -44,3 +46,10 @@ If a fork whose name had been used before loses its log and its intent record, i
 
 The rule that frees a volume would free the pin too. It was not applied, because the collector has no replica to ask. It would delete the pages of a fork that is still running,
 which is the mistake above with a worse end. `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` shows the bug.
+
+## Known issue
+
+If the bucket loses the log and the intent record of a fork whose name had been used before, its pin is never collected,
+and neither are the packs of its parent that the pin keeps. Nothing is lost but space.
+
+Shown by `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before`.

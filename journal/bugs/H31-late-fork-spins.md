@@ -4,6 +4,8 @@
 
 **Found by:** the simulator, in seed 138644852121326, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host ran again after a stop of 7.5 s. One of its forks was tried again and again with no pause, and the simulator stopped at a task that spins.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools.
 
+**Attacked:** yes
+
 ## How it showed
 
 `roost import` of a volume, with the keys that the guide suggests for exports, had said nothing after 90 s.

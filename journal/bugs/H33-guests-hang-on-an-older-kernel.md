@@ -4,6 +4,8 @@
 
 **Found by:** timing the build against `8c13f9e`, on a computer with that kernel.
 
+**Attacked:** yes
+
 ## How it showed
 
 `roost image build` never ended, or said that the agent does not answer, with next to no CPU in use. That happened in 6 runs of 6, and in none of `8c13f9e`.

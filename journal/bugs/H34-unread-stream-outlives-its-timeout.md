@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The Python SDK started a command in the background with a timeout of 5 s, and did not read its handle. The command printed 10 MB.

@@ -4,6 +4,8 @@
 
 **Found by:** a reviewer of the changed tests.
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket took a suspend's side packs, and failed every write of its log entry. Another machine on the host kept flushing. On real processes the suspend got its 502
@@ -56,3 +58,10 @@ A write that the bucket never answers counts as waiting its turn until it has ti
 answered after 33 s and 34 s. Until then the host sees what it would if the write were in a queue on a narrow link, and an entry of 7 MiB has over 10 s for its first attempt alone.
 To count no neighbour's packs would keep the promise, and would refuse saves that only wait their turn. That was not tried.
 `testing/blackbox/known-bugs/H35-save-whose-pack-vanishes.py` shows it.
+
+## Known issue
+
+If the bucket never answers the writes of one large save, but takes other machines' uploads from the same host, that
+save's 502 is late. It came after 34 s, and can take about 70 s. Nothing is lost.
+
+Shown by `testing/blackbox/known-bugs/H35-save-whose-pack-vanishes.py`.

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket answered the listing of a deleted parent's pins with 200 and an `<Error>` document. The

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 `roost fork` of a sandbox that was to be killed at its timeout gave a machine with no timeout. The

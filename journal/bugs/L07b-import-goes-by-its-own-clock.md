@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A sandbox with 40 s left was imported from a computer whose clock was 10 minutes behind, and the

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With no fault, a checkpoint, a fork, a suspend and a reboot of a machine with a busy volume each succeeded
@@ -287,3 +289,18 @@ for longer, and no bound does neither.
 - A hung guest with next to no CPU puts the calls off until it has had 1 s of a core: `known_bug_a_hung_guest_that_gets_next_to_no_core_is_deleted_within_about_a_minute`.
 - A sync counts as moving for 6 s after its last page, so a call that waits behind it is given a second attempt, and failed after 18 s when the bucket paused. Nothing is lost:
   `known_bug_a_delete_that_waits_behind_another_is_refused_in_time_when_the_bucket_pauses`. By reading it is as old as the wait. No fix has been tried.
+
+## Known issue
+
+A restore or a delete drops the files that a Linux guest has not synced if the bucket takes none of its writes for a
+minute, or if it was saved unsynced and cannot be resumed within one. They would otherwise be no way out of trouble.
+They and a reboot take a guest for hung once its sync has waited for reads for a minute, or once it has written twice
+its memory during the sync, so a program that rewrites that much can cost it the unsynced files of that disk. A guest
+that really is hung and keeps writing its volume puts all three off by up to a second for each MiB of its memory. One
+that writes its root disk does so to a reboot. One that only logs to its volume puts them off for a minute, and for
+longer the nearer it comes to 2 MiB a second (over three minutes at 1.5 MB). They get 503 meanwhile, but one call is
+held open for all that time if the guest writes over 256 KiB a second or never rests for half a second. A hung guest
+that gets next to no CPU puts them off until it has had 1 s of a core, which takes 17 minutes at a thousandth. If the
+bucket pauses, a call that waits behind another's sync can take 18 s to fail.
+
+Shown by the six named `known_bug_…` in `testing/sim/tests/sim/last_sync.rs`.

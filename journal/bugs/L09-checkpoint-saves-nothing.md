@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A client deleted a checkpoint, got 502, and made it again with the same `Idempotency-Key`. The new

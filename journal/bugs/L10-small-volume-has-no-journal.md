@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A Linux machine with a volume of 7 MiB fsynced five files, and its host was killed. After the next

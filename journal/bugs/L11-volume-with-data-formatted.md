@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A probe wrote pages 1 to 255 of a volume, and a Linux machine that only booted with it overwrote them.

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine was given a root disk of 20 GiB and rebooted. It never booted again, and a disk cannot shrink.

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A file on a volume was uploaded and acknowledged. A second upload announced 1 MB and broke off after

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 On 400 hosts, a host whose writes to the bucket timed out lost its lease, and its running machines
@@ -117,3 +119,10 @@ ending take 5.6 s, and reading and ending the lease 2.4 s, so even a wait of one
 
 **Changed tests.** `holder/tests.rs` only follows a renamed method, and `tests/fence/main.rs` only gains a fault.
 The excuse in `oracle/leases.rs` is narrower than before: it still needs a hindered call, and now enough of them.
+
+## Known issue
+
+While every call to the bucket takes over 1 s, a failover takes more than 10 s: about 16 s at 1.2 s a call. No memory is
+lost.
+
+Shown by `known_bug_a_failover_is_late_while_every_call_takes_over_a_second`.

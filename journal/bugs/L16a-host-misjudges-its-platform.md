@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host was restarted while its clock ran 1% fast, as it does when a time daemon slews it. It took itself

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A fleet with two kinds of host was restarted, and one kind was up 5 s sooner. It took every machine. Half

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host was stopped for 12 s while the only other one restarted. That one claimed the machines, unasked, as

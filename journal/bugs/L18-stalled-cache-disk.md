@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Each read and write of one host's cache was made to take 15 s. A few wakes stopped the whole host. It

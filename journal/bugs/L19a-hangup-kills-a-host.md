@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A terminal that closed, or a hook that "reloads" a server, ended the host at once, and its machines

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 One host's wall clock jumped 20 minutes ahead. The bucket refused all its calls, and its running

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A process rewrote 100 MiB of memory every second, and nothing wrote to the root disk. When its host lost

@@ -5,6 +5,8 @@ Without that, a host can still be starved so badly that it loses its lease.
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 In the reproduction on real processes, a host without `CAP_SYS_NICE` ran at the lowest priority beside
@@ -138,3 +140,10 @@ Only a refused connection or a successor now shows that the holder is gone. `so_
 
 The cost is that a host without `CAP_SYS_NICE` whose computer loses its power or its network is replaced after about 7 s, like one that is frozen, and no longer after 3 s.
 `a_host_without_priority_is_still_replaced_in_time` has gained that case. A host whose process dies is replaced as soon as before, and so is any host with the capability.
+
+## Known issue
+
+A host without `CAP_SYS_NICE` that is starved of CPU can lose its lease and its guests' memory, though its witnesses
+wait about 7 s for it, and may not get a new lease while that lasts.
+
+Shown by `a_host_without_priority_loses_no_memory_however_starved`.

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 It had been found by reading. Staged in the simulator, a thaw of 100 s was given up at 30 s. The guest wrote

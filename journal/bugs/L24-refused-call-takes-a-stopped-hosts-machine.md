@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host was stopped for 6 s. A `DELETE` with a wrong `Roost-If-Epoch` got 409 from another host. The guest was killed all the same, with its
@@ -83,3 +85,13 @@ Some refusals cannot be told from any record, and come only after the claim.
 - A fork that begins before its host has missed the parent's owner makes none of these checks, and it may be the very call that shows the owner to be silent.
   `known_bug_nor_does_such_a_fork_that_begins_before_the_host_is_missed` shows that, and is expected to fail. Every fork could name its parent's epoch. But a call that
   names an epoch is not repeated when its answer is lost, so healthy fleets that are half full would give 502 for forks that now succeed. That was not built.
+
+## Known issue
+
+A request for a port on which a Linux guest does not listen is refused only after it has taken an orphan over. So is a
+fork whose refusal could not be foreseen when it began, such as one that finds no slot and began before the orphan's
+host was missed. If the orphan's host was only stopped, the guest is lost, as it would be to any request. And since a
+call that names an orphan's last epoch no longer takes it over, such calls alone get 503 for about 22 s after a crash,
+as does a fork that would find no slot.
+
+Shown by `known_bug_nor_does_such_a_fork_that_begins_before_the_host_is_missed`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `6a99c521`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 The bucket lost a machine's log, and `roost fsck` said so. A new machine was then given its volume, while the first still ran with it.

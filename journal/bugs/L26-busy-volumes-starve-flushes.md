@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket carried 8 MiB/s, and 24 machines on one host kept writing 1 MiB at a time to their volumes. A quiet machine's
@@ -114,3 +116,12 @@ wait behind its machine's memory: see [L45](L45-root-disk-waits-behind-a-checkpo
 No budget closes this, since a link can narrow or fail just after any answer. Only a root disk whose every write waits for the
 bucket would, and that is a volume. A fixed budget for an untried link would narrow it, and would slow every burst on a wide one.
 It has not been tried.
+
+## Known issue
+
+Writes to a root disk are slowed only once the link to the bucket is full. If a machine has by then written more than
+the link carries in a minute, it stops answering, and a crash can lose writes that are over 60 s old. So it can if the
+link narrows after a write.
+
+Shown by `testing/blackbox/known-bugs/L26-link-narrows-after-a-write.py`,
+`testing/blackbox/known-bugs/L26-write-beyond-an-idle-links-minute.py`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6a99c521`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 Other machines' volume writes used all of the bucket's 100 calls a second. A machine whose fork had been deleted got 502

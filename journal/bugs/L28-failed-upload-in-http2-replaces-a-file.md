@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** yes
+
 ## How it showed
 
 `files.write` was given a stream whose source failed after 5,000 bytes. The call threw, and in 5 of 16 tries the old file had been

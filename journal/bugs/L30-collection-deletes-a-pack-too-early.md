@@ -4,6 +4,8 @@
 
 **Found by:** a tester who followed up what earlier testers had suspected, on `dec3641f`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A machine was deleted, and its volume went to another. A proxy delayed the first one's collection, and the answer to the

@@ -4,6 +4,8 @@
 
 **Found by:** a tester who followed up what earlier testers had suspected, on `dec3641f`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 An image's log was deleted, and then its intent record, as `roost fsck` advises. Another image of that name was

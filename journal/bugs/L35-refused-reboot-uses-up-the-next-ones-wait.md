@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for L8, on `9576bf3d`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A guest shared its core with 300 busy processes, and its reboot got 503. The load ended, and the guest computed for 4 s and wrote 300 files.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine was forked, and that fork was forked again. The first was deleted, and the bucket lost the log of the second. The operator deleted its intent

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A bit flipped in one of 200 acknowledged objects, and their segment was compacted. After a clean restart 5 were left, and the log said only that a torn write

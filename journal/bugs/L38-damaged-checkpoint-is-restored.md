@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket lost a pack that only a machine's last checkpoint needed. `roost fsck` named that very checkpoint as one with no problem. Its restore got 200 and
@@ -95,3 +97,10 @@ An overtaken restore first got 503, with no fault. A client repeats that unasked
 If a Linux guest with a volume is hung, and its checkpoint takes 4 to 6 s to read, each call has too little time left to find the guest hung. The restore then gets through only after about
 65 s of repeats, and `roost restore` gives up sooner. Nothing is lost, which is better than restoring a damaged checkpoint. Spending a check only when its restore is carried out should mend it,
 and was not tried. `known_bug_a_hung_guest_with_a_volume_is_soon_restored_though_its_checkpoint_is_slow_to_read`, in the simulator, is expected to fail.
+
+## Known issue
+
+If a Linux guest with a volume is hung, and its checkpoint takes 4 to 6 s to read, a restore needs about a minute of
+repeats. `roost restore` needs `--retry-s` for that.
+
+Shown by `known_bug_a_hung_guest_with_a_volume_is_soon_restored_though_its_checkpoint_is_slow_to_read`.

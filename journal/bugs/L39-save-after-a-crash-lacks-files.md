@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A Linux machine wrote small files, and its host was killed after a periodic flush. A checkpoint got 201 before anything had woken the machine.

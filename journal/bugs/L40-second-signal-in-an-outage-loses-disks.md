@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for [P30](P30-second-signal-is-dropped.md).
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket was frozen for 30 s. A host with one healthy guest got SIGTERM meanwhile, and another 4.2 s later. It exited with 1 after 4 to 8 s,

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With no fault, a snapshot was made of a sandbox that had a command attached. The first sandbox that was made from it woke the snapshot's own machine,

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine was forked, its fork was forked, and the middle one was deleted. The bucket then lost the middle one's pin. `roost fsck` found nothing, and deleting the first

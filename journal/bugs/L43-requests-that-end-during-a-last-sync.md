@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, with no fault.
 
+**Attacked:** yes
+
 ## How it showed
 
 Five commands were running when a reboot came, whose sync took 5 s. Each wrote a file to both disks in that time, and exited with 0 at its client. Afterwards all ten files were gone.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket carried 4 MiB/s. A probe with 320 MiB of new memory wrote one page to its root disk, and was checkpointed or forked. It stopped
@@ -215,3 +217,18 @@ A write still waits for all of a capture that was not staged and cannot give way
 
 A checkpoint or a fork cannot give way as a sleep does, since its memory is wanted whatever is written later. The two complete fixes for these have not been tried:
 a capture that is committed without becoming the machine's saved state, or making every write wait for the upload.
+
+## Known issue
+
+A write to a root disk cannot overtake a capture of its machine's memory once that is being uploaded. Checkpoints and
+forks upload in steps, unless the guest changes its memory faster than the link carries it or has a timeout that kills,
+but a Linux guest's flushes do not. A sleep gives way to the write, unless a checkpoint or a fork is waiting for it or
+its host is leaving, or its last write to the bucket queues behind other sleeps. A sleep of under 8 MiB never gives way,
+and only 8 MiB of those at a time go ahead of other sleeps. Two large sleeps suffice to hold up the rest: on 2 MiB/s,
+two of three sleeps of 4 MiB lost a write behind them. Of forty small sleeps, about half did. An attempt to let those
+give way still lost 4 or 5, and was not kept. On a link that has been idle, earlier writes can wait too: for a first
+step of 64 MiB, or for a whole flush. If that takes a minute, a machine that runs or is woken meanwhile stops answering,
+and a crash can lose writes that are over 60 s old.
+
+Shown by `testing/blackbox/known-bugs/L45-write-waits-behind-a-checkpoint-of-a-long-sleep.py`,
+`testing/blackbox/known-bugs/L45-write-waits-behind-many-small-sleeps.py`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket lost one small entry, which had made the share for a fork. Every page was still there, and `roost fsck` found nothing. The parent was then deleted, or

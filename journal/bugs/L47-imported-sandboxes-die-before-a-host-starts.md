@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools.
 
+**Attacked:** yes
+
 ## How it showed
 
 A sandbox that is killed at its timeout was exported with 25 s left, and imported into an empty prefix. A host started 28 s later,

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host had a cache of 2 MiB, and reads of the bucket took 100 ms. A new machine wrote a file and was rebooted. Its sync waited for over a hundred reads in a row, the reboot got 200

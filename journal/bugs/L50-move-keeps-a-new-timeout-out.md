@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A sandbox whose timeout kills had changed 100 MiB and had 20 s left, on a link of 2 MiB/s. Its host was drained, or got SIGTERM. E2B's SDK then called

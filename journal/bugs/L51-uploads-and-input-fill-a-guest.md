@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients. Two testers then found what the first fix had missed.
 
+**Attacked:** yes
+
 ## How it showed
 
 In a machine of 256 MiB, a program held 100 MiB. 32 uploads of 4 MiB at once all succeeded, and the program had been killed. So it
@@ -67,3 +69,12 @@ disk, and if that is full the call gets 507 and the command gets none of that me
 A tester measured that 32 uploads of 2 MiB at once take 6 to 8 s where they took 3 s. On a full root disk, 6 MiB of input in one call was refused
 though its command was reading. Streamed input can now be refused in the same way. An open stream of input and an unread download count as calls, so
 many of them slow the other transfers. One download of 32 MiB took 0.25 to 0.45 s, and 0.30 to 0.37 s before.
+
+## Known issue
+
+The agent's buffers can still get a program killed that is within the commands' share of a small guest's memory. In 256
+MiB, several hundred uploads and calls with unread input at once kill a program of 100 to 120 MiB, and one call with 11
+MiB of input kills one of 145 MiB. No fix has been tried for these two.
+
+Shown by `testing/blackbox/known-bugs/L51-hundreds-of-calls-kill-a-program.py`,
+`testing/blackbox/known-bugs/L51-one-large-input-kills-a-program.py`.

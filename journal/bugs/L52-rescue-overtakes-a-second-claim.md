@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine with 120 MiB of changes fell asleep, on a link of 3 MiB/s. Its host was stopped for 5 s, and had a new lease 0.1 s after it went on. Another host

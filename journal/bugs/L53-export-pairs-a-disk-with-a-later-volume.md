@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A program copied a page from its volume to its root disk, had that flushed, and then erased the page on the volume. An export ran meanwhile and exited with 0. After an import the page was in neither place,

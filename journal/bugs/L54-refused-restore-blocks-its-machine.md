@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A sleep of 100 MiB was being uploaded at 2 MiB/s. A restore got 503 after 9 s, and every request for the machine then got 503 for 41 s more. With 200 MiB, and a write

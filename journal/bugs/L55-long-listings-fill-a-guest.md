@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** yes
+
 ## How it showed
 
 In a machine of 256 MiB, a program held 100 MiB. A tree of 30,000 files was listed three times at once, as `files.list` of E2B's SDKs does

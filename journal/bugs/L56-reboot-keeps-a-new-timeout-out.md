@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A sandbox whose timeout kills had 90 MiB of new memory and 25 s left, on a link of 2 MiB/s. It was checkpointed, and rebooted 3 s later. Two calls

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host's link carried a steady 0.6 MiB/s. A machine with 100 MiB of new memory, whose first MiB was like text, was suspended, and 11 s later an

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A program held 100 MiB of 256, and clients had left 40 watchers behind. A build made 17,000 files, and the program was killed.

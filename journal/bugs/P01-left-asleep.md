@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 After a drain or a SIGTERM, a sandbox with time left or with a command that kept it awake stood still until

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A POST of 6 s got 502 when its machine's host was drained or told to exit. So did a large `roost cp`. A host
@@ -62,3 +64,11 @@ fails one. Each choice breaks a promise, and a longer wait only moves the limit,
   overlapping uploads of 9 s in each of 20 machines, a new host had none of them after 170 s. No request
   failed, but the attempts held 70 of 6,413 short ones for over 1 s, and for up to 3 s. The test is
   `long_requests::known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request`.
+
+## Known issue
+
+A request that is still in a guest 45 s into a drain or a SIGTERM gets 502, and an answer that has begun is broken off,
+after 15 s if it has no stated length. A host that joins gets no machine that always has a long request in flight.
+
+Shown by `known_bug_a_request_outlasts_a_rolling_restart_however_long_it_takes`,
+`known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request`.

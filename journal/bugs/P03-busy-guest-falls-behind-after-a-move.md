@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A server with a heap of 500 MiB got 10 requests a second, and its host got SIGTERM. Of 400 requests, 134 to 182 failed.

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 At 10 kB/s, a body of 120 kB got 503 at every try, and one of 140 kB passed.

@@ -32,3 +32,10 @@ The script in `testing/blackbox/known-bugs` still fails. In the simulator,
 ## Cost
 
 None.
+
+## Known issue
+
+A failover that needs a boot can take over 10 s under emulation. No fix exists when the boots need more CPU than the
+other hosts have. Requests get a retryable refusal in time meanwhile.
+
+Shown by `testing/blackbox/known-bugs/P07-failover-with-a-boot-is-late.py`.

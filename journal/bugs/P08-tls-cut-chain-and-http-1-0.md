@@ -1,8 +1,10 @@
-# P8 (TLS). A cut chain of certificates was served, and HTTP/1.0 failed its handshake
+# P8. A cut chain of certificates was served, and HTTP/1.0 failed its handshake
 
 **State:** fixed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
+
+**Attacked:** by reading
 
 ## How it showed
 

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 `cat /dev/stdin` was refused to `user`. A name that is not UTF-8 aborted a copy. A line added to `/etc/hosts` was gone after a reboot, and in a fork.

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 In a full fleet, a host that was cut off gave up machines that nobody could take. They then answered on

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A detached job wrote 20,000 lines of 11 bytes. Attaching gave about 155,000 bytes, and said that the rest was no longer kept.

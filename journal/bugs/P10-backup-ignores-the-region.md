@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `6a99c521`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 With `ROOST_BACKUP_ACCESS_KEY_ID` set, calls on the backup were signed for us-east-1, whatever `AWS_REGION` said. S3 refuses those in any other region.

@@ -4,6 +4,8 @@
 
 **Found by:** the outside check of the promises, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine with no idle timeout, or a sandbox with time left, was running when its host was killed. It was

@@ -4,6 +4,8 @@
 
 **Found by:** the outside check of the promises, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host was cut off, saved its machines and ended its lease. One that had to stay awake was `orphaned` for 21 s.

@@ -4,6 +4,8 @@
 
 **Found by:** the check of the promises from outside, on `6a99c521`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A machine with an idle timeout of 2 s went to sleep 4 s after a client had closed its connection in the middle of a body.

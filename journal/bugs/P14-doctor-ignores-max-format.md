@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The fleet was in format 3, and the host's environment still had `ROOST_MAX_FORMAT=2` from an upgrade. The doctor exited with 0, and the host with 1.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** by reading
+
 ## How it showed
 
 Python's SDK started `seq 3000000` in the background, and called `wait` 90 s later. Its connection had been reset, and all but the

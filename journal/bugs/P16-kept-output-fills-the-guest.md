@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** by reading
+
 ## How it showed
 
 In a machine of 256 MiB, 160 detached commands each wrote 1.1 MB and slept. `roost exec m -- echo hello` then ended with 137.
@@ -32,3 +34,10 @@ keep that in memory for 256 commands. To keep it on the root disk, or to refuse 
 
 In a machine of 256 MiB, less than 1 MiB is kept for each command once more than about 55 have written that much. Each client
 that is attached and does not read can still make the agent keep 1 MiB beyond the limit. Images must be made again.
+
+## Known issue
+
+A client that attaches again gets less than the last 1 MiB of a command's output once the output that is kept for all
+commands fills a quarter of the guest's memory: about 55 such commands in 256 MiB. It is told how much is missing.
+
+Shown by `known_bug_each_command_keeps_its_last_mib_however_many_there_are`.

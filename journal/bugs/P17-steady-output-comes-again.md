@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** yes
+
 ## How it showed
 
 A command wrote 10 words a second. After a pause of its sandbox, an SDK that attached again got all 110 words that it had read.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools.
 
+**Attacked:** yes
+
 ## How it showed
 
 One bit of a sleeping machine's memory was flipped in the bucket. Every request started a guest, raised the epoch and got 502.

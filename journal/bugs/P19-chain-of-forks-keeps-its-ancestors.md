@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine was forked and deleted, and its fork rewrote the same 8 MiB of memory, 20 times over. After 300 s the bucket held 170 MiB for
@@ -39,3 +41,10 @@ A delete in a chain may take a write for each ancestor. A pin may now have a bod
 A living fork keeps all of the snapshot that it was born with, for as long as it reads any of it. That is one snapshot for each living fork, however long the
 chain. Its latest record would say more, but its guest may still be paging from the record before, and a fork of its own that is not yet born may have been
 given any earlier one. `testing/blackbox/known-bugs/P19-fork-keeps-all-that-it-was-born-with.py` is expected to fail.
+
+## Known issue
+
+While a living fork reads any pack of the snapshot that it was born with, the bucket keeps all of that snapshot, even if
+the parent has been deleted.
+
+Shown by `testing/blackbox/known-bugs/P19-fork-keeps-all-that-it-was-born-with.py`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester who followed up what earlier testers had suspected, on `dec3641f`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 The bucket held a suspend's writes for 16 s. The machine then ran again, with `exec` still attached.

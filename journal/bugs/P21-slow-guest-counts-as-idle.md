@@ -4,6 +4,8 @@
 
 **Found by:** a tester who followed up what earlier testers had suspected, on `dec3641f`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A guest with a `--keep-awake` command was stopped for 3.5 s at a time, and was found paused. A host that leaves asks the

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for P11, on `9576bf3d`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 In both cases a Linux machine had slept at its timeout, and was woken again.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Every fork took 8 s and got 503 `unavailable`. `roost fsck` found nothing, and no host warned.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With no fault, eight clients wrote to one machine, forked it and deleted the fork, about 24 times a second. After 400 s the bucket held 400 MiB, and

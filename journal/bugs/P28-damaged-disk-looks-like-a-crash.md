@@ -4,6 +4,8 @@
 
 **Found by:** the check from outside and a tester of the operator's tools, on `821b80c3`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 One bit was flipped in a pack of a probe's root disk or volume. One GET of that page ended some 65 guests, each counted as `crashed`, and got a 502

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `821b80c3`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 The new account was joined to the file's last line, which spoilt both, and commands ran as root.

@@ -4,6 +4,8 @@
 
 **Found by:** the check from outside, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A guest hung with a request in it. Its host got SIGTERM, and another 20 s later. It neither logged the second nor acted on it, and

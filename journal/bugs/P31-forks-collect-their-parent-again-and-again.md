@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With no fault, a machine was forked at 1,500 moments and deleted, and then all its forks were. Five minutes later two hosts had made 1.2 million listings,

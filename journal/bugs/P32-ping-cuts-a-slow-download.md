@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With no fault, `curl --limit-rate 100k` lost its download, and every other stream of its connection. JavaScript's SDK lost its command while its program was busy for 110 s. That broke `streams`.

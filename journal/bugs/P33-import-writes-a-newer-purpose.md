@@ -4,6 +4,8 @@
 
 **Found by:** a reading of the operator's tools, and confirmed by the test below.
 
+**Attacked:** yes
+
 ## How it showed
 
 A sandbox that was made from a snapshot was imported into a fleet below format 3. Its record still named the snapshot, which a host of

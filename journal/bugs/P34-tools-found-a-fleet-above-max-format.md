@@ -4,6 +4,8 @@
 
 **Found by:** a reading of the operator's tools, and confirmed by the test below.
 
+**Attacked:** yes
+
 ## How it showed
 
 With `ROOST_MAX_FORMAT=2`, an import into an empty prefix founded a fleet of format 4. Hosts with the same environment would be refused,

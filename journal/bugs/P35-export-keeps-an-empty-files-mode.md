@@ -4,6 +4,8 @@
 
 **Found by:** a reading of the operator's tools, and confirmed by the test below.
 
+**Attacked:** yes
+
 ## How it showed
 
 A file that had been made with `touch` kept its mode of 644 when it became a backup, though only its owner is to read one.

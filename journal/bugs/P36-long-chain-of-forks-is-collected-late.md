@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine wrote a page, was forked and was deleted, and so was each fork in turn. Then the last was deleted, on a bucket of 10 and 20 ms. A chain of 1,759 took 330 s
@@ -31,3 +33,10 @@ An ancestor is let go only once its fork has removed its pin, which takes about 
 over about 3,500 still outlasts the five minutes, and so does a shorter one on a slower bucket. Nothing is left behind in the end.
 `known_bug_a_chain_of_deleted_forks_is_collected_in_time_however_long` shows it. A fix would have to judge many ancestors at once, which changes the rule
 by which packs are deleted. That has not been tried.
+
+## Known issue
+
+A chain of deleted forks is collected one ancestor at a time, at about 12 a second on a bucket of 10 to 20 ms. So a
+chain of over about 3,500 takes longer than the promised 5 minutes.
+
+Shown by `known_bug_a_chain_of_deleted_forks_is_collected_in_time_however_long`.

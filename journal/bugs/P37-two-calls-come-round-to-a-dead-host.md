@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for P17
 
+**Attacked:** yes
+
 ## How it showed
 
 `ROOST_URL` named two hosts. The first owned the machine, and was sent SIGTERM. In 33 of 50 tries `roost exec` exited with 1 and "cannot reach",

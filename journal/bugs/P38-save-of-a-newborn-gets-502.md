@@ -4,6 +4,8 @@
 
 **Found by:** the simulator, in seed 76788045869864.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host that had been sent SIGTERM made a fork, and ended its lease 70 ms later. A suspend of that fork came in between. It got 502, which said that the machine may

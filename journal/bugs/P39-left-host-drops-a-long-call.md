@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A suspend of 40 MiB at 3 MiB/s went through a host that was not the owner, and that host got SIGTERM. After 12 s the client was told that the owner could not be reached,

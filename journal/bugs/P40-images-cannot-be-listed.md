@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A fleet had one image, and 450 other names had been used and given up. On a bucket of 10 to 20 ms, `roost image ls` got 503 after 9 s, every time.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 An imported archive had an account with the id 1000 and a name in Latin-1. Commands ran as that account, `sudo` asked for a password, and `/etc/passwd` had a second `root`.

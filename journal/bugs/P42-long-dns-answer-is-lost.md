@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A name had 40 addresses. The host resolved it, and a guest with `outbound` got "Temporary failure in name resolution" every time.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 For some tens of milliseconds in each move, a read of the console got 503. That was seen 7 times in 24 rolling restarts under load.

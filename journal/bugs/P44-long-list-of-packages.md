@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With 25 packages it installed them all, and then said "File name too long".

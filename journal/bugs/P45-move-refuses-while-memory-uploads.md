@@ -39,3 +39,11 @@ Staging only for a drain, which has no time limit, has not been tried.
 ## Test
 
 `testing/blackbox/known-bugs/P45-drain-refuses-while-memory-uploads.py` is expected to fail.
+
+## Known issue
+
+A drain or a SIGTERM stops a guest while its unsaved memory is uploaded. If that takes over about 8 s, its requests get
+a retryable 503 meanwhile. Uploading it while the guest serves was tried and not kept: it helped only some cases, and
+made a SIGTERM up to 41 s longer.
+
+Shown by `testing/blackbox/known-bugs/P45-drain-refuses-while-memory-uploads.py`.

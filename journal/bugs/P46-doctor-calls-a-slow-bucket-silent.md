@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Every call took 1.1 s, and a host ran on that bucket. The doctor failed it, blamed the endpoint, the credentials and the firewall, and left its test object there.

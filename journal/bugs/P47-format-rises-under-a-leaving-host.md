@@ -21,3 +21,11 @@ That has not been tried. With `ROOST_MAX_FORMAT` held until the last old host ha
 ## Test
 
 `known_bug_the_format_waits_for_an_old_host_that_has_only_just_ended_its_lease` is expected to fail. It shows the rule, since the whole case needs two builds.
+
+## Known issue
+
+The fleet's format can rise while the last old host, after its SIGTERM, is still forwarding a save of over 8 s. That
+save then gets 502. No fix has been tried. Holding the format with `ROOST_MAX_FORMAT` until that host has exited avoids
+it.
+
+Shown by `known_bug_the_format_waits_for_an_old_host_that_has_only_just_ended_its_lease`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Somebody looked at a command with `roost exec --attach PID | head -1`. Later the machine moved while the first `exec` was stopped, and the command wrote 3 MB.
@@ -33,3 +35,11 @@ It needs a new image. After an `exec` that was killed, a command that writes ove
 
 Clients of `--attach` still share one record, since an acknowledgement does not say whose it is, and to add that would change a message. So the slower of two can fail when its stream breaks, and so can one
 whose stream breaks just as another leaves. It is told. `known_bug_output_is_kept_for_a_viewer_that_is_behind_another` shows the first.
+
+## Known issue
+
+Two clients of `roost exec --attach` on one command share one count of the output that has arrived. The slower can fail
+when its stream breaks, and is told that its output is not kept. The `exec` that started the command has a count of its
+own.
+
+Shown by `known_bug_output_is_kept_for_a_viewer_that_is_behind_another`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With `ROOST_ACCEL=kvm` and no access to `/dev/kvm`, the doctor said that Linux guests would be emulated. The host then ran none.

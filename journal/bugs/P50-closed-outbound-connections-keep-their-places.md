@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A guest tried a hung server 256 times, and closed each connection. It could then reach no other server, even after an idle sleep.
@@ -41,3 +43,10 @@ While the host waits to write an upload to a server that reads nothing, it does 
 The host would have to tell a reset from an orderly end before it has read up to either, which has not been tried.
 
 Since the correction above, 256 uploads that were closed in good order, and that a hung server does not read, use up the places too.
+
+## Known issue
+
+An outbound upload that a hung server never reads keeps its place until that server reads or goes, even if the guest has
+reset it or has slept. With 256 of them the guest can reach nothing. No fix has been tried.
+
+Shown by `testing/blackbox/known-bugs/P50-stalled-uploads-keep-their-places.py`.

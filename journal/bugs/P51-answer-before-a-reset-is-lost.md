@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A server answered without reading all of a request, and closed. A client on the host read the answer 50 times of 50, and one in a guest 3 and 18 times.

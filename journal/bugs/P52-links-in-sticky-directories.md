@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 After `ln -s v1 /volume/current`, the SDKs and `roost cp` could not read, list or write through the link, though the user's shell could.

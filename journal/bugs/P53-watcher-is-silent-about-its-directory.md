@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A watched directory was removed and made again, and the watcher stayed silent. After a rename it missed all that happened in new subdirectories.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A service started a daemon and exited with 0. At `roost service rm` the daemon got only SIGKILL.
@@ -38,3 +40,11 @@ and is expected to fail.
 ## Cost
 
 A daemon that ignores SIGTERM delays the next service by 5 s. It takes a new image.
+
+## Known issue
+
+While a service's first process runs, only its process group gets SIGTERM when the service is replaced or removed. A
+process outside that group, such as a daemon or a program under `sudo` or `timeout`, can be killed 5 s later without
+having had one. A fix was undone, because it kept a supervisor's children from ending in order.
+
+Shown by `testing/blackbox/known-bugs/P54-daemon-beside-a-running-service-gets-no-sigterm.py`.

@@ -15,3 +15,10 @@ It has not been traced. By the seed's trace, the leaving host neither woke the m
 ## Test
 
 `known_bug_a_host_that_began_to_leave_alone_hands_its_machines_to_a_newcomer` replays the seed, and is expected to fail.
+
+## Known issue
+
+A lone host that is slow to exit after a SIGTERM can keep a machine from a host that has started since, so that requests
+get a retryable 503. It was seen only in the simulator, and no fix has been tried.
+
+Shown by `known_bug_a_host_that_began_to_leave_alone_hands_its_machines_to_a_newcomer`.

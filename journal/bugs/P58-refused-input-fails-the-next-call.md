@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** yes
+
 ## How it showed
 
 `stream_input` of E2B's Python SDK, for a command that had ended, was rightly refused. The next call, which had nothing to do with it, then

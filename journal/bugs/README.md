@@ -1,12 +1,16 @@
 # Bugs
 
-Directed faults found most of these in `8c13f9e`. Testers, the simulator and the check from outside found 140 more in later builds.
+Directed faults found the first hundred or so of these in `8c13f9e`. Testers, the simulator and the check from outside found the rest in later builds.
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-Of the 238 below, 204 are fixed, 30 are partly fixed and 4 are open. The README's
-[known issues](../../README.md#known-issues) describe what is left, and name its tests. The last column
-says whether the fix has been attacked, separately from its making. The bug's file or [the reviews](../reviews.md) say how.
+[The known issues](../../docs/known-issues.md) describe what is left, and name its tests. A bug is *assumed* if no system could
+prevent it. The last column says whether the fix has been attacked, separately from its making. The bug's file or
+[the reviews](../reviews.md) say how.
+
+<!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
+
+There are 238: 204 fixed, 30 partly fixed, 4 open.
 
 ## Lost data
 

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 5 MiB of HTTP/2 requests whose answers were left unread took 5 GiB, and no connection was cut. So

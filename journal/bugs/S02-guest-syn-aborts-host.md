@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A guest stopped taking frames until the host's queue for it was full, and then sent a bare SYN for a

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 `roost image import` of a tar file with six more members made an image in which `/loot` was the

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 After a fleet had been restored from a backup, the access token of a deleted machine was root in
@@ -62,3 +64,11 @@ What is left for a token that is made before its machine is staged by
 `testing/blackbox/known-bugs/S04-machine-token-outlives-a-lost-log.py`.
 
 The two unit tests in `auth` that were changed only join a fleet first, and assert what they did.
+
+## Known issue
+
+If a token was made before its machine, and that machine's log is lost and its intent record is deleted by hand, the
+token opens the next machine of that name. No fix is possible, since the bucket is then as it was before the machine was
+made.
+
+Shown by `testing/blackbox/known-bugs/S04-machine-token-outlives-a-lost-log.py`.

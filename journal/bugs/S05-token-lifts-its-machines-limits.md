@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The holder of a machine token gave its machine `outbound`, made it public, and took 64 GiB, 32

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A host that had lost only the bucket accepted a token for as long as that lasted, 78 s after its

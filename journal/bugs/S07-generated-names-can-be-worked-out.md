@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Whoever guessed a key such as `job-17` got the name of a customer's public machine from a fleet of

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 While 1,024 bodies of 128 KiB waited for one public machine, every forwarded request with a body for

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With the token of a deleted machine, every fork with an `Idempotency-Key` bought three calls to the

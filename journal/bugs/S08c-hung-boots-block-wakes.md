@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Root in four guests replaced init with `sleep`. Their host, of two cores, was idle, and refused to wake a

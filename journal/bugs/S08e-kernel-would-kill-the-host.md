@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A host that had booted three kinds of machine was larger than its largest guest, and so first in the kernel's ranking. And

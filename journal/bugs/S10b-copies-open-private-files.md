@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A directory of mode 700 arrived as 755, in both directions. A file of mode 600 that was fetched through

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 By reading. Azure's platform address, 168.63.129.16, is in public space, so any guest with

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A backup whose record had 1,000 `public_ports` was imported, and left replicas unequal for over a

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With 90,000 rows, a host that was cut off from its peers accepted revoked tokens for up to 110 s. The documents say 10 to 30 s.

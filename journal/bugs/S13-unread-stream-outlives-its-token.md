@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A tenant attached to a command and stopped reading. After its token was revoked the command stayed blocked and the machine awake, for the 90 s that were watched.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** yes
+
 ## How it showed
 
 900 connections repeated `GET /v1/machines/m` with `Roost-Moved-From: 0`, against a bucket of 300 calls a second. A neighbour's

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host crashed while `cat > file` was fed. The file lacked its middle, and `exec` exited with 0. A non-blocking

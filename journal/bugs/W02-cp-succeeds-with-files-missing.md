@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host crashed between two files of an upload, and half the tree was gone. `cp /dev/stdin` copied nothing and exited

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Lines were missing between an `exec` that a suspend had ended and the `--attach` that it advised. A command that
@@ -91,3 +93,13 @@ So one can only choose which of the two gets a wrong answer. Before P17's fix it
 steady output again. The first was not safe then either. It lost all output that a silence of 2 s had followed, and all that the proxy held once the proxy had closed the
 connection. The longer margin was therefore not brought back. Nor was it brought back for requests that name a proxy in a header: that would give P17 back to every
 client of such a load balancer, and a TCP proxy adds no header.
+
+## Known issue
+
+E2B's SDKs do not say which output they have read. One that disconnects does not get again what had reached its
+computer, or a proxy, and was still unread. One that loses its network behind a proxy shortly before a pause or a move
+likewise misses what the proxy took, but for the last 2 s. No fix is possible, since the hosts see the same as when it
+was read, and programs that disconnect or pause on purpose must not get everything again.
+
+Shown by `testing/blackbox/known-bugs/W03-pause-loses-what-a-proxy-held.py`,
+`testing/blackbox/known-bugs/W03-sdk-that-leaves-loses-output-on-its-way.py`.

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 - A guest's outbound upload lost its tail and ended cleanly, if the server had shut its sending half and
@@ -116,3 +118,11 @@ for as long as the proxy kept the connection.
 
 Between two chunks, the next byte is either a zero, which some clients take for the end, or another digit, which promises data that may never come. So no byte of the stream is safe
 in every case, and a proxy need pass on nothing else. A late half-close in a quiet stream therefore cannot be fixed in full without keeping abandoned streams open.
+
+## Known issue
+
+A client of HTTP/1.1 that shuts down its sending half after an answer of no stated length has begun is taken to have
+hung up. So is any client of a command's output. The answer is visibly broken off.
+
+Shown by `known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest`,
+`testing/blackbox/known-bugs/W04-late-half-close-cuts-a-stream.py`.

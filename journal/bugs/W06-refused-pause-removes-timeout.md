@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A pause of a sandbox whose guest was stopped got 503, which says that nothing changed. Its timeout

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for H5b
 
+**Attacked:** yes
+
 ## How it showed
 
 A sandbox was made with `on_timeout: kill`. A pause got 502 because the guest had stalled, and the bucket took 2.5 s

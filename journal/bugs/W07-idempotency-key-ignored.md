@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 E2B's fork and snapshot calls made another machine at each repeat. A repeated create got 507 while

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A snapshot named `base` was accepted. A sandbox made from its id came from the image `base`, with

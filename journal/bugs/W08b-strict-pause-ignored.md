@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 `pause(strict=True)` asks for a refusal if the guest's agent does not answer. With the agent stopped

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Python's `files.write_files` was given `mnt-my\x2ddisk.mount`. The agent answered 200, and had written

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A sandbox was made from the snapshot `mine`, and `list(template="mine")` did not have it.

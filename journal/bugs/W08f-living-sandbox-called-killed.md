@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A running machine had no timeout, and its owner was the host that the client talked to. That host crashed.
@@ -62,3 +64,11 @@ without the fix. The script `W08f-crash-before-a-wake-is-reported.py` shows what
 
 A small fleet of Linux machines sends more load reports, up to the 80 a second that a host of a large one receives.
 The status is new in format 3.
+
+## Known issue
+
+A machine with no timeout is reported to E2B's SDKs as killed if the host that they talk to owns it, and crashes before
+it has gossiped its wake. No fix is possible while a warm wake writes nothing, since the other hosts and the bucket then
+see the same as if it had stayed asleep.
+
+Shown by `testing/blackbox/known-bugs/W08f-crash-before-a-wake-is-reported.py`.

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 When a call breaks, the SDKs ask `/health` why. It said 204 while the delete that had broken the call was being

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host had lacked the bucket for 25 s, and so had been shut out of gossip. A status call with the

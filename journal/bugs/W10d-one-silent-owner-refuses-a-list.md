@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Since [W10c](W10c-paused-sandbox-shown-as-running.md), E2B's info and lists are refused while a sandbox's owner is

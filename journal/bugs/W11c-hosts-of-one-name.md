@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Three clones of one computer all took its name. The list of hosts showed one, a drain reached one, and one

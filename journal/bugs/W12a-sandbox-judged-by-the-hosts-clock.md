@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The hosts' clocks were 6 minutes ahead of the bucket's. After its owner crashed, a sandbox with 290 s

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A machine that moved to a host whose clock was 10 minutes behind went back by 10 minutes. And when the bucket stalled just

@@ -4,6 +4,8 @@
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 By reading, and then in a unit test. With this host's clock 1% fast and its peer's 1% slow, a

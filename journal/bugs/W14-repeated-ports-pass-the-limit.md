@@ -4,6 +4,8 @@
 
 **Found by:** the API's fuzzer in CI, on `925f5a7d`.
 
+**Attacked:** yes
+
 ## How it showed
 
 `scripts/schemathesis --seed 138147700406247157073683984154975891090` made a machine with one port

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host that had woken a machine, deleted it and made another of its name listed the new one as running for 8 s. One that had

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 If `app` existed, the copy went to `app/project`. With `cp`, `scp` and `docker cp`, that is the usual way to update `app` itself.

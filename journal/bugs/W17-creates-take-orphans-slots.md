@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host of a full fleet was restarted. Creates got 201 in the next 20 s, and its own machines then had no

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 With 16,000 tokens, a new key and a restart of every host, healthy hosts refused 9 good tokens of 100 for some seconds. A client does not repeat a 401.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** yes
+
 ## How it showed
 
 An SDK talked to one host, and another owned its sandbox. The first stalled for 1 s and was killed. `commands.connect` then

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** by reading
+
 ## How it showed
 
 30 `roost exec` were attached through a host that got SIGTERM. Their commands ended, and another started. 14 of them then failed

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients.
 
+**Attacked:** yes
+
 ## How it showed
 
 A server answered 202 at once and stored the body as it came. The client sent 200,000 bytes with no error, and the guest got 50,000.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools.
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket of a running fleet lost a token's log and a machine's. Revoking the token got 404, and it still opened its machine on every
@@ -190,3 +192,11 @@ the row, and a save writes none. The guide therefore says to put a log back in t
 A scan of the index in those 2 s began a second collection, which outlasted the first and deleted the log again. The system was right, since the machine had been deleted.
 
 The test now holds scans back until the log is there again, and demands the same as before. It passed 400 runs of 400. The two tests of a volume in place of a lost one cannot do likewise, since only a scan collects a volume's delete.
+
+## Known issue
+
+If the bucket loses the end of a machine's log, or that is only partly put back, and neither the hosts' rows nor
+anything left in the bucket shows the loss, the machine is served as the remaining entries have it. No fix is possible,
+since all is then as if the lost entries had never been written.
+
+Shown by `known_bug_a_log_that_is_partly_back_is_not_taken_over_though_nothing_shows_the_loss`.

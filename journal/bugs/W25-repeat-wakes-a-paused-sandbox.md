@@ -4,6 +4,8 @@
 
 **Found by:** a tester who followed up what earlier testers had suspected, on `dec3641f`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A sandbox was made with an `Idempotency-Key`, and paused. The same call was sent again, and the sandbox ran.

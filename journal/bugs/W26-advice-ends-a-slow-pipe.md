@@ -4,6 +4,8 @@
 
 **Found by:** a tester who followed up what earlier testers had suspected, on `dec3641f`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A machine was suspended between two lines of a pipe. `exec` said that `--attach` carries on. That gave the command the

@@ -4,6 +4,8 @@
 
 **Found by:** a tester who followed up what earlier testers had suspected, on `dec3641f`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A detached command got the process id 106, and its host crashed. The next command got 106 too, and `--attach 106`

@@ -4,6 +4,8 @@
 
 **Found by:** a tester who followed up what earlier testers had suspected, on `dec3641f`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A `PUT` with `Transfer-Encoding: gzip, chunked` got 204, and the probe stored the compressed bytes. By the code, a

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for W6b, on `a3ad8b9a`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A sandbox had a timeout that kills. The only host lost power and started again, and the timeout passed before the old lease had been ended.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for P18, on `9576bf3d`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Bits were flipped in the pack that held a sleeping Linux machine's memory. Every wake got 503 `unavailable`, which the API's reference says to

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A machine was imported, and the bucket later lost its log. `roost fsck` found nothing, and `roost export` left the machine out. Both exited with 0.

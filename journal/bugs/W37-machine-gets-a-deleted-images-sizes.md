@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `821b80c3`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 An image was deleted, and over five minutes later another was imported under its name. A machine that was made of it at once got the old image's 256 MiB and

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A page was written and acknowledged. `roost flush` began, and the owner was killed while its upload was on its way. The command said that the

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The host that `exec` was using, which did not own the machine, got a SIGTERM or a SIGKILL. The machine had an idle timeout of 3 s and `pause` off.

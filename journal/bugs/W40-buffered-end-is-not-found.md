@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A command wrote 3.6 MB and exited, while its client was not reading. After a pause or a drain, that client got 3.3 MB and an error, and

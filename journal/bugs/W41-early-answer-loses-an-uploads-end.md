@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A server answered 202, and then read a body of 400,000 bytes at 10 kB/s. Three of four such uploads lacked their last 11 to 21 kB.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `821b80c3`.
 
+**Attacked:** by reading
+
 ## How it showed
 
 A command made 17,000 files between two polls, and one more change came before each later poll. 616 files were never reported,

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `821b80c3`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Two uploads to one such file both got 200. In 23 of 300 rounds the file was then a mixture of both, with zeros in it.

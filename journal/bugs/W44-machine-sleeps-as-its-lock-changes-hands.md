@@ -4,6 +4,8 @@
 
 **Found by:** a run of the end-to-end tests on a busy computer.
 
+**Attacked:** yes
+
 ## How it showed
 
 `a_detached_command_keeps_its_machine_awake_only_if_asked_to` failed once. The machine was paused before its command had ended.

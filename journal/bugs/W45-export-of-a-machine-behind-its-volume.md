@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for W22.
 
+**Attacked:** yes
+
 ## How it showed
 
 The bucket lost the last epoch of a machine's log, and the log of its volume still named that epoch. `roost fsck` reported the loss. `roost export` exited with 0,

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The client sent 1,000,000 bytes with no error and got 202. The guest, which went on reading, got about 210,000. That broke `streams`, as [W21](W21-early-answer-cuts-an-upload.md) did.
@@ -41,3 +43,10 @@ If the guest has only shut down its sending half, and the client pauses for over
 `known_bug_a_guest_that_has_ended_its_output_gets_an_upload_that_pauses` shows that. TCP shows a close and a shutdown alike until the guest is sent another byte, and the host has none to send.
 Waiting longer was the first fix, and cost what is told above. It might do to wait while shutting down the host's own sending half after a connection's last answer, and to let no such wait hold
 up a move. That has not been tried.
+
+## Known issue
+
+If a guest accepts an upload with a 2xx and shuts down its sending half before it has the body, and the client then
+pauses for over 2 s, the rest of the body can be dropped. The host cannot tell that guest from one that has closed.
+
+Shown by `known_bug_a_guest_that_has_ended_its_output_gets_an_upload_that_pauses`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The call succeeded and made `a%09b`, and the file that was meant kept its old contents. That broke `e2b`.

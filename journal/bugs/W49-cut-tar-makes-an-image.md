@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A tar file that ended between two members, or inside a header, gave a ready image that lacked every later file. A pipe from a `docker export` that fails ends so.

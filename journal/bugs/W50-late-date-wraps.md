@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A file that was dated 2100 in the tar file was dated 1963 in the machine.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A file was written and synced, a pause began, and the owner was killed. The host gave the 502 of [W38](W38-repeated-save-hides-lost-writes.md), the SDK sent the call again by itself, and the
@@ -39,3 +41,11 @@ the gossip are the same too. Having the owner record each pause first would only
 
 So a host could only fail both: that is, refuse the first pause after every crash. That has not been tried. It would fail calls that now wait for the failover and succeed, as
 [W38](W38-repeated-save-hides-lost-writes.md) has it, and would need a record in the log of whether a client has been told.
+
+## Known issue
+
+E2B's JavaScript SDK repeats a pause whose connection broke. If that was because the sandbox's owner was also the host
+that it talked to, and crashed, the repeat succeeds without the latest files. A load balancer's own 502 can make either
+SDK repeat a save. No host can tell such a repeat from a new call. `retries: 0` avoids it.
+
+Shown by `testing/blackbox/known-bugs/W51-sdk-repeats-a-pause-whose-connection-broke.py`.

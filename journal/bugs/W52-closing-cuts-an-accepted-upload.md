@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
 
+**Attacked:** yes
+
 ## How it showed
 
 The client sent 2 MB with no error and got 202. Its guest read slowly, and got 1.1 MB. That broke `streams`. Python's `urllib` always sends that header.

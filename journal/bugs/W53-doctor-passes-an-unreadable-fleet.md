@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the operator's tools.
 
+**Attacked:** yes
+
 ## How it showed
 
 Reads of `fleet.json` got 403, as they do if it has another owner or another KMS key. No host could start, and the doctor exited with 0.
@@ -34,3 +36,10 @@ One more listing.
 
 The doctor only listed the leases, so it passed a bucket that denied reading them. A host then started, and could take nothing over. It now reads one lease, or a key that
 no lease has if there is none. `and_one_whose_leases_can_only_be_listed` failed without that.
+
+## Known issue
+
+`roost doctor` passes a bucket that denies only writes of `fleet.json` or of leases. It does not try those, since
+running hosts would see them.
+
+Shown by `known_bug_it_fails_a_bucket_whose_leases_cannot_be_written`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host was cut off with a volume write on its way. A suspend had another host take the machine, while that host's listing of the volume's log got 500

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for P17
 
+**Attacked:** yes
+
 ## How it showed
 
 Python's SDK shares one connection over TLS. Two commands wrote much and were not read, 50 others wrote 20 kB each, and the sandbox was paused.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the fix for P17
 
+**Attacked:** yes
+
 ## How it showed
 
 A command wrote a line every 150 ms, over a round trip of 200 ms. Python's SDK disconnected at line 10, and attached again. Line 11 never came.
@@ -93,3 +95,10 @@ acknowledgement comes before the host has acted on the reset, the piece is taken
 
 The kernel does not say how much the packet with the reset had acknowledged, so TCP cannot settle this. A PING behind each piece could, if every client answered it before its program
 could leave. One that answered later would get again the line that it had just read. That has not been tried.
+
+## Known issue
+
+In HTTP/2, an SDK that disconnects can miss output that reaches its computer just afterwards, if that is acknowledged
+before its host has acted on the disconnect. The window is as long as the host takes to read a frame.
+
+Shown by `known_bug_output_that_arrives_before_its_host_has_read_that_the_client_left_is_in_doubt`.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A checkpoint took over a second to read back. If the owner was drained meanwhile, or a request took the machine over from a dead host, the restore got 502 and said

@@ -4,6 +4,8 @@
 
 **Found by:** the check from outside, on `7ef4810f`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Two exports to one bucket began 6 ms apart. Both exited with 0 and called themselves export 5, though each run is to add one.

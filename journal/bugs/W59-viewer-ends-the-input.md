@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A pipe that was slow to begin fed `cat > dump`. Before its first byte a script looked at the command with `roost exec --attach`, whose own input was `/dev/null`.
@@ -57,3 +59,10 @@ A client that feeds a command through `--attach` has no such protection. If anot
 `testing/blackbox/known-bugs/W59-sdk-ends-the-input.py` shows it.
 
 The agent cannot tell that client's stream from the stream of the one that closed the input. That would need a new field in a message, or one more call after every command whose input is still open. Neither has been tried.
+
+## Known issue
+
+`roost exec --attach` can exit as its command does, though its input was lost, if another client closes that input and
+the command ends before the next byte. The `exec` that started the command fails in that case.
+
+Shown by `testing/blackbox/known-bugs/W59-sdk-ends-the-input.py`.

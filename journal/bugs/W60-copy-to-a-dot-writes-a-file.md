@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Two files were copied to `m:results/.`, and there was no such directory. The first became the file `results`, and the second overwrote it. Both copies exited with 0.

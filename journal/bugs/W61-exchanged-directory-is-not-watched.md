@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Two directories under a recursive watcher were swapped with `renameat2(RENAME_EXCHANGE)`. No change in one of them was told from then on, and no poll failed.

@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the clients, on `6fecece0`.
 
+**Attacked:** yes
+
 ## How it showed
 
 Root wrote 11 to `/proc/sys/vm/swappiness` with `files.write`. The SDK raised an error, and the setting was 11.
