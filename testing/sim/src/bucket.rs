@@ -1,5 +1,6 @@
 //! A bucket that keeps what it acknowledges, and is otherwise as unhelpful as it may be.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -7,6 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use roost_chunks::PackId;
 use roost_store::{Backend, Condition, ETag, Object, Page, Part, StoreError};
+use roost_types::LogName;
 use tokio::sync::oneshot;
 
 use crate::costs;
@@ -144,12 +146,13 @@ impl Remote {
         }
     }
 
-    /// Makes a call. Once sent, it has effect whatever becomes of its caller.
-    /// `bytes` is what it weighs.
+    /// Makes a call. Once it is through the host's link, it has effect whatever becomes of its
+    /// caller. It weighs `bytes` at the processors, and its real `body_bytes` on the link.
     async fn call<T: Send + 'static>(
         &self,
         key: &str,
         bytes: u64,
+        body_bytes: u64,
         effect: impl FnOnce(&World) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
         let (world, symptom) = (self.world.clone(), self.symptom(key));
@@ -193,7 +196,15 @@ impl Remote {
         let answered = world.executor.sleep(there + back);
         let trouble = symptom.map(|_| world.trouble(Trouble::Bucket(Some(self.process))));
         let (sender, outcome) = oneshot::channel();
+        let caller = Arc::new(());
+        let passage = world.send_over_link(self.process, body_bytes, &caller);
+        let waits_for_link = passage.is_some();
         self.world.spawn(async move {
+            if let Some(passage) = passage
+                && passage.await.is_err()
+            {
+                return;
+            }
             world.executor.sleep(there + lateness.unwrap_or_default()).await;
             drop(sender.send(effect(&world)));
             drop(trouble);
@@ -201,10 +212,14 @@ impl Remote {
         answered.await;
         spend(costs::bucket_call(bytes) / 2).await;
         let unknown = || Err(StoreError::Unknown("connection reset".into()));
-        match symptom {
-            Some(Symptom::AnswerLost | Symptom::Late(_)) => unknown(),
-            _ => outcome.await.unwrap_or_else(|_| unknown()),
+        if matches!(symptom, Some(Symptom::AnswerLost | Symptom::Late(_))) {
+            return unknown();
         }
+        let outcome = outcome.await.unwrap_or_else(|_| unknown());
+        if waits_for_link {
+            self.world.executor.sleep(back).await;
+        }
+        outcome
     }
 }
 
@@ -213,7 +228,7 @@ impl Backend for Remote {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
         let owned = key.to_owned();
         let bytes = if matches!(part, Part::Range(_)) { costs::CHUNK_READ_BYTES } else { 0 };
-        self.call(key, bytes, move |world| {
+        self.call(key, bytes, 0, move |world| {
             if matches!(part, Part::Range(_)) {
                 world.oracle().chunks_were_read(&owned);
             } else if owned.starts_with("leases/") {
@@ -238,7 +253,10 @@ impl Backend for Remote {
         if is_in_a_log(key) && self.symptom_of_logs() == Some(Symptom::NoLogWrites) {
             return Err(StoreError::Unreachable("connection refused".into()));
         }
-        if is_in_a_log(key) && self.symptom_of_logs() == Some(Symptom::SwallowedLogWrites) {
+        let is_swallowed = |log: &LogName| key.starts_with(&log.prefix());
+        if is_in_a_log(key) && self.symptom_of_logs() == Some(Symptom::SwallowedLogWrites)
+            || self.world.swallowed_log.lock().as_ref().is_some_and(is_swallowed)
+        {
             return std::future::pending().await;
         }
         if let Some(log) = &*self.world.failing_entries.lock()
@@ -251,7 +269,8 @@ impl Backend for Remote {
             self.world.next_writer.lock().take().map(|next_writer| next_writer.send(writer));
         }
         let bytes = self.world.oracle().weight_of_put(key);
-        self.call(key, bytes, move |world| {
+        let body_bytes = body.iter().map(|piece| piece.len() as u64).sum();
+        self.call(key, bytes, body_bytes, move |world| {
             let etag = at_once(world.store.put(&owned, body, condition))?;
             world.oracle().was_put(&owned, writer);
             world.demand_no_answers_under_ended_lease(&owned);
@@ -264,7 +283,7 @@ impl Backend for Remote {
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
         let (owned, after) = (prefix.to_owned(), after.map(str::to_owned));
         let lister = self.process;
-        let listing = self.call(prefix, 0, move |world| {
+        let listing = self.call(prefix, 0, 0, move |world| {
             let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
             let unlisted_percent = *world.unlisted_lease_percent.lock();
             if owned == "leases/" && unlisted_percent > 0 {
@@ -300,7 +319,7 @@ impl Backend for Remote {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let (owned, deleter) = (keys.to_vec(), self.process);
-        self.call("", 0, move |world| {
+        self.call("", 0, 0, move |world| {
             owned.iter().for_each(|key| world.oracle().was_deleted(key, deleter));
             at_once(world.store.delete(&owned))
         })

@@ -99,6 +99,16 @@ impl World {
 
     /// Makes a call at `host`.
     pub async fn call_at(&self, host: &Arc<Host>, call: Call) -> Result<Reply, Failure> {
+        self.call_within(CLIENT_TIMEOUT, host, call).await
+    }
+
+    /// Makes a call at `host`, and hangs up after `patience`.
+    pub async fn call_within(
+        &self,
+        patience: Duration,
+        host: &Arc<Host>,
+        call: Call,
+    ) -> Result<Reply, Failure> {
         let node = host.node().ok_or(Failure::NoAnswer)?;
         let (world, entry) = (self.clone(), host.clone());
         // A real host knows how long a request lay in its socket while its threads were busy.
@@ -112,7 +122,7 @@ impl World {
             world.oracle().call_ended(id, &outcome);
             outcome
         });
-        let outcome = self.executor.within(CLIENT_TIMEOUT, served).await;
+        let outcome = self.executor.within(patience, served).await;
         outcome.flatten().unwrap_or(Err(Failure::NoAnswer))
     }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -14,14 +15,14 @@ use roost_chunks::PageRun;
 use roost_driver::{
     CoreTime, Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launch, Stream,
 };
-use roost_types::{Env, PAGE_BYTES, Platform};
+use roost_types::{Env, PAGE_BYTES, PAGES_PER_MIB, Platform};
 use tokio::sync::{MutexGuard, OwnedMutexGuard, oneshot};
 
 use crate::costs;
 use crate::cpu::spend;
 use crate::executor::ProcessId;
 use crate::oracle::{CallId, GuestId, Moment};
-use crate::versions::{Disks, PageWrite, Version, page_of, word_of};
+use crate::versions::{Disks, NOISE, PageWrite, Version, page_of, word_of};
 use crate::world::World;
 
 /// Most reads and writes fall among this many pages, so that they meet.
@@ -30,6 +31,10 @@ const HOT_PAGES: u64 = 12;
 pub const PAGES: u64 = 2048;
 /// Enough pages for a commit to need side packs.
 const BULK_PAGES: u64 = 1100;
+/// Noise is written from this page on, as the probe's users write it.
+const FIRST_NOISE_PAGE: u64 = 16;
+/// How long a guest takes to make a mebibyte of noise.
+const TIME_PER_MIB: Duration = Duration::from_millis(2);
 /// The memory that every frozen guest keeps.
 pub const FROZEN_BYTES: u64 = 32 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -53,6 +58,10 @@ pub enum Work {
     VolumeUnsynced,
     /// Writes several mebibytes of the volume, and waits until that is durable.
     VolumeBulk,
+    /// Writes so many mebibytes of memory, with new pages that do not compress.
+    FillMemory(u32),
+    /// Writes so many mebibytes of such pages to the root disk, one at a time.
+    FillDisk(u32),
 }
 
 impl Work {
@@ -110,8 +119,8 @@ impl Driver for SimDriver {
             return Err(GuestError::Unavailable("it did not boot".into()));
         }
         self.prepare_process(&launch).await?;
-        let io =
-            GuestIo { world: world.clone(), env: self.env.clone(), address: self.address, launch };
+        let (env, dirty) = (self.env.clone(), Mutex::default());
+        let io = GuestIo { world: world.clone(), env, address: self.address, launch, dirty };
         spend(costs::WAKE).await;
         io.take_time(0..5, costs::GUEST_WAKE).await;
         let (disk, zeroes) =
@@ -122,9 +131,8 @@ impl Driver for SimDriver {
         let found = io.look_around().await.map_err(|error| GuestError::Unavailable(error.0))?;
         report_if_dropped(world, &io.launch.name);
         let (id, moment) = world.oracle().guest_started(&io.launch, self.process, found);
-        let mut state = GuestState { moment, dirty: BTreeMap::new(), touched: BTreeSet::new() };
-        state.dirty.insert(0, moment.memory.0);
-        state.dirty.retain(|_, _| io.launch.resume.is_none());
+        let state = GuestState { moment, touched: BTreeSet::new() };
+        io.dirty.lock().extend(io.launch.resume.is_none().then_some((0, moment.memory.0)));
         let guest = Arc::new(SimGuest {
             id,
             process: self.process,
@@ -231,12 +239,12 @@ struct GuestIo {
     env: Env,
     address: SocketAddr,
     launch: Launch,
+    /// The pages of memory that were written since they were last copied, and what they hold.
+    dirty: Mutex<BTreeMap<u64, u64>>,
 }
 
 struct GuestState {
     moment: Moment,
-    /// The pages of memory that were written since the last capture, and what they are filled with.
-    dirty: BTreeMap<u64, u64>,
     touched: BTreeSet<u64>,
 }
 
@@ -304,13 +312,12 @@ impl GuestIo {
             let mut pages = BTreeSet::from([self.page()]);
             if work == Work::ReadAll {
                 let page_writes = self.world.oracle().versions.page_writes(version);
-                pages.extend(
-                    page_writes.iter().flat_map(|it| (it.first..it.first + it.count).take(8)),
-                );
+                pages.extend(page_writes.iter().flat_map(PageWrite::samples));
             }
             for page in pages {
-                let word = match state.dirty.get(&page).filter(|_| disk.is_none()) {
-                    Some(word) => *word,
+                let dirty = self.dirty.lock().get(&page).copied();
+                let word = match dirty.filter(|_| disk.is_none()) {
+                    Some(word) => word,
                     None => self.read(disk, page).await?,
                 };
                 state.touched.extend(disk.is_none().then_some(page));
@@ -327,11 +334,42 @@ impl GuestIo {
         page_write: PageWrite,
     ) -> Result<Version, DiskError> {
         let version = self.world.oracle().versions.add(from, page_write, Disks::default());
-        // No commit comes between these. The first may wait, but it never fills a disk, since that
-        // page is unsaved whenever any is.
         disk.write(0, &page_of(version.0)).await?;
         disk.write(page_write.first, &page_write.bytes()).await?;
         Ok(version)
+    }
+
+    /// Writes the root disk, which may hold back any part of a write, and be flushed meanwhile.
+    async fn write_root(
+        &self,
+        id: GuestId,
+        moment: &mut Moment,
+        page_write: PageWrite,
+    ) -> Result<(), DiskError> {
+        let (disk, bytes) = (&self.launch.disk, page_write.bytes());
+        let next = |from| self.world.oracle().versions.add(from, page_write, Disks::default());
+        let mut version = next(moment.disks.root);
+        disk.write(0, &page_of(version.0)).await?;
+        let mut writing = disk.write(page_write.first, &bytes);
+        if let Poll::Ready(outcome) = futures::poll!(&mut writing) {
+            outcome?;
+        } else {
+            self.world.oracle().versions.mark_partial(version);
+            moment.disks.root = version;
+            self.world.oracle().guest_changed(id, *moment);
+            writing.await?;
+            version = next(version);
+            disk.write(0, &page_of(version.0)).await?;
+        }
+        moment.disks.root = version;
+        self.world.oracle().guest_changed(id, *moment);
+        Ok(())
+    }
+
+    fn noise(&self, from_mib: u32, mib: u32) -> PageWrite {
+        let pages = |mib| u64::from(mib) * PAGES_PER_MIB;
+        let word = NOISE | self.world.chance.number() >> 2;
+        PageWrite { first: FIRST_NOISE_PAGE + pages(from_mib), count: pages(mib), word }
     }
 
     async fn work(
@@ -345,26 +383,33 @@ impl GuestIo {
         if work.is_read() {
             return Ok(done);
         }
-        let (disks, mut page_write) = (&mut state.moment.disks, self.page_write());
+        let (moment, mut page_write) = (&mut state.moment, self.page_write());
         if matches!(work, Work::Bulk | Work::VolumeBulk) {
             (page_write.first, page_write.count) = (page_write.first % HOT_PAGES + 1, BULK_PAGES);
         }
         match (work, &self.launch.volume) {
             (Work::Volume | Work::VolumeUnsynced | Work::VolumeBulk, Some(volume)) => {
+                let disks = &mut moment.disks;
                 disks.volume = self.write(&**volume, disks.volume, page_write).await?;
                 done.synced = (work != Work::VolumeUnsynced).then_some(disks.volume);
             }
-            (Work::Disk | Work::Bulk, _) => {
-                disks.root = self.write(&*self.launch.disk, disks.root, page_write).await?;
+            (Work::Disk | Work::Bulk, _) => self.write_root(id, moment, page_write).await?,
+            (Work::FillDisk(mib), _) => {
+                for from_mib in 0..mib {
+                    self.env.sleep(TIME_PER_MIB).await;
+                    self.write_root(id, moment, self.noise(from_mib, 1)).await?;
+                }
             }
+            (Work::FillMemory(mib), _) => self.env.sleep(TIME_PER_MIB * mib).await,
             _ => {}
         }
-        let page_write = self.page_write();
-        let memory = self.world.oracle().versions.add(state.moment.memory, page_write, *disks);
-        state.moment.memory = memory;
-        state.dirty.insert(0, memory.0);
+        let page_write =
+            if let Work::FillMemory(mib) = work { self.noise(0, mib) } else { self.page_write() };
+        moment.memory = self.world.oracle().versions.add(moment.memory, page_write, moment.disks);
+        let mut dirty = self.dirty.lock();
+        dirty.insert(0, moment.memory.0);
         for page in page_write.first..page_write.first + page_write.count {
-            state.dirty.insert(page, self.world.oracle().versions.word(memory, page));
+            dirty.insert(page, self.world.oracle().versions.word(moment.memory, page));
         }
         self.world.oracle().guest_changed(id, state.moment);
         Ok(done)
@@ -638,23 +683,24 @@ impl Guest for SimGuest {
             spend(costs::CAPTURE).await;
             state
         };
-        let mut state = tokio::select! {
+        let state = tokio::select! {
             biased;
             () = self.scope.cancelled() => return Err(GuestError::Gone),
             state = paused => state,
         };
         let copy_per_page = *self.copy_per_page.lock();
-        for (&page, &word) in &state.dirty {
+        let dirty = self.io.dirty.lock().clone();
+        for (page, word) in dirty {
             if let Some(pause) = copy_per_page {
                 env.sleep(pause).await;
             }
             launch.memory.write(page, &page_of(word));
         }
-        state.dirty.clear();
+        self.io.dirty.lock().clear();
         let touched = [0].iter().chain(&state.touched).map(|&first| PageRun { first, count: 1 });
         launch.memory.set_working_set(touched.collect());
         let devices = device_state(state.moment.memory);
-        world.oracle().count("captures");
+        world.oracle().guest_captured(self.id, state.moment);
         *self.pause.lock() = Some(state);
         Ok(devices)
     }
@@ -666,9 +712,17 @@ impl Guest for SimGuest {
     /// This leaves the memory with pages of two moments, as a real guest's does.
     async fn copy_ahead(&self, max_pages: usize) -> Result<bool, GuestError> {
         let GuestIo { world, launch, .. } = &*self.io;
-        if let Ok(mut state) = self.state.try_lock() {
+        let mut dirty = self.io.dirty.lock();
+        if dirty.len() > max_pages {
+            for (page, word) in dirty.extract_if(.., |_, _| true).take(max_pages) {
+                launch.memory.write(page, &page_of(word));
+            }
+            world.oracle().count("steps of staging");
+            return Ok(false);
+        }
+        if self.state.try_lock().is_ok() {
             let skips_some = world.chance.percent(50);
-            for (page, word) in state.dirty.extract_if(.., |page, _| !skips_some || page % 2 == 1) {
+            for (page, word) in dirty.extract_if(.., |page, _| !skips_some || page % 2 == 1) {
                 launch.memory.write(page, &page_of(word));
             }
         }

@@ -3,7 +3,13 @@
 //! Each change to a space makes a new [`Version`] of it, and puts that number in its page 0. The
 //! versions form a tree, which says what every other page must then hold.
 
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 use roost_types::PAGE_BYTES;
+
+/// A word with this bit stands for a page of noise, which weighs all of its size in the bucket.
+/// Any other page compresses to almost nothing.
+pub const NOISE: u64 = 1 << 63;
 
 /// One state of a memory, a root disk or a volume. A later one has a higher number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +32,13 @@ impl PageWrite {
         Some(if self.word == 0 { 0 } else { self.word + offset })
     }
 
+    /// The pages that are worth reading back: the first few, and of noise some from all over.
+    pub fn samples(&self) -> impl Iterator<Item = u64> + use<> {
+        let pages = self.first..self.first + self.count;
+        let noise = if self.word >= NOISE { pages.clone() } else { 0..0 };
+        pages.take(8).chain(noise.rev().step_by(509))
+    }
+
     /// The pages.
     pub fn bytes(&self) -> Vec<u8> {
         let pages = self.first..self.first + self.count;
@@ -33,15 +46,21 @@ impl PageWrite {
     }
 }
 
-/// A page filled with `word`.
+/// A page that is filled with `word`, or with the noise that follows from it.
 pub fn page_of(word: u64) -> Vec<u8> {
-    word.to_le_bytes().repeat(PAGE_BYTES / 8)
+    let mut page = word.to_le_bytes().repeat(PAGE_BYTES / 8);
+    if word >= NOISE {
+        SmallRng::seed_from_u64(word).fill_bytes(&mut page[8..]);
+    }
+    page
 }
 
 /// What `page` is filled with, unless it is torn or garbled.
 pub fn word_of(page: &[u8]) -> Option<u64> {
     let word = u64::from_le_bytes(*page.first_chunk()?);
-    (page[8..] == page[..PAGE_BYTES - 8]).then_some(word)
+    let is_whole =
+        if word >= NOISE { page == page_of(word) } else { page[8..] == page[..PAGE_BYTES - 8] };
+    is_whole.then_some(word)
 }
 
 /// A root disk and a volume at one moment. Without a volume, that is version 0.
@@ -57,6 +76,8 @@ struct Step {
     page_write: PageWrite,
     /// For a version of memory, the disks that went with it.
     disks: Disks,
+    /// Whether the disk held the write back, so that this version may have any part of it.
+    is_partial: bool,
 }
 
 /// Every version that any guest has made. Version 0 is all zeros.
@@ -65,8 +86,13 @@ pub struct Versions(Vec<Step>);
 
 impl Versions {
     pub fn add(&mut self, parent: Version, page_write: PageWrite, disks: Disks) -> Version {
-        self.0.push(Step { parent, page_write, disks });
+        self.0.push(Step { parent, page_write, disks, is_partial: false });
         Version(self.0.len() as u64)
+    }
+
+    /// Notes that a disk says that it is `version` before it has taken that version's write.
+    pub fn mark_partial(&mut self, version: Version) {
+        self.0[version.0 as usize - 1].is_partial = true;
     }
 
     fn step(&self, version: Version) -> Option<&Step> {
@@ -85,6 +111,17 @@ impl Versions {
     /// What a page must be filled with.
     pub fn word(&self, version: Version, page: u64) -> u64 {
         self.lineage(version).find_map(|step| step.page_write.word_at(page)).unwrap_or(0)
+    }
+
+    /// Whether a page may be filled with `word`.
+    pub fn allows(&self, version: Version, page: u64, word: u64) -> bool {
+        for step in self.lineage(version) {
+            match step.page_write.word_at(page) {
+                Some(written) if written == word || !step.is_partial => return written == word,
+                _ => {}
+            }
+        }
+        word == 0
     }
 
     /// Every write that went into `version`.

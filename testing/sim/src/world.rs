@@ -22,6 +22,7 @@ use crate::bucket::{BucketFault, Remote, Throttle};
 use crate::executor::{Executor, Process, ProcessId};
 use crate::guest::{Guests, SimDriver, SimGuest};
 use crate::hardware::{Equipment, Hardware};
+use crate::link::{Links, NarrowLink};
 use crate::network::{NetworkFault, Port};
 use crate::oracle::{Oracle, Trouble, Violation};
 
@@ -159,6 +160,9 @@ pub struct Shared {
     pub unreadable_prefixes: Mutex<Vec<String>>,
     /// The store fails this log's entries, and takes its side packs. This excuses nothing.
     pub failing_entries: Mutex<Option<LogName>>,
+    /// Every write to this log vanishes. This excuses nothing.
+    pub swallowed_log: Mutex<Option<LogName>>,
+    pub(crate) links: Mutex<Links>,
     pub(crate) bucket_faults: Mutex<BTreeMap<u64, BucketFault>>,
     pub(crate) network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
     /// Is told of the next process that sends a write other than a lease.
@@ -209,6 +213,7 @@ impl Drop for Fault {
     fn drop(&mut self) {
         self.world.bucket_faults.lock().remove(&self.id);
         self.world.network_faults.lock().remove(&self.id);
+        self.world.links.lock().narrowings.remove(&self.id);
         self.paused.iter().for_each(Process::resume);
         self.world.oracle().troubles.end(self.id, self.world.now());
     }
@@ -232,6 +237,8 @@ impl World {
             unlisted_lease_percent: Mutex::default(),
             unreadable_prefixes: Mutex::default(),
             failing_entries: Mutex::default(),
+            swallowed_log: Mutex::default(),
+            links: Mutex::default(),
             bucket_faults: Mutex::default(),
             network_faults: Mutex::default(),
             next_writer: Mutex::default(),
@@ -493,6 +500,14 @@ impl World {
         tracing::info!(?how, "breaking the bucket");
         let fault = self.trouble(Trouble::Bucket(how.process));
         self.bucket_faults.lock().insert(fault.id, how);
+        fault
+    }
+
+    /// Narrows the link from `host` to the bucket.
+    pub fn narrow_link(&self, host: &Host, how: NarrowLink) -> Fault {
+        tracing::info!(name = %host.name, ?how, "narrowing a link");
+        let fault = self.trouble(Trouble::NarrowLink(host.process.id()));
+        self.links.lock().narrowings.insert(fault.id, (host.process.id(), how));
         fault
     }
 

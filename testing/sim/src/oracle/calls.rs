@@ -259,7 +259,8 @@ impl Oracle {
                 return self.ledger.kept(parent, id, |_, kept| gives(kept));
             }
             let floor = attempt.state.filter(|(epoch, _)| *epoch == record.epoch);
-            let mut saved = self.epoch_states[&(parent.clone(), record.epoch)].saved.iter();
+            let epoch_state = &self.epoch_states[&(parent.clone(), record.epoch)];
+            let mut saved = epoch_state.saved.iter().chain(epoch_state.overtaken());
             saved.any(|it| gives(*it) && floor.is_none_or(|(_, moment)| it.covers(moment)))
         })
     }

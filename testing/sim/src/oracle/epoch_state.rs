@@ -53,6 +53,8 @@ pub struct EpochState {
     /// The present state, once there has been a guest.
     pub live: Option<Moment>,
     pub guest: Option<GuestId>,
+    /// Each state in which a guest was captured.
+    captured: Vec<Saved>,
     /// Whether a guest was made to crash.
     has_failed: bool,
     /// Whether the root disk may go back too: the volume was seized, or a guest failed to start.
@@ -64,6 +66,12 @@ pub struct EpochState {
 impl EpochState {
     pub fn durable(&self) -> Saved {
         *self.saved.last().expect("an epoch begins with a commit")
+    }
+
+    /// The captures that a later root disk has overtaken. No crash would resume them, so they need
+    /// never become the machine's saved state. A checkpoint or a fork may still be made of one.
+    pub fn overtaken(&self) -> impl Iterator<Item = &Saved> {
+        self.captured.iter().filter(|capture| capture.root < self.durable().root)
     }
 }
 
@@ -100,6 +108,12 @@ impl Oracle {
             Some(!state.durable().covers(state.live?))
         };
         if PackId::parse(key).and_then(has_unsaved) == Some(true) { COMMIT_BYTES } else { 0 }
+    }
+
+    /// When the oldest write to the root disk of `name` that is not in the bucket was made.
+    pub fn unflushed_since(&self, name: &Name) -> Option<Duration> {
+        let epoch_state = self.epoch_states.get(&(name.clone(), self.owned_epoch(name)?))?;
+        epoch_state.unflushed.front().map(|(_, written)| *written)
     }
 
     pub(super) fn name_of(&self, guest: GuestId) -> &Name {
@@ -142,11 +156,12 @@ impl Oracle {
                 self.epoch_ended(name, epoch, before, machine, saved);
             }
         }
-        let (live, guest, unflushed) = Default::default();
+        let (live, guest, captured, unflushed) = Default::default();
         let epoch_state = EpochState {
             saved: vec![saved],
             live,
             guest,
+            captured,
             has_failed: false,
             may_lose_writes: false,
             unflushed,
@@ -197,7 +212,8 @@ impl Oracle {
         self.demand_owner_froze_none(name, before);
         let old = self.epoch_states.get_mut(&(name.clone(), epoch)).expect("it had an owner");
         let (durable, unflushed) = (old.durable(), old.unflushed.clone());
-        let new = EpochState { saved: vec![saved], unflushed, ..*old };
+        let new =
+            EpochState { saved: vec![saved], captured: old.captured.clone(), unflushed, ..*old };
         demand!(self, saved == durable, "disk-flushed", "{name} had {durable:?}, now {saved:?}");
         for guest in self.guests.iter_mut().filter(|it| it.name == *name && it.epoch == Some(epoch))
         {
@@ -278,7 +294,10 @@ impl Oracle {
         }
         for new in after.checkpoints.iter().filter(|new| !before.checkpoints.contains(new)) {
             let kept = self.read_saved(&new.snapshot);
-            demand!(self, kept == saved, "restore", "{name} kept {kept:?} while it was {saved:?}");
+            let epoch_state = self.epoch_states.get(&(name.clone(), epoch));
+            let is_lawful =
+                kept == saved || epoch_state.is_some_and(|it| it.overtaken().any(|it| *it == kept));
+            demand!(self, is_lawful, "restore", "{name} kept {kept:?} while it was {saved:?}");
             self.ledger.checkpoints.push((name.clone(), new.id.clone(), epoch, kept));
             self.effect(name, Effect::CheckpointMade);
         }
@@ -361,18 +380,27 @@ impl Oracle {
     }
 
     pub(crate) fn guest_read(&mut self, guest: GuestId, version: Version, page: u64, word: u64) {
-        let (name, right) = (&self.guests[guest.0].name, self.versions.word(version, page));
-        demand!(self, word == right, "nothing-lost", "{name} misread page {page} of {version:?}");
+        let (name, is_right) = (self.name_of(guest), self.versions.allows(version, page, word));
+        demand!(self, is_right, "nothing-lost", "{name} misread page {page} of {version:?}");
     }
 
     pub(crate) fn guest_changed(&mut self, guest: GuestId, moment: Moment) {
         tracing::debug!(?guest, ?moment, "a guest writes");
         let now = self.now();
-        self.memory_made_at.insert(moment.memory, now);
+        self.memory_made_at.entry(moment.memory).or_insert(now);
         if let Some(epoch_state) = self.epoch_state_of(guest)
             && epoch_state.live.replace(moment).is_some_and(|it| it.disks.root != moment.disks.root)
         {
             epoch_state.unflushed.push_back((moment.disks.root, now));
+        }
+    }
+
+    pub(crate) fn guest_captured(&mut self, guest: GuestId, moment: Moment) {
+        self.count("captures");
+        if let Some(epoch_state) = self.epoch_state_of(guest) {
+            epoch_state
+                .captured
+                .push(Saved { memory: Some(moment.memory), root: moment.disks.root });
         }
     }
 

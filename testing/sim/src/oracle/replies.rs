@@ -132,7 +132,11 @@ impl Oracle {
             Ask::Request(_) => ("address", attempt.deliveries > 0),
             Ask::Status if reply.is_asleep => ("asleep", is_saved),
             Ask::Status | Ask::Wake => return,
-            Ask::Suspend => ("memory-resumed", is_saved),
+            Ask::Suspend => {
+                let mut overtaken = epoch_state.into_iter().flat_map(|it| it.overtaken());
+                let is_void = owed.is_some_and(|owed| overtaken.any(|it| it.covers(owed)));
+                ("memory-resumed", is_saved || is_void)
+            }
             Ask::Reboot => {
                 let has_no_memory = saved.first().is_some_and(|it| it.memory.is_none());
                 ("reboot", has_no_memory && reply.epoch > attempt.answered)

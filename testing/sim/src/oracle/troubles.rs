@@ -19,6 +19,8 @@ pub enum Trouble {
     SlowerThanATerm(ProcessId),
     /// The bucket is unwell for one host, or for all.
     Bucket(Option<ProcessId>),
+    /// A host's link to the bucket is narrow. That excuses refusals, and no loss.
+    NarrowLink(ProcessId),
     /// The network is unwell.
     Network,
     /// Some guest has crashed or hung.
@@ -34,7 +36,7 @@ impl Trouble {
     pub fn host(self) -> Option<ProcessId> {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Starved(it) => Some(it),
-            Self::SlowerThanATerm(it) => Some(it),
+            Self::SlowerThanATerm(it) | Self::NarrowLink(it) => Some(it),
             Self::Bucket(host) => host,
             Self::Network | Self::Guest | Self::OneGuest(_) | Self::Shortage => None,
         }
@@ -45,7 +47,7 @@ impl Trouble {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Bucket(Some(it)) => it == process,
             Self::Bucket(None) => true,
-            Self::Starved(_) | Self::SlowerThanATerm(_) => false,
+            Self::Starved(_) | Self::SlowerThanATerm(_) | Self::NarrowLink(_) => false,
             Self::Network | Self::Guest | Self::OneGuest(_) | Self::Shortage => false,
         }
     }

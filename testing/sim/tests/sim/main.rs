@@ -14,6 +14,7 @@ mod last_sync;
 mod lease_hints;
 mod lists;
 mod long_requests;
+mod narrow_links;
 mod outages;
 mod paused;
 mod peak;
