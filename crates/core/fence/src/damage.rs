@@ -531,7 +531,7 @@ impl Log {
             let packs = kept.map(|pack| (pack.position, pack.side)).collect();
             Share { id, open: false, packs, inherits: origin.is_some() }
         });
-        Ok(Tombstone { birth: Some(birth), shares: shares.collect(), origin })
+        Ok(Tombstone::new(Some(birth), shares.collect(), origin))
     }
 
     /// Replaces with fillers the damaged entries among `objects`, once no fork reads their chunks.

@@ -8,8 +8,8 @@
 //! and a reader fetches it at the same time as the rest of a long record.
 
 use bytes::Bytes;
-use roost_types::codec::{DecodeError, Format};
-use roost_types::{FleetFormat, LogName, Position};
+use roost_types::codec::DecodeError;
+use roost_types::{FleetFormat, Formats, LogName, Position};
 
 use crate::record::{Base, Machine, Record, State};
 use crate::tuning::FIRST_READ_BYTES;
@@ -33,13 +33,15 @@ enum Footer {
     /// Its hash also covers the log's name, which the record does not hold. So an entry that was
     /// copied or restored under another name is not taken for that name's state.
     Named = 2,
-    /// Like [`Footer::Named`], and says that [`Machine::keeps_running`] is set.
+    /// Like [`Footer::Named`], and says that [`Machine::keeps_running`] is set. From format 6 on
+    /// the record says so itself.
     KeepsRunning = 3,
 }
 
 impl Footer {
     fn of(format: FleetFormat, keeps_running: bool) -> Self {
         match format {
+            _ if format >= FleetFormat::V6 => Self::Named,
             _ if keeps_running && format >= FleetFormat::KEEPS_RUNNING => Self::KeepsRunning,
             _ if format >= FleetFormat::NAMED_ENTRIES => Self::Named,
             _ => Self::Plain,
@@ -48,7 +50,7 @@ impl Footer {
 
     /// The footer with this digit, if a format up to `max` has it.
     fn parse(digit: u8, max: FleetFormat) -> Result<Self, DecodeError> {
-        match (digit.wrapping_sub(b'0'), Self::of(max, true) as u8) {
+        match (digit.wrapping_sub(b'0'), Self::of(max.min(FleetFormat(5)), true) as u8) {
             (1, _) => Ok(Self::Plain),
             (2, 2..) => Ok(Self::Named),
             (3, 3..) => Ok(Self::KeepsRunning),
@@ -99,15 +101,21 @@ pub fn base_after(
 }
 
 /// The bytes that follow the pack.
+///
+/// # Panics
+/// If the record has a required field that `format` has no place for. Whoever sets such a field
+/// must first ask [`Formats::has_v6`].
 pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
     let footer = Footer::of(format, record.machine().is_some_and(|it| it.keeps_running));
+    let encode =
+        |record: &Record| record.encode(format).unwrap_or_else(|why| panic!("{log}: {why}"));
     let (mut bytes, mark) = match record.base {
-        None => (record.encode(), MARK),
+        None => (encode(record), MARK),
         Some(Base { position, nonce, bytes }) => {
             assert!(!record.is_fence && position < record.position, "a base is an earlier entry");
             let machine = record.machine().expect("only a machine's record has a base").clone();
             let machine = Machine { checkpoints: Vec::new(), shares: Vec::new(), ..machine };
-            let mut stored = Record { state: State::Machine(machine.into()), ..*record }.encode();
+            let mut stored = encode(&Record { state: State::Machine(machine.into()), ..*record });
             let base = [position.generation.into(), position.index, nonce, bytes];
             stored.extend_from_slice(base.map(u64::to_le_bytes).as_flattened());
             (stored, MARK_WITH_BASE)
@@ -122,8 +130,8 @@ pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
     bytes.into()
 }
 
-/// Reads the record from the last bytes of an entry of `log`, written in any format up to `max`.
-pub fn parse(log: &LogName, suffix: &[u8], max: FleetFormat) -> Result<Suffix, DecodeError> {
+/// Reads the record from the last bytes of an entry of `log`, in any format that `formats` reads.
+pub fn parse(log: &LogName, suffix: &[u8], formats: &Formats) -> Result<Suffix, DecodeError> {
     let malformed = || DecodeError::Malformed(Record::NAME);
     let (&digit, rest) = suffix.split_last().ok_or_else(malformed)?;
     let (rest, mark) = rest.split_last_chunk().ok_or_else(malformed)?;
@@ -137,7 +145,7 @@ pub fn parse(log: &LogName, suffix: &[u8], max: FleetFormat) -> Result<Suffix, D
         }
         _ => return Err(malformed()),
     };
-    let footer = Footer::parse(digit, max)?;
+    let footer = Footer::parse(digit, formats.max())?;
     let length = u32::from_le_bytes(*length) as usize;
     let Some(start) = rest.len().checked_sub(length) else {
         return Ok(Suffix::Needs((length + FOOTER_BYTES) as u64, base));
@@ -145,9 +153,9 @@ pub fn parse(log: &LogName, suffix: &[u8], max: FleetFormat) -> Result<Suffix, D
     if footer.hash(log, &rest[start..]) != *hash {
         return Err(malformed());
     }
-    let mut record = Record::decode(rest.get(start..end).ok_or_else(malformed)?)?;
+    let mut record = Record::decode(rest.get(start..end).ok_or_else(malformed)?, formats)?;
     if let State::Machine(machine) = &mut record.state {
-        machine.keeps_running = footer == Footer::KeepsRunning;
+        machine.keeps_running |= footer == Footer::KeepsRunning;
     }
     if base.is_some() && (record.is_fence || record.machine().is_none()) {
         return Err(malformed());
@@ -163,35 +171,68 @@ fn parse_base(bytes: &[u8; BASE_BYTES]) -> Option<Base> {
 
 #[cfg(test)]
 mod tests {
+    use roost_fixtures::{Kept, check, samples};
+
     use super::*;
+    use crate::record::format5;
+
+    fn vole() -> LogName {
+        LogName::machine(&"vole".parse().unwrap())
+    }
+
+    fn read(bytes: &[u8]) -> Option<Record> {
+        match parse(&vole(), bytes, &Formats::up_to(FleetFormat::NEWEST)) {
+            Ok(Suffix::Record(record, _)) => Some(record),
+            _ => None,
+        }
+    }
+
+    fn running(record: &Record) -> Option<Record> {
+        let machine = Machine { keeps_running: true, ..record.machine()?.clone() };
+        Some(Record { state: State::Machine(machine.into()), ..*record })
+    }
+
+    /// Records of every kind, with all that format 5 can say.
+    fn old_records() -> Vec<Record> {
+        let records = Vec::from_iter(samples().into_iter().map(format5::Record::thaw));
+        records.iter().filter_map(running).chain(records.clone()).collect()
+    }
 
     #[test]
     fn fixtures() {
-        let log = LogName::machine(&"vole".parse().unwrap());
-        let read = |bytes: &[u8]| match parse(&log, bytes, FleetFormat::NEWEST) {
-            Ok(Suffix::Record(record, _)) => Some(record),
-            _ => None,
-        };
-        let write = |record: &Record, format| Some(trailer(&log, record, format).into());
-        roost_fixtures::check("log-entry", roost_fixtures::Kept::Stored, write, read);
+        let write = |record: &Record, format| Some(trailer(&vole(), record, format).into());
+        check("log-entry", Kept::Stored, write, read);
 
-        let write_running = |record: &Record, format| {
-            let machine = Machine { keeps_running: true, ..record.machine()?.clone() };
-            write(&Record { state: State::Machine(machine.into()), ..*record }, format)
-        };
-        let kept = roost_fixtures::Kept::Stored;
-        roost_fixtures::check("log-entry-that-keeps-running", kept, write_running, read);
+        let write_running = |record: &Record, format| write(&running(record)?, format);
+        check("log-entry-that-keeps-running", Kept::Stored, write_running, read);
 
         let write_with_base = |record: &Record, format| {
             record.machine()?;
             let base = Some(Base { position: Position::default(), nonce: 1, bytes: 2 });
             write(&Record { base, is_fence: false, ..record.clone() }, format)
         };
-        roost_fixtures::check(
-            "log-entry-with-base",
-            roost_fixtures::Kept::Stored,
-            write_with_base,
-            read,
-        );
+        check("log-entry-with-base", Kept::Stored, write_with_base, read);
+    }
+
+    #[test]
+    fn all_that_a_record_of_format_5_says_comes_back_in_either_format() {
+        for record in old_records() {
+            for format in [FleetFormat(5), FleetFormat::V6] {
+                assert_eq!(read(&trailer(&vole(), &record, format)).as_ref(), Some(&record));
+            }
+        }
+    }
+
+    #[test]
+    fn an_entry_of_format_6_tells_its_reader_that_the_format_has_risen() {
+        let entry = |format| trailer(&vole(), &old_records()[0], format);
+        let formats = Formats::up_to(FleetFormat::V6);
+        parse(&vole(), &entry(FleetFormat(5)), &formats).unwrap();
+        assert!(!formats.has_v6());
+        parse(&vole(), &entry(FleetFormat::V6), &formats).unwrap();
+        assert!(formats.has_v6());
+
+        let held_back = parse(&vole(), &entry(FleetFormat::V6), &Formats::up_to(FleetFormat(5)));
+        assert_eq!(held_back, Err(DecodeError::Version { what: Record::NAME, found: 7, known: 6 }));
     }
 }

@@ -274,9 +274,9 @@ impl Fence {
             return Ok(());
         };
         let (log, formats) = (&entry.log, self.env.formats());
-        let (record, trailer_bytes) = match entry::parse(log, &object.bytes, formats.max()) {
+        let (record, trailer_bytes) = match entry::parse(log, &object.bytes, formats) {
             Ok(Suffix::Record(record, trailer_bytes)) => (record, trailer_bytes),
-            Err(cause @ DecodeError::Version { .. }) => {
+            Err(cause @ (DecodeError::Version { .. } | DecodeError::UnknownField { .. })) => {
                 return Err(FenceError::Unreadable { key, cause });
             }
             Err(_) if object.bytes == FILLER => return Ok(()),

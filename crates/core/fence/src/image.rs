@@ -21,7 +21,7 @@ impl Image {
     /// Its tombstone.
     pub fn tombstone(&self, log: &LogName) -> Tombstone {
         let share = share_of(&self.snapshot, self.birth, log, self.birth.position);
-        Tombstone { birth: Some(self.birth), shares: vec![share], origin: None }
+        Tombstone::new(Some(self.birth), vec![share], None)
     }
 
     /// What its machines pin.
@@ -55,7 +55,7 @@ impl Fence {
                 }
                 None => {
                     let snapshot = Default::default();
-                    let image = |birth| Image { birth, shape, snapshot, is_ready: false };
+                    let image = |birth| Image::new(birth, shape, snapshot, false);
                     let state = |birth| State::Image(Box::new(image(birth)));
                     Ok(log.claim_for_birth(last.as_ref(), state, CLASS).await?.map(Some))
                 }

@@ -15,7 +15,7 @@
 use bytes::Bytes;
 use roost_chunks::PackId;
 use roost_store::{Class, Condition, Part, StoreError};
-use roost_types::codec::{DecodeError, Format};
+use roost_types::codec::DecodeError;
 use roost_types::{Epoch, Kind, LogName, Position, Safeguard};
 
 use crate::entry::{self, FILLER, IS_FILLER, Suffix};
@@ -199,8 +199,8 @@ impl Log {
             Err(StoreError::NotFound) => return Ok(None),
             object => object?,
         };
-        let suffix = entry::parse(&self.name, &object.bytes, self.fence.env.formats().max())
-            .map_err(|cause| {
+        let suffix =
+            entry::parse(&self.name, &object.bytes, self.fence.env.formats()).map_err(|cause| {
                 self.fence.unreadable(key, if object.bytes == FILLER { IS_FILLER } else { cause })
             })?;
         let is_sound = match &suffix {

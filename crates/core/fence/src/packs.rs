@@ -19,7 +19,7 @@ impl Fence {
         Ok(object.map(|Object { mut bytes, .. }| {
             if pack.side.is_none()
                 && let Ok(Suffix::Record(_, trailer_bytes)) =
-                    entry::parse(&pack.log, &bytes, self.env.formats().max())
+                    entry::parse(&pack.log, &bytes, self.env.formats())
             {
                 bytes.truncate(bytes.len() - trailer_bytes);
             }

@@ -1,15 +1,17 @@
 //! What a log entry says. Each record is whole: the last entry of a log, with its [`Base`] if it
 //! has one, is all that a reader needs.
 
+pub mod format5;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_chunks::{Manifest, PackId};
-use roost_types::codec::Format;
+use roost_types::codec::{DecodeError, NeedsNewerFormat, Versions};
 use roost_types::{
-    Epoch, HostName, Incarnation, Life, LogName, MachineRow, Name, Platform, Position, Profile,
-    Row, Settings, Shape, Value,
+    Epoch, FleetFormat, Formats, HostName, Incarnation, Life, LogName, MachineRow, Name, Platform,
+    Position, Profile, Row, Settings, Shape, Value, tagged,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,11 +51,6 @@ pub struct Base {
     pub bytes: u64,
 }
 
-impl Format for Record {
-    const NAME: &'static str = "a log entry";
-    const VERSION: u8 = 6;
-}
-
 /// What a log holds as of one entry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum State {
@@ -81,32 +78,33 @@ pub struct Birth {
     pub nonce: u64,
 }
 
-/// A machine.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Machine {
-    /// Which life of the name this is.
-    pub birth: Birth,
-    /// How it was asked for and answered.
-    pub receipt: Receipt,
-    /// The only incarnation that may append to the log while its lease lasts; none between two
-    /// owners.
-    pub owner: Option<Incarnation>,
-    /// Its settings.
-    pub settings: Settings,
-    /// Its labels, environment and timeout.
-    pub profile: Arc<Profile>,
-    /// What it goes back to if its guest is lost.
-    pub saved: Snapshot,
-    /// Oldest first.
-    pub checkpoints: Vec<Checkpoint>,
-    /// What its forks may still read.
-    pub shares: Vec<Share>,
-    /// The share that it was forked from, while it may still read those packs.
-    pub origin: Option<Origin>,
-    /// Whether it was running and had to stay awake, so that whoever takes it must wake it.
-    /// An entry's footer says this, and so an export does not.
-    #[serde(skip)]
-    pub keeps_running: bool,
+tagged! {
+    /// A machine.
+    #[derive(Clone, Debug, PartialEq)]
+    pub struct Machine {
+        /// Which life of the name this is.
+        pub birth: Birth,
+        /// How it was asked for and answered.
+        pub receipt: Receipt,
+        /// The only incarnation that may append to the log while its lease lasts; none between two
+        /// owners.
+        pub owner: Option<Incarnation>,
+        /// Its settings.
+        pub settings: Settings,
+        /// Its labels, environment and timeout.
+        pub profile: Arc<Profile>,
+        /// What it goes back to if its guest is lost.
+        pub saved: Snapshot,
+        /// Oldest first.
+        pub checkpoints: Vec<Checkpoint>,
+        /// What its forks may still read.
+        pub shares: Vec<Share>,
+        /// The share that it was forked from, while it may still read those packs.
+        pub origin: Option<Origin>,
+    } tagged {
+        /// Whether it was running and had to stay awake, so that whoever takes it must wake it.
+        ignorable keeps_running: bool,
+    }
 }
 
 /// Enough to give a repeated create its first answer again.
@@ -128,34 +126,43 @@ pub struct Receipt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestId(pub [u8; 16]);
 
-/// A machine's memory and root disk.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Snapshot {
-    /// Its memory. A running guest pages from this even after `resume` has been withdrawn.
-    pub memory: Manifest,
-    /// Its device state, if that is large.
-    pub devices: Manifest,
-    /// Its root disk.
-    pub disk: Manifest,
-    /// Present while `disk` is the very disk that `memory` was saved with.
-    pub resume: Option<Resume>,
-    /// What `memory` was saved on. It is in the machine's row, so it stays when `resume` is
-    /// withdrawn: otherwise every flush and every sleep would cost a row.
-    pub platform: Option<Platform>,
-    /// `memory` with pages that a running guest has changed since. They are of no one moment, and
-    /// are here only so that the next capture has less to upload.
-    pub staged: Manifest,
+tagged! {
+    /// A machine's memory and root disk.
+    #[derive(Clone, Debug, Default, PartialEq)]
+    pub struct Snapshot {
+        /// Its memory. A running guest pages from this even after `resume` has been withdrawn.
+        pub memory: Manifest,
+        /// Its device state, if that is large.
+        pub devices: Manifest,
+        /// Its root disk.
+        pub disk: Manifest,
+        /// Present while `disk` is the very disk that `memory` was saved with.
+        pub resume: Option<Resume>,
+        /// What `memory` was saved on. It is in the machine's row, so it stays when `resume` is
+        /// withdrawn: otherwise every flush and every sleep would cost a row.
+        pub platform: Option<Platform>,
+        /// `memory` with pages that a running guest has changed since. They are of no one moment, and
+        /// are here only so that the next capture has less to upload.
+        pub staged: Manifest,
+    } tagged {
+    }
 }
 
-/// The terms on which a snapshot's memory may be resumed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Resume {
-    /// What the driver needs besides memory.
-    pub devices: DeviceState,
-    /// The [`Volume::writes`] that the memory was saved with; 0 without a volume.
-    pub volume_writes: u64,
-    /// The hardware that it was saved on, and is resumed on, whatever the settings now say.
-    pub shape: Shape,
+tagged! {
+    /// The terms on which a snapshot's memory may be resumed.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct Resume {
+        /// What the driver needs besides memory.
+        pub devices: DeviceState,
+        /// The [`Volume::writes`] that the memory was saved with; 0 without a volume.
+        pub volume_writes: u64,
+        /// The hardware that it was saved on, and is resumed on, whatever the settings now say.
+        pub shape: Shape,
+    } tagged {
+        /// Whether its guest has yet to sync. The memory may then hold the only copy of some files,
+        /// so it must be resumed before it is dropped, or its disks are called whole.
+        required is_unsynced: bool,
+    }
 }
 
 /// Where a guest's device state is.
@@ -168,52 +175,22 @@ pub enum DeviceState {
         /// Its length.
         bytes: u32,
     },
-    /// Like `Inline`, of a guest that has yet to sync. Its memory may hold the only copy of
-    /// some files, so it must be resumed before that is dropped, or its disks are called whole.
-    UnsyncedInline(Bytes),
-    /// Like `Paged`, of such a guest.
-    UnsyncedPaged {
-        /// Its length.
-        bytes: u32,
-    },
 }
 
-impl DeviceState {
-    /// The same state, of a guest that has not synced.
-    pub fn unsynced(&self) -> Self {
-        match self.clone() {
-            Self::Inline(state) => Self::UnsyncedInline(state),
-            Self::Paged { bytes } => Self::UnsyncedPaged { bytes },
-            unsynced => unsynced,
-        }
+tagged! {
+    /// A snapshot that is kept until it is deleted.
+    #[derive(Clone, Debug, PartialEq)]
+    pub struct Checkpoint {
+        /// Its name in the API.
+        pub id: String,
+        /// When it was made, by the bucket's clock.
+        pub created_unix_ms: u64,
+        /// The epoch that it was made in, which a repeat of its call is told again.
+        pub epoch: Epoch,
+        /// What it holds.
+        pub snapshot: Snapshot,
+    } tagged {
     }
-
-    /// The same state, without saying whether its guest has synced.
-    pub fn unmarked(&self) -> Self {
-        match self.clone() {
-            Self::UnsyncedInline(state) => Self::Inline(state),
-            Self::UnsyncedPaged { bytes } => Self::Paged { bytes },
-            unmarked => unmarked,
-        }
-    }
-
-    /// Whether its guest has yet to sync.
-    pub fn is_unsynced(&self) -> bool {
-        matches!(self, Self::UnsyncedInline(_) | Self::UnsyncedPaged { .. })
-    }
-}
-
-/// A snapshot that is kept until it is deleted.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    /// Its name in the API.
-    pub id: String,
-    /// When it was made, by the bucket's clock.
-    pub created_unix_ms: u64,
-    /// The epoch that it was made in, which a repeat of its call is told again.
-    pub epoch: Epoch,
-    /// What it holds.
-    pub snapshot: Snapshot,
 }
 
 /// Packs that are kept for forks. See [`crate::fork`].
@@ -240,34 +217,40 @@ pub struct Origin {
     pub share: Position,
 }
 
-/// A volume.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Volume {
-    /// Which life of the name this is.
-    pub birth: Birth,
-    /// The request that made it.
-    pub request: RequestId,
-    /// Its size.
-    pub size_mib: u32,
-    /// The machine that it was last reserved for. It is attached only while that machine lives.
-    pub holder: Option<Holder>,
-    /// Its contents.
-    pub data: Manifest,
-    /// How many writes `data` includes. It never goes back, so it tells one state from all others.
-    pub writes: u64,
+tagged! {
+    /// A volume.
+    #[derive(Clone, Debug, PartialEq)]
+    pub struct Volume {
+        /// Which life of the name this is.
+        pub birth: Birth,
+        /// The request that made it.
+        pub request: RequestId,
+        /// Its size.
+        pub size_mib: u32,
+        /// The machine that it was last reserved for. It is attached only while that machine lives.
+        pub holder: Option<Holder>,
+        /// Its contents.
+        pub data: Manifest,
+        /// How many writes `data` includes. It never goes back, so it tells one state from all others.
+        pub writes: u64,
+    } tagged {
+    }
 }
 
-/// What new machines start from.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Image {
-    /// Which life of the name this is.
-    pub birth: Birth,
-    /// The hardware of its snapshot.
-    pub shape: Shape,
-    /// A machine that has booted.
-    pub snapshot: Snapshot,
-    /// Whether its builder has finished, after which it never changes.
-    pub is_ready: bool,
+tagged! {
+    /// What new machines start from.
+    #[derive(Clone, Debug, PartialEq)]
+    pub struct Image {
+        /// Which life of the name this is.
+        pub birth: Birth,
+        /// The hardware of its snapshot.
+        pub shape: Shape,
+        /// A machine that has booted.
+        pub snapshot: Snapshot,
+        /// Whether its builder has finished, after which it never changes.
+        pub is_ready: bool,
+    } tagged {
+    }
 }
 
 /// The machine that a volume is reserved for.
@@ -279,29 +262,55 @@ pub struct Holder {
     pub birth: Birth,
 }
 
-/// A machine token, without its secret. Its log is named by its hash.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Token {
-    /// The one life of its id.
-    pub birth: Birth,
-    /// What it is good for, for the operator to read. Hosts go by the token itself.
-    pub machines: Vec<Name>,
-    /// When it stops being good.
-    pub expires_unix_ms: u64,
+tagged! {
+    /// A machine token, without its secret. Its log is named by its hash.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct Token {
+        /// The one life of its id.
+        pub birth: Birth,
+        /// What it is good for, for the operator to read. Hosts go by the token itself.
+        pub machines: Vec<Name>,
+        /// When it stops being good.
+        pub expires_unix_ms: u64,
+    } tagged {
+    }
 }
 
-/// A tombstone: of something deleted, or put where a birth might otherwise still land.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tombstone {
-    /// What was deleted.
-    pub birth: Option<Birth>,
-    /// Its shares, which count as closed.
-    pub shares: Vec<Share>,
-    /// Where it was forked from.
-    pub origin: Option<Origin>,
+tagged! {
+    /// A tombstone: of something deleted, or put where a birth might otherwise still land.
+    #[derive(Clone, Debug, Default, PartialEq)]
+    pub struct Tombstone {
+        /// What was deleted.
+        pub birth: Option<Birth>,
+        /// Its shares, which count as closed.
+        pub shares: Vec<Share>,
+        /// Where it was forked from.
+        pub origin: Option<Origin>,
+    } tagged {
+    }
 }
 
 impl Record {
+    /// What to call it in an error.
+    pub const NAME: &str = "a log entry";
+    const VERSIONS: Versions = Versions { name: Self::NAME, untagged: 6, tagged: 7 };
+
+    /// Its bytes in `format`, unless it has a required field that `format` has no place for.
+    pub fn encode(&self, format: FleetFormat) -> Result<Vec<u8>, NeedsNewerFormat> {
+        match format >= FleetFormat::V6 {
+            true => Self::VERSIONS.encode(self, format),
+            false => Self::VERSIONS.encode(&format5::Record::freeze(self.clone())?, format),
+        }
+    }
+
+    /// Reads a record of any format that `formats` reads. See [`Versions::decode`].
+    pub fn decode(bytes: &[u8], formats: &Formats) -> Result<Self, DecodeError> {
+        match bytes.first() == Some(&Self::VERSIONS.untagged) {
+            true => Self::VERSIONS.decode(bytes, formats).map(format5::Record::thaw),
+            false => Self::VERSIONS.decode(bytes, formats),
+        }
+    }
+
     /// Whether `object`, of this record's log, is an entry that no fence entry follows as yet.
     pub(crate) fn is_unfenced(&self, object: &PackId) -> bool {
         object.side.is_none() && object.position.generation == self.next().generation
@@ -505,11 +514,7 @@ impl Machine {
 
     /// Its tombstone.
     pub fn tombstone(&self) -> Tombstone {
-        Tombstone {
-            birth: Some(self.birth),
-            shares: self.shares.clone(),
-            origin: self.origin.clone(),
-        }
+        Tombstone::new(Some(self.birth), self.shares.clone(), self.origin.clone())
     }
 }
 

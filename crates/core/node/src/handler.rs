@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_types::codec::Format;
 use roost_types::{Code, Incarnation, Instant, Name};
 
 use crate::calls::{Answer, Call, Command, Priority, Request, Response, Route, RouteError};
@@ -17,7 +16,7 @@ pub(crate) async fn answer(
     request: &[u8],
     deadline: Instant,
 ) -> Bytes {
-    let mut outcome = match Request::decode(request) {
+    let mut outcome = match Request::VERSIONS.decode(request, local.env.formats()) {
         Ok(request @ Request { trace: Some(id), .. }) => {
             let (machine, relays) = (request.call.machine().cloned(), request.pass_on_to.is_some());
             let outcome = id.follow(answer_for_client(local, request, deadline)).await;
@@ -31,7 +30,8 @@ pub(crate) async fn answer(
     if let Ok(Answer::Report(report)) = &mut outcome {
         report.life = report.life.map(|life| life.in_format(local.env.formats().current()));
     }
-    Response(outcome).encode().into()
+    let response = Response::VERSIONS.encode(&Response(outcome), local.env.formats().current());
+    response.expect("no host holds a required field until it writes format 6").into()
 }
 
 /// A call that waits keeps one of the peer port's permits. Each host limits its own callers, but a

@@ -39,7 +39,7 @@ impl LocalIncarnation {
     /// Begins an incarnation, which inherits the machines of the `previous` one.
     pub fn new(host: Arc<Host>, lease: Lease, previous: Option<&Self>) -> Arc<Self> {
         let env = host.parts.env.scoped();
-        let (gossip, peers) = (&host.gossip, Peers(host.parts.network.clone()));
+        let (gossip, peers) = (&host.gossip, Peers(host.parts.network.clone(), env.clone()));
         let (fence, replica) = (host.fence.clone(), host.replica.clone());
         let membership =
             Arc::new(Membership::new(lease.incarnation().id, gossip.clone(), fence.clone()));

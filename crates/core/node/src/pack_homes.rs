@@ -31,7 +31,7 @@ pub(crate) struct Homes {
 impl Homes {
     pub fn new(me: SocketAddr, parts: &Parts, gossip: Gossip) -> Arc<Self> {
         let (env, chunks) = (parts.env.clone(), parts.chunks.clone());
-        let peers = Peers(parts.network.clone());
+        let peers = Peers(parts.network.clone(), parts.env.clone());
         Arc::new(Self { me, env, gossip, peers, chunks, sends: HOME_SENDS.into() })
     }
 

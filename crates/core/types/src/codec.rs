@@ -1,9 +1,14 @@
 //! The encoding of everything stored or sent between hosts: a version byte, then postcard.
 
+pub mod tagged;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// A type that is stored or sent on its own.
+use self::tagged::Tags;
+use crate::{Code, Error, FleetFormat, Formats};
+
+/// A type that is stored or sent on its own, and has no tagged fields. Others have [`Versions`].
 pub trait Format: Serialize + DeserializeOwned {
     /// What to call it in an error.
     const NAME: &'static str;
@@ -12,22 +17,82 @@ pub trait Format: Serialize + DeserializeOwned {
 
     /// The value's bytes.
     fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![Self::VERSION]).expect("encoding into memory cannot fail")
+        tagged::encode(Self::VERSION, Tags::Absent, self).expect("it has no tagged fields")
     }
 
     /// Reads what [`Format::encode`] wrote. An unknown version is an error, never a guess.
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let malformed = DecodeError::Malformed(Self::NAME);
         match bytes.split_first() {
-            None => Err(malformed),
+            None => Err(DecodeError::Malformed(Self::NAME)),
             Some((&found, _)) if found != Self::VERSION => {
                 Err(DecodeError::Version { what: Self::NAME, found, known: Self::VERSION })
             }
-            Some((_, body)) => match postcard::take_from_bytes(body) {
-                Ok((value, [])) => Ok(value),
-                _ => Err(malformed),
-            },
+            Some((_, body)) => tagged::decode(Self::NAME, Tags::Absent, body),
         }
+    }
+}
+
+/// The two encodings of a type that is stored or sent on its own, and holds
+/// [tagged fields](crate::codec::tagged).
+#[derive(Clone, Copy, Debug)]
+pub struct Versions {
+    /// What to call it in an error.
+    pub name: &'static str,
+    /// Its version byte in format 5.
+    pub untagged: u8,
+    /// Its version byte from format 6 on.
+    pub tagged: u8,
+}
+
+impl Versions {
+    /// The bytes of `value` in `format`.
+    pub fn encode(
+        self,
+        value: &impl Serialize,
+        format: FleetFormat,
+    ) -> Result<Vec<u8>, NeedsNewerFormat> {
+        match format >= FleetFormat::V6 {
+            true => tagged::encode(self.tagged, Tags::Present, value),
+            false => tagged::encode(self.untagged, Tags::Absent, value),
+        }
+    }
+
+    /// Reads either encoding, if `formats` reads it.
+    ///
+    /// The tagged one shows that the fleet has reached format 6, so `formats` advances. Otherwise a
+    /// host that had yet to hear of the rise could hold a field that it is unable to write back.
+    pub fn decode<T: DeserializeOwned>(
+        self,
+        bytes: &[u8],
+        formats: &Formats,
+    ) -> Result<T, DecodeError> {
+        let known = if formats.max() >= FleetFormat::V6 { self.tagged } else { self.untagged };
+        match bytes.split_first() {
+            None => Err(DecodeError::Malformed(self.name)),
+            Some((&found, body)) if found == self.untagged => {
+                tagged::decode(self.name, Tags::Absent, body)
+            }
+            Some((&found, body)) if found == known => {
+                let value = tagged::decode(self.name, Tags::Present, body)?;
+                formats.advance_to(FleetFormat::V6);
+                Ok(value)
+            }
+            Some((&found, _)) => Err(DecodeError::Version { what: self.name, found, known }),
+        }
+    }
+}
+
+/// The fleet is still at format 5, which has no place for this field or feature.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{0} needs format 6, which the fleet moves to once every host has been upgraded. \
+     `roost fleet show` names those that have not"
+)]
+pub struct NeedsNewerFormat(pub String);
+
+impl From<NeedsNewerFormat> for Error {
+    fn from(refusal: NeedsNewerFormat) -> Self {
+        Code::Unprocessable.because(refusal)
     }
 }
 
@@ -43,6 +108,14 @@ pub enum DecodeError {
         found: u8,
         /// The version that this build reads.
         known: u8,
+    },
+    /// Written by a later version of Roost, with a field that may not be ignored.
+    #[error("{what} has the field {field}, which only a later version of Roost knows")]
+    UnknownField {
+        /// The format's name.
+        what: &'static str,
+        /// The struct and its field.
+        field: String,
     },
     /// Damaged, or not this format at all.
     #[error("{0} is malformed")]

@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::NeedsNewerFormat;
+
 /// Selects one version of every stored object and peer message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FleetFormat(pub u32);
@@ -16,7 +18,11 @@ impl FleetFormat {
     /// The oldest format that this build can write, and so of a fleet that it can join.
     pub const OLDEST: Self = Self(1);
     /// The newest format that this build knows.
-    pub const NEWEST: Self = Self(5);
+    pub const NEWEST: Self = Self::V6;
+
+    /// From here on records and calls have [tagged fields](crate::codec::tagged). It is the one gate for
+    /// all that a host of format 5 cannot read.
+    pub const V6: Self = Self(6);
 
     /// From here on a log entry's checksum covers the name of its log.
     pub const NAMED_ENTRIES: Self = Self(2);
@@ -92,6 +98,16 @@ impl Formats {
     /// The format that this process writes. It may lag behind the fleet's, and is never ahead.
     pub fn current(&self) -> FleetFormat {
         FleetFormat(self.current.load(SeqCst))
+    }
+
+    /// Whether this process may write and send what only format 6 has. Once true, always true.
+    pub fn has_v6(&self) -> bool {
+        self.current() >= FleetFormat::V6
+    }
+
+    /// Refuses `feature`, in words for a client, until the fleet has reached format 6.
+    pub fn require_v6(&self, feature: &str) -> Result<(), NeedsNewerFormat> {
+        if self.has_v6() { Ok(()) } else { Err(NeedsNewerFormat(feature.to_owned())) }
     }
 
     /// Notes that the bucket has shown the fleet to be at `format`. Returns whether that is news.

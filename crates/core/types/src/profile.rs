@@ -5,28 +5,31 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Name, Result};
+use crate::{Code, Name, Result, tagged};
 
 /// Names and their values.
 pub type Pairs = BTreeMap<String, String>;
 
-/// A machine's labels, environment, timeout and service. They are in every entry of its log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Profile {
-    /// What it was made for.
-    pub purpose: Purpose,
-    /// When it was asked for, by the bucket's clock.
-    pub created_unix_ms: u64,
-    /// Whatever its creator wants to find it by.
-    pub labels: Pairs,
-    /// These variables are given to every command that is run in it.
-    pub environment: Pairs,
-    /// It is not put to sleep for idleness before this, and then `on_timeout` happens.
-    pub timeout_unix_ms: Option<u64>,
-    /// What happens at its timeout.
-    pub on_timeout: OnTimeout,
-    /// A shell command that a Linux guest runs at every boot, and again whenever it fails.
-    pub service: Option<String>,
+tagged! {
+    /// A machine's labels, environment, timeout and service. They are in every entry of its log.
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
+    pub struct Profile {
+        /// What it was made for.
+        pub purpose: Purpose,
+        /// When it was asked for, by the bucket's clock.
+        pub created_unix_ms: u64,
+        /// Whatever its creator wants to find it by.
+        pub labels: Pairs,
+        /// These variables are given to every command that is run in it.
+        pub environment: Pairs,
+        /// It is not put to sleep for idleness before this, and then `on_timeout` happens.
+        pub timeout_unix_ms: Option<u64>,
+        /// What happens at its timeout.
+        pub on_timeout: OnTimeout,
+        /// A shell command that a Linux guest runs at every boot, and again whenever it fails.
+        pub service: Option<String>,
+    } tagged {
+    }
 }
 
 /// What a machine was made for.

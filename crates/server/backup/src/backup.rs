@@ -16,8 +16,8 @@ use bytes::Bytes;
 use roost_chunks::PackId;
 use roost_fence::record::Record;
 use roost_store::{Backend, Bucket, Condition, Part, StoreError};
-use roost_types::LogName;
 use roost_types::codec::Format;
+use roost_types::{FleetFormat, Formats, LogName};
 use serde::{Deserialize, Serialize};
 
 use crate::item::{self, Item};
@@ -154,18 +154,26 @@ impl Backup {
             format!("the catalog of export {number} is damaged. Choose another with --export")
         })?;
         let StoredCatalog { began_unix_ms, records } = StoredCatalog::decode(body)?;
-        let mut items = BTreeMap::new();
+        let (mut items, formats) = (BTreeMap::new(), Formats::up_to(FleetFormat::NEWEST));
         for (log, record) in records {
-            let item = Item::new(log.clone(), Record::decode(&record)?);
+            let item = Item::new(log.clone(), Record::decode(&record, &formats)?);
             items.insert(log, item.context("the catalog is malformed")?);
         }
         Ok(Catalog { number, began_unix_ms, items })
     }
 
-    /// Writes a catalog of `items`, and returns its number.
-    pub async fn add_export(&self, began_unix_ms: u64, items: &[&Item]) -> anyhow::Result<u64> {
-        let records = items.iter().map(|item| (item.log.clone(), item.record.encode().into()));
-        let mut bytes = StoredCatalog { began_unix_ms, records: records.collect() }.encode();
+    /// Writes a catalog of `items`, and returns its number. Its records are in the `format` of their
+    /// fleet, so that each of that fleet's hosts can import them.
+    pub async fn add_export(
+        &self,
+        began_unix_ms: u64,
+        items: &[&Item],
+        format: FleetFormat,
+    ) -> anyhow::Result<u64> {
+        let encode =
+            |item: &&Item| anyhow::Ok((item.log.clone(), item.record.encode(format)?.into()));
+        let records = items.iter().map(encode).collect::<Result<_, _>>()?;
+        let mut bytes = StoredCatalog { began_unix_ms, records }.encode();
         bytes.extend(*blake3::hash(&bytes).as_bytes());
         let (bytes, mut number) = (Bytes::from(bytes), self.last_export().unwrap_or(0));
         loop {

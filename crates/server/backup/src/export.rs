@@ -26,6 +26,7 @@ use crate::tuning::{CLASS, MAX_ROUNDS, MAX_TOMBSTONE_BYTES, PACKS_AT_ONCE};
 /// A fleet, and what is to be exported of it.
 pub struct Source {
     pub fleet_id: String,
+    env: Env,
     fence: Fence,
     bucket: Bucket,
     began_unix_ms: u64,
@@ -44,6 +45,7 @@ impl Source {
         let fence = Fence::new(env.clone(), bucket.clone());
         let fleet = fence.check_fleet(|_| Vec::new()).await.context("cannot read the bucket")?;
         let fleet = fleet.context("no fleet has used this prefix. Check --bucket")?;
+        env.formats().advance_to(fleet.format);
         bucket.read_clock(roost_fence::fleet::KEY).await.context("cannot read the bucket")?;
         let began_unix_ms = bucket.unix_time_ms();
         let shards = match chosen.is_empty() {
@@ -51,8 +53,15 @@ impl Source {
             false => chosen.iter().map(|log| Shard::of(&log.name)).collect(),
         };
         let intents = fence.intents(&shards, CLASS).await?;
-        let mut source =
-            Self { fleet_id: fleet.id, fence, bucket, began_unix_ms, intents, logs: chosen };
+        let mut source = Self {
+            fleet_id: fleet.id,
+            env: env.clone(),
+            fence,
+            bucket,
+            began_unix_ms,
+            intents,
+            logs: chosen,
+        };
         for log in &source.logs {
             let item = source.last_record(log).await?.and_then(|it| Item::new(log.clone(), it));
             item.with_context(|| format!("there is no {log}, so nothing was exported"))?;
@@ -118,7 +127,8 @@ impl Source {
         if items.is_empty() {
             crate::ensure_none(&problems, "nothing was exported")?;
         }
-        let number = backup.add_export(self.began_unix_ms, &items).await?;
+        let number =
+            backup.add_export(self.began_unix_ms, &items, self.env.formats().current()).await?;
         println!("export {number}: {}; {} copied", item::count(&items), progress.copied());
         crate::ensure_none(&problems, &format!("these are not in export {number}"))
     }

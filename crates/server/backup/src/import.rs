@@ -159,6 +159,7 @@ impl Importer<'_> {
     }
 
     async fn import(&self, item: &Item) -> anyhow::Result<()> {
+        item.record.encode(self.env.formats().current())?;
         let log = self.fence.log(item.log.clone());
         // Each claim is followed by another look at the log, which shows who won.
         for _ in 0..CLAIM_ATTEMPTS + 3 {
@@ -305,7 +306,7 @@ impl Importer<'_> {
         if self.env.formats().current() < FleetFormat::UNSYNCED_MEMORY {
             let checkpoints = machine.checkpoints.iter_mut().map(|it| &mut it.snapshot);
             for resume in checkpoints.chain([&mut machine.saved]).flat_map(|it| &mut it.resume) {
-                resume.devices = resume.devices.unmarked();
+                resume.is_unsynced = false;
             }
         }
         if self.env.formats().current() < FleetFormat::SANDBOX_ORIGINS

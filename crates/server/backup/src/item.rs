@@ -22,7 +22,7 @@ impl Item {
         match (log.kind, &mut record.state) {
             (Kind::Machine, State::Machine(machine)) => {
                 (machine.owner, machine.origin, machine.shares) = (None, None, Vec::new());
-                machine.saved = machine.saved.usable();
+                (machine.saved, machine.keeps_running) = (machine.saved.usable(), false);
             }
             (Kind::Volume, State::Volume(volume)) => volume.holder = None,
             (Kind::Image, State::Image(image)) if image.is_ready => {}
@@ -87,7 +87,8 @@ impl Item {
 fn manifests_mut(state: &mut State) -> Vec<&mut Manifest> {
     // Every field is named, so that a new manifest cannot be overlooked.
     fn of(snapshot: &mut Snapshot) -> Vec<&mut Manifest> {
-        let Snapshot { memory, devices, disk, staged, resume: _, platform: _ } = snapshot;
+        let Snapshot { memory, devices, disk, staged, resume: _, platform: _, unknown: _ } =
+            snapshot;
         vec![memory, devices, disk, staged]
     }
     match state {

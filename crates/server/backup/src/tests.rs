@@ -106,27 +106,21 @@ impl Store {
         fence.join_fleet(|_| Vec::new()).await.unwrap();
         let (position, request, epoch) = (Position::default(), RequestId([0; 16]), Epoch(1));
         let (birth, host) = (Birth { position, nonce: 1 }, "host".parse().unwrap());
-        let checkpoint = saved.resume.is_some().then(|| Checkpoint {
-            id: "c".into(),
-            created_unix_ms: 0,
-            epoch,
-            snapshot: saved.clone(),
-        });
-        let machine = Machine {
+        let checkpoint =
+            saved.resume.is_some().then(|| Checkpoint::new("c".into(), 0, epoch, saved.clone()));
+        let machine = Machine::new(
             birth,
-            receipt: Receipt { request, epoch, host, parent_epoch: None, settings: None },
-            owner: None,
-            settings: Settings { volume: Some(data().name), ..settings },
-            profile: profile.into(),
+            Receipt { request, epoch, host, parent_epoch: None, settings: None },
+            None,
+            Settings { volume: Some(data().name), ..settings },
+            profile.into(),
             saved,
-            checkpoints: Vec::from_iter(checkpoint),
-            shares: Vec::new(),
-            origin: None,
-            keeps_running: false,
-        };
+            Vec::from_iter(checkpoint),
+            Vec::new(),
+            None,
+        );
         let holder = Some(Holder { machine: vole().name, birth });
-        let volume =
-            Volume { birth, request, size_mib: 16, holder, data: Default::default(), writes: 0 };
+        let volume = Volume::new(birth, request, 16, holder, Default::default(), 0);
         for (log, state) in
             [(vole(), State::Machine(machine.into())), (data(), State::Volume(volume.into()))]
         {
@@ -226,8 +220,8 @@ async fn two_exports_with_the_same_catalog_get_a_number_each() {
     let [backup] = stores();
     let open = async || Backup::open_for(Place::Bucket(backup.bucket()), "fleet").await.unwrap();
     let (first, second) = (open().await, open().await);
-    assert_eq!(first.add_export(HOUR_MS, &[]).await.unwrap(), 1);
-    assert_eq!(second.add_export(HOUR_MS, &[]).await.unwrap(), 2);
+    assert_eq!(first.add_export(HOUR_MS, &[], FleetFormat::NEWEST).await.unwrap(), 1);
+    assert_eq!(second.add_export(HOUR_MS, &[], FleetFormat::NEWEST).await.unwrap(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -235,8 +229,7 @@ async fn an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_rea
     for format in [FleetFormat::OLDEST, FleetFormat::UNSYNCED_MEMORY] {
         let [fleet, backup, mut empty] = stores();
         let (settings, state) = (Settings::default(), DeviceState::Inline("devices".into()));
-        let resume =
-            Resume { devices: state.unsynced(), volume_writes: 0, shape: settings.shape() };
+        let resume = Resume { is_unsynced: true, ..Resume::new(state, 0, settings.shape()) };
         let saved = Snapshot { resume: Some(resume), ..Snapshot::default() };
         fleet.found_with_saved(settings, Profile::default(), saved).await;
         fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
@@ -244,9 +237,11 @@ async fn an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_rea
         empty.env = empty.env.with_max_format(format);
         empty.import(&backup).await.unwrap();
         let machine = empty.last(vole()).await.machine().unwrap().clone();
-        let expected = if format == FleetFormat::OLDEST { state } else { state.unsynced() };
         for snapshot in [&machine.saved, &machine.checkpoints[0].snapshot] {
-            assert_eq!(snapshot.resume.as_ref().unwrap().devices, expected);
+            assert_eq!(
+                snapshot.resume.as_ref().unwrap().is_unsynced,
+                format != FleetFormat::OLDEST
+            );
         }
     }
 }

@@ -123,7 +123,10 @@ pub fn explain(log: &LogName, record: Option<&Record>, problems: Vec<Problem>) -
 /// The finding for a log whose end cannot be read or is missing.
 pub fn unusable(log: &LogName, error: &FenceError) -> String {
     match error {
-        FenceError::Unreadable { cause: DecodeError::Version { .. }, .. } => format!(
+        FenceError::Unreadable {
+            cause: DecodeError::Version { .. } | DecodeError::UnknownField { .. },
+            ..
+        } => format!(
             "{log}: {error}. Hosts of this version leave it alone. Use the version that wrote it."
         ),
         FenceError::Incomplete { .. } => format!(

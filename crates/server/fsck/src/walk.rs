@@ -342,7 +342,9 @@ impl Walker {
                 (self.fence.find_tombstone(&life, &tail).await?.map(|(_, _, it)| it), true)
             }
         };
-        let Some(Tombstone { birth: Some(birth), shares, origin }) = left else { return Ok(None) };
+        let Some(Tombstone { birth: Some(birth), shares, origin, .. }) = left else {
+            return Ok(None);
+        };
         let pin = origin.as_ref().map(|origin| pin_key(origin, &life.log.name, birth));
         let missing_pin = match pin {
             Some(pin) if is_deleted && !self.exists(&pin).await? => Some(pin),

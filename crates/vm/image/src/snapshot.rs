@@ -109,8 +109,7 @@ impl Builder {
             }
         }
         let devices = DeviceState::Inline(as_image(&devices.unwrap_or_default())?);
-        self.image.snapshot.resume =
-            Some(Resume { devices, volume_writes: 0, shape: self.image.shape });
+        self.image.snapshot.resume = Some(Resume::new(devices, 0, self.image.shape));
         let boot = boot.with_reads(&self.reads.lock());
         self.disk.write(0, &boot.to_pages().context("the kernel is too large")?);
         self.commit().await.map(|()| drop(step))

@@ -6,7 +6,7 @@ use roost_fence::listing::is_mark;
 use roost_fence::record::State;
 use roost_node::TokenInfo;
 use roost_sim::{Ask, BucketFault, Reply, Setup, Symptom, Work, World, name};
-use roost_types::codec::Format;
+use roost_types::FleetFormat;
 use roost_types::{LogName, Name, Settings};
 
 use crate::script::*;
@@ -253,7 +253,7 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
         let log = LogName::machine(&machine);
         let tail = || world.oracle().tail(&log).expect("it lives").clone();
         ask(world, Ask::Suspend, &machine).await;
-        let without = tail().encode().len();
+        let without = tail().encode(FleetFormat::NEWEST).unwrap().len();
         let mut ids = Vec::new();
         for number in 0..64 {
             ask(world, Ask::Request(Work::Disk), &machine).await;
@@ -275,9 +275,15 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
             let State::Machine(bare) = &mut record.state else { panic!("it lives") };
             assert_eq!((bare.checkpoints.len(), bare.shares.len()), (64, 64));
             (bare.checkpoints, bare.shares) = Default::default();
-            assert_eq!(stored as usize, record.encode().len() + BASE_BYTES);
+            assert_eq!(
+                stored as usize,
+                record.encode(FleetFormat::NEWEST).unwrap().len() + BASE_BYTES
+            );
             // Nothing else in the record has grown with the checkpoints either.
-            assert!(record.encode().len() < 2 * without, "it had {without} bytes without any");
+            assert!(
+                record.encode(FleetFormat::NEWEST).unwrap().len() < 2 * without,
+                "it had {without} bytes without any"
+            );
 
             world.pass_ms(5000).await;
             world.oracle().check_bucket();

@@ -16,25 +16,15 @@ pub fn machine(checkpoints: usize, padding: usize) -> State {
         parent_epoch: None,
         settings: None,
     };
-    let checkpoint = |number| Checkpoint {
-        id: format!("{number:016}"),
-        created_unix_ms: 0,
-        epoch: Epoch(1),
-        snapshot: Default::default(),
-    };
+    let checkpoint =
+        |number| Checkpoint::new(format!("{number:016}"), 0, Epoch(1), Default::default());
     let environment = [("PADDING".to_owned(), "x".repeat(padding))].into();
-    State::Machine(Box::new(Machine {
-        birth: BIRTH,
-        receipt,
-        owner: None,
-        settings: Default::default(),
-        profile: Arc::new(roost_types::Profile { environment, ..Default::default() }),
-        saved: Default::default(),
-        checkpoints: (0..checkpoints).map(checkpoint).collect(),
-        shares: Vec::new(),
-        origin: None,
-        keeps_running: false,
-    }))
+    let profile = Arc::new(roost_types::Profile { environment, ..Default::default() });
+    let (settings, saved, shares) = Default::default();
+    let kept = (0..checkpoints).map(checkpoint).collect();
+    State::Machine(
+        Machine::new(BIRTH, receipt, None, settings, profile, saved, kept, shares, None).into(),
+    )
 }
 
 impl Host {
@@ -418,7 +408,7 @@ async fn the_ancestors_of_a_chain_do_not_wait_for_each_others_deletes() {
         commit_as_it_is(&mut writer).await;
         let id = writer.last().position;
         let shares = vec![Share { id, open: false, packs: vec![(id, None)], inherits: true }];
-        let tombstone = Tombstone { birth: Some(BIRTH), shares, origin };
+        let tombstone = Tombstone::new(Some(BIRTH), shares, origin);
         writer.resign(State::Tombstone(tombstone), CLASS).await.unwrap();
         origin =
             Some(Origin { parent: log.name().clone(), parent_birth: BIRTH.position, share: id });

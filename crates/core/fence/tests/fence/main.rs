@@ -153,9 +153,7 @@ fn state(writes: u64) -> State {
     let birth = Birth { position: Position::default(), nonce: 1 };
     let holder = Some(Holder { machine: name(), birth });
     let request = RequestId([0; 16]);
-    State::Volume(
-        Volume { birth, request, size_mib: 1, holder, data: Default::default(), writes }.into(),
-    )
+    State::Volume(Volume::new(birth, request, 1, holder, Default::default(), writes).into())
 }
 
 async fn commit(writer: &mut Writer, writes: u64) -> Result<(), Fenced> {

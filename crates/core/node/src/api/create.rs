@@ -46,7 +46,7 @@ impl Naming {
 
     fn create(&self, settings: Settings, profile: Profile, forked: Option<Forked>) -> Create {
         let Self { request, call, life, .. } = *self;
-        Create { request, call, life, settings, profile: profile.into(), forked }
+        Create::new(request, call, life, settings, profile.into(), forked)
     }
 }
 

@@ -54,6 +54,7 @@ impl Extras {
             timeout_unix_ms: self.timeout_s.and_then(|s| Timeout::In(s).apply(None, now_unix_ms)),
             on_timeout: self.on_timeout.or(inherited).unwrap_or_default(),
             service: self.service.clone().or_else(|| parent.service.clone()),
+            ..parent.clone()
         };
         settings.sketch = profile.sketch();
         if let Some(public) = self.public {

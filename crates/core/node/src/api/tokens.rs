@@ -231,7 +231,7 @@ async fn create_token(
 ) -> Result<()> {
     let (log, expires_unix_ms) =
         (local.fence.log(LogName::token(&token.id)), token.expires_unix_ms);
-    let state = |birth| State::Token(Box::new(Token { birth, machines, expires_unix_ms }));
+    let state = |birth| State::Token(Box::new(Token::new(birth, machines, expires_unix_ms)));
     // Only a reconciler that gave up waiting for this birth can have taken its place.
     let writer = log.claim_for_birth(None, state, Class::Waiting).await?;
     let writer = writer.map_err(|_| Code::Unavailable.because("the bucket was too slow"))?;

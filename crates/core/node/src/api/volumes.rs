@@ -141,7 +141,7 @@ async fn create_volume(
         }
         check_in_time(&local.env, deadline)?;
         let data = Default::default();
-        let volume = |birth| Volume { birth, request, size_mib, holder: None, data, writes: 0 };
+        let volume = |birth| Volume::new(birth, request, size_mib, None, data, 0);
         let state = |birth| State::Volume(Box::new(volume(birth)));
         let claimed = log.claim_for_birth(last.as_ref(), state, class).await?;
         Ok(claimed.map(|writer| local.gossip().publish(writer.last().row(log.name()))))

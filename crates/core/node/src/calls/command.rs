@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
-use roost_types::{Epoch, HostName, Incarnation, Life, Position, Profile, Row, Settings, Update};
+use roost_types::{
+    Epoch, HostName, Incarnation, Life, Position, Profile, Row, Settings, Update, tagged,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,17 +75,21 @@ pub(crate) enum ForkCleanup {
     DropShares(Vec<Position>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Create {
-    pub request: RequestId,
-    /// Identifies one call. Every host that is offered the call sees the same number. Unlike
-    /// `request`, it differs when the client repeats the call.
-    pub call: u32,
-    /// The only life of the name that the caller's token may begin.
-    pub life: Option<Life>,
-    pub settings: Settings,
-    pub profile: Arc<Profile>,
-    pub forked: Option<Forked>,
+tagged! {
+    /// A machine that is to be made.
+    #[derive(Clone, Debug)]
+    pub(crate) struct Create {
+        pub request: RequestId,
+        /// Identifies one call. Every host that is offered the call sees the same number. Unlike
+        /// `request`, it differs when the client repeats the call.
+        pub call: u32,
+        /// The only life of the name that the caller's token may begin.
+        pub life: Option<Life>,
+        pub settings: Settings,
+        pub profile: Arc<Profile>,
+        pub forked: Option<Forked>,
+    } tagged {
+    }
 }
 
 /// A [`Create`] on its way to one host.
@@ -97,6 +103,7 @@ pub(crate) struct Offer {
 /// What a fork starts from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Forked {
+    #[serde(with = "roost_fence::record::format5::snapshot_in_call")]
     pub snapshot: Snapshot,
     pub origin: Origin,
     pub parent_epoch: Epoch,
@@ -155,19 +162,22 @@ impl Command {
     }
 }
 
-/// A machine as its owner sees it, after a command.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
-    pub row: Row,
-    pub epoch: Epoch,
-    /// None once the machine has been deleted.
-    pub life: Option<Life>,
-    pub host: Option<HostName>,
-    /// False only if the guest is gone or frozen, and its state is in the bucket.
-    pub is_awake: bool,
-    pub is_frozen: bool,
-    pub was_suspended: bool,
-    pub detail: Detail,
+tagged! {
+    /// A machine as its owner sees it, after a command.
+    #[derive(Clone, Debug)]
+    pub(crate) struct Report {
+        pub row: Row,
+        pub epoch: Epoch,
+        /// None once the machine has been deleted.
+        pub life: Option<Life>,
+        pub host: Option<HostName>,
+        /// False only if the guest is gone or frozen, and its state is in the bucket.
+        pub is_awake: bool,
+        pub is_frozen: bool,
+        pub was_suspended: bool,
+        pub detail: Detail,
+    } tagged {
+    }
 }
 
 /// The part of an answer that depends on the command.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use roost_chunks::PackRead;
-use roost_types::codec::Format;
+use roost_types::codec::Versions;
 use roost_types::{Drivers, Epoch, IncarnationId, Instant, Life, Name, TraceId};
 use serde::{Deserialize, Serialize};
 
@@ -126,14 +126,14 @@ pub(crate) struct Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Response(pub Result<Answer, RouteError>);
 
-impl Format for Request {
-    const NAME: &'static str = "a call between hosts";
-    const VERSION: u8 = 8;
+impl Request {
+    pub const VERSIONS: Versions =
+        Versions { name: "a call between hosts", untagged: 8, tagged: 9 };
 }
 
-impl Format for Response {
-    const NAME: &'static str = "an answer between hosts";
-    const VERSION: u8 = 7;
+impl Response {
+    pub const VERSIONS: Versions =
+        Versions { name: "an answer between hosts", untagged: 7, tagged: 8 };
 }
 
 #[cfg(test)]
@@ -142,13 +142,14 @@ mod tests {
 
     use proptest::collection::vec;
     use proptest::prelude::*;
-    use roost_types::{LogName, MachineRow, Position, Row, Settings, Value};
+    use roost_types::{FleetFormat, Formats, LogName, MachineRow, Position, Row, Settings, Value};
+    use serde::de::DeserializeOwned;
 
     use super::*;
     use crate::calls::{Create, Detail, Offer};
 
     /// The largest call and the largest answer.
-    fn samples() -> [Vec<u8>; 2] {
+    fn samples(format: FleetFormat) -> [Vec<u8>; 2] {
         let (name, settings, epoch) = ("vole".parse().unwrap(), Settings::default(), Epoch(3));
         let machine = MachineRow {
             epoch,
@@ -160,19 +161,9 @@ mod tests {
         let row = Row { key, stamp: Position::default(), value };
         let detail = Detail::Profile(Arc::default());
         let life = Some(Life(epoch));
-        let report = Report {
-            row,
-            epoch,
-            life,
-            host: "host".parse().ok(),
-            is_awake: true,
-            is_frozen: false,
-            was_suspended: false,
-            detail,
-        };
+        let report = Report::new(row, epoch, life, "host".parse().ok(), true, false, false, detail);
         let request = roost_fence::record::RequestId([1; 16]);
-        let create =
-            Create { request, call: 1, life, settings, profile: Arc::default(), forked: None };
+        let create = Create::new(request, 1, life, settings, Arc::default(), None);
         let attempt = Some(AttemptId { call: 1, unanswered: 2, last_epoch: Some(epoch) });
         let offer = Offer { create, since: Position::default() };
         let call = Call::Command {
@@ -182,21 +173,22 @@ mod tests {
             life,
             attempt,
         };
-        [
-            Request {
-                trace: None,
-                to: IncarnationId(7),
-                pass_on_to: "10.0.0.1:7".parse().ok(),
-                call,
-            }
-            .encode(),
-            Response(Ok(Answer::Report(report.into()))).encode(),
-        ]
+        let pass_on_to = "10.0.0.1:7".parse().ok();
+        let request = Request { trace: None, to: IncarnationId(7), pass_on_to, call };
+        let response = Response(Ok(Answer::Report(report.into())));
+        [Request::VERSIONS.encode(&request, format), Response::VERSIONS.encode(&response, format)]
+            .map(Result::unwrap)
     }
 
-    fn is_refused_or_read_whole<T: Format>(bytes: &[u8]) -> bool {
-        let Ok(bytes) = T::decode(bytes).map(|value| value.encode()) else { return true };
-        T::decode(&bytes).is_ok_and(|again| again.encode() == bytes)
+    fn is_refused_or_read_whole<T: Serialize + DeserializeOwned>(
+        of: Versions,
+        bytes: &[u8],
+    ) -> bool {
+        let formats = Formats::up_to(FleetFormat::NEWEST);
+        let rewrite = |bytes: &[u8]| {
+            of.encode(&of.decode::<T>(bytes, &formats).ok()?, formats.current()).ok()
+        };
+        rewrite(bytes).is_none_or(|bytes| rewrite(&bytes) == Some(bytes))
     }
 
     proptest! {
@@ -205,22 +197,24 @@ mod tests {
             junk in vec(prop_oneof![0..16u8, any::<u8>()], 0..100),
             damage in vec((any::<prop::sample::Index>(), prop_oneof![0..16u8, any::<u8>()]), 1..4),
         ) {
-            let mut samples = samples();
+            let mut samples = [samples(FleetFormat(5)), samples(FleetFormat::V6)].concat();
             for bytes in &mut samples {
                 damage.iter().for_each(|(at, byte)| *at.get_mut(bytes) = *byte);
             }
-            for bytes in samples.iter().chain([&[&[Request::VERSION], &junk[..]].concat()]) {
-                prop_assert!(is_refused_or_read_whole::<Request>(bytes));
-                prop_assert!(is_refused_or_read_whole::<Response>(bytes));
+            let Versions { untagged, tagged, .. } = Request::VERSIONS;
+            samples.extend([untagged, tagged].map(|version| [&[version], &junk[..]].concat()));
+            for bytes in &samples {
+                prop_assert!(is_refused_or_read_whole::<Request>(Request::VERSIONS, bytes));
+                prop_assert!(is_refused_or_read_whole::<Response>(Response::VERSIONS, bytes));
             }
         }
     }
 
     #[test]
     fn fixtures() {
-        use roost_fixtures::{Kept, check_format};
+        use roost_fixtures::{Kept, check_tagged};
 
-        check_format::<Request>("call", Kept::Sent);
-        check_format::<Response>("call-answer", Kept::Sent);
+        check_tagged::<Request>("call", Kept::Sent, Request::VERSIONS);
+        check_tagged::<Response>("call-answer", Kept::Sent, Response::VERSIONS);
     }
 }

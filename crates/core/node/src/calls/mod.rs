@@ -7,8 +7,7 @@ mod route;
 
 use std::sync::Arc;
 
-use roost_types::codec::Format;
-use roost_types::{CallError, Code, Instant, Network, Service, TraceId};
+use roost_types::{CallError, Code, Env, Instant, Network, Service, TraceId};
 
 pub use self::command::{CheckpointInfo, Timeout, Transition};
 pub(crate) use self::command::{
@@ -19,7 +18,7 @@ pub use self::route::{Route, RouteError};
 
 /// Sends calls to other hosts.
 #[derive(Clone)]
-pub(crate) struct Peers(pub Arc<dyn Network>);
+pub(crate) struct Peers(pub Arc<dyn Network>, pub Env);
 
 impl Peers {
     pub async fn call(
@@ -29,10 +28,13 @@ impl Peers {
         deadline: Instant,
     ) -> Result<Answer, RouteError> {
         let (trace, pass_on_to) = (TraceId::current(), route.via.map(|_| route.owner));
-        let request = Request { trace, to: route.incarnation, pass_on_to, call }.encode().into();
+        let request = Request { trace, to: route.incarnation, pass_on_to, call };
+        let formats = self.1.formats();
+        let request = Request::VERSIONS.encode(&request, formats.current());
+        let request = request.map_err(|refusal| RouteError::Failed(refusal.into()))?.into();
         let to = route.via.unwrap_or(route.owner);
         match self.0.call(to, Service::Node, request, deadline).await {
-            Ok(response) => match Response::decode(&response) {
+            Ok(response) => match Response::VERSIONS.decode(&response, formats) {
                 Ok(Response(outcome)) => outcome,
                 Err(error) => Err(RouteError::Failed(Code::Interrupted.because(error))),
             },

@@ -123,24 +123,24 @@ impl ActorContext {
         }
 
         let owner = self.lease.incarnation().clone();
-        let machine = Machine {
-            birth,
-            receipt: Receipt {
-                request: create.request,
-                epoch,
-                host: owner.host.clone(),
-                parent_epoch: create.forked.as_ref().map(|fork| fork.parent_epoch),
-                settings: None,
-            },
-            owner: Some(owner),
-            settings: create.settings.clone(),
-            profile: create.profile.clone(),
-            saved: create.forked.as_ref().map(|fork| fork.snapshot.clone()).unwrap_or_default(),
-            checkpoints: Vec::new(),
-            shares: Vec::new(),
-            origin: create.forked.as_ref().map(|fork| fork.origin.clone()),
-            keeps_running: false,
+        let receipt = Receipt {
+            request: create.request,
+            epoch,
+            host: owner.host.clone(),
+            parent_epoch: create.forked.as_ref().map(|fork| fork.parent_epoch),
+            settings: None,
         };
+        let machine = Machine::new(
+            birth,
+            receipt,
+            Some(owner),
+            create.settings.clone(),
+            create.profile.clone(),
+            create.forked.as_ref().map(|fork| fork.snapshot.clone()).unwrap_or_default(),
+            Vec::new(),
+            Vec::new(),
+            create.forked.as_ref().map(|fork| fork.origin.clone()),
+        );
         let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
         Ok(claimed.map(|machine| Acquired::Claimed {
             machine: Box::new(machine),

@@ -142,6 +142,7 @@ impl MachineStatus {
             is_frozen: was_frozen || self.is_frozen.load(SeqCst),
             was_suspended: *self.suspended_in.lock() == Some(record.epoch),
             detail,
+            unknown: Default::default(),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_fixtures::{Kept, is_updating, read_formats, save_file, written_formats};
+use roost_fixtures::{Kept, frozen_formats, is_updating, read_formats, save_file};
 use roost_store::{Backend, Condition, Part};
 use roost_types::FleetFormat;
 use tokio::sync::RwLock;
@@ -114,7 +114,7 @@ async fn a_fleet_is_upgraded_under_load_across_a_change_of_format_and_no_answer_
         assert_eq!(footers(&lab, "volumes/").await, ["ROO1"]);
 
         restart(0, NEW).await;
-        until("every host writes the new format", async || formats().await == [5.; 3]).await;
+        until("every host writes the new format", async || formats().await == [6.; 3]).await;
         work().await;
         // Its machines move by entries in the new format, and it copies the replica in that format.
         restart(1, NEW).await;
@@ -126,7 +126,7 @@ async fn a_fleet_is_upgraded_under_load_across_a_change_of_format_and_no_answer_
         assert_eq!(lab.total("roost_gossip_skipped_total").await, 0.0);
 
         let complaint = refused(&lab, old_host()).await;
-        assert!(complaint.contains("the fleet writes format 5"), "{complaint}");
+        assert!(complaint.contains("the fleet writes format 6"), "{complaint}");
         work().await;
     };
     tokio::select! {
@@ -210,7 +210,7 @@ async fn check_bucket(format: FleetFormat, folder: &Path) {
 #[tokio::test]
 async fn the_buckets_that_earlier_builds_left_are_still_read() {
     let folder = |format| roost_fixtures::path(format, "bucket");
-    for format in written_formats().filter(|&format| is_updating() && !folder(format).exists()) {
+    for format in frozen_formats().filter(|&format| is_updating() && !folder(format).exists()) {
         save_bucket(format, &folder(format)).await;
     }
     for format in read_formats(Kept::Stored) {

@@ -90,10 +90,8 @@ impl Spaces {
 
     pub async fn load_devices(&self, state: &DeviceState) -> Result<Bytes, DiskError> {
         let length = match state {
-            DeviceState::Inline(state) | DeviceState::UnsyncedInline(state) => {
-                return Ok(state.clone());
-            }
-            DeviceState::Paged { bytes } | DeviceState::UnsyncedPaged { bytes } => *bytes as usize,
+            DeviceState::Inline(state) => return Ok(state.clone()),
+            DeviceState::Paged { bytes } => *bytes as usize,
         };
         let runs = [PageRun { first: 0, count: length.div_ceil(PAGE_BYTES) as u32 }];
         let mut pages = vec![0; length.next_multiple_of(PAGE_BYTES)];

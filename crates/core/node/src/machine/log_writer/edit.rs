@@ -60,12 +60,9 @@ impl Edit {
                 if checkpoint(machine, id).is_err() {
                     check_room_for_checkpoint(machine)?;
                     let snapshot = machine.saved.usable();
-                    machine.checkpoints.push(Checkpoint {
-                        id: id.clone(),
-                        created_unix_ms: now_unix_ms,
-                        epoch: writer.last().epoch,
-                        snapshot,
-                    });
+                    let made =
+                        Checkpoint::new(id.clone(), now_unix_ms, writer.last().epoch, snapshot);
+                    machine.checkpoints.push(made);
                 }
                 return Ok(Detail::Checkpoints(vec![describe(checkpoint(machine, id)?)]));
             }
@@ -120,7 +117,7 @@ impl Edit {
         // Its disk has all that was written before it was asked for. So a fork owes no sync, and
         // is not woken for one when it is forked in its turn.
         if let Some(resume) = &mut snapshot.resume {
-            resume.devices = resume.devices.unmarked();
+            resume.is_unsynced = false;
         }
         let origin = Origin {
             parent: writer.log().name().clone(),

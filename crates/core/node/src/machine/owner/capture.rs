@@ -225,7 +225,7 @@ impl Owner<'_> {
                     unreachable!("only a running guest is captured")
                 };
                 let (volume_writes, shape) = (self.spaces.volume_writes(), self.spaces.shape);
-                let resume = Resume { devices, volume_writes, shape };
+                let resume = Resume::new(devices, volume_writes, shape);
                 let is_first = std::mem::take(has_new_memory);
                 let (runs, platform) = (self.ownership.memory_age.capture(), gate.guest.platform());
                 let capture = Capture::new(&self.spaces, runs, resume, platform, is_first);

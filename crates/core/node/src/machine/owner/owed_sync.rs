@@ -42,7 +42,7 @@ impl Owner<'_> {
     /// Has the record say that the guest of this capture has yet to sync.
     pub(super) fn mark_unsynced(&mut self, capture: &mut Capture) {
         if self.context.machines.env.formats().current() >= FleetFormat::UNSYNCED_MEMORY {
-            capture.resume.devices = capture.resume.devices.unsynced();
+            capture.resume.is_unsynced = true;
             self.owed_sync = OwedSync::default();
         }
     }
@@ -62,7 +62,7 @@ impl Owner<'_> {
     /// Memory that its volume has left behind owes nothing, but only a claim of that shows it.
     fn owes_a_sync(&self) -> bool {
         let Guest::Gone(Some(resume)) = &self.guest else { return false };
-        resume.devices.is_unsynced()
+        resume.is_unsynced
             && self.spaces.volume.as_ref().is_none_or(|it| it.writes() == resume.volume_writes)
     }
 
