@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 238: 204 fixed, 30 partly fixed, 4 open.
+There are 242: 208 fixed, 30 partly fixed, 4 open.
 
 ## Lost data
 
@@ -171,6 +171,8 @@ There are 238: 204 fixed, 30 partly fixed, 4 open.
 | W60 | [`roost cp FILE m:dir/.` wrote the file `dir`](W60-copy-to-a-dot-writes-a-file.md) | fixed | yes |
 | W61 | [After two directories were exchanged, a watcher was silent about one of them](W61-exchanged-directory-is-not-watched.md) | fixed | yes |
 | W62 | [An upload to `/proc/sys` got 400, and had taken effect](W62-upload-to-proc-is-refused-and-takes-effect.md) | fixed | yes |
+| W140 | [`roost image import --url` wrote to another fleet, and exited with 0](W140-image-goes-to-another-fleet.md) | fixed |  |
+| W142 | [The guide had balancers repeat requests that had taken effect](W142-guide-retries-a-guests-503.md) | fixed |  |
 
 ## Hangs
 
@@ -274,3 +276,5 @@ There are 238: 204 fixed, 30 partly fixed, 4 open.
 | P54 | [A daemon that a service had left was killed with no SIGTERM](P54-daemon-of-a-service-gets-no-sigterm.md) | partly fixed | yes |
 | P55 | [A host that began to leave alone refuses a request that a newcomer could serve](P55-lone-leaver-refuses-beside-a-newcomer.md) | open |  |
 | P58 | [After a stream of input was refused, the next call failed](P58-refused-input-fails-the-next-call.md) | fixed | yes |
+| P141 | [A token with a line ending shut everyone out of a healthy host](P141-secret-with-a-line-ending.md) | fixed |  |
+| P143 | [`roost dev` dropped `ROOST_OUTBOUND_ALLOW`](P143-dev-drops-hosts-variables.md) | fixed |  |

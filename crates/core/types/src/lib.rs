@@ -31,6 +31,11 @@ pub use runtime::{SystemRuntime, TokioTimeRuntime};
 pub use settings::{Drivers, Ports, Settings, Shape, Update};
 pub use trace::TraceId;
 
+/// `text` without what a file puts around one line: a byte order mark, and line endings.
+pub fn one_line(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n'])
+}
+
 /// The size of a page of memory or disk, and so of a chunk.
 pub const PAGE_BYTES: usize = 4096;
 

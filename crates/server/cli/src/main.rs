@@ -3,6 +3,7 @@
 mod allocator;
 mod client;
 mod dev;
+mod environment;
 mod logs;
 mod tuning;
 
@@ -61,11 +62,15 @@ fn main() -> ExitCode {
     roost_init::main_if_init();
     roost_agent::main_if_agent();
 
+    #[allow(unsafe_code)]
+    // SAFETY: no thread has been started yet.
+    let tidied = unsafe { environment::tidy() };
+
     #[cfg(feature = "test-hooks")]
     roost_test_hooks::install();
 
     let cli = Cli::parse();
-    match run(cli) {
+    match tidied.and_then(|()| run(cli)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -14,8 +14,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use roost_fence::Fence;
 use roost_qemu::{Accel, BOOT_AREA_MIB, QemuDriver};
-use roost_store::S3Backend;
+use roost_store::{Backend, Bucket, Class, S3Backend};
 use roost_types::{FleetFormat, Name, Settings};
 use serde::{Deserialize, Serialize};
 
@@ -99,13 +100,20 @@ impl Make {
     }
 
     /// The bucket that the flags name, if they do.
-    pub fn destination(&self) -> Option<Destination> {
+    pub fn destination(&self) -> anyhow::Result<Option<Destination>> {
         let Flags { bucket, bucket_endpoint, .. } = self.parts().1;
-        Some(Destination { url: bucket.clone()?, endpoint: bucket_endpoint.clone(), keys: None })
+        ensure!(bucket.is_some() || bucket_endpoint.is_none(), "--bucket-endpoint needs --bucket");
+        let endpoint = bucket_endpoint.clone();
+        Ok(bucket.clone().map(|url| Destination { url, endpoint, keys: None }))
     }
 
-    /// Makes the image, telling its progress on standard error, and returns its name.
-    pub async fn run(&self, destination: &Destination) -> anyhow::Result<Name> {
+    /// Makes the image, telling its progress on standard error, and returns its name. With a
+    /// `fleet_id`, the bucket must be that fleet's.
+    pub async fn run(
+        &self,
+        destination: &Destination,
+        fleet_id: Option<&str>,
+    ) -> anyhow::Result<Name> {
         let (name, flags) = self.parts();
         ensure!(name.as_str() != Settings::PROBE_IMAGE, "that name is the built-in image's");
         let Flags { memory_mib, disk_mib, cpus, .. } = *flags;
@@ -114,10 +122,8 @@ impl Make {
         settings.validate()?;
         settings.check_memory()?;
         ensure!(disk_mib > BOOT_AREA_MIB, "the kernel alone takes {BOOT_AREA_MIB} MiB of the disk");
-        let driver = QemuDriver::new(flags.accel, Arc::default())
-            .context("an image is booted as it is made, which cannot be done here")?;
         let Destination { url, endpoint, keys } = destination;
-        let backend = match keys {
+        let backend: Arc<dyn Backend> = match keys {
             Some((id, secret)) => {
                 Arc::new(S3Backend::connect_with_keys(url, endpoint.as_deref(), id, secret)?)
             }
@@ -126,6 +132,18 @@ impl Make {
                 roost_store::connect(&env, url, endpoint.as_deref())?
             }
         };
+
+        if let Some(fleet_id) = fleet_id {
+            let env = roost_types::Env::new(roost_types::SystemRuntime::current());
+            let fence = Fence::new(env.clone(), Bucket::new(env, backend.clone()));
+            let fleet = fence.read_fleet(Class::Waiting).await.context("cannot use the bucket")?;
+            ensure!(
+                fleet.is_some_and(|fleet| fleet.id == fleet_id),
+                "--url names one fleet and --bucket another, so no image was made"
+            );
+        }
+        let driver = QemuDriver::new(flags.accel, Arc::default())
+            .context("an image is booted as it is made, which cannot be done here")?;
 
         let scratch = tempfile::Builder::new().prefix("roost-image-").tempdir()?;
         let mut builder =

@@ -40,6 +40,11 @@ pub enum HostStatus {
 }
 
 impl Node {
+    /// The identity of this host's fleet.
+    pub fn fleet_id(&self) -> &str {
+        self.host.parts.fleet.fleet_id()
+    }
+
     /// Every host by name, each as its healthiest incarnation. Several may have one name.
     pub fn hosts(&self) -> Vec<HostInfo> {
         self.hosts_by_name().into_values().flatten().map(|(_, info)| info).collect()

@@ -37,15 +37,14 @@ enum InDoubt {
 impl Api {
     /// The fleet at `urls` or, with none, that of a running `roost dev`.
     pub fn find(urls: &[String], ca_cert: Option<&Path>, retry_s: u32) -> anyhow::Result<Self> {
-        let mut token = std::env::var("ROOST_TOKEN").ok().filter(|token| !token.is_empty());
-        let mut urls: Vec<String> = urls.iter().filter(|url| !url.is_empty()).cloned().collect();
+        let (mut urls, mut token) = (named(urls), given_token());
         if urls.is_empty() {
             let dev = only_dev(token.as_deref())?;
             (urls, token) = (dev.urls, token.or(Some(dev.token)));
         }
         let token = match token {
             Some(token) => token,
-            None => dev_token(&urls)?.context("set ROOST_TOKEN to the fleet's token")?,
+            None => dev_at(&urls)?.context("set ROOST_TOKEN to the fleet's token")?.token,
         };
         let mut hosts = Vec::new();
         for url in &urls {
@@ -307,6 +306,16 @@ fn explain(answer: &Response<Bytes>) -> String {
     }
 }
 
+/// The URLs that `--url` names. An empty variable names none.
+pub fn named(urls: &[String]) -> Vec<String> {
+    urls.iter().filter(|url| !url.is_empty()).cloned().collect()
+}
+
+/// The token in the environment.
+pub fn given_token() -> Option<String> {
+    std::env::var("ROOST_TOKEN").ok().filter(|token| !token.is_empty())
+}
+
 /// The `roost dev` that the user must mean. With several running, the token and then the working
 /// directory decide; a guess could delete a machine in the wrong fleet.
 pub fn only_dev(token: Option<&str>) -> anyhow::Result<DevFleet> {
@@ -326,11 +335,11 @@ pub fn only_dev(token: Option<&str>) -> anyhow::Result<DevFleet> {
     running.pop().context("no fleet found: start `roost dev`, or set ROOST_URL and ROOST_TOKEN")
 }
 
-/// A running `roost dev`'s token, which is sent to that fleet and to no other URL.
-fn dev_token(urls: &[String]) -> anyhow::Result<Option<String>> {
+/// The running `roost dev` that serves all of `urls`. Its secrets are used for no other URL.
+pub fn dev_at(urls: &[String]) -> anyhow::Result<Option<DevFleet>> {
     let plain = |url: &String| url.trim_end_matches('/').replace("//localhost:", "//127.0.0.1:");
     let serves_all = |dev: &DevFleet| urls.iter().all(|url| dev.urls.contains(&plain(url)));
-    Ok(DevFleet::running()?.into_iter().find(serves_all).map(|dev| dev.token))
+    Ok(DevFleet::running()?.into_iter().find(serves_all))
 }
 
 #[cfg(test)]

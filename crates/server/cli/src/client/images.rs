@@ -6,7 +6,8 @@ use roost_image::Make;
 use roost_types::Name;
 use serde_json::json;
 
-use super::api::{Api, only_dev};
+use super::Flags;
+use super::api::{Api, dev_at, given_token, named, only_dev};
 use super::table::{Column, Output};
 
 const COLUMNS: &[Column] = &[
@@ -36,7 +37,7 @@ pub enum Image {
 
 pub async fn run(api: &Api, output: Output, command: Image) -> anyhow::Result<()> {
     match command {
-        Image::Make(command) => make(output, command).await,
+        Image::Make(_) => unreachable!("it needs no host, and so was begun before one was found"),
         Image::Ls => output.table(&api.list("images").await?, "images", COLUMNS),
         Image::Rm { name } => {
             api.call(Method::DELETE, &format!("/v1/images/{name}"), None).await?;
@@ -45,12 +46,30 @@ pub async fn run(api: &Api, output: Output, command: Image) -> anyhow::Result<()
     }
 }
 
-pub async fn make(output: Output, command: Make) -> anyhow::Result<()> {
-    let destination = match command.destination() {
-        Some(destination) => destination,
-        None => only_dev(None).ok().context("give --bucket, or start `roost dev`")?.bucket,
+/// Makes an image, in the fleet that the flags name and in no other.
+pub(super) async fn make(flags: &Flags, command: Make) -> anyhow::Result<()> {
+    let urls = named(&flags.url);
+    let (destination, fleet_id) = match command.destination()? {
+        Some(destination) if urls.is_empty() => (destination, None),
+        Some(destination) => (destination, fleet_id(flags).await),
+        None if urls.is_empty() => {
+            let dev = only_dev(given_token().as_deref());
+            (dev.context("give --bucket, or start `roost dev`")?.bucket, None)
+        }
+        None => {
+            let why = "an image is written straight to its fleet's bucket, and --url names only \
+                       hosts: give --bucket too, with its keys in the environment";
+            (dev_at(&urls)?.context(why)?.bucket, None)
+        }
     };
-    let name = command.run(&destination).await?;
+    let name = command.run(&destination, fleet_id.as_deref()).await?;
     let next = format_args!("image {name} is ready: roost create --image {name}");
-    output.say(&json!({"name": name}), next)
+    Output { json: flags.json }.say(&json!({"name": name}), next)
+}
+
+/// The identity of the fleet at `--url`, if that answers. An image may be made before any host runs.
+async fn fleet_id(flags: &Flags) -> Option<String> {
+    let api = Api::find(&flags.url, flags.ca_cert.as_deref(), 0).ok()?;
+    let hosts = api.call(Method::GET, "/v1/hosts", None).await.ok()?;
+    Some(hosts["fleet"].as_str()?.to_owned())
 }

@@ -182,7 +182,7 @@ pub fn run(Call { flags, command }: Call) -> anyhow::Result<()> {
     runtime.block_on(async {
         // Making an image needs the bucket, and no host.
         if let Command::Image(images::Image::Make(make)) = command {
-            return images::make(Output { json: flags.json }, make).await;
+            return images::make(&flags, make).await;
         }
         let api = Api::find(&flags.url, flags.ca_cert.as_deref(), flags.retry_s)?;
         dispatch(&api, Output { json: flags.json }, command).await

@@ -53,6 +53,7 @@ impl Fleet {
                 .envs([("ROOST_CLUSTER_KEY", &*cluster_key), ("ROOST_TOKEN", token)])
                 .args(["--name", &name, "--bucket", &url, "--bucket-endpoint", &bucket.url])
                 .arg(format!("--peer-listen={}", own_address(2 + index)))
+                .arg(format!("--peer-advertise={}", own_address(2 + index)))
                 .args(&host_flags)
                 .arg("--cache")
                 .arg(home.path.join(format!("cache/{index}")));

@@ -9,7 +9,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -17,8 +17,13 @@ pub use self::discovery::DevFleet;
 use self::fleet::{Fleet, say};
 use self::home::Home;
 
+const HOSTS_HELP: &str = "\
+The hosts also take every ROOST_<FLAG> of `roost host` from the environment, such as
+ROOST_OUTBOUND_ALLOW. Their names, addresses, bucket and caches are chosen for them.";
+
 /// The flags of `roost dev`.
 #[derive(clap::Args)]
+#[command(after_help = HOSTS_HELP)]
 pub struct Args {
     /// How many hosts to start
     #[arg(long, env = "ROOST_HOSTS", value_name = "N", default_value_t = 3)]
@@ -59,6 +64,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
+    ensure!(
+        std::env::var_os("ROOST_TLS_CERT").is_none(),
+        "`roost dev` serves plain HTTP, to this computer only: unset ROOST_TLS_CERT, or use `roost host`"
+    );
     let mut stop = StopSignals::listen()?;
     let home = Home::claim(&args.dir)?;
     let given_token = std::env::var("ROOST_TOKEN").ok().filter(|token| !token.is_empty());
@@ -116,12 +125,13 @@ fn welcome(home: &Home, Fleet { hosts, .. }: &Fleet, token: &str) -> String {
         text += &format!("  {}  {}  pid {}\n", host.name, host.url, host.pid());
     }
     let (first, last) = (&hosts[0].url, &hosts[hosts.len() - 1].url);
+    let domain = std::env::var("ROOST_DOMAIN").unwrap_or_else(|_| "localhost".into());
     text + &format!(
         r#"
 Create a machine on one host, then wake it through any other:
 
   curl {first}/v1/machines -H "Authorization: Bearer {token}" -H "Idempotency-Key: hello" -H "Content-Type: application/json" -d '{{"name":"hello"}}'
-  curl -i -X POST {last}/count -H "Host: hello.localhost" -H "Roost-Token: {token}"
+  curl -i -X POST {last}/count -H "Host: hello.{domain}" -H "Roost-Token: {token}"
 
 `roost ls` and the other commands find this fleet by themselves. Ctrl-C stops it."#
     )

@@ -25,16 +25,10 @@ pub struct Process {
     child: Child,
 }
 
-/// This same program. Every flag can be set as `ROOST_<FLAG>`, and the flags of `roost dev` are not
-/// its children's, so those variables are left out.
+/// This same program. It takes its flags from each `ROOST_<FLAG>` of this process, unless they are
+/// given as arguments.
 pub fn roost(subcommand: &str) -> io::Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
-    for (name, _) in std::env::vars_os() {
-        let is_logging = name == "ROOST_LOG" || name == "ROOST_LOG_FORMAT";
-        if name.as_encoded_bytes().starts_with(b"ROOST_") && !is_logging {
-            command.env_remove(name);
-        }
-    }
     command.arg(subcommand);
     Ok(command)
 }

@@ -98,12 +98,14 @@ async fn its_curl_lines_work_and_memory_survives_ctrl_c() {
 }
 
 #[tokio::test]
-async fn it_takes_its_flags_and_token_from_the_environment_and_passes_no_flag_on() {
+async fn it_takes_its_flags_and_token_from_the_environment_and_passes_its_hosts_theirs() {
     let (scratch, (_claim, port)) = (TempDir::new().unwrap(), claim_ports());
     let token = ("ROOST_TOKEN", "a-token-of-the-users-own");
     let mut command = roost(scratch.path(), "dev");
     command.envs([token, ("ROOST_HOSTS", "2"), ("ROOST_PORT", &port.to_string())]);
-    command.envs([("ROOST_DIR", "fleet"), ("ROOST_SLOTS", "not for the hosts")]);
+    command.envs([("ROOST_DIR", "fleet"), ("ROOST_SLOTS", "7"), ("ROOST_DOMAIN", "dev.test")]);
+    // These say where a host is, which `roost dev` decides.
+    command.envs([("ROOST_NAME", "other"), ("ROOST_BUCKET", "s3://other/fleet")]);
     let dev = Dev::start(&mut command).await;
 
     assert!(!dev.welcome.concat().contains(token.1));
@@ -111,6 +113,25 @@ async fn it_takes_its_flags_and_token_from_the_environment_and_passes_no_flag_on
     assert!(dev.curl(&[token]).await.contains("\"counter\":1"));
     let last = Client::new(([127, 0, 0, 1], port + 1).into()).with_token(token.1);
     assert_eq!(last.hosts().await.unwrap().own, "host-1");
+    let hosts = last.call(&get("/v1/hosts")).await.unwrap().body;
+    assert!(String::from_utf8_lossy(&hosts).contains("\"slots\":7,"));
+    dev.press_ctrl_c().await;
+}
+
+#[tokio::test]
+async fn an_image_goes_to_no_other_fleet_than_the_one_that_is_named() {
+    let (scratch, (_claim, port), lab) =
+        (TempDir::new().unwrap(), claim_ports(), Lab::start(1).await);
+    let dev = Dev::start(&mut dev(scratch.path(), "fleet", port)).await;
+    let words = format!("image import mine root.tar --url http://{}", lab.client(0).addr());
+    let mut import = roost(scratch.path(), &words);
+    assert!(fails(import.env("ROOST_TOKEN", &lab.spec().token)).await.contains("give --bucket"));
+
+    let mut import =
+        lab.image_command(&format!("import mine root.tar --url http://127.0.0.1:{port}"));
+    let complaint = fails(import.env("TMPDIR", scratch.path()).env_remove("ROOST_TOKEN")).await;
+    assert!(complaint.contains("--url names one fleet and --bucket another"), "{complaint}");
+    assert!(lab.objects("images/").await.is_empty());
     dev.press_ctrl_c().await;
 }
 

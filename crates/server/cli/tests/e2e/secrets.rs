@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_store::{Backend, Part};
+use roost_store::{Backend, Condition, Part};
 use tokio::sync::RwLock;
 
+use crate::harness::processes::succeeds;
 use crate::harness::*;
 
 #[tokio::test]
@@ -51,6 +52,47 @@ async fn no_secret_is_logged_stored_cached_or_shown_to_a_guest() {
     for secret in [&made.token, &spec.token, &spec.cluster_key, &spec.secret_access_key] {
         assert!(found(secret).is_empty(), "{:?}", found(secret));
     }
+}
+
+#[tokio::test]
+async fn secrets_with_a_line_ending_are_the_same_as_clean_ones() {
+    let lab = Lab::start(3).await;
+    let spec = lab.spec();
+    for (host, ending) in [(1, "\n"), (2, "\r")] {
+        let secrets = [
+            ("ROOST_TOKEN", &spec.token),
+            ("ROOST_CLUSTER_KEY", &spec.cluster_key),
+            ("AWS_ACCESS_KEY_ID", &spec.access_key_id),
+            ("AWS_SECRET_ACCESS_KEY", &spec.secret_access_key),
+        ];
+        let secrets = secrets.map(|(name, secret)| (name, format!("{secret}{ending}")));
+        assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
+        lab.set_env(host, &secrets.each_ref().map(|(name, secret)| (*name, &**secret)));
+        lab.restart(host).await.unwrap();
+    }
+    lab.acquainted().await;
+    lab.client(2).make("vole").await;
+    lab.client(1).count("vole").await.unwrap();
+    let listed = succeeds(lab.cli("ls").env("ROOST_TOKEN", format!("{}\r\n", spec.token))).await;
+    assert!(listed.contains("vole"));
+}
+
+#[tokio::test]
+async fn a_fleet_whose_recorded_key_has_a_line_ending_still_opens() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
+    let record = lab.store.get("fleet.json", Part::Whole).await.unwrap().bytes;
+    let mut record: serde_json::Value = serde_json::from_slice(&record).unwrap();
+    let key = format!("{}\n", lab.spec().cluster_key);
+    let keys = roost_peer::Keys::new(&key, &[]).unwrap();
+    record["keys"] = keys.fingerprints(record["id"].as_str().unwrap()).into();
+    let body = vec![record.to_string().into()];
+    lab.store.put("fleet.json", body, Condition::None).await.unwrap();
+
+    lab.set_env(0, &[("ROOST_CLUSTER_KEY", &key)]);
+    lab.restart(0).await.unwrap();
+    retried(async || lab.client(0).count("vole").await).await;
 }
 
 #[tokio::test]

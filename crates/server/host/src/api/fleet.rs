@@ -23,6 +23,8 @@ pub struct Hosts {
     /// The host that is answering.
     #[serde(rename = "self")]
     own: String,
+    /// The fleet's identity, as `roost fleet show` reads it in the bucket.
+    fleet: String,
     hosts: Vec<Host>,
 }
 
@@ -82,7 +84,7 @@ pub struct NamedHost {
     responses((status = 200, description = "As this host sees them", body = Hosts)))]
 pub async fn hosts(Call { node }: Call) -> Json<Hosts> {
     let hosts = node.hosts().into_iter().map(Host::from).collect();
-    Json(Hosts { own: node.name().to_string(), hosts })
+    Json(Hosts { own: node.name().to_string(), fleet: node.fleet_id().to_owned(), hosts })
 }
 
 /// Move a host's machines away

@@ -17,9 +17,8 @@ use roost_qemu::{Accel, Policy, QemuDriver};
 use roost_store::{Bucket, Class, Condition, ConditionsError, Part, StoreError};
 use roost_types::{Env, FleetFormat, IncarnationId, SystemRuntime};
 
-use crate::process::args::{
-    Args as HostArgs, Secrets, check_advertised, cluster_keys, resolve, secret,
-};
+use crate::process::args::{Args as HostArgs, Secrets, check_advertised, resolve, secret};
+use crate::process::cluster_key::ClusterKey;
 use crate::process::descriptors::{max_client_connections, raise_descriptor_limit};
 use crate::process::liveness_thread::hasten_this_thread;
 use crate::tuning::{BUCKET_STARTUP_TIMEOUT, EXPECTED_DESCRIPTORS, SLOW_WRITE, TIMED_WRITES};
@@ -292,11 +291,15 @@ async fn bucket(url: &str, endpoint: Option<&str>, max_format: FleetFormat) -> F
 
 async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
     let key = format!("selftest/{:016x}", env.random());
-    let (keys, is_fleet_read) = (cluster_keys().ok(), Cell::new(false));
+    let (cluster_key, is_fleet_read) = (ClusterKey::from_environment().ok(), Cell::new(false));
     let examined = async {
         // These errors say what to do. Without a key, which is reported apart, the rest is checked.
-        let fingerprints = |id: &str| keys.iter().flat_map(|keys| keys.fingerprints(id)).collect();
         let fence = Fence::new(env.clone(), bucket.clone());
+        let keys = match &cluster_key {
+            Some(key) => Some(key.for_joining(&fence).await.unwrap_or(key.tidy())),
+            None => None,
+        };
+        let fingerprints = |id: &str| keys.iter().flat_map(|keys| keys.fingerprints(id)).collect();
         let fleet = fence.check_fleet(fingerprints).await;
         is_fleet_read.set(fleet.is_ok());
         // If it is the bucket that failed, the checks below say more about why.

@@ -7,7 +7,7 @@ use roost_fence::lease::LeaseState;
 use roost_store::{Bucket, Class};
 use roost_types::{Env, FleetFormat, SystemRuntime};
 
-use crate::process::args::cluster_keys;
+use crate::process::cluster_key::ClusterKey;
 
 /// The commands of `roost fleet`. They go to the bucket, and need no host.
 #[derive(Debug, clap::Subcommand)]
@@ -72,8 +72,8 @@ async fn show(fence: &Fence) -> anyhow::Result<()> {
 }
 
 async fn set_key(fence: &Fence) -> anyhow::Result<()> {
-    let keys = cluster_keys()?;
-    fence.set_fleet_keys(|id| keys.fingerprints(id)).await?;
+    let key = ClusterKey::from_environment()?;
+    fence.set_fleet_keys(|id| key.tidy().fingerprints(id)).await?;
     println!("The fleet has the new key. Start its hosts with it.");
     Ok(())
 }

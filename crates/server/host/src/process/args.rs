@@ -5,10 +5,10 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use roost_peer::Keys;
 use roost_types::tuning::{DEFAULT_RIDE_OUT, MAX_RIDE_OUT};
 use roost_types::{FleetFormat, HostName, Name};
 
+use super::cluster_key::ClusterKey;
 use crate::auth::Tokens;
 
 /// A sandbox's token follows from the operator's, so its holder can test guesses at leisure.
@@ -132,33 +132,25 @@ fn domain(text: &str) -> anyhow::Result<String> {
 
 /// What a host must be told in its environment. There are no defaults.
 pub struct Secrets {
-    pub keys: Keys,
+    pub key: ClusterKey,
     pub tokens: Tokens,
 }
 
 impl Secrets {
     /// Reads them, and names the first that is missing or unfit.
     pub fn from_environment() -> anyhow::Result<Self> {
-        let (keys, key) = (cluster_keys()?, secret("ROOST_CLUSTER_KEY")?);
+        let (key, given) = (ClusterKey::from_environment()?, secret("ROOST_CLUSTER_KEY")?);
         let also = std::env::var("ROOST_CLUSTER_KEY_ALSO").unwrap_or_default();
         let also: Vec<_> = also.lines().collect();
         let operator = secret("ROOST_TOKEN")?;
         if operator.len() < ADVISED_TOKEN_BYTES {
             tracing::warn!("ROOST_TOKEN is short enough to be guessed; try `openssl rand -hex 32`");
         }
-        let tokens = Tokens::new(&operator, &key, &also);
+        let tokens = Tokens::new(&operator, &given, &also);
         secret("AWS_ACCESS_KEY_ID")?;
         secret("AWS_SECRET_ACCESS_KEY")?;
-        Ok(Self { keys, tokens })
+        Ok(Self { key, tokens })
     }
-}
-
-/// The key that this host sends with, and the others that it accepts.
-pub fn cluster_keys() -> anyhow::Result<Keys> {
-    let key = secret("ROOST_CLUSTER_KEY")?;
-    Keys::new(&key, &[]).context("ROOST_CLUSTER_KEY")?;
-    let also = std::env::var("ROOST_CLUSTER_KEY_ALSO").unwrap_or_default();
-    Keys::new(&key, &also.lines().collect::<Vec<_>>()).context("ROOST_CLUSTER_KEY_ALSO")
 }
 
 /// A variable that must be set.

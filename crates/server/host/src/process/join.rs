@@ -7,15 +7,21 @@ use roost_store::{Bucket, ConditionsError};
 use roost_types::Env;
 use roost_types::tuning::RETRY_INTERVAL;
 
+use super::cluster_key::ClusterKey;
 use crate::tuning::BUCKET_STARTUP_TIMEOUT;
 
-/// Joins the fleet, waiting for a bucket that is only just starting.
-pub async fn join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<FleetMember> {
+/// Joins the fleet, waiting for a bucket that is only just starting. Also gives the keys that it
+/// joined with.
+pub async fn join<'a>(
+    env: &Env,
+    bucket: &Bucket,
+    key: &'a ClusterKey,
+) -> anyhow::Result<(FleetMember, &'a Keys)> {
     let give_up = env.now() + BUCKET_STARTUP_TIMEOUT;
     let mut has_warned = false;
     loop {
-        let error = match try_join(env, bucket, keys).await {
-            Ok(fleet) => return Ok(fleet),
+        let error = match try_join(env, bucket, key).await {
+            Ok(joined) => return Ok(joined),
             Err(error) => error,
         };
         let is_away = matches!(error.downcast_ref(), Some(ConditionsError::Unavailable(_)));
@@ -30,11 +36,16 @@ pub async fn join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<Fle
 }
 
 /// Writes nothing to another fleet's prefix, and leaves nothing in a store that fails its test.
-async fn try_join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<FleetMember> {
+async fn try_join<'a>(
+    env: &Env,
+    bucket: &Bucket,
+    key: &'a ClusterKey,
+) -> anyhow::Result<(FleetMember, &'a Keys)> {
     let fence = Fence::new(env.clone(), bucket.clone());
+    let keys = key.for_joining(&fence).await.map_err(|error| with_advice(error.into()))?;
     fence.check_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)?;
     bucket.test_conditions().await?;
-    fence.join_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)
+    Ok((fence.join_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)?, keys))
 }
 
 /// Gives a failed call to the bucket the message that says which settings to check.

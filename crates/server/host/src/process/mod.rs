@@ -2,6 +2,7 @@
 
 pub mod args;
 mod boost;
+pub mod cluster_key;
 pub mod crash_monitor;
 pub mod descriptors;
 mod drivers;
@@ -128,13 +129,13 @@ async fn serve(
         tokio::spawn(listener::serve(clients, tls, dispatcher.clone(), limit, stop.clone()));
 
     let unusable = || format!("cannot use {}", args.bucket);
-    let fleet = tokio::select! {
-        fleet = join(&env, &bucket, &secrets.keys) => fleet.with_context(unusable)?,
+    let (fleet, keys) = tokio::select! {
+        joined = join(&env, &bucket, &secrets.key) => joined.with_context(unusable)?,
         () = signals.next() => return Ok(()),
     };
     let prefix = roost_store::prefix_of(&args.bucket)?;
     tokens.join_fleet(fleet.fleet_id(), &prefix);
-    let keys = secrets.keys.for_fleet(fleet.fleet_id(), &prefix);
+    let keys = keys.for_fleet(fleet.fleet_id(), &prefix);
     let port = sockets.with_keys(env.clone(), &keys)?;
     let network = port.peer_client();
     let parts = Parts { env: env.clone(), bucket, fleet: fleet.clone(), network, chunks, driver };

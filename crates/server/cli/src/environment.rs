@@ -1,0 +1,77 @@
+//! Variables as files really leave them.
+//!
+//! A secret that is made from a file keeps that file's line ending, and a file of variables from
+//! Windows leaves a carriage return on every value. Libraries read some of these variables
+//! themselves, so they are tidied once, in the environment, before anything reads them.
+
+use anyhow::ensure;
+
+/// These travel in headers or sign them, so they have no space at either end.
+const SECRETS: [&str; 6] = [
+    "ROOST_TOKEN",
+    "AWS_ACCESS_KEY_ID",
+    "AWS_SECRET_ACCESS_KEY",
+    "AWS_SESSION_TOKEN",
+    "ROOST_BACKUP_ACCESS_KEY_ID",
+    "ROOST_BACKUP_SECRET_ACCESS_KEY",
+];
+
+/// A fleet's record may hold this key with its line ending, so a host tidies it when it has read
+/// that record.
+const CLUSTER_KEY: &str = "ROOST_CLUSTER_KEY";
+
+/// Tidies every variable of Roost's and of AWS's, and refuses a secret that no header could carry.
+///
+/// # Safety
+///
+/// The process must have no other thread.
+#[allow(unsafe_code)]
+pub unsafe fn tidy() -> anyhow::Result<()> {
+    for (name, value) in std::env::vars_os() {
+        let (Some(name), Some(value)) = (name.to_str(), value.to_str()) else { continue };
+        let tidy = tidied(name, value)?;
+        if tidy != value {
+            // SAFETY: no other thread exists to read the environment.
+            unsafe { std::env::set_var(name, tidy) };
+        }
+    }
+    Ok(())
+}
+
+fn tidied<'a>(name: &str, value: &'a str) -> anyhow::Result<&'a str> {
+    if SECRETS.contains(&name) {
+        let secret = roost_types::one_line(value).trim();
+        ensure!(
+            !secret.contains(char::is_control),
+            "{name} has a line break or another control character in it"
+        );
+        Ok(secret)
+    } else if name != CLUSTER_KEY && (name.starts_with("ROOST_") || name.starts_with("AWS_")) {
+        Ok(roost_types::one_line(value))
+    } else {
+        Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_from_a_file_is_the_same_as_a_clean_one() {
+        for value in ["abc\n", "abc\r", "abc\r\n", "abc\n\n", "\u{feff}abc\r\n"] {
+            for name in SECRETS.into_iter().chain(["ROOST_BUCKET", "AWS_REGION"]) {
+                assert_eq!(tidied(name, value).unwrap(), "abc", "{name}");
+            }
+            assert_eq!(tidied("IFS", value).unwrap(), value);
+        }
+        assert_eq!(tidied("ROOST_TOKEN", " abc \n").unwrap(), "abc");
+        assert_eq!(tidied("ROOST_CLUSTER_KEY_ALSO", "a\nb \r").unwrap(), "a\nb ");
+    }
+
+    #[test]
+    fn a_secret_of_two_lines_is_refused_by_its_name_and_not_shown() {
+        let error = tidied("ROOST_TOKEN", "first\nsecond").unwrap_err().to_string();
+        assert!(error.contains("ROOST_TOKEN") && !error.contains("first"), "{error}");
+    }
+}
