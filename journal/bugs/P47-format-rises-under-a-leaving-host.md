@@ -1,6 +1,6 @@
 # P47. The format rises while the last old host is still forwarding calls
 
-**State:** open
+**State:** fixed
 
 **Found by:** a tester of the operator's tools, on `6fecece0`.
 
@@ -11,21 +11,15 @@ and the suspend then got 502, since the old host could not read the owner's answ
 
 ## Cause
 
-A lease that has ended does not hold the format back, but a leaving host ends its lease first and forwards calls for up to a minute more.
+A lease that has ended does not hold the format back, but a leaving host ended its lease first and forwarded calls for up to a minute more.
 
-## What could be done
+## Fix
 
-The format could wait until no old lease has been open for a minute. Every upgrade would take that much longer, and a host that has only just become the one to raise it would have to start the minute afresh.
-That has not been tried. With `ROOST_MAX_FORMAT` held until the last old host had exited, as the guide describes, the call succeeded in 5 runs of 5.
+A leaving host releases every machine, so that its lease keeps nothing from others, and ends the lease after its last forwarded call ([leaving](../decisions/leaving.md)).
+
+The fix is in the host that leaves, so it does not help while a build without it is the last old host. Nor does it help a host that gives up on machines which it cannot release, since that must end its lease at once.
+Holding the format with `ROOST_MAX_FORMAT` covers both.
 
 ## Test
 
-`known_bug_the_format_waits_for_an_old_host_that_has_only_just_ended_its_lease` is expected to fail. It shows the rule, since the whole case needs two builds.
-
-## Known issue
-
-The fleet's format can rise while the last old host, after its SIGTERM, is still forwarding a save of over 8 s. That
-save then gets 502. No fix has been tried. Holding the format with `ROOST_MAX_FORMAT` until that host has exited avoids
-it.
-
-Shown by `known_bug_the_format_waits_for_an_old_host_that_has_only_just_ended_its_lease`.
+`a_host_that_has_released_its_machines_keeps_its_lease_until_it_has_forwarded_its_last_call`.

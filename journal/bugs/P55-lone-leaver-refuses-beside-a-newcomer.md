@@ -1,6 +1,6 @@
 # P55. A host that began to leave alone refuses a request that a newcomer could serve
 
-**State:** open
+**State:** fixed
 
 **Found by:** the simulator, in seed 75164545245326 on `00a83900`. It was one seed of 100,000, and has not been shown on real processes.
 
@@ -10,15 +10,13 @@ A lone host got a SIGTERM, and was still there 21 s later. Another host had star
 
 ## Cause
 
-It has not been traced. By the seed's trace, the leaving host neither woke the machine nor released it to the newcomer. No fix has been tried.
+A host left in phases: it offered every machine, then forbade wakes and saved the rest. In the second phase it offered its sleeping machines again, but only once it had logged that it was waiting for a guest.
+It put that off while any guest had a request to finish. In the seed one guest had hung with a request in it, so for 45 s the other machines could be neither woken nor taken.
+
+## Fix
+
+Each machine has a loop of its own, which releases it whether or not there is a taker ([leaving](../decisions/leaving.md)).
 
 ## Test
 
-`known_bug_a_host_that_began_to_leave_alone_hands_its_machines_to_a_newcomer` replays the seed, and is expected to fail.
-
-## Known issue
-
-A lone host that is slow to exit after a SIGTERM can keep a machine from a host that has started since, so that requests
-get a retryable 503. It was seen only in the simulator, and no fix has been tried.
-
-Shown by `known_bug_a_host_that_began_to_leave_alone_hands_its_machines_to_a_newcomer`.
+`a_host_that_began_to_leave_alone_keeps_no_machine_from_a_newcomer`.

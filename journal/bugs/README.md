@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 242: 208 fixed, 30 partly fixed, 4 open.
+There are 242: 210 fixed, 30 partly fixed, 2 open.
 
 ## Lost data
 
@@ -266,7 +266,7 @@ There are 242: 208 fixed, 30 partly fixed, 4 open.
 | P44 | [`roost image build` failed for a long list of packages](P44-long-list-of-packages.md) | fixed | yes |
 | P45 | [A drain or a SIGTERM refuses requests while a machine's unsaved memory is uploaded](P45-move-refuses-while-memory-uploads.md) | open |  |
 | P46 | [`roost doctor` said that a slow bucket did not answer, and left an object behind](P46-doctor-calls-a-slow-bucket-silent.md) | fixed | yes |
-| P47 | [The format rises while the last old host is still forwarding calls](P47-format-rises-under-a-leaving-host.md) | open |  |
+| P47 | [The format rises while the last old host is still forwarding calls](P47-format-rises-under-a-leaving-host.md) | fixed |  |
 | P48 | [After another client had attached and left, `roost exec` lost output in a move](P48-viewer-loses-anothers-output.md) | partly fixed | yes |
 | P49 | [`roost doctor` promised emulation to a host that was told to use KVM](P49-doctor-ignores-accel.md) | fixed | yes |
 | P50 | [Outbound connections that a guest had closed kept their places for ever](P50-closed-outbound-connections-keep-their-places.md) | partly fixed | yes |
@@ -274,7 +274,7 @@ There are 242: 208 fixed, 30 partly fixed, 4 open.
 | P52 | [File calls could not follow a user's link in `/volume` or `/tmp`](P52-links-in-sticky-directories.md) | fixed | yes |
 | P53 | [A watcher did not say that its own directory had gone](P53-watcher-is-silent-about-its-directory.md) | fixed | yes |
 | P54 | [A daemon that a service had left was killed with no SIGTERM](P54-daemon-of-a-service-gets-no-sigterm.md) | partly fixed | yes |
-| P55 | [A host that began to leave alone refuses a request that a newcomer could serve](P55-lone-leaver-refuses-beside-a-newcomer.md) | open |  |
+| P55 | [A host that began to leave alone refuses a request that a newcomer could serve](P55-lone-leaver-refuses-beside-a-newcomer.md) | fixed |  |
 | P58 | [After a stream of input was refused, the next call failed](P58-refused-input-fails-the-next-call.md) | fixed | yes |
 | P141 | [A token with a line ending shut everyone out of a healthy host](P141-secret-with-a-line-ending.md) | fixed |  |
 | P143 | [`roost dev` dropped `ROOST_OUTBOUND_ALLOW`](P143-dev-drops-hosts-variables.md) | fixed |  |

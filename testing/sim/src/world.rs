@@ -454,6 +454,8 @@ impl World {
         let leave = host.process.run(async move {
             let outcome = node.shut_down().await;
             env.sleep(LINGER_AFTER_LEAVING).await;
+            node.end_lease().await;
+            env.sleep(LINGER_AFTER_LEAVING).await;
             outcome
         });
         let outcome = leave.await;

@@ -87,7 +87,7 @@ impl Node {
             let next = LocalIncarnation::new(self.host.clone(), lease, Some(&local));
             watched.get_or_init(|| Arc::downgrade(&next));
             *self.state.current.write() = next.clone();
-            // `shut_down` may have found the old incarnation, and nobody would end this one.
+            // `end_lease` may have found the old incarnation, and nobody would end this one.
             if self.state.has_left.load(SeqCst) {
                 background::resign(&next).await;
             }
@@ -200,9 +200,9 @@ impl Node {
         }
     }
 
-    /// Hands every machine over with its memory, saves those that nobody can take, and ends the
-    /// lease. It waits for as long as a guest is busy or the bucket is away. The host can still
-    /// forward requests afterwards.
+    /// Hands every machine over with its memory, or else saves and releases it. It waits for as long
+    /// as a guest is busy or the bucket is away. The host can still forward requests afterwards,
+    /// and keeps its lease until [`Node::end_lease`], unless that would keep a machine from others.
     pub async fn shut_down(&self) -> Result<(), background::Unsaved> {
         let outcome = loop {
             let local = self.local();
@@ -219,12 +219,22 @@ impl Node {
                 outcome = background::vacate(&local, &self.state.stop_waiting) => break outcome,
             }
         };
-        self.state.has_left.store(true, SeqCst);
+        let machines = &self.local().machines;
         if outcome.is_ok() {
-            self.local().machines.note_all_saved();
+            machines.note_all_saved();
         }
-        background::resign(&self.local()).await;
+        if machines.summary().machines > 0 {
+            self.end_lease().await;
+        }
         outcome
+    }
+
+    /// Ends the lease for good, once the host has shut down and has forwarded its last call. Until
+    /// then the fleet's format cannot rise past what this host reads.
+    pub async fn end_lease(&self) {
+        if !self.state.has_left.swap(true, SeqCst) {
+            background::resign(&self.local()).await;
+        }
     }
 
     /// Has [`Node::shut_down`] end the guests that have not paused, and save their disks. This takes

@@ -79,7 +79,7 @@ impl RateLimit {
     }
 
     /// Counts one more, and returns when it may begin at the steady rate.
-    fn reserve(&self, now: Instant) -> Instant {
+    pub(crate) fn reserve(&self, now: Instant) -> Instant {
         let mut paid_until = self.paid_until.lock();
         let start = (*paid_until).max(now);
         *paid_until = start + self.interval;

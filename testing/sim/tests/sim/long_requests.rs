@@ -11,7 +11,7 @@ use roost_types::Name;
 use crate::script::*;
 
 /// Begins a request at the machine's owner, unless the machine has left it.
-async fn enter(owner: &Host, name: &Name) -> Option<Permit> {
+pub async fn enter(owner: &Host, name: &Name) -> Option<Permit> {
     let node = owner.node()?;
     let deadline = owner.env.now() + REQUEST_DEADLINE;
     let access = Access { deadline, port: None, credential: Credential::Operator, wakes: true };

@@ -12,6 +12,7 @@ mod lagging;
 mod large_fleets;
 mod last_sync;
 mod lease_hints;
+mod leaving;
 mod lists;
 mod long_requests;
 mod narrow_links;

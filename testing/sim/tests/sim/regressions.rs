@@ -568,10 +568,3 @@ fn a_console_can_be_read_at_any_moment_of_a_move() {
         assert!(is_on(world, name, &others[0]));
     });
 }
-
-/// P55. This one is not scripted, so another seed must be found if a change moves its schedule.
-#[test]
-#[should_panic(expected = "its host is shutting down")]
-fn known_bug_a_host_that_began_to_leave_alone_hands_its_machines_to_a_newcomer() {
-    assert_eq!(roost_sim::simulate(75_164_545_245_326, None).violation, None);
-}

@@ -197,15 +197,3 @@ async fn a_record_that_the_store_fails_admits_a_host_only_if_it_is_known_not_to_
         assert_eq!(matches!(taken, Ok(Ok(_))), !is_changed);
     }
 }
-
-/// A leaving host ends its lease first, and forwards its clients' calls for up to a minute more.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old host may still be forwarding")]
-async fn known_bug_the_format_waits_for_an_old_host_that_has_only_just_ended_its_lease() {
-    let store = MemoryBackend::default();
-    let ((_old_env, old), (_new_env, new)) = (process(&store, 0, OLD), process(&store, 1, NEW));
-    let (old_member, new_member) = (join(&old, "k").await.unwrap(), join(&new, "k").await.unwrap());
-    take_lease(&old, &old_member).await.unwrap().resign().await;
-    let raised = new_member.raise_format(&[]).await.unwrap();
-    assert_ne!(raised, Raise::Reached(NEW), "the old host may still be forwarding");
-}

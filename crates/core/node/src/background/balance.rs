@@ -41,7 +41,7 @@ struct Move {
 pub async fn run(local: Arc<LocalIncarnation>) {
     let (eligible_since, fruitless) = Default::default();
     let mut balancer = Balancer { local: local.clone(), eligible_since, fruitless, orphans: 0 };
-    while !local.machines.is_closing() {
+    while !local.machines.is_leaving() {
         let (began, limit) = (
             local.env.now(),
             RateLimit::share(FLEET_MOVES_PER_S, local.membership.live_hosts(), 0),

@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use roost_fence::record::Record;
 use roost_gossip::Member;
 use roost_types::tuning::{REQUEST_DEADLINE, TICK};
 use roost_types::{Instant, Name};
@@ -15,37 +14,33 @@ use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
 use crate::tuning::background::{DRAIN_AT_ONCE, DRAIN_PER_S};
 
-/// Drains this host whenever an operator has asked for that.
+/// Drains this host whenever an operator has asked for that, sleeping machines first.
 pub async fn drain_when_told(local: Arc<LocalIncarnation>) {
-    while !local.machines.is_closing() {
+    while !local.machines.is_leaving() {
         if local.machines.is_draining() {
-            offer_all(&local, local.machines.owned()).await;
+            let mut owned = local.machines.owned();
+            owned.retain(|(name, ..)| local.ranking().takers(name).next().is_some());
+            owned.sort_by_key(|(_, _, is_awake)| *is_awake);
+            let offer = async |(name, ..): (Name, _, _)| offer(&local, &name).await;
+            RateLimit::new(DRAIN_PER_S, 1).for_each(&local.env, owned, DRAIN_AT_ONCE, offer).await;
         }
         local.env.sleep_coarsely(TICK).await;
     }
 }
 
-/// Offers each of these machines to the hosts that could take it, sleeping machines first.
-pub(super) async fn offer_all(
-    local: &Arc<LocalIncarnation>,
-    mut owned: Vec<(Name, Arc<Record>, bool)>,
-) {
-    owned.retain(|(name, ..)| local.ranking().takers(name).next().is_some());
-    owned.sort_by_key(|(_, _, is_awake)| *is_awake);
-    let hand_on = |(name, ..): (Name, _, _)| async move {
-        for taker in local.ranking().takers_of_a_move(&name) {
-            if !local.machines.is_draining() || !local.machines.owns(&name) {
-                break;
-            }
-            let began = local.env.now();
-            hand_over(local, &name, &taker, true).await;
-            // That was no fault of the taker's, and other machines should have their turn.
-            if local.machines.was_put_off(&name, began) {
-                break;
-            }
+/// Offers a machine of this draining host to each host that could take it, until one has.
+pub(super) async fn offer(local: &Arc<LocalIncarnation>, name: &Name) {
+    for taker in local.ranking().takers_of_a_move(name) {
+        if !local.machines.is_draining() || !local.machines.owns(name) {
+            break;
         }
-    };
-    RateLimit::new(DRAIN_PER_S, 1).for_each(&local.env, owned, DRAIN_AT_ONCE, hand_on).await;
+        let began = local.env.now();
+        hand_over(local, name, &taker, true).await;
+        // That was no fault of the taker's, and other machines should have their turn.
+        if local.machines.was_put_off(name, began) {
+            break;
+        }
+    }
 }
 
 /// Asks `taker` to take the machine `name` from this host.

@@ -1,23 +1,30 @@
-//! How a host shuts down without losing what its guests hold.
+//! How a host leaves without losing what its guests hold.
+//!
+//! Each machine has a loop of its own, so that none waits for another's guest. The loop offers the
+//! machine to the hosts that could take it, and otherwise releases it with no taker. Any host can
+//! then claim it at once, even one that starts later. So the lease guards nothing once the loops
+//! have ended, and the host keeps it for as long as it speaks to its peers.
 
-use std::collections::BTreeSet;
-use std::ops::ControlFlow::{self, Break, Continue};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Instant, Name};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use super::drain::offer_all;
+use super::drain::offer;
 use crate::calls::Command;
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
+use crate::rate_limit::RateLimit;
 use crate::tuning::background::{
-    ANNOUNCE_FOR, HAND_OVER_FOR, HAND_OVER_IF_SIGNALLED_FOR, LEAVE_STEP_FOR, LOG_WAIT_AFTER,
-    RESIGN_FOR, SAME_SIGNAL_WITHIN, SAVE_FOR,
+    ANNOUNCE_FOR, DRAIN_AT_ONCE, DRAIN_PER_S, HAND_OVER_FOR, HAND_OVER_IF_SIGNALLED_FOR,
+    LEAVE_STEP_FOR, LOG_WAIT_AFTER, RESIGN_FOR, SAME_SIGNAL_WITHIN, SAVE_FOR,
 };
-use crate::tuning::machine::FINISH_REQUESTS_FOR;
 
 /// Why a host has left with guests whose state may not be in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,39 +66,29 @@ impl StopWaiting {
     }
 }
 
-/// Hands over every machine that another host will take, and saves the rest.
+/// Releases every machine, for however long a guest is busy or the bucket is away. Only machines
+/// that are saved are given up on, unless the operator tells the host to `stop` waiting.
 pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result<(), Unsaved> {
-    let since = *stop.leaving_since.get_or_init(|| local.env.now());
-    local.machines.begin_leaving();
-    local.machines.advertise();
-    let at_first: BTreeSet<_> = local.machines.owned().into_iter().map(|(name, ..)| name).collect();
-    let told_to_stop = async {
-        stop.told.cancelled().await;
-        local.env.sleep_until(since + HAND_OVER_IF_SIGNALLED_FOR).await;
+    let (env, machines) = (&local.env, &local.machines);
+    let departure = Departure {
+        local,
+        stop,
+        since: *stop.leaving_since.get_or_init(|| env.now()),
+        offer_rate: RateLimit::new(DRAIN_PER_S, 1),
+        turns: Semaphore::new(DRAIN_AT_ONCE),
+        stages: Mutex::default(),
+        never_paused: Mutex::default(),
     };
+    machines.begin_leaving();
+    machines.advertise();
     tokio::select! {
         biased;
-        () = hand_over_all(local) => {}
-        () = told_to_stop => {}
+        never = departure.see_all_off() => match never {},
+        () = departure.until_done() => {}
     }
-    local.machines.close();
-    await_transfers(local).await;
-    let (unsaved, never_paused) = loop {
-        if save_all(local, stop).await.is_break() {
-            let never_paused = save_disks(local, stop).await;
-            await_transfers(local).await;
-            break (local.machines.unsaved().len(), never_paused);
-        }
-        // A machine may arrive meanwhile, and the commands that wait for it may begin commits.
-        await_transfers(local).await;
-        if local.machines.unsaved().is_empty() {
-            hand_over_latecomers(local, &at_first).await;
-            break (0, 0);
-        }
-    };
-    let _ = local.env.timeout(LEAVE_STEP_FOR, local.machines.await_answers()).await;
-    let failed = local.machines.unsaved_while_leaving();
-    match (unsaved, local.machines.taken_while_leaving()) {
+    let _ = env.timeout(LEAVE_STEP_FOR, machines.await_answers()).await;
+    let (never_paused, failed) = (*departure.never_paused.lock(), machines.unsaved_while_leaving());
+    match (machines.unsaved().len(), machines.taken_while_leaving()) {
         (0, 0) if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),
         (0, 0) if failed > 0 => Err(Unsaved::Failed(failed)),
         (0, 0) => Ok(()),
@@ -102,134 +99,197 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
 
 /// Ends the lease, and tells the fleet.
 pub async fn resign(local: &Arc<LocalIncarnation>) {
-    if local.env.timeout(RESIGN_FOR, local.lease.resign()).await.is_ok() {
+    let ended = async {
+        match local.machines.has_saved_all() {
+            true => local.lease.hand_over().await,
+            false => local.lease.resign().await,
+        }
+    };
+    if local.env.timeout(RESIGN_FOR, ended).await.is_ok() {
         local.gossip().announce_ended(local.id());
         local.host.parts.env.sleep(ANNOUNCE_FOR).await;
     }
 }
 
-/// Drains until a pass neither moves a machine nor waits for its requests, or time is up.
-async fn hand_over_all(local: &Arc<LocalIncarnation>) {
-    let (env, began) = (&local.env, local.env.now());
-    let mut passes = Box::pin(async {
+/// What the loops of a leaving host's machines share.
+struct Departure<'a> {
+    local: &'a Arc<LocalIncarnation>,
+    stop: &'a StopWaiting,
+    since: Instant,
+    offer_rate: RateLimit,
+    /// Each offer takes one, and so does the release of a sleeping machine.
+    turns: Semaphore,
+    /// The machines whose loops are running.
+    stages: Mutex<BTreeMap<Name, Stage>>,
+    /// How many guests have been ended unsaved.
+    never_paused: Mutex<usize>,
+}
+
+/// Why a machine is still here.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// No attempt to release it has ended yet.
+    Begun,
+    /// Its guest has requests to finish. That wait ends by itself, so it costs no guest its memory.
+    FinishingRequests,
+    /// The lease has lapsed, so its guest could not be asked to pause.
+    AwaitingLease,
+    /// Its guest has had its chance to pause. That is busy, or the bucket is slow.
+    Overdue,
+}
+
+impl Departure<'_> {
+    /// Runs the loop of each machine, and of each that was still being made or taken at first.
+    async fn see_all_off(&self) -> std::convert::Infallible {
+        let mut loops = FuturesUnordered::new();
         loop {
-            let (owned, began) = (local.machines.owned(), env.now());
-            let before = owned.len();
-            offer_all(local, owned).await;
-            if was_put_off(local, began) {
-                env.sleep(SHORT_PAUSE).await;
-            } else if local.machines.owned().len() >= before {
-                return;
+            let mut owned = self.local.machines.owned();
+            owned.retain(|(name, ..)| !self.stages.lock().contains_key(name));
+            owned.sort_by_key(|(_, _, is_awake)| *is_awake);
+            for (name, ..) in owned {
+                self.stages.lock().insert(name.clone(), Stage::Begun);
+                loops.push(self.see_off(name));
             }
+            let run = async {
+                while loops.next().await.is_some() {}
+                std::future::pending::<()>().await;
+            };
+            let _ = self.local.env.timeout(SHORT_PAUSE, run).await;
         }
-    });
-    if env.timeout(HAND_OVER_FOR, &mut passes).await.is_err() && was_put_off(local, began) {
-        let _ = env.timeout(FINISH_REQUESTS_FOR, passes).await;
     }
-}
 
-/// Offers the machines that were still being made or taken when this host began to leave.
-/// The passes may have ended before they arrived, and only a release shows that nothing was lost.
-async fn hand_over_latecomers(local: &Arc<LocalIncarnation>, at_first: &BTreeSet<Name>) {
-    let mut late = local.machines.owned();
-    late.retain(|(name, ..)| !at_first.contains(name));
-    if !late.is_empty() {
-        let _ = local.env.timeout(LEAVE_STEP_FOR, offer_all(local, late)).await;
-    }
-}
-
-/// Whether any machine has been kept for its requests after `then`.
-fn was_put_off(local: &LocalIncarnation, then: Instant) -> bool {
-    local.machines.unsaved().iter().any(|name| local.machines.was_put_off(name, then))
-}
-
-/// Lets the callers of creates, takeovers, releases and deletes be answered.
-async fn await_transfers(local: &LocalIncarnation) {
-    let _ = local.env.timeout(LEAVE_STEP_FOR, local.machines.await_transfers()).await;
-}
-
-/// Suspends every machine, for however long a guest is busy or the bucket is away. Breaks if the
-/// operator tells the host to stop waiting.
-async fn save_all(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> ControlFlow<()> {
-    let env = &local.env;
-    // The first round includes sleeping machines, to wait for any wake or commit that is under way.
-    let mut unsaved: Vec<_> = local.machines.owned().into_iter().map(|(name, ..)| name).collect();
-    // One that is being deleted is no longer owned.
-    unsaved.extend(local.machines.unsaved().into_iter().filter(|it| !local.machines.owns(it)));
-    let mut warn_at = env.now() + LOG_WAIT_AFTER;
-    // A signal takes effect only once every guest has had its chance to pause.
-    let mut is_waiting = false;
-    while !unsaved.is_empty() {
-        let (began, deadline) = (env.now(), env.now() + REQUEST_DEADLINE);
-        let round = async {
-            command_each(local, &unsaved, Command::Suspend, deadline).await;
-            if is_waiting && !local.machines.unsaved().is_empty() {
-                // No machine can wake here any more, so none should wait for another's guest.
-                let mut asleep = local.machines.owned();
-                asleep.retain(|(_, _, is_awake)| !*is_awake);
-                let _ = env.timeout(REQUEST_DEADLINE, offer_all(local, asleep)).await;
-            }
+    /// The loop of one machine.
+    async fn see_off(&self, name: Name) {
+        let (env, machines) = (&self.local.env, &self.local.machines);
+        let mut stage = Stage::Begun;
+        while machines.has_state_of(&name) {
+            let must_end = async {
+                self.stop.told.cancelled().await;
+                if !machines.is_running(&name) || !self.local.lease.is_live() {
+                    std::future::pending().await
+                }
+            };
+            stage = tokio::select! {
+                biased;
+                () = must_end, if stage == Stage::Overdue => self.end_guest(&name).await,
+                stage = self.try_to_release(&name) => stage,
+            };
+            self.stages.lock().insert(name.clone(), stage);
             env.sleep(SHORT_PAUSE).await;
+        }
+        self.stages.lock().remove(&name);
+    }
+
+    /// One attempt to hand the machine over, or else to leave it without an owner.
+    async fn try_to_release(&self, name: &Name) -> Stage {
+        let (local, began) = (self.local, self.local.env.now());
+        if !local.lease.is_live() {
+            return Stage::AwaitingLease;
+        }
+        self.offer(name).await;
+        if local.machines.has_state_of(name) && !local.machines.was_put_off(name, began) {
+            let _turn = match local.machines.is_running(name) {
+                true => None,
+                false => Some(self.turns.acquire().await),
+            };
+            self.command(name, Command::Release { even_if_awake: true }).await;
+        }
+        match local.machines.was_put_off(name, began) {
+            true => Stage::FinishingRequests,
+            false if local.lease.is_live() => Stage::Overdue,
+            false => Stage::AwaitingLease,
+        }
+    }
+
+    /// Offers the machine to the hosts that could take it, if there are any. Takers that do not
+    /// answer must not keep it from being saved, so the time for this is limited.
+    async fn offer(&self, name: &Name) {
+        let (local, env) = (self.local, &self.local.env);
+        let mut until = self.since + HAND_OVER_FOR;
+        if local.machines.is_running(name) {
+            until = until.max(env.now() + REQUEST_DEADLINE);
+        }
+        if env.now() >= until || local.ranking().takers(name).next().is_none() {
+            return;
+        }
+        let offered = async {
+            let _turn = self.turns.acquire().await;
+            env.sleep_until(self.offer_rate.reserve(env.now())).await;
+            offer(local, name).await;
+        };
+        let told_to_stop = async {
+            self.stop.told.cancelled().await;
+            env.sleep_until(self.since + HAND_OVER_IF_SIGNALLED_FOR).await;
         };
         tokio::select! {
             biased;
-            () = stop.told.cancelled(), if is_waiting => return Break(()),
-            () = round => {}
-        }
-        // A round does nothing while the lease has lapsed, so a guest may still be starting.
-        unsaved.retain(|name| local.machines.is_starting(name));
-        unsaved.extend(local.machines.unsaved());
-        unsaved.sort();
-        unsaved.dedup();
-        // The wait for requests ends by itself, so no signal should cost a guest its memory for it.
-        if was_put_off(local, began) {
-            warn_at = env.now() + LOG_WAIT_AFTER;
-        }
-        if !unsaved.is_empty() && env.now() >= warn_at {
-            warn_at = env.now() + HAND_OVER_FOR;
-            is_waiting = true;
-            let machines: Vec<_> = unsaved.iter().map(Name::as_str).collect();
-            tracing::warn!(
-                ?machines,
-                lease_is_live = local.lease.is_live(),
-                "waiting for guests to pause and for the bucket to take their state. Reboot or \
-                 delete a machine that has hung, or signal this host again to give up their memory"
-            );
+            () = told_to_stop => {}
+            _ = env.timeout_at(until, offered) => {}
         }
     }
-    Continue(())
-}
 
-/// Ends the guests that have not paused, since they would die with their host and lose what they
-/// wrote to disk. Tries until all is saved or time is up, and returns how many guests there were.
-async fn save_disks(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> usize {
-    let (env, machines) = (&local.env, &local.machines);
-    let (deadline, mut never_paused) = (env.now() + SAVE_FOR, 0);
-    loop {
-        // Every command is refused during a lapse, so healthy guests have yet to be asked to pause.
-        // They get half of the time that is left, and the rest is kept for the disks.
-        if !local.lease.is_live() && machines.await_lease(deadline).await {
-            let _ = env.timeout((deadline - env.now()) / 2, save_all(local, stop)).await;
+    /// Ends a guest that has not paused, since it would die with its host and lose what it wrote to
+    /// disk.
+    async fn end_guest(&self, name: &Name) -> Stage {
+        self.local.machines.close();
+        *self.never_paused.lock() += 1;
+        while self.local.machines.is_running(name) {
+            self.command(name, Command::Kill).await;
+            self.local.env.sleep(SHORT_PAUSE).await;
         }
-        if local.lease.is_live() {
-            never_paused = never_paused.max(machines.summary().running as usize);
-            command_each(local, &machines.unsaved(), Command::Kill, deadline).await;
-        }
-        if machines.unsaved().is_empty() || env.now() >= deadline {
-            return never_paused;
-        }
-        env.sleep(SHORT_PAUSE).await;
+        Stage::Overdue
     }
-}
 
-async fn command_each(
-    local: &Arc<LocalIncarnation>,
-    names: &[Name],
-    command: Command,
-    deadline: Instant,
-) {
-    let give = |name| {
-        local.machines.send_command(name, command.clone(), Preconditions::default(), deadline)
-    };
-    join_all(names.iter().map(give)).await;
+    async fn command(&self, name: &Name, command: Command) {
+        let (machines, deadline) = (&self.local.machines, self.local.env.now() + REQUEST_DEADLINE);
+        let _ = machines.send_command(name, command, Preconditions::default(), deadline).await;
+    }
+
+    /// Completes once no machine is left, or the host gives up on those that are. Nothing can be
+    /// woken or claimed here afterwards.
+    async fn until_done(&self) {
+        let (env, machines) = (&self.local.env, &self.local.machines);
+        let (mut left, mut moved_at) = (machines.summary().machines, env.now());
+        let (mut give_up_at, mut warn_at) = (env.now() + SAVE_FOR, env.now() + LOG_WAIT_AFTER);
+        loop {
+            let (now, unsaved) = (env.now(), machines.unsaved());
+            let was_left = std::mem::replace(&mut left, machines.summary().machines);
+            let is_starting = self.stages.lock().keys().any(|name| machines.is_starting(name));
+            if left < was_left || is_starting || !unsaved.is_empty() {
+                moved_at = now;
+            }
+            // The end of the lease frees saved machines too, so their releases are not worth a
+            // long wait. But a wake or a claim may have begun just before the host closed.
+            if left == 0 || now >= moved_at + LEAVE_STEP_FOR {
+                if machines.is_closing() {
+                    return;
+                }
+                machines.close();
+                moved_at = now;
+                continue;
+            }
+            let is_in = |name, stage| self.stages.lock().get(name) == Some(&stage);
+            if unsaved.iter().any(|name| is_in(name, Stage::FinishingRequests)) {
+                (give_up_at, warn_at) = (now + SAVE_FOR, now + LOG_WAIT_AFTER);
+            } else if !self.stop.told.is_cancelled() {
+                give_up_at = now + SAVE_FOR;
+            } else if now >= give_up_at {
+                return machines.close();
+            }
+            if now >= warn_at && unsaved.iter().any(|name| !is_in(name, Stage::Begun)) {
+                warn_at = now + HAND_OVER_FOR;
+                self.warn_of(&unsaved);
+            }
+            env.sleep(SHORT_PAUSE).await;
+        }
+    }
+
+    fn warn_of(&self, unsaved: &[Name]) {
+        tracing::warn!(
+            machines = ?Vec::from_iter(unsaved.iter().map(Name::as_str)),
+            lease_is_live = self.local.lease.is_live(),
+            "waiting for guests to pause and for the bucket to take their state. Reboot or delete \
+             a machine that has hung, or signal this host again to give up their memory"
+        );
+    }
 }

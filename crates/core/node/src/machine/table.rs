@@ -83,7 +83,7 @@ struct Inner {
     leaving: bool,
     /// The process is about to exit: nothing may be woken.
     closing: bool,
-    /// The host has saved all its machines, and is about to end its lease and exit.
+    /// The host has saved all its machines, and is about to exit.
     has_saved_all: bool,
     /// How many machines with unsaved state other hosts have taken since this one began to leave.
     taken_while_leaving: usize,
@@ -396,7 +396,7 @@ impl Machines {
         self.inner.lock().has_saved_all = true;
     }
 
-    pub(super) fn has_saved_all(&self) -> bool {
+    pub fn has_saved_all(&self) -> bool {
         self.inner.lock().has_saved_all
     }
 
@@ -406,6 +406,11 @@ impl Machines {
 
     pub(super) fn status(&self, name: &Name) -> Option<Arc<MachineStatus>> {
         self.inner.lock().actors.get(name).map(|handle| handle.status.clone())
+    }
+
+    /// Whether the machine has a running guest.
+    pub fn is_running(&self, name: &Name) -> bool {
+        self.status(name).is_some_and(|status| status.gate.lock().is_some())
     }
 
     /// Whether a guest of the machine is being started.

@@ -130,10 +130,7 @@ impl Reconciler {
         let local = &self.local;
         loop {
             local.env.sleep_coarsely(local.env.jitter(POLL_INTERVAL)).await;
-            if local.gossip().is_caught_up()
-                && local.lease.is_live()
-                && !local.machines.is_closing()
-            {
+            if local.gossip().is_caught_up() && local.lease.is_live() {
                 return self.enqueue(std::iter::from_fn(|| local.gossip().take_doubtful()));
             }
         }

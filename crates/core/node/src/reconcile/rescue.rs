@@ -39,7 +39,7 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
     loop {
         local.env.sleep_coarsely(local.env.jitter(POLL_INTERVAL)).await;
         give_way(&local.env).await;
-        if !local.lease.is_live() || local.machines.is_closing() {
+        if !local.lease.is_live() {
             continue;
         }
         let (rows, of_dead_authors) = share_of_dead_authors_rows(&local).await;

@@ -24,10 +24,10 @@ pub const DRAIN_AT_ONCE: usize = 64;
 
 // Leaving.
 
-/// How long a host that is leaving tries to hand its machines over before it saves the rest.
+/// How long a host that is leaving looks for takers, before it releases the rest without one.
 pub const HAND_OVER_FOR: Duration = Duration::from_secs(30);
-/// Hand-overs that wait for requests go on for longer, but only for this long in all if the host is
-/// signalled again. By then the requests that it had when it began to leave have had their time.
+/// Running machines are offered for longer, but only for this long in all if the host is signalled
+/// again. By then the requests that it had when it began to leave have had their time.
 pub const HAND_OVER_IF_SIGNALLED_FOR: Duration =
     super::machine::FINISH_REQUESTS_FOR.saturating_add(Duration::from_secs(1));
 /// A signal that follows the first within this time is taken for an echo of it, since a terminal
@@ -40,7 +40,7 @@ const _: () = assert!(roost_types::tuning::is_shorter(SAME_SIGNAL_WITHIN, LOG_WA
 /// How long it waits for the bucket to take its guests' disks, once it has been told to stop
 /// waiting. Until then it waits without limit.
 pub const SAVE_FOR: Duration = Duration::from_secs(45);
-/// How long it waits for machines in transit.
+/// Once all its machines are saved, it waits twice this long for one more of them to be released.
 pub const LEAVE_STEP_FOR: Duration = Duration::from_secs(5);
 /// How long it tries to end its lease.
 pub const RESIGN_FOR: Duration = Duration::from_secs(3);

@@ -167,7 +167,8 @@ async fn serve(
     leave(&node, &mut signals, &dispatcher, stop, serving).await
 }
 
-/// Leaves the fleet, and then stops `serving` clients once their requests have finished.
+/// Gives up every machine, stops `serving` clients once their requests have finished, and ends the
+/// lease last.
 async fn leave(
     node: &Node,
     signals: &mut Signals,
@@ -184,11 +185,18 @@ async fn leave(
         dispatcher.until_uploads_are_taken().await;
         served
     };
-    tokio::select! {
-        served = serving => served?,
-        () = dispatcher.time_to_exit(finish_by) => tracing::warn!("cutting off unfinished responses"),
-    }
+    let served = tokio::select! {
+        served = serving => served,
+        () = dispatcher.time_to_exit(finish_by) => {
+            tracing::warn!("cutting off unfinished responses");
+            Ok(())
+        }
+    };
+    node.end_lease().await;
+    // Peers send calls here until they hear of that.
+    dispatcher.env.sleep(EXIT_GRACE).await;
     tracing::info!("stopped");
+    served?;
     Ok(outcome?)
 }
 
@@ -205,7 +213,7 @@ fn config(args: &Args, address: SocketAddr, driver: &dyn Driver) -> Config {
     }
 }
 
-/// Leaves the fleet, and tells the node of each further signal.
+/// Gives up every machine, and tells the node of each further signal.
 async fn shut_down(node: &Node, signals: &mut Signals) -> Result<(), roost_node::Unsaved> {
     let mut leaving = std::pin::pin!(node.shut_down());
     loop {
