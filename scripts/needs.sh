@@ -139,26 +139,3 @@ can_run() {
     skipped "$1" "$reason"
     return 1
 }
-
-# run_tests FILTER [COMMAND...]  Runs the tests that FILTER selects, under COMMAND if there is one.
-# Each that the computer cannot run is left out, and reported by its name.
-run_tests() {
-    local filter="($1)" entry need needing reason tests test
-    shift
-    for entry in "${TESTS_NEEDING[@]}"; do
-        read -r need needing <<<"$entry"
-        reason=$("has_$need") && continue
-        tests=$(list_tests "$filter & ($needing)")
-        for test in $tests; do skipped "$test" "$reason"; done
-        filter+=" & not ($needing)"
-    done
-    # A filter that selects nothing is a mistake, unless its tests were skipped.
-    local if_none=fail
-    [[ -z ${test:-} ]] || if_none=pass
-    "$@" cargo nextest run --locked --workspace --no-tests "$if_none" -E "$filter"
-}
-
-list_tests() {
-    cargo nextest list --locked --workspace --cargo-quiet --message-format oneline -E "$1" |
-        awk '{ print $2 }'
-}

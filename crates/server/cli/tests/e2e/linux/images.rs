@@ -8,6 +8,17 @@ async fn image_bytes(lab: &Lab) -> u64 {
     lab.objects("images/").await.iter().map(|(_, size)| size).sum()
 }
 
+/// `scripts/test` runs this first, to make the image that the other tests copy.
+#[tokio::test]
+async fn the_base_image_is_built_and_listed_as_ready() {
+    let lab = Lab::start(0).await;
+    lab.add_base_image().await;
+    let client = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
+    let listed: Value = retried(async || client.call_json(&get("/v1/images")).await).await;
+    let [base] = &listed["images"].as_array().unwrap()[..] else { panic!("{listed}") };
+    assert_eq!((&base["name"], &base["ready"]), (&json!("base"), &json!(true)));
+}
+
 #[tokio::test]
 async fn an_imported_image_runs_and_is_kept_only_as_long_as_a_machine_needs_it() {
     let lab = Lab::with_linux(2).await;

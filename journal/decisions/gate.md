@@ -1,0 +1,53 @@
+# A shorter `scripts/test`
+
+## The problem
+
+`scripts/test` took 50 minutes on 32 cores, and every change waited for it. Reading it showed three causes.
+
+- **Only two Linux tests ran at once, on any computer.** Their group allowed four threads, and each test's two threads counted against it.
+- **The workspace was compiled in seven configurations,** and several stages overwrote `target/debug/roost`. So no two stages could run at once.
+- **The stages ran in turn,** each with every core, though most of them mainly wait.
+
+## Measurements
+
+These are samples on four cores, beside other work. The last column is an estimate from them.
+
+| Work | Sample | CPU in use | The whole |
+| --- | --- | --- | --- |
+| Building the tests, with the dependencies built | 428 s | 3.8 cores | 1,650 s of CPU |
+| End-to-end tests with probes | 29 of 355, at 8.5 s each | 0.14 cores for each test | 3,000 s of tests |
+| Linux tests | 8 of 141, at 18 s each | about 0.5 cores for each test | 2,500 s of tests |
+| Other tests | 98 of 1,370, in 18 s | 2.9 cores | 1,000 s of cores |
+| The simulator, in the dev profile | 32 seeds | 0.24 s for each seed | 480 s of CPU |
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| Run everything at once, on all cores | It is the shortest, since the tests mostly wait. | A build or the simulator would take CPU from tests in real time, and one flaky test refuses a change. |
+| Run builds at idle priority beside the tests | It would save about three minutes. | Tests measure how long threads wait for a core, and some lower their own priority. Not tried. |
+| Fixed lanes, each a list of stages | It is the simplest. | A lane that ends early stands idle, and each size of computer needs lanes of its own. |
+| **A pool of cores, from which each stage takes its own** | It packs itself, and on two cores it is the old order. | It needs a small scheduler. |
+
+GNU make and GNU parallel count jobs, and cannot hand out particular cores. Neither ends what a job has left behind.
+
+## What was built
+
+The stages that only compute go first and share every core. Then each stage in real time gets cores of its own. nextest and `scripts/trials` size
+themselves by those cores, so a test still has one core, a Linux test two and a trial four. No limit, seed, workload or retry count changed.
+
+| Change | What it gains by itself, by estimate |
+| --- | --- |
+| No group for the Linux tests | 21 minutes become 7, on 12 cores. |
+| The tests that run alone go first, and the long ones next | The pool is not emptied in mid-run, which cost up to four minutes in each of two stages. |
+| The simulator is the one that the tests' build made | A release build goes. The seeds now also run with debug assertions. |
+| The trials' `roost` is linked against the tests' libraries | A build of the workspace becomes 15 s. |
+| The scripts of known bugs run on the dev profile | The release build of `roost` goes. |
+
+Three configurations are left: the tests', clippy's, and a `roost` with only the product's features. That last could have gone too, but then nothing
+would run the code that users get.
+
+**What it costs.** A test can no longer spill onto cores that other stages have, and the stages share one disk. Nothing builds the release profile any
+more, so only `scripts/release` checks the binary's size.
+
+**A wrong guess.** The simulator was thought to need the release profile. Its 2,000 seeds take less CPU in the dev profile than that build did.
