@@ -1,10 +1,8 @@
 # P50. Outbound connections that a guest had closed kept their places for ever
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -35,18 +33,16 @@ A connection with data that the far end has yet to take keeps its place until th
 
 The host took an upload for passed on once it was in its own kernel, and closed the socket when the guest had forgotten it. If the server then spoke before it read, or stayed silent for 7 minutes, it got a reset in place of the tail.
 
-The socket is now kept until all of its data has been sent. `but_it_outlasts_the_guest_until_the_server_has_taken_the_upload` failed without that.
+The socket is now kept until all of its data has been sent.
 
-## What is left
+## A stalled upload still kept its place
 
-While the host waits to write an upload to a server that reads nothing, it does not look at the guest's side. So such a connection keeps its place though the guest has reset it, or has slept. `testing/blackbox/known-bugs/P50-stalled-uploads-keep-their-places.py` shows that.
-The host would have to tell a reset from an orderly end before it has read up to either, which has not been tried.
+While the host waited to write to a server that read nothing, it did not look at the guest's side. Both earlier fixes tied two things
+together that a kernel keeps apart: the guest's place, and the life of the socket.
 
-Since the correction above, 256 uploads that were closed in good order, and that a hung server does not read, use up the places too.
+The host now watches the guest's side from the start. A connection that the guest resets, or sleeps on, is reset at once. One that it ended in good order and then forgot
+becomes an orphan of the host's (`crates/vm/qemu/src/net/orphan.rs`). It keeps the guest's place for 5 s, so that a guest which fills the host with orphans cannot cost
+another the tail of an ordinary upload. A host keeps up to 256 orphans, each for 15 minutes, and resets the rest.
 
-## Known issue
-
-An outbound upload that a hung server never reads keeps its place until that server reads or goes, even if the guest has
-reset it or has slept. With 256 of them the guest can reach nothing. No fix has been tried.
-
-Shown by `testing/blackbox/known-bugs/P50-stalled-uploads-keep-their-places.py`.
+`an_upload_that_its_guest_has_ended_gives_up_its_place_and_still_arrives_whole`, `a_stalled_upload_that_its_guest_resets_or_sleeps_on_is_reset_at_once` and
+`a_forgotten_upload_is_reset_once_there_is_no_room_or_time_for_it` replace the script, and the test that had the connection keep its place for 600 s. The upload must still arrive whole after that long.

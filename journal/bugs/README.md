@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 242: 210 fixed, 30 partly fixed, 2 open.
+There are 243: 212 fixed, 29 partly fixed, 2 open.
 
 ## Lost data
 
@@ -269,7 +269,7 @@ There are 242: 210 fixed, 30 partly fixed, 2 open.
 | P47 | [The format rises while the last old host is still forwarding calls](P47-format-rises-under-a-leaving-host.md) | fixed |  |
 | P48 | [After another client had attached and left, `roost exec` lost output in a move](P48-viewer-loses-anothers-output.md) | partly fixed | yes |
 | P49 | [`roost doctor` promised emulation to a host that was told to use KVM](P49-doctor-ignores-accel.md) | fixed | yes |
-| P50 | [Outbound connections that a guest had closed kept their places for ever](P50-closed-outbound-connections-keep-their-places.md) | partly fixed | yes |
+| P50 | [Outbound connections that a guest had closed kept their places for ever](P50-closed-outbound-connections-keep-their-places.md) | fixed |  |
 | P51 | [An answer that was followed by a reset did not reach the guest](P51-answer-before-a-reset-is-lost.md) | fixed | yes |
 | P52 | [File calls could not follow a user's link in `/volume` or `/tmp`](P52-links-in-sticky-directories.md) | fixed | yes |
 | P53 | [A watcher did not say that its own directory had gone](P53-watcher-is-silent-about-its-directory.md) | fixed | yes |
@@ -278,3 +278,4 @@ There are 242: 210 fixed, 30 partly fixed, 2 open.
 | P58 | [After a stream of input was refused, the next call failed](P58-refused-input-fails-the-next-call.md) | fixed | yes |
 | P141 | [A token with a line ending shut everyone out of a healthy host](P141-secret-with-a-line-ending.md) | fixed |  |
 | P143 | [`roost dev` dropped `ROOST_OUTBOUND_ALLOW`](P143-dev-drops-hosts-variables.md) | fixed |  |
+| P144 | [Guests could look up no name while the host's first name server was down](P144-only-the-first-name-server-is-asked.md) | fixed |  |

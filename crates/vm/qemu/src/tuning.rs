@@ -150,5 +150,18 @@ pub const HALF_CLOSED_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 pub const RELAY_BYTES: usize = 32 << 10;
 /// How long an outbound connection may take to open.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long the host's name server is given to answer.
+/// For how long an upload that its guest has forgotten keeps that guest's place.
+pub const ORPHAN_GRACE: Duration = Duration::from_secs(5);
+/// For how long it is kept after that. Linux gives a silent peer about as long.
+pub const ORPHAN_LIFETIME: Duration = Duration::from_secs(900);
+pub const ORPHAN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A host keeps one such upload for this many of its guests' outbound connections.
+pub const OUTBOUND_PER_ORPHAN: usize = 4;
+/// Each may hold a socket's buffer, and 160 KiB besides.
+pub const MAX_ORPHANS: usize = 256;
+/// The C library asks no more name servers than this.
+pub const MAX_NAME_SERVERS: usize = 3;
+/// How long one has to answer before the next is asked too. A guest waits 5 s for them all.
+pub const NEXT_NAME_SERVER_AFTER: Duration = Duration::from_secs(1);
+/// How long the host's name servers are given to answer.
 pub const RESOLVE_TIMEOUT: Duration = Duration::from_secs(5);

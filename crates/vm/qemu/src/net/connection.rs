@@ -70,11 +70,11 @@ impl Connection {
         std::future::poll_fn(|context| self.poll_delivered(context)).await;
     }
 
-    /// Completes when the guest no longer has the connection. It is for one that has been read to its
-    /// end, and must not outlive it.
+    /// Completes when the guest no longer has the connection. It must not outlive the connection.
     ///
     /// A guest that has closed and one that has only shut down its sending half look alike, until
-    /// the first's kernel forgets the connection and answers a keepalive with a reset.
+    /// the first's kernel forgets the connection and answers a keepalive with a reset. An end that
+    /// waits behind unread data is not seen at all, so that is probed too.
     pub(super) fn forgotten(&self) -> impl Future<Output = ()> + use<> {
         let (shared, handle) = (self.shared.clone(), self.handle);
         async move {
@@ -85,7 +85,11 @@ impl Connection {
                 if socket.is_active() { Poll::Pending } else { Poll::Ready(()) }
             });
             while tokio::time::timeout(HALF_CLOSED_PROBE_INTERVAL, &mut closed).await.is_err() {
-                shared.change(|stack| stack.keep_alive(handle, HALF_CLOSED_PROBE_INTERVAL));
+                shared.change(|stack| {
+                    let socket = stack.socket(handle);
+                    let may_have_ended = !socket.may_recv() || socket.can_recv();
+                    stack.keep_alive(handle, may_have_ended.then_some(HALF_CLOSED_PROBE_INTERVAL));
+                });
             }
         }
     }

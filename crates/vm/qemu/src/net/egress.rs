@@ -4,30 +4,26 @@
 //! of a machine that has been taken over elsewhere cannot act on the world.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
-use std::os::fd::AsRawFd;
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 
+use bytes::{BufMut, BytesMut};
 use futures::FutureExt;
 use roost_driver::Gate;
 use roost_types::tuning::ACCESS_RECHECK_INTERVAL;
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::net::tcp::WriteHalf;
-use tokio::net::{TcpStream, UdpSocket};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use super::connection::Connection;
 use super::ethernet::NAME_SERVER;
+use super::orphan::Orphan;
 use super::policy::Policy;
 use super::shared_stack::SharedStack;
-use crate::sys::unsent_bytes;
-use crate::tuning::{
-    CONNECT_TIMEOUT, HALF_CLOSED_PROBE_INTERVAL, LINGER, RELAY_BYTES, RESOLVE_TIMEOUT,
-};
-
-const MAX_DNS_BYTES: usize = 4096;
+use crate::tuning::{CONNECT_TIMEOUT, LINGER, RELAY_BYTES, RESOLVE_TIMEOUT};
 
 #[derive(Clone)]
 pub struct Egress {
@@ -40,9 +36,7 @@ impl Egress {
     pub async fn relay(self, mut guest: Connection, to: SocketAddrV4) {
         let carried = async {
             let opened = async {
-                let to = self.destination(to).await?;
-                self.await_gate().await?;
-                let far = TcpStream::connect(to).await?;
+                let far = self.connect(to).await?;
                 far.set_nodelay(true)?;
                 guest.answer().await.then_some(far).ok_or(io::Error::other("the guest gave up"))
             };
@@ -50,39 +44,50 @@ impl Egress {
             self.carry(&mut guest, far).await
         };
         match carried.await {
-            Ok(()) => guest.delivered().await,
+            Ok(None) => guest.delivered().await,
+            Ok(Some(orphan)) => {
+                drop(guest);
+                orphan.finish(&self.policy.descriptors).await;
+            }
             Err(_) => guest.abort(),
         }
     }
 
-    /// Where a connection to `to` really goes. A look-up whose answer is too long for a datagram is
-    /// repeated over TCP.
-    async fn destination(&self, to: SocketAddrV4) -> io::Result<SocketAddr> {
-        if to == NAME_SERVER {
-            return self.policy.name_server.ok_or(io::ErrorKind::NotFound.into());
-        }
-        if !self.policy.allows(to).await {
+    /// A look-up whose answer is too long for a datagram is repeated over TCP.
+    async fn connect(&self, to: SocketAddrV4) -> io::Result<TcpStream> {
+        if to != NAME_SERVER && !self.policy.allows(to).await {
             metrics::counter!("roost_outbound_refused_total").increment(1);
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        Ok(to.into())
+        self.await_gate().await?;
+        match to {
+            NAME_SERVER => self.policy.name_servers.connect().await,
+            _ => TcpStream::connect(to).await,
+        }
     }
 
-    async fn carry(&self, guest: &mut Connection, mut far: TcpStream) -> io::Result<()> {
+    /// Carries bytes until both sides are done, or the guest has forgotten an upload that it ended.
+    async fn carry(
+        &self,
+        guest: &mut Connection,
+        mut far: TcpStream,
+    ) -> io::Result<Option<Orphan>> {
         // Until the guest has ended its data, any close is a reset, even one by this process's death.
         far.set_zero_linger()?;
-        let (forgotten, has_guest_ended) = (guest.forgotten(), SetOnce::new());
+        let (forgotten, mut unsent) = (guest.forgotten(), BytesMut::new());
         // What the far end sent before it broke the connection still goes to the guest, as in a kernel.
         let has_far_broken = SetOnce::new();
-        let (descriptor, (mut from_far, mut to_far)) = (far.as_raw_fd(), far.split());
+        let (mut from_far, mut to_far) = far.split();
         let (mut from_guest, mut to_guest) = tokio::io::split(guest);
         let carried = async {
             let outward = async {
                 tokio::select! {
                     biased;
                     _ = has_far_broken.wait() => {}
-                    is_whole = self.send(&mut from_guest, &mut to_far) => {
-                        let _ = if is_whole? { &has_guest_ended } else { &has_far_broken }.set(());
+                    is_whole = self.send(&mut from_guest, &mut to_far, &mut unsent) => {
+                        if !is_whole? {
+                            let _ = has_far_broken.set(());
+                        }
                     }
                 }
                 Ok(())
@@ -101,39 +106,36 @@ impl Egress {
                 sleep(ACCESS_RECHECK_INTERVAL).await;
             }
         };
-        // Until the guest's data has ended, reading notices that it has gone, after all that it sent.
-        let deserted = async {
-            has_guest_ended.wait().await;
-            forgotten.await;
-            // A kernel does not keep a closed socket's data for long.
-            while unsent_bytes(descriptor).is_ok_and(|bytes| bytes > 0) {
-                sleep(HALF_CLOSED_PROBE_INTERVAL).await;
-            }
-        };
         tokio::select! {
             biased;
-            () = turned_off => Err(io::ErrorKind::PermissionDenied.into()),
-            carried = carried => carried,
-            () = has_far_broken.wait().then(|()| sleep(LINGER)) => Err(io::ErrorKind::TimedOut.into()),
-            () = deserted => Err(io::ErrorKind::ConnectionReset.into()),
+            () = turned_off => return Err(io::ErrorKind::PermissionDenied.into()),
+            carried = carried => return carried.map(|()| None),
+            () = has_far_broken.wait().then(|()| sleep(LINGER)) => return Err(io::ErrorKind::TimedOut.into()),
+            () = forgotten => {}
         }
+        // No more will come, and this fails unless the guest had ended its data.
+        while from_guest.read_buf(&mut unsent).await? > 0 {}
+        self.await_gate().await?;
+        Orphan::new(far, unsent).map(Some)
     }
 
-    /// Carries the guest's data outward, and says whether the far end was there until its end.
+    /// Carries the guest's data outward, and says whether the far end was there until its end. If it
+    /// is cancelled, `unsent` has what it has read and not written.
     async fn send(
         &self,
         guest: &mut (impl AsyncRead + Unpin),
         far: &mut WriteHalf<'_>,
+        unsent: &mut BytesMut,
     ) -> io::Result<bool> {
-        let mut bytes = vec![0; RELAY_BYTES];
         loop {
-            let count = guest.read(&mut bytes).await?;
+            unsent.reserve(RELAY_BYTES);
+            let count = guest.read_buf(&mut unsent.limit(RELAY_BYTES)).await?;
             self.await_gate().await?;
             if count == 0 {
                 set_socket_linger(far.as_ref(), None)?;
                 return Ok(far.shutdown().await.is_ok());
             }
-            if far.write_all(&bytes[..count]).await.is_err() {
+            if far.write_all_buf(unsent).await.is_err() {
                 return Ok(false);
             }
         }
@@ -161,21 +163,11 @@ impl Egress {
         }
     }
 
-    /// Asks the host's name server. If that fails, the guest asks again.
+    /// Asks the host's name servers. If none answers, the guest asks again.
     pub async fn resolve(self, shared: Arc<SharedStack>, guest: SocketAddrV4, query: Vec<u8>) {
         let asked = async {
-            let server = self.policy.name_server.ok_or(io::ErrorKind::NotFound)?;
-            let any = if server.is_ipv4() {
-                Ipv4Addr::UNSPECIFIED.into()
-            } else {
-                Ipv6Addr::UNSPECIFIED.into()
-            };
-            let socket = UdpSocket::bind(SocketAddr::new(any, 0)).await?;
-            socket.connect(server).await?;
             self.await_gate().await?;
-            socket.send(&query).await?;
-            let mut answer = Vec::with_capacity(MAX_DNS_BYTES);
-            socket.recv_buf(&mut answer).await.map(|_| answer)
+            io::Result::Ok(self.policy.name_servers.ask(&query).await)
         };
         if let Ok(Ok(answer)) = timeout(RESOLVE_TIMEOUT, asked).await {
             shared.send_datagram(NAME_SERVER, guest, &answer);
@@ -187,17 +179,6 @@ impl Egress {
     }
 }
 
-/// The answer that refuses a DNS query, so that a guest with no way out fails at once.
-pub fn refusal(query: &[u8]) -> Vec<u8> {
-    const IS_ANSWER: u8 = 0x80;
-    const REFUSED: u8 = 5;
-    let mut answer = query[..query.len().min(MAX_DNS_BYTES)].to_vec();
-    if let [_, _, kind, code, ..] = &mut answer[..] {
-        (*kind, *code) = (*kind | IS_ANSWER, REFUSED);
-    }
-    answer
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -206,10 +187,14 @@ mod tests {
     use rustix::net::sockopt::{set_socket_recv_buffer_size, set_socket_send_buffer_size};
     use smoltcp::socket::tcp::State;
     use tokio::net::TcpListener;
+    use tokio::task::JoinHandle;
 
     use super::*;
+    use crate::net::descriptors::Descriptors;
+    use crate::net::names::NameServers;
     use crate::net::stack::Stack;
     use crate::net::stack::tests::{acknowledge, answered, end_data, is_let_out, reset};
+    use crate::tuning::{ORPHAN_GRACE, ORPHAN_LIFETIME};
 
     struct Switch(AtomicBool);
 
@@ -306,47 +291,114 @@ mod tests {
             // The test's connection is one to a server in the guest, which a hang-up only closes.
             shared.change(ending);
             shared.change(acknowledge);
-            assert!(timeout(Duration::from_secs(1), carrying).await.unwrap().unwrap().is_err());
+            assert!(
+                timeout(Duration::from_secs(1), carrying)
+                    .await
+                    .unwrap()
+                    .unwrap()
+                    .unwrap()
+                    .is_some()
+            );
             tokio::time::resume();
         }
     }
 
-    #[tokio::test]
-    async fn but_it_outlasts_the_guest_until_the_server_has_taken_the_upload() {
-        let (shared, (stack, handle)) = (Arc::new(SharedStack::default()), answered(5));
+    const STALLED_BYTES: usize = 100_000;
+
+    /// Carries an upload that its server does not read, and of which the guest's last 5 bytes may not
+    /// even fit in the socket. Gives that server, how much it is owed, and the guest's place.
+    async fn stalled(
+        egress: Egress,
+        shared: &Arc<SharedStack>,
+        fills_socket: bool,
+    ) -> (TcpStream, usize, JoinHandle<()>) {
+        let (stack, handle) = answered(5);
         *shared.stack.lock() = stack;
-        shared.change(end_data);
         let mut guest = Connection::accepted(shared.clone(), handle);
-        // This stands for an upload of which the server's kernel can take only a part.
-        let (listener, sent) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), 100_000);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         set_socket_recv_buffer_size(&listener, 1 << 14).unwrap();
         let mut far = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut server, _) = listener.accept().await.unwrap();
+        let (server, _) = listener.accept().await.unwrap();
         set_socket_send_buffer_size(&far, 3 << 16).unwrap();
-        far.write_all(&vec![0; sent]).await.unwrap();
-        let carrying = tokio::spawn(async move { open_egress().carry(&mut guest, far).await });
-        tokio::time::pause();
-        sleep(Duration::from_secs(60)).await;
-        shared.change(reset);
-        sleep(Duration::from_secs(600)).await;
-        assert!(!carrying.is_finished());
-        tokio::time::resume();
-        assert_eq!(server.read_to_end(&mut Vec::new()).await.unwrap(), sent + 5);
-        assert!(timeout(Duration::from_secs(60), carrying).await.unwrap().unwrap().is_err());
+        far.write_all(&vec![0; STALLED_BYTES]).await.unwrap();
+        let mut owed = STALLED_BYTES + 5;
+        while fills_socket && let Ok(count) = far.try_write(&[0; 4096]) {
+            owed += count;
+        }
+        let place = tokio::spawn(async move {
+            if let Ok(Some(orphan)) = egress.carry(&mut guest, far).await {
+                orphan.finish(&egress.policy.descriptors).await;
+            }
+        });
+        (server, owed, place)
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_its_guest_has_ended_gives_up_its_place_and_still_arrives_whole() {
+        for fills_socket in [false, true] {
+            let shared = Arc::default();
+            let (mut server, owed, place) = stalled(open_egress(), &shared, fills_socket).await;
+            shared.change(end_data);
+            tokio::time::pause();
+            sleep(Duration::from_secs(60)).await;
+            assert!(!place.is_finished());
+            shared.change(reset);
+            timeout(2 * ORPHAN_GRACE, place).await.unwrap().unwrap();
+            sleep(Duration::from_secs(600)).await;
+            tokio::time::resume();
+            server.write_all(b"it speaks first").await.unwrap();
+            let mut upload = vec![1; owed];
+            server.read_exact(&mut upload).await.unwrap();
+            assert_eq!(server.read(&mut [0]).await.unwrap(), 0);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_stalled_upload_that_its_guest_resets_or_sleeps_on_is_reset_at_once() {
+        for ending in [reset, Stack::hang_up] {
+            let shared = Arc::default();
+            let (mut server, _, place) = stalled(open_egress(), &shared, true).await;
+            tokio::time::pause();
+            sleep(Duration::from_secs(60)).await;
+            shared.change(ending);
+            shared.change(reset);
+            timeout(Duration::from_secs(1), place).await.unwrap().unwrap();
+            tokio::time::resume();
+            assert!(server.read_to_end(&mut Vec::new()).await.is_err());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_forgotten_upload_is_reset_once_there_is_no_room_or_time_for_it() {
+        for (descriptors, wait) in [(0, Duration::ZERO), (64, 2 * ORPHAN_LIFETIME)] {
+            let (mut policy, shared) = (Policy::default(), Arc::default());
+            policy.descriptors = Descriptors::new(descriptors);
+            let egress = Egress { policy: Arc::new(policy), ..open_egress() };
+            let (mut server, _, place) = stalled(egress, &shared, false).await;
+            shared.change(end_data);
+            shared.change(reset);
+            tokio::time::pause();
+            place.await.unwrap();
+            sleep(wait).await;
+            tokio::time::resume();
+            assert!(server.read_to_end(&mut Vec::new()).await.is_err());
+        }
     }
 
     #[tokio::test]
     async fn a_look_up_over_tcp_reaches_the_name_server_and_no_other_port_of_the_host() {
-        let mut policy = Policy::default();
-        policy.name_server = Some("127.0.0.53:53".parse().unwrap());
+        let (mut policy, server) =
+            (Policy::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        policy.name_servers = NameServers::These(vec![server.local_addr().unwrap()]);
         let egress = Egress { policy: Arc::new(policy), gate: Arc::new(Switch(true.into())) };
         for (port, is_allowed) in [(53, true), (54, false)] {
             let to = SocketAddrV4::new(*NAME_SERVER.ip(), port);
             assert_eq!(is_let_out(to, Some(&egress.policy)), is_allowed);
             assert!(!is_let_out(to, None));
-            let reached = egress.destination(to).await.ok();
-            assert_eq!(reached, egress.policy.name_server.filter(|_| is_allowed));
+            assert!(!egress.policy.allows(to).await);
         }
+        let reached = egress.connect(NAME_SERVER).await.unwrap();
+        assert_eq!(reached.peer_addr().unwrap(), server.local_addr().unwrap());
     }
 
     #[test]

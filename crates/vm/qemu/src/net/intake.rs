@@ -13,7 +13,7 @@ use smoltcp::iface::SocketHandle;
 use super::ethernet::{self, HOST_ADDRESS, NAME_SERVER, Packet};
 use super::policy::Policy;
 use super::stack::Stack;
-use super::{INIT_ADDRESS, egress};
+use super::{INIT_ADDRESS, names};
 
 /// What a guest's frames ask of the host.
 pub enum Event {
@@ -55,7 +55,7 @@ pub(super) fn take(stack: &mut Stack, frame: &[u8], outbound: Option<&Policy>) -
         }
         Packet::Udp { from, to: NAME_SERVER, payload } => match outbound {
             Some(_) => return Some(Event::Lookup { from, query: payload.to_vec() }),
-            None => stack.queue.send_datagram(NAME_SERVER, from, &egress::refusal(payload)),
+            None => stack.queue.send_datagram(NAME_SERVER, from, &names::refusal(payload)),
         },
         Packet::Pong { number } => stack.on_pong(number),
         Packet::Tcp { flow, opens, packet } => {

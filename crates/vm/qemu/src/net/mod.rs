@@ -9,6 +9,8 @@ mod descriptors;
 mod egress;
 mod ethernet;
 mod intake;
+mod names;
+mod orphan;
 mod policy;
 mod shared_stack;
 mod stack;
@@ -110,7 +112,7 @@ impl Network {
                     egress_tasks
                         .spawn(outbound.resolve(shared, from, query).map(|()| drop(permit)));
                 }
-                None => shared.send_datagram(NAME_SERVER, from, &egress::refusal(&query)),
+                None => shared.send_datagram(NAME_SERVER, from, &names::refusal(&query)),
             },
             Event::Connect { handle, to } => {
                 let connection = Connection::accepted(shared, handle);

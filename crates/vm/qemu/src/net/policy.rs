@@ -6,6 +6,7 @@ use ipnet::Ipv4Net;
 use parking_lot::RwLock;
 
 use super::descriptors::Descriptors;
+use super::names::NameServers;
 
 const fn range(a: u8, b: u8, c: u8, bits: u8) -> Ipv4Net {
     Ipv4Net::new_assert(Ipv4Addr::new(a, b, c, 0), bits)
@@ -42,18 +43,14 @@ pub struct Policy {
     /// The names of the bucket's servers.
     bucket: Vec<String>,
     peers: RwLock<Vec<IpAddr>>,
-    pub(super) name_server: Option<SocketAddr>,
+    pub(super) name_servers: NameServers,
     pub(super) descriptors: Descriptors,
 }
 
 impl Policy {
     /// Allows the private ranges in `also_allowed` too, and never the `bucket`'s servers.
     pub fn new(also_allowed: Vec<Ipv4Net>, bucket: Vec<String>) -> Self {
-        let settings = std::fs::read_to_string("/etc/resolv.conf").unwrap_or_default();
-        let name_server = settings.lines().find_map(|line| {
-            Some(SocketAddr::new(line.strip_prefix("nameserver")?.trim().parse().ok()?, 53))
-        });
-        Self { also_allowed, bucket, name_server, ..Self::default() }
+        Self { also_allowed, bucket, name_servers: NameServers::OfThisHost, ..Self::default() }
     }
 
     /// Says where the other hosts are now.

@@ -264,10 +264,10 @@ impl Stack {
         }
     }
 
-    /// Has keepalives sent until the next write, unless the guest has yet to take the last.
-    pub fn keep_alive(&mut self, handle: SocketHandle, interval: Duration) {
+    /// Has keepalives sent at `interval` until the next write, unless the guest has yet to take the last.
+    pub fn keep_alive(&mut self, handle: SocketHandle, interval: Option<Duration>) {
         let socket = self.socket(handle);
-        socket.set_keep_alive((socket.send_queue() == 0).then(|| interval.into()));
+        socket.set_keep_alive(interval.filter(|_| socket.send_queue() == 0).map(Into::into));
     }
 
     fn entry(&mut self, handle: SocketHandle) -> &mut Entry {
