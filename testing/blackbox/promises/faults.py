@@ -12,7 +12,7 @@ UNPRIVILEGED = ["setpriv", "--bounding-set=-sys_nice", "--inh-caps=-sys_nice"]
 NEED_LINKS = {"slow_link", "narrow_link", "slow_split", "slow_listings", "bad_listings"}
 OLD_KEY, NEW_KEY = SECRETS["ROOST_CLUSTER_KEY"], "rig-second-cluster-key-0123456789abcdef012345"
 PASSES = ({}, {"ROOST_CLUSTER_KEY_ALSO": NEW_KEY}, {"ROOST_CLUSTER_KEY": NEW_KEY, "ROOST_CLUSTER_KEY_ALSO": OLD_KEY}, {"ROOST_CLUSTER_KEY": NEW_KEY})
-FORMATS = {"ROOST_MAX_FORMAT": "1"}, {"ROOST_MAX_FORMAT": "2"}, {}, {}  # The passes of a rotation of the key are upgrades too.
+FORMATS = {"ROOST_MAX_FORMAT": "5"}, {"ROOST_MAX_FORMAT": "5"}, {}, {}  # The passes of a rotation of the key are upgrades too.
 
 
 def threads_of(root):

@@ -28,7 +28,7 @@ const BASE_BYTES: usize = 4 * size_of::<u64>();
 /// The versions of the footer.
 #[derive(Clone, Copy, PartialEq)]
 enum Footer {
-    /// Its hash covers the record.
+    /// Its hash covers the record. Only format 1 wrote it.
     Plain = 1,
     /// Its hash also covers the log's name, which the record does not hold. So an entry that was
     /// copied or restored under another name is not taken for that name's state.
@@ -39,22 +39,17 @@ enum Footer {
 }
 
 impl Footer {
-    fn of(format: FleetFormat, keeps_running: bool) -> Self {
-        match format {
-            _ if format >= FleetFormat::V6 => Self::Named,
-            _ if keeps_running && format >= FleetFormat::KEEPS_RUNNING => Self::KeepsRunning,
-            _ if format >= FleetFormat::NAMED_ENTRIES => Self::Named,
-            _ => Self::Plain,
-        }
+    fn of(record: &Record, format: FleetFormat) -> Self {
+        let keeps_running = record.machine().is_some_and(|it| it.keeps_running);
+        if keeps_running && format < FleetFormat::V6 { Self::KeepsRunning } else { Self::Named }
     }
 
-    /// The footer with this digit, if a format up to `max` has it.
-    fn parse(digit: u8, max: FleetFormat) -> Result<Self, DecodeError> {
-        match (digit.wrapping_sub(b'0'), Self::of(max.min(FleetFormat(5)), true) as u8) {
-            (1, _) => Ok(Self::Plain),
-            (2, 2..) => Ok(Self::Named),
-            (3, 3..) => Ok(Self::KeepsRunning),
-            (found, known) => Err(DecodeError::Version { what: "an entry's footer", found, known }),
+    fn parse(digit: u8) -> Result<Self, DecodeError> {
+        match digit.wrapping_sub(b'0') {
+            1 => Ok(Self::Plain),
+            2 => Ok(Self::Named),
+            3 => Ok(Self::KeepsRunning),
+            found => Err(DecodeError::Version { what: "an entry's footer", found, known: 3 }),
         }
     }
 
@@ -106,7 +101,7 @@ pub fn base_after(
 /// If the record has a required field that `format` has no place for. Whoever sets such a field
 /// must first ask [`Formats::has_v6`].
 pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
-    let footer = Footer::of(format, record.machine().is_some_and(|it| it.keeps_running));
+    let footer = Footer::of(record, format);
     let encode =
         |record: &Record| record.encode(format).unwrap_or_else(|why| panic!("{log}: {why}"));
     let (mut bytes, mark) = match record.base {
@@ -145,7 +140,7 @@ pub fn parse(log: &LogName, suffix: &[u8], formats: &Formats) -> Result<Suffix, 
         }
         _ => return Err(malformed()),
     };
-    let footer = Footer::parse(digit, formats.max())?;
+    let footer = Footer::parse(digit)?;
     let length = u32::from_le_bytes(*length) as usize;
     let Some(start) = rest.len().checked_sub(length) else {
         return Ok(Suffix::Needs((length + FOOTER_BYTES) as u64, base));

@@ -7,8 +7,8 @@
 use bytes::Bytes;
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use roost_types::MAX_DATAGRAM_BYTES;
 use roost_types::codec::Format;
-use roost_types::{FleetFormat, MAX_DATAGRAM_BYTES};
 
 use crate::message::Datagram;
 use crate::tuning::{COMPRESSION_LEVEL, MAX_BUNDLED, MIN_COMPRESSED_BYTES};
@@ -27,14 +27,13 @@ pub fn expand(compressed: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
     decompress_to_vec_with_limit(compressed, max_bytes).ok()
 }
 
-/// What is sent in `format` for these encoded datagrams, which all go to the same hosts.
-pub fn bundle(mut datagrams: &[Bytes], format: FleetFormat) -> Vec<Bytes> {
+/// What is sent for these encoded datagrams, which all go to the same hosts.
+pub fn bundle(mut datagrams: &[Bytes]) -> Vec<Bytes> {
     let (mut sent, mut most) = (Vec::new(), MAX_BUNDLED);
     while !datagrams.is_empty() {
         let (first, rest) = datagrams.split_at(most.min(datagrams.len()));
         let plain_bytes: usize = first.iter().map(Bytes::len).sum();
-        let is_worth_it =
-            format >= FleetFormat::COMPRESSED_DATAGRAMS && plain_bytes >= MIN_COMPRESSED_BYTES;
+        let is_worth_it = plain_bytes >= MIN_COMPRESSED_BYTES;
         match is_worth_it.then(|| encode(first)).filter(|bundle| bundle.len() < plain_bytes) {
             // Those that follow are probably much like these.
             Some(bundle) if bundle.len() > MAX_DATAGRAM_BYTES => most = first.len() - 1,
@@ -56,10 +55,9 @@ fn encode(datagrams: &[Bytes]) -> Bytes {
     [&[BUNDLE_VERSION], &compress(&list)[..]].concat().into()
 }
 
-/// The datagrams in `sent`, if it is a sound bundle of a format up to `max`.
-pub fn unbundle(sent: &[u8], max: FleetFormat) -> Option<Vec<Bytes>> {
-    let compressed = sent.strip_prefix(&[BUNDLE_VERSION]);
-    let compressed = compressed.filter(|_| max >= FleetFormat::COMPRESSED_DATAGRAMS)?;
+/// The datagrams in `sent`, if it is a sound bundle.
+pub fn unbundle(sent: &[u8]) -> Option<Vec<Bytes>> {
+    let compressed = sent.strip_prefix(&[BUNDLE_VERSION])?;
     postcard::from_bytes(&expand(compressed, MAX_BUNDLE_BYTES)?).ok()
 }
 
@@ -69,9 +67,6 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-
-    const OLD: FleetFormat = FleetFormat(1);
-    const NEW: FleetFormat = FleetFormat::COMPRESSED_DATAGRAMS;
 
     /// Full datagrams, of which `noise` bytes in every hundred cannot be compressed.
     fn datagrams(count: usize, noise: usize) -> Vec<Bytes> {
@@ -83,30 +78,23 @@ mod tests {
     #[test]
     fn fixtures() {
         let plain = [Bytes::from("much the same as the row before, ".repeat(8)), "another".into()];
-        roost_fixtures::check_bytes("gossip-rows", |format| bundle(&plain, format).concat());
+        roost_fixtures::check_bytes("gossip-rows", |_| bundle(&plain).concat());
     }
 
     #[test]
     fn as_many_datagrams_as_fit_are_sent_as_one_and_all_arrive_in_order() {
         for (noise, expected) in [(10, 4), (35, 6), (60, 11), (100, 11)] {
             let plain = datagrams(11, noise);
-            let sent = bundle(&plain, NEW);
+            let sent = bundle(&plain);
             assert_eq!(sent.len(), expected, "{noise}% of noise");
             assert!(sent.iter().all(|datagram| datagram.len() <= MAX_DATAGRAM_BYTES));
-            let open = |sent: Bytes| unbundle(&sent, NEW).unwrap_or_else(|| vec![sent]);
+            let open = |sent: Bytes| unbundle(&sent).unwrap_or_else(|| vec![sent]);
             assert_eq!(sent.into_iter().flat_map(open).collect::<Vec<_>>(), plain);
         }
     }
 
     #[test]
-    fn bundles_are_made_and_opened_only_in_a_format_that_has_them() {
-        let plain = datagrams(2, 10);
-        assert_eq!(bundle(&plain, OLD), plain);
-        assert_eq!(unbundle(&bundle(&plain, NEW)[0], OLD), None);
-    }
-
-    #[test]
     fn a_bundle_that_would_take_much_memory_is_not_opened() {
-        assert_eq!(unbundle(&encode(&datagrams(MAX_BUNDLED + 1, 0)), NEW), None);
+        assert_eq!(unbundle(&encode(&datagrams(MAX_BUNDLED + 1, 0))), None);
     }
 }

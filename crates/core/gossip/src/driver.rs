@@ -90,7 +90,7 @@ impl Driver {
             self.sooner.notify_one();
         }
         for (targets, plain) in effects.datagrams {
-            for datagram in bundle(&plain, self.env.formats().current()) {
+            for datagram in bundle(&plain) {
                 self.meters.sent_bytes.increment((targets.len() * datagram.len()) as u64);
                 self.meters.sent_datagrams.increment(targets.len() as u64);
                 targets.iter().for_each(|&to| self.network.send(to, datagram.clone()));
@@ -107,7 +107,7 @@ impl Driver {
 
     pub fn on_datagram(self: &Arc<Self>, datagram: &[u8]) {
         let take = |plain: &[u8]| self.step(|protocol, now| protocol.on_datagram(plain, now));
-        match unbundle(datagram, self.env.formats().max()) {
+        match unbundle(datagram) {
             Some(bundled) => bundled.iter().for_each(|plain| take(plain)),
             // A bundle that cannot be opened fails to decode here, and is counted.
             None => take(datagram),
@@ -117,8 +117,8 @@ impl Driver {
     pub async fn on_call(self: &Arc<Self>, request: &[u8]) -> Bytes {
         let reply = match Request::decode(request) {
             Ok(Request::Page(versions)) => {
-                let (driver, format) = (self.clone(), self.env.formats().current());
-                self.env.offload(move || driver.page(&versions).compress(format)).await
+                let driver = self.clone();
+                self.env.offload(move || driver.page(&versions).compress()).await
             }
             Ok(Request::LocalRows(after)) => {
                 Reply::LocalRows(self.read().replica.local_rows(after))
@@ -163,7 +163,7 @@ impl Driver {
         let request = request.encode();
         self.meters.sent_bytes.increment(request.len() as u64);
         let reply = self.network.call(to, Service::Gossip, request.into(), deadline).await.ok()?;
-        let reply = Reply::read(&reply, self.env.formats().max());
+        let reply = Reply::read(&reply);
         reply.inspect_err(|_| self.state.write().protocol.skipped += 1).ok()
     }
 
@@ -236,12 +236,8 @@ impl Copying {
         let (driver, mut after) = (&self.0, None);
         for _ in 0..MAX_PAGES {
             let deadline = driver.env.now() + PAGE_TIMEOUT;
-            let rows = match driver.call(peer, Request::LocalRows(after), deadline).await {
-                Some(Reply::LocalRows(rows)) => rows,
-                // A host of an earlier build does not know the request.
-                Some(Reply::Declined) => return true,
-                _ => return false,
-            };
+            let reply = driver.call(peer, Request::LocalRows(after), deadline).await;
+            let Some(Reply::LocalRows(rows)) = reply else { return false };
             let is_last = rows.len() < LOCAL_ROWS_PER_PAGE;
             after = rows.last().map(|last| last.row.key.clone());
             driver.step(|protocol, now| {

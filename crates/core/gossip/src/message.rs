@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roost_types::codec::{DecodeError, Format};
-use roost_types::{FleetFormat, Incarnation, IncarnationId, LogName, MAX_DATAGRAM_BYTES, Row};
+use roost_types::{Incarnation, IncarnationId, LogName, MAX_DATAGRAM_BYTES, Row};
 use serde::{Deserialize, Serialize};
 
 use crate::compression;
@@ -140,7 +140,7 @@ pub enum Reply {
     Fleet(Fleet),
     /// Entries, and whether more would have followed.
     Page { deltas: Vec<Delta>, more: bool },
-    /// A page, compressed. It is sent from [`FleetFormat::COMPRESSED_PAGES`] on.
+    /// A page, compressed.
     Compressed(Bytes),
     /// Rows by key. There may be more if the page is full.
     LocalRows(Vec<LocalRow>),
@@ -155,23 +155,19 @@ pub struct LocalRow {
 }
 
 impl Reply {
-    /// The reply as it is sent in `format`.
-    pub fn compress(self, format: FleetFormat) -> Self {
-        if format < FleetFormat::COMPRESSED_PAGES {
-            return self;
-        }
+    /// The reply, compressed if that makes it smaller.
+    pub fn compress(self) -> Self {
         let plain = self.encode();
         let bytes = compression::compress(&plain);
         if bytes.len() < plain.len() { Self::Compressed(bytes.into()) } else { self }
     }
 
-    /// Reads a reply that was sent in any format up to `max`.
-    pub fn read(bytes: &[u8], max: FleetFormat) -> Result<Self, DecodeError> {
+    /// Reads a reply, compressed or not.
+    pub fn read(bytes: &[u8]) -> Result<Self, DecodeError> {
         match Self::decode(bytes)? {
             Self::Compressed(bytes) => {
                 // A page ends with the delta that takes it past its size.
                 let plain = compression::expand(&bytes, 2 * PAGE_BYTES);
-                let plain = plain.filter(|_| max >= FleetFormat::COMPRESSED_PAGES);
                 Self::decode(&plain.ok_or(DecodeError::Malformed(Self::NAME))?)
             }
             reply => Ok(reply),
@@ -231,10 +227,10 @@ mod tests {
         check_format::<Datagram>("gossip-datagram", Kept::Sent);
         check_format::<Request>("gossip-request", Kept::Sent);
 
-        let read = |bytes: &[u8]| Reply::read(bytes, FleetFormat::NEWEST).ok();
+        let read = |bytes: &[u8]| Reply::read(bytes).ok();
         let is_plain = |reply: &Reply| !matches!(reply, Reply::Compressed(_));
         check("gossip-reply", Kept::Sent, |reply, _| is_plain(reply).then(|| reply.encode()), read);
-        check_bytes("gossip-page", |format| page().compress(format).encode());
+        check_bytes("gossip-page", |_| page().compress().encode());
     }
 
     fn page() -> Reply {
@@ -244,15 +240,13 @@ mod tests {
     }
 
     #[test]
-    fn a_page_is_compressed_only_in_a_format_that_has_that_and_read_only_by_a_host_that_does() {
-        let (old, new, plain) = (FleetFormat(1), FleetFormat::COMPRESSED_PAGES, page().encode());
-        assert_eq!(page().compress(old).encode(), plain);
-        let sent = page().compress(new).encode();
+    fn a_page_is_compressed_and_one_that_would_take_much_memory_is_not_read() {
+        let plain = page().encode();
+        let sent = page().compress().encode();
         assert!(sent.len() < plain.len() / 2);
-        assert_eq!(Reply::read(&sent, new).unwrap().encode(), plain);
-        assert!(Reply::read(&sent, old).is_err());
+        assert_eq!(Reply::read(&sent).unwrap().encode(), plain);
         let Reply::Page { deltas, .. } = page() else { unreachable!("it is a page") };
         let bomb = Reply::Page { deltas: vec![deltas[0].clone(); 1000], more: false };
-        assert!(Reply::read(&bomb.compress(new).encode(), new).is_err());
+        assert!(Reply::read(&bomb.compress().encode()).is_err());
     }
 }

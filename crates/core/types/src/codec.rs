@@ -57,6 +57,11 @@ impl Versions {
         }
     }
 
+    /// The format to answer these bytes in, if their sender is to read the answer.
+    pub fn format_of(self, bytes: &[u8]) -> FleetFormat {
+        if bytes.first() == Some(&self.tagged) { FleetFormat::V6 } else { FleetFormat::OLDEST }
+    }
+
     /// Reads either encoding, if `formats` reads it.
     ///
     /// The tagged one shows that the fleet has reached format 6, so `formats` advances. Otherwise a

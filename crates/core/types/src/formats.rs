@@ -15,8 +15,9 @@ use crate::codec::NeedsNewerFormat;
 pub struct FleetFormat(pub u32);
 
 impl FleetFormat {
-    /// The oldest format that this build can write, and so of a fleet that it can join.
-    pub const OLDEST: Self = Self(1);
+    /// The oldest format that this build writes, and whose hosts it runs beside. It reads what all
+    /// earlier ones have stored.
+    pub const OLDEST: Self = Self(5);
     /// The newest format that this build knows.
     pub const NEWEST: Self = Self::V6;
 
@@ -24,18 +25,10 @@ impl FleetFormat {
     /// all that a host of format 5 cannot read.
     pub const V6: Self = Self(6);
 
-    /// From here on a log entry's checksum covers the name of its log.
-    pub const NAMED_ENTRIES: Self = Self(2);
-    /// From here on the pages of the replica that a new host copies are compressed.
-    pub const COMPRESSED_PAGES: Self = Self(2);
-    /// From here on gossip's larger datagrams are compressed.
-    pub const COMPRESSED_DATAGRAMS: Self = Self(2);
     /// From here on a log entry can say that its machine is to be woken by whoever takes it.
     pub const KEEPS_RUNNING: Self = Self(3);
     /// From here on saved memory can say that it holds writes which its disks lack.
     pub const UNSYNCED_MEMORY: Self = Self(3);
-    /// From here on a host can be asked to fetch a machine's memory ahead of a move.
-    pub const FETCH_AHEAD: Self = Self(3);
     /// From here on a sandbox's record can name the snapshot that it was made from.
     pub const SANDBOX_ORIGINS: Self = Self(3);
     /// From here on a machine's status can say that its guest is being stopped, or was cut off.
@@ -44,12 +37,6 @@ impl FleetFormat {
     pub const PAUSES: Self = Self(3);
     /// From here on a life has a mark of its birth, in machine tokens and in hosts' answers.
     pub const MARKED_LIVES: Self = Self(3);
-    /// From here on a heartbeat can say that its sender's renewal waits behind its uploads.
-    pub const HELD_UP: Self = Self(3);
-    /// From here on a machine token is tagged with the fleet's identity, which outlives its keys.
-    pub const LASTING_TAGS: Self = Self(3);
-    /// From here on a witness's own lease can name the held-up holders that it waits for.
-    pub const VOUCHES: Self = Self(4);
     /// From here on an owner can say how long ago the data of an unfinished call last moved.
     pub const PROGRESS_AGES: Self = Self(5);
 
@@ -84,7 +71,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    /// Reads up to `max`. It writes the oldest format, which everyone reads, until it is told more.
+    /// Reads up to `max`. It writes the oldest format, which every peer reads, until it is told more.
     pub fn up_to(max: FleetFormat) -> Self {
         assert!((FleetFormat::OLDEST..=FleetFormat::NEWEST).contains(&max));
         Self { max, current: FleetFormat::OLDEST.0.into() }

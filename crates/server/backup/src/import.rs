@@ -6,7 +6,6 @@
 //! the hosts take it over like any orphan.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,7 +17,7 @@ use roost_fence::log::{Fenced, Log, Tail};
 use roost_fence::record::{Birth, Holder, Image, Machine, Record, RequestId, State, Volume};
 use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::{Bucket, Condition, Part};
-use roost_types::{Env, Epoch, FleetFormat, Kind, Life, LogName, Position, Purpose};
+use roost_types::{Env, Epoch, Kind, Life, LogName, Position};
 
 use crate::backup::{Backup, Catalog};
 use crate::check::Checker;
@@ -302,18 +301,6 @@ impl Importer<'_> {
         let receipt = &mut machine.receipt;
         (receipt.request, receipt.epoch, receipt.parent_epoch) = (request, epoch, None);
         machine.checkpoints.iter_mut().for_each(|checkpoint| checkpoint.epoch = epoch);
-        // A host of an older release could not read the machine's record at all.
-        if self.env.formats().current() < FleetFormat::UNSYNCED_MEMORY {
-            let checkpoints = machine.checkpoints.iter_mut().map(|it| &mut it.snapshot);
-            for resume in checkpoints.chain([&mut machine.saved]).flat_map(|it| &mut it.resume) {
-                resume.is_unsynced = false;
-            }
-        }
-        if self.env.formats().current() < FleetFormat::SANDBOX_ORIGINS
-            && machine.profile.purpose.is_sandbox()
-        {
-            Arc::make_mut(&mut machine.profile).purpose = Purpose::Sandbox;
-        }
         // Its timeout stands still in the backup, and then until a host takes it. Otherwise a
         // sandbox would be deleted as it arrived.
         let stopped_unix_ms = machine.imported_unix_ms().unwrap_or(self.catalog.began_unix_ms);

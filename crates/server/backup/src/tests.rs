@@ -225,8 +225,8 @@ async fn two_exports_with_the_same_catalog_get_a_number_each() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_read_that() {
-    for format in [FleetFormat::OLDEST, FleetFormat::UNSYNCED_MEMORY] {
+async fn an_imported_guest_still_owes_its_sync_in_a_fleet_of_either_format() {
+    for format in [FleetFormat::OLDEST, FleetFormat::NEWEST] {
         let [fleet, backup, mut empty] = stores();
         let (settings, state) = (Settings::default(), DeviceState::Inline("devices".into()));
         let resume = Resume { is_unsynced: true, ..Resume::new(state, 0, settings.shape()) };
@@ -238,10 +238,7 @@ async fn an_import_marks_a_guest_as_unsynced_only_in_a_fleet_whose_hosts_can_rea
         empty.import(&backup).await.unwrap();
         let machine = empty.last(vole()).await.machine().unwrap().clone();
         for snapshot in [&machine.saved, &machine.checkpoints[0].snapshot] {
-            assert_eq!(
-                snapshot.resume.as_ref().unwrap().is_unsynced,
-                format != FleetFormat::OLDEST
-            );
+            assert!(snapshot.resume.as_ref().unwrap().is_unsynced);
         }
     }
 }
@@ -293,11 +290,9 @@ async fn an_import_whose_writes_are_denied_ends_and_a_rerun_finishes_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_import_names_a_sandboxs_snapshot_only_in_a_fleet_whose_hosts_can_read_that() {
+async fn an_imported_sandbox_still_names_its_snapshot_in_a_fleet_of_either_format() {
     let purpose = Purpose::SandboxFrom("snapshot".parse().unwrap());
-    for (format, expected) in
-        [(FleetFormat::OLDEST, Purpose::Sandbox), (FleetFormat::SANDBOX_ORIGINS, purpose.clone())]
-    {
+    for format in [FleetFormat::OLDEST, FleetFormat::NEWEST] {
         let [fleet, backup, mut empty] = stores();
         let profile = Profile { purpose: purpose.clone(), ..Profile::default() };
         fleet.found(Settings::default(), profile).await;
@@ -305,6 +300,6 @@ async fn an_import_names_a_sandboxs_snapshot_only_in_a_fleet_whose_hosts_can_rea
 
         empty.env = empty.env.with_max_format(format);
         empty.import(&backup).await.unwrap();
-        assert_eq!(empty.last(vole()).await.machine().unwrap().profile.purpose, expected);
+        assert_eq!(empty.last(vole()).await.machine().unwrap().profile.purpose, purpose);
     }
 }

@@ -138,7 +138,7 @@ impl FleetMember {
 
     async fn read(&self, class: Class) -> Result<(FleetRecord, ETag), FleetError> {
         let found = self.fence.read_tagged_fleet(class).await?;
-        let found = found.filter(|(record, _)| record.id == *self.id);
+        let found = found.filter(|(it, _)| it.id == *self.id && it.format >= FleetFormat::OLDEST);
         let (record, etag) = found.ok_or(FleetError::Replaced)?;
         record.check_format(self.fence.env.formats())?;
         self.adopt(record.format);

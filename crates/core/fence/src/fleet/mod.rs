@@ -3,17 +3,15 @@
 //! Whoever comes first creates it, and everyone checks it before writing anything else.
 
 mod member;
+mod stopped;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use roost_store::{Class, Condition, ETag, Part, StoreError};
 use roost_types::codec::DecodeError;
 use roost_types::{FleetFormat, Formats, HostName, Kind};
 use serde::{Deserialize, Serialize};
 
 pub use self::member::{FleetMember, Raise};
-use crate::lease::{LeaseState, LeaseVersion, TERM};
 use crate::tuning::CLAIM_ATTEMPTS;
-use crate::tuning::renewal_interval;
 use crate::{Fence, FenceError};
 
 /// Where the fleet record is, under the fleet's prefix.
@@ -59,8 +57,8 @@ pub enum FleetError {
     )]
     Nested(String),
     #[error(
-        "{KEY} has been deleted, or replaced by another fleet's, since this host started. Find out \
-         why before you start the host again"
+        "{KEY} has been deleted, or replaced by another fleet's or by an old copy, since this host \
+         started. Find out why before you start the host again"
     )]
     Replaced,
     #[error(
@@ -82,11 +80,12 @@ pub enum FleetError {
     )]
     FormatTooNew { fleet: FleetFormat, max: FleetFormat },
     #[error(
-        "the fleet writes format {0}, and the oldest that this build writes is {oldest}. Upgrade one \
-         release at a time, and let each raise the format, which `roost fleet show` shows",
+        "the fleet writes format {format}, and host {host}, of an earlier release, is still running. \
+         This build runs only beside hosts of format {oldest} or later. Stop every old host and try \
+         again: the format is then raised, and the fleet keeps all of its data",
         oldest = FleetFormat::OLDEST
     )]
-    FormatTooOld(FleetFormat),
+    OldHostRunning { host: HostName, format: FleetFormat },
     #[error(
         "host {0} is still running. Stop every host first, or rotate the key as SECURITY.md says"
     )]
@@ -107,15 +106,10 @@ impl From<StoreError> for FleetError {
 }
 
 impl FleetRecord {
-    /// Whether a process with these `formats` can read the fleet's data, and write what it reads.
+    /// Whether a process with these `formats` can read the fleet's data.
     pub fn check_format(&self, formats: &Formats) -> Result<(), FleetError> {
-        match self.format {
-            fleet if fleet < FleetFormat::OLDEST => Err(FleetError::FormatTooOld(fleet)),
-            fleet if fleet > formats.max() => {
-                Err(FleetError::FormatTooNew { fleet, max: formats.max() })
-            }
-            _ => Ok(()),
-        }
+        let (fleet, max) = (self.format, formats.max());
+        if fleet > max { Err(FleetError::FormatTooNew { fleet, max }) } else { Ok(()) }
     }
 
     /// Whether a host with these `keys` and the host that started last can hear each other.
@@ -137,7 +131,8 @@ impl Fence {
         Ok(self.read_tagged_fleet(class).await?.map(|(record, _)| record))
     }
 
-    /// Checks, without writing, that [`Fence::join_fleet`] would succeed. None is an empty prefix.
+    /// Checks, without writing, that this process can read the fleet and has its key. None is an
+    /// empty prefix.
     pub async fn check_fleet(
         &self,
         fingerprints: impl Fn(&str) -> Vec<String>,
@@ -148,7 +143,8 @@ impl Fence {
     }
 
     /// Joins the fleet that has this prefix, or founds one if the prefix is empty. From then on
-    /// this process writes the fleet's format.
+    /// this process writes the fleet's format. One that is too old for that is raised first, if its
+    /// hosts have stopped.
     ///
     /// `fingerprints` gives those of the caller's cluster keys, for a fleet's identity. A tool that
     /// talks to no host has none.
@@ -164,6 +160,13 @@ impl Fence {
             let keys = fingerprints(&record.id);
             record.check_keys(&keys)?;
             let current = match etag {
+                Some(etag) if record.format < FleetFormat::OLDEST => {
+                    match self.raise_to_oldest((record, etag)).await {
+                        Ok(()) => continue,
+                        Err(FleetError::Fence(FenceError::Store(error))) => Err(error),
+                        Err(refusal) => return Err(refusal),
+                    }
+                }
                 Some(etag) if keys.is_empty() || keys == record.keys => Ok((record, etag)),
                 etag => self.write_fleet(FleetRecord { keys: keys.clone(), ..record }, etag).await,
             };
@@ -174,49 +177,6 @@ impl Fence {
             }
         }
         Err(StoreError::Busy.into())
-    }
-
-    /// Replaces the fleet's keys, whatever they were, unless a host is renewing its lease.
-    ///
-    /// A silent host may only be frozen, so its lease is revoked. It then needs a new one, for
-    /// which the record refuses it.
-    pub async fn set_fleet_keys(
-        &self,
-        fingerprints: impl Fn(&str) -> Vec<String>,
-    ) -> Result<(), FleetError> {
-        let (record, etag) = self.find_fleet().await?.ok_or(FleetError::Absent)?;
-        let before = self.open_leases().await?;
-        let intervals = before.iter().map(|lease| renewal_interval(lease.record.ride_out()));
-        if let Some(longest) = intervals.max() {
-            self.env.sleep(longest + TERM).await;
-        }
-        if let Some(lease) = self.open_leases().await?.into_iter().find(|it| !before.contains(it)) {
-            return Err(FleetError::HostRunning(lease.record.incarnation.host));
-        }
-        let keys = fingerprints(&record.id);
-        self.write_fleet(FleetRecord { keys, ..record }, Some(etag)).await?;
-        // This listing follows the write, so a lease that it lacks is checked against the new keys.
-        let revocations = stream::iter(self.leases(Class::Waiting).await?).map(async |holder| {
-            match self.revoke(holder).await {
-                // The holder of a lease that cannot be read ends it by itself.
-                Ok(()) | Err(FenceError::Unreadable { .. }) => Ok(()),
-                Err(error) => Err(error),
-            }
-        });
-        Ok(revocations.buffered(LEASES_READ_AT_ONCE).try_collect().await?)
-    }
-
-    /// The leases that have not ended. One that cannot be read is being renewed by nobody.
-    async fn open_leases(&self) -> Result<Vec<LeaseVersion>, FenceError> {
-        let read = async |incarnation| match self.read_lease(incarnation, Class::Waiting).await {
-            Err(FenceError::Unreadable { .. }) => Ok(None),
-            lease => lease,
-        };
-        let incarnations = stream::iter(self.leases(Class::Waiting).await?);
-        let leases: Vec<_> =
-            incarnations.map(read).buffered(LEASES_READ_AT_ONCE).try_collect().await?;
-        let leases = leases.into_iter().flatten();
-        Ok(leases.filter(|lease| lease.record.state != LeaseState::Ended).collect())
     }
 
     /// A new fleet has no older host to wait for, so it begins at its founder's newest format.

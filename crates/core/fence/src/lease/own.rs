@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_store::{Bucket, SLOW_CALL};
-use roost_types::{Env, FleetFormat, Incarnation, IncarnationId, Instant, Safeguard};
+use roost_types::{Env, Incarnation, IncarnationId, Instant, Safeguard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -342,9 +342,6 @@ impl Lease {
 
     /// Says in the lease, at once and then often, that `holder` has just been heard and is held up.
     pub(crate) fn vouch_for(&self, holder: IncarnationId) {
-        if self.0.env.formats().current() < FleetFormat::VOUCHES {
-            return;
-        }
         self.probe_bucket();
         let mut state = self.0.state.lock();
         if state.vouches.insert(holder, self.0.env.now() + GRANT_OVERDUE).is_none() {

@@ -1,20 +1,22 @@
 //! The fleet record: who is admitted, and when the format rises.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use roost_fence::fleet::{FleetError, FleetMember, KEY, Raise};
-use roost_fence::lease::Lease;
+use roost_fence::lease::{Lease, LeaseState};
 use roost_fence::{Fence, FenceError};
 use roost_store::{
     Backend, Bucket, Class, Condition, ETag, MemoryBackend, Object, Page, Part, StoreError,
 };
 use roost_types::{Env, Epoch, FleetFormat, LogName, Position, TokioTimeRuntime};
+use serde_json::{Value, json};
 
-const OLD: FleetFormat = FleetFormat(1);
-const NEW: FleetFormat = FleetFormat(2);
+const OLD: FleetFormat = FleetFormat::OLDEST;
+const NEW: FleetFormat = OLD.next();
 /// The store fails every read of a key while it has an object of this and that key.
 const FAILS_READS_OF: &str = "fails/";
 
@@ -140,23 +142,111 @@ async fn a_key_is_rotated_in_three_passes_and_none_can_be_skipped() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn no_lease_is_taken_in_a_fleet_that_is_too_old_or_has_been_replaced() {
-    let store = MemoryBackend::default();
-    let (_, fence) = process(&store, 1, NEW);
-    let member = join(&fence, "k").await.unwrap();
-    let text = String::from_utf8(store.get(KEY, Part::Whole).await.unwrap().bytes.into()).unwrap();
-    let put = async |text: String| store.put(KEY, vec![text.into()], Condition::None).await;
-
-    put(text.replace(r#""format":2"#, r#""format":0"#)).await.unwrap();
-    assert_eq!(join(&fence, "k").await.err(), Some(FleetError::FormatTooOld(FleetFormat(0))));
-    put(text.replace(member.fleet_id(), "another")).await.unwrap();
-    assert_eq!(take_lease(&fence, &member).await.err(), Some(FleetError::Replaced));
-    assert_eq!(fence.leases(Class::Waiting).await, Ok(Vec::new()));
+async fn edit(store: &MemoryBackend, key: &str, change: impl FnOnce(&mut Value)) {
+    let bytes = store.get(key, Part::Whole).await.expect("all is well").bytes;
+    let mut json = serde_json::from_slice(&bytes).expect("all is well");
+    change(&mut json);
+    store.put(key, vec![json.to_string().into()], Condition::None).await.expect("all is well");
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_entry_of_format_2_is_read_only_under_its_own_name_and_by_a_host_that_has_that_format() {
+async fn no_lease_is_taken_once_the_record_is_another_fleets_or_an_old_copy() {
+    for (field, value) in [("id", json!("another")), ("format", json!(4))] {
+        let store = MemoryBackend::default();
+        let (_, fence) = process(&store, 1, NEW);
+        let member = join(&fence, "k").await.unwrap();
+        edit(&store, KEY, |record| record[field] = value).await;
+        assert_eq!(take_lease(&fence, &member).await.err(), Some(FleetError::Replaced));
+        assert_eq!(fence.leases(Class::Waiting).await, Ok(Vec::new()));
+    }
+}
+
+/// A fleet of format 2, and the key and bytes of a lease whose holder reads up to format 3.
+async fn fleet_of_format_2() -> (MemoryBackend, String, Bytes) {
+    let store = MemoryBackend::default();
+    let (env, fence) = process(&store, 1, OLD);
+    let _lease = take_lease(&fence, &join(&fence, "k").await.expect("all is well"))
+        .await
+        .expect("all is well");
+    env.cancel();
+    env.sleep(Duration::from_secs(1)).await;
+    let key = store.list("leases/", None).await.expect("all is well").objects.remove(0).key;
+    edit(&store, KEY, |record| record["format"] = json!(2)).await;
+    edit(&store, &key, |lease| lease["max_format"] = json!(3)).await;
+    let lease = store.get(&key, Part::Whole).await.expect("all is well").bytes;
+    (store, key, lease)
+}
+
+async fn format_of(fence: &Fence) -> FleetFormat {
+    fence.read_fleet(Class::Waiting).await.expect("all is well").expect("all is well").format
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_below_the_oldest_format_is_raised_only_once_its_old_host_has_fallen_silent() {
+    let (store, key, _) = fleet_of_format_2().await;
+    let (env, fence) = process(&store, 2, NEW);
+    let renew = async {
+        for number in 100.. {
+            env.sleep(Duration::from_secs(1)).await;
+            edit(&store, &key, |lease| lease["number"] = json!(number)).await;
+        }
+    };
+    let refusal = tokio::select! {
+        biased;
+        () = renew => None,
+        joined = join(&fence, "k") => joined.err(),
+    };
+    let (host, format) = ("host".parse().unwrap(), FleetFormat(2));
+    assert_eq!(refusal, Some(FleetError::OldHostRunning { host, format }));
+    assert_eq!(join(&fence, "x").await.err(), Some(FleetError::OtherKey));
+    assert_eq!(fence.check_fleet(|_| Vec::new()).await.unwrap().unwrap().format, format);
+
+    let (_, rival) = process(&store, 3, NEW);
+    let (first, second) = tokio::join!(join(&fence, "k"), join(&rival, "k"));
+    assert_eq!((first.err(), second.err(), format_of(&fence).await), (None, None, OLD));
+    let holder = fence.leases(Class::Waiting).await.unwrap()[0];
+    let lease = fence.read_lease(holder, Class::Waiting).await.unwrap().unwrap();
+    assert_eq!(lease.record.state, LeaseState::Revoked, "its holder may only be frozen");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopped_fleet_is_never_raised_over_an_old_host_that_is_just_starting() {
+    let (mut admitted, mut refused) = (0, 0);
+    for seed in 0..400 {
+        let (store, key, lease) = fleet_of_format_2().await;
+        store.delete(std::slice::from_ref(&key)).await.unwrap();
+        let (env, fence) = process(&store, seed, NEW);
+        let is_admitted = Cell::new(false);
+        // This is what every build has done: write a lease, and then read the record.
+        let old_host = async {
+            env.sleep(Duration::from_millis(3 * seed)).await;
+            store.put(&key, vec![lease], Condition::None).await.unwrap();
+            let record = store.get(KEY, Part::Whole).await.unwrap().bytes;
+            let record: Value = serde_json::from_slice(&record).unwrap();
+            if record["format"] == 3 && record["raising"] == true {
+                edit(&store, KEY, |it| (it["raising"], it["revision"]) = (json!(false), json!(99)))
+                    .await;
+            }
+            is_admitted.set(record["format"].as_u64() <= Some(3));
+            for number in 100..110 {
+                edit(&store, &key, |lease| match is_admitted.get() {
+                    true => lease["number"] = json!(number),
+                    false => lease["state"] = json!("ended"),
+                })
+                .await;
+                env.sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let ((), joined) = tokio::join!(old_host, join(&fence, "k"));
+        assert_eq!(joined.is_err(), is_admitted.get(), "seed {seed}");
+        assert_eq!(format_of(&fence).await <= FleetFormat(3), is_admitted.get(), "seed {seed}");
+        *(if is_admitted.get() { &mut admitted } else { &mut refused }) += 1;
+    }
+    assert!(admitted > 50 && refused > 50, "{admitted} were admitted and {refused} refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_is_read_only_under_its_own_name_and_by_a_host_that_has_its_format() {
     let store = MemoryBackend::default();
     let ((_, old), (_, new)) = (process(&store, 1, OLD), process(&store, 2, NEW));
     join(&new, "k").await.unwrap();

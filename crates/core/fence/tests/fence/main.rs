@@ -404,7 +404,7 @@ async fn an_entry_of_another_version_is_a_clear_error() {
     tamper(&host, "volumes/", |bytes| {
         let record = bytes.len() - 40;
         bytes[0] = 200;
-        let hash = blake3::hash(&bytes[..record]);
+        let hash = blake3::hash(&[host.log.name().prefix().as_bytes(), &bytes[..record]].concat());
         bytes[record..record + 32].copy_from_slice(hash.as_bytes());
     })
     .await;

@@ -4,7 +4,6 @@ use std::cell::Cell;
 
 use roost_fence::lease::{LeaseState, TERM};
 use roost_fence::tuning::HEARTBEAT_INTERVAL;
-use roost_types::FleetFormat;
 
 use super::*;
 
@@ -18,7 +17,6 @@ async fn ended_after(after: Duration, lives_for: Duration) -> Duration {
     let holder = Host { fence: Fence::new(holder.env.clone(), bucket.clone()), ..holder };
     let (held, mut watchers) = (holder.lease().await, Vec::new());
     for host in witnesses.iter().chain([&observer]) {
-        host.env.formats().advance_to(FleetFormat::NEWEST);
         let (own, knock) = (host.lease().await, |_| Box::pin(async { false }) as _);
         let id = own.incarnation().id;
         watchers.push((id, Watches::new(&host.env, host.fence.clone(), own, knock, drop)));

@@ -18,7 +18,7 @@ use clap::Parser;
 use lanes::STEP;
 use parking_lot::Mutex;
 use roost_gossip::Summary;
-use roost_types::{Env, FleetFormat, Row, Runtime, SystemRuntime, TokioTimeRuntime};
+use roost_types::{Env, Row, Runtime, SystemRuntime, TokioTimeRuntime};
 use world::{Host, World, key, machine, secs};
 
 const AWAKE_PERCENT: usize = 10;
@@ -63,7 +63,6 @@ async fn main() {
     let (resident, began) = (resident_bytes(), tokio::time::Instant::now());
     let env = Env::new(TokioTimeRuntime::seeded(args.seed));
     let lanes = lanes::start(&env, args.threads);
-    lanes.iter().for_each(|lane| _ = lane.formats().advance_to(FleetFormat::NEWEST));
     let world = World::settled_on(env.clone(), lanes, args.hosts).await;
     println!("{} hosts that started at once all met in {:.1?}", args.hosts, began.elapsed());
     world.set_loss(args.loss_percent);

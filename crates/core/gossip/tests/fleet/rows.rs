@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use roost_types::{FleetFormat, IncarnationId, Kind, LogName, Row, Value};
+use roost_types::{IncarnationId, Kind, LogName, Row, Value};
 
 use crate::world::{Traffic, World, gone, key, machine, secs};
 
@@ -37,7 +37,6 @@ async fn rows_pass_through_relays_in_a_large_fleet_without_any_call() {
 async fn a_mass_failover_sends_each_row_to_each_host_about_once() {
     const ROWS: usize = 80 * 20 * 10;
     let world = World::settled(2, 80).await;
-    world.env.formats().advance_to(FleetFormat::NEWEST);
     world.env.sleep(secs(5)).await;
     world.take_traffic();
     for first in (0..ROWS).step_by(20) {

@@ -62,8 +62,7 @@ impl Node {
                 log.tail_near(local.replica.known_position(log.name()), Class::Waiting).await?;
             let last = tail.as_ref().map(|tail| &tail.record);
             let life = last.and_then(Record::machine).map(Machine::life);
-            let life = life.unwrap_or_else(|| Record::next_life(last));
-            Ok(life.in_format(local.env.formats().current()))
+            Ok(life.unwrap_or_else(|| Record::next_life(last)))
         };
         let lives =
             stream::iter(names.to_vec()).map(life).buffered(TOKEN_LOOKUPS_AT_ONCE).try_collect();

@@ -14,7 +14,7 @@ use roost_fence::tuning::KNOCK_TIMEOUT;
 use roost_fence::watch::{Verdict, Watches};
 use roost_gossip::Gossip;
 use roost_types::codec::Format;
-use roost_types::{Env, FleetFormat, Incarnation, IncarnationId, Network};
+use roost_types::{Env, Incarnation, IncarnationId, Network};
 
 use super::membership::Membership;
 use super::message::Message;
@@ -89,8 +89,7 @@ impl Heartbeats {
         let from = self.me().address;
         loop {
             for (to, heartbeat) in self.lease.heartbeats() {
-                if heartbeat.is_held_up && self.liveness.formats().current() >= FleetFormat::HELD_UP
-                {
+                if heartbeat.is_held_up {
                     self.send(to, Message::HeldUp { from, heartbeat });
                 } else {
                     self.send(to, Message::Heartbeat { from, heartbeat });

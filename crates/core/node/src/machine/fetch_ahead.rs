@@ -4,7 +4,7 @@
 //! up. This only fills a cache, so it needs no right to the machine, and may fail.
 
 use roost_store::Class;
-use roost_types::{FleetFormat, Instant, LogName, Name};
+use roost_types::{Instant, LogName, Name};
 
 use super::table::Machines;
 use crate::calls::Answer;
@@ -20,7 +20,7 @@ impl Machines {
         let (gate, record) = (status.gate.lock().clone()?, status.record.lock().clone()?);
         let is_of_use = gate.was_used_since(now - BUSY_IF_USED_WITHIN)
             && record.machine()?.saved.latest_memory().written_bytes() >= MIN_FETCH_AHEAD_BYTES;
-        (is_of_use && self.env.formats().current() >= FleetFormat::FETCH_AHEAD).then(|| {
+        is_of_use.then(|| {
             let mut began = self.fetching_ahead_since.lock();
             began.take_if(|began| now - *began > FETCH_AHEAD_AGAIN_AFTER);
             *began.get_or_insert(now) + FETCH_AHEAD_FOR

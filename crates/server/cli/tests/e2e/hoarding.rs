@@ -100,12 +100,13 @@ async fn a_tokens_calls_are_limited_in_number_and_in_headers_and_other_tokens_ar
 async fn calls_that_wait_for_their_token_to_be_looked_up_end_when_their_client_hangs_up() {
     let lab = Lab::start(1).await;
     // Only the bucket can tell the host that a token with its own key's tag is another fleet's. It
-    // is in format 2 that the cluster key makes the tag.
-    let (cluster_key, host_args) = (lab.spec().cluster_key.clone(), vec!["--max-format=2".into()]);
-    let other = FleetSpec { cluster_key, host_args, ..FleetSpec::new(ROOST, 1) };
-    let other = Fleet::start(other).await.unwrap();
+    // is in format 2 that the cluster key made the tag.
+    let other = Fleet::start(FleetSpec::new(ROOST, 1)).await.unwrap();
     other.client(0).make("vole").await;
     let token = other.client(0).create_token(&["vole"], 3600).await.unwrap().token;
+    let claims = &token["e2b_".len()..token.len() - 2 * blake3::OUT_LEN];
+    let key = blake3::derive_key("roost token tags v1", lab.spec().cluster_key.as_bytes());
+    let token = format!("e2b_{claims}{}", blake3::keyed_hash(&key, &hex::decode(claims).unwrap()));
     let bearer = format!("Bearer {token}");
     let length = u8::try_from(bearer.len()).unwrap();
     let length = if length < 127 { vec![length] } else { vec![127, length - 127] };

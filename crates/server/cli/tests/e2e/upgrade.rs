@@ -1,6 +1,6 @@
 //! Upgrading a fleet host by host, across a change of format.
 //!
-//! A host with `--max-format 1` stands for the older release: it reads and writes only that format.
+//! A host with `--max-format 5` stands for the older release: it reads and writes only that format.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -17,7 +17,7 @@ use crate::fleet::{record, refused, tool};
 use crate::harness::processes::succeeds;
 use crate::harness::*;
 
-const OLD: &[&str] = &["--max-format=1"];
+const OLD: &[&str] = &["--max-format=5"];
 const NEW: &[&str] = &[];
 const HOSTS: usize = 3;
 
@@ -27,12 +27,15 @@ fn old_host() -> HostSpec {
     host
 }
 
-/// The last four bytes of the log entries under `prefix`, which name the version of their footer.
-async fn footers(lab: &Lab, prefix: &str) -> Vec<String> {
+/// The version bytes of the records under `prefix`. Format 5 writes 6, and format 6 writes 7.
+async fn record_versions(lab: &Lab, prefix: &str) -> Vec<u8> {
     let mut found = BTreeSet::new();
     for (key, _) in lab.objects(prefix).await {
-        let Ok(end) = lab.store.get(&key, Part::Suffix(4)).await else { continue };
-        found.extend(String::from_utf8(end.bytes.into()).ok().filter(|end| end.starts_with("ROO")));
+        let Ok(entry) = lab.store.get(&key, Part::Whole).await else { continue };
+        // An entry ends with its record, a hash of 32 bytes, the record's length and a mark.
+        if let [rest @ .., a, b, c, d, b'R', b'O', b'O' | b'B', _] = &entry.bytes[..] {
+            found.insert(rest[rest.len() - 32 - u32::from_le_bytes([*a, *b, *c, *d]) as usize]);
+        }
     }
     found.into_iter().collect()
 }
@@ -103,26 +106,23 @@ async fn a_fleet_is_upgraded_under_load_across_a_change_of_format_and_no_answer_
         restart(1, NEW).await;
         // With one old host left, nothing is in the new format, so the others can still go back.
         let shown = succeeds(&mut tool(&lab, "fleet show", "")).await;
-        assert!(shown.contains("host-2 reads up to format 1"), "{shown}");
+        assert!(shown.contains("host-2 reads up to format 5"), "{shown}");
         restart(0, OLD).await;
         restart(2, NEW).await;
         assert_eq!(
             (record(&lab).await["format"].as_u64(), formats().await),
-            (Some(1), vec![1.; 3])
+            (Some(5), vec![5.; 3])
         );
-        assert_eq!(footers(&lab, "machines/").await, ["ROO1"]);
-        assert_eq!(footers(&lab, "volumes/").await, ["ROO1"]);
+        assert_eq!(record_versions(&lab, "machines/").await, [6]);
+        assert_eq!(record_versions(&lab, "volumes/").await, [6]);
 
         restart(0, NEW).await;
         until("every host writes the new format", async || formats().await == [6.; 3]).await;
         work().await;
-        // Its machines move by entries in the new format, and it copies the replica in that format.
+        // Its machines move by entries in the new format.
         restart(1, NEW).await;
-        // The third kind is there only if that host had a machine which is to keep running.
-        let mut found = footers(&lab, "machines/").await;
-        found.retain(|footer| footer != "ROO3");
-        assert_eq!(found, ["ROO1", "ROO2"]);
-        assert_eq!(footers(&lab, "volumes/").await, ["ROO1", "ROO2"]);
+        assert_eq!(record_versions(&lab, "machines/").await, [6, 7]);
+        assert_eq!(record_versions(&lab, "volumes/").await, [6, 7]);
         assert_eq!(lab.total("roost_gossip_skipped_total").await, 0.0);
 
         let complaint = refused(&lab, old_host()).await;
@@ -183,13 +183,7 @@ async fn check_bucket(format: FleetFormat, folder: &Path) {
     let lab = Lab::start(0).await;
     for file in files_under(folder) {
         let key = file.strip_prefix(folder).unwrap().to_str().unwrap();
-        let mut bytes = std::fs::read(&file).unwrap();
-        if key == "fleet.json" {
-            // The releases between have raised the format, while the machines slept.
-            let mut record: Value = serde_json::from_slice(&bytes).unwrap();
-            record["format"] = json!(format.max(FleetFormat::OLDEST));
-            bytes = record.to_string().into();
-        }
+        let bytes = std::fs::read(&file).unwrap();
         lab.store.put(key, vec![bytes.into()], Condition::None).await.unwrap();
     }
     succeeds(&mut tool(&lab, "fsck", "")).await;

@@ -90,8 +90,7 @@ pub async fn create(
     api.tokens.check_room(&machines)?;
     let lives = call.node.lives(&machines, call.node.deadline()).await?;
     let claimed = machines.iter().cloned().zip(lives).collect();
-    let format = api.env.formats().current();
-    let (info, secret) = api.tokens.mint(claimed, call.node.unix_time_ms() + life_ms, format)?;
+    let (info, secret) = api.tokens.mint(claimed, call.node.unix_time_ms() + life_ms)?;
     call.node.create_token(info.clone(), machines.clone()).await?;
     tracing::info!(id = %info.id, ?machines, "made a token");
     Ok((StatusCode::CREATED, Json(Token { token: Some(secret), machines, ..info.into() })))

@@ -19,7 +19,7 @@ use constant_time_eq::constant_time_eq;
 use roost_node::{Credential, Node, TokenInfo};
 use roost_types::codec::Format;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Env, Epoch, Error, FleetFormat, Instant, Life, Name, Result};
+use roost_types::{Code, Env, Epoch, Error, Instant, Life, Name, Result};
 use serde::{Deserialize, Serialize};
 
 const PREFIX: &str = "e2b_";
@@ -93,7 +93,7 @@ pub struct Tokens {
     operator: blake3::Hash,
     /// The operator's token is kept in the clear only so that it can be removed from headers.
     operators_text: Box<[u8]>,
-    /// One key for each cluster key. A fleet in an older format tags new tokens with the first.
+    /// One key for each cluster key. Formats 1 and 2 tagged machine tokens with them.
     tag_keys: Vec<[u8; 32]>,
     /// What tags machine tokens, once this host has joined a fleet. No rotation changes it.
     lasting_key: OnceLock<[u8; 32]>,
@@ -168,7 +168,7 @@ impl Tokens {
     /// Refuses names that cannot fit in one token, before anything is looked up about them.
     pub fn check_room(&self, machines: &[Name]) -> Result<()> {
         let machines = machines.iter().map(|name| (name.clone(), Life(Epoch::default())));
-        self.mint(machines.collect(), 0, FleetFormat::NEWEST).map(drop)
+        self.mint(machines.collect(), 0).map(drop)
     }
 
     /// A new machine token, which is good once the node has recorded it.
@@ -176,11 +176,10 @@ impl Tokens {
         &self,
         machines: Vec<(Name, Life)>,
         expires_unix_ms: u64,
-        format: FleetFormat,
     ) -> Result<(TokenInfo, String)> {
         let claims = Claims::Machines { secret: rand::random(), expires_unix_ms, machines };
-        let lasting_key = self.lasting_key.get().filter(|_| format >= FleetFormat::LASTING_TAGS);
-        let token = write(&claims, lasting_key.unwrap_or(&self.tag_keys[0]));
+        let key = self.lasting_key.get().expect("a host has joined its fleet before it serves");
+        let token = write(&claims, key);
         if token.len() > MAX_TOKEN_BYTES {
             return Err(Code::TooLarge.because("these are too many machines for one token"));
         }
@@ -248,9 +247,7 @@ mod tests {
     use super::*;
 
     fn minted(tokens: &Tokens) -> (TokenInfo, String) {
-        tokens
-            .mint(vec![("vole".parse().unwrap(), Life(Epoch(1)))], 7, FleetFormat::NEWEST)
-            .unwrap()
+        tokens.mint(vec![("vole".parse().unwrap(), Life(Epoch(1)))], 7).unwrap()
     }
 
     fn in_fleet(operator: &str, fleet_id: &str, prefix: &str) -> Tokens {
@@ -272,8 +269,10 @@ mod tests {
     }
 
     #[test]
-    fn a_token_keeps_its_id_through_a_rotation_and_loses_only_its_tag() {
-        let (info, token) = minted(&Tokens::new("op", "old", &[]));
+    fn a_token_of_format_2_keeps_its_id_through_a_rotation_and_loses_only_its_tag() {
+        let claims = Claims::Machines { secret: [7; 16], expires_unix_ms: 7, machines: Vec::new() };
+        let token = write(&claims, &Tokens::new("op", "old", &[]).tag_keys[0]);
+        let info = TokenInfo { id: id_of(token.as_bytes()), expires_unix_ms: 7 };
         for (also, seems_ours) in [(&["old"][..], true), (&[], false)] {
             let parsed = Tokens::new("op", "new", also).read(token.as_bytes()).unwrap();
             assert_eq!((&id_of(token.as_bytes()), parsed.has_our_tag), (&info.id, seems_ours));
@@ -292,7 +291,7 @@ mod tests {
 
     #[test]
     fn a_token_in_capitals_is_not_a_token() {
-        let tokens = Tokens::new("op", "key", &[]);
+        let tokens = in_fleet("op", "fleet", "prefix");
         let digits = minted(&tokens).1[PREFIX.len()..].to_uppercase();
         assert!(tokens.read(format!("{PREFIX}{digits}").as_bytes()).is_none());
     }
@@ -318,7 +317,7 @@ mod tests {
             cut in 0..3usize,
             junk in "[ -~]{0,3}",
         ) {
-            let tokens = Tokens::new("op", "key", &[]);
+            let tokens = in_fleet("op", "fleet", "prefix");
             let (info, token) = minted(&tokens);
             let (mut changed, place) = (token.clone(), place.index(token.len() + 1));
             changed.replace_range(place..token.len().min(place + cut), &junk);

@@ -18,7 +18,7 @@ use roost_fence::lease::Lease;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, State};
 use roost_store::Class;
-use roost_types::{Code, Error, FleetFormat, Name, PAGE_BYTES, Task};
+use roost_types::{Code, Error, Name, PAGE_BYTES, Task};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -369,8 +369,7 @@ impl WriterTask {
         if let Contents::All(capture) = contents
             && capture.is_sleep
         {
-            let can_be_said = self.machines.env.formats().current() >= FleetFormat::KEEPS_RUNNING;
-            machine.keeps_running = capture.keeps_running && can_be_said;
+            machine.keeps_running = capture.keeps_running;
             if capture.drops_timeout {
                 Arc::make_mut(&mut machine.profile).timeout_unix_ms = None;
             }
