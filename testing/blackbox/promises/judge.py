@@ -12,7 +12,7 @@ STALLS = {"stop", "guest_stop", "outage", "cut_bucket", "flaky", "starve", "spli
 SLOW_SAVES = {"flaky", "starve", "slow_link", "narrow_link"}  # A save may be slow and yet be making progress.
 HARMLESS = {"start", "clock", "cache_full"}  # These excuse no refusal.
 SAVES, MOVES_DATA = {"suspend", "checkpoint", "flush"}, {"suspend", "checkpoint", "flush", "fork", "restore", "reboot"}
-CODES = {400: "bad_request", 401: "unauthorized", 403: "forbidden", 404: "not_found", 502: "interrupted", 503: "unavailable overloaded",
+CODES = {400: "bad_request", 401: "unauthorized", 403: "forbidden", 404: "not_found", 502: "interrupted", 503: "unavailable overloaded unsynced",
          409: "name_taken volume_attached epoch_mismatch", 422: "unprocessable", 507: "fleet_full"}
 Write = collections.namedtuple("Write", "sent done counter op")  # It took effect between `sent` and `done`.
 Window = collections.namedtuple("Window", "epoch since until")  # An epoch's state at some moment between two times.

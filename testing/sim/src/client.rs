@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_node::{Extras, MachineState, Node, Target};
+use roost_node::{Extras, Force, MachineState, Node, Target};
 use roost_types::{Epoch, Error, Instant, Name, OnTimeout, Settings};
 
 use crate::guest::Work;
@@ -27,6 +27,8 @@ pub struct Call {
     pub key: Option<String>,
     /// Its `Roost-If-Epoch`.
     pub if_epoch: Option<Epoch>,
+    /// Whether a reboot, a restore or a delete may drop what the guest has not synced.
+    pub force: Force,
 }
 
 /// What a [`Call`] asks.
@@ -52,7 +54,12 @@ pub enum Ask {
 impl Ask {
     /// The plain call that asks this of `name`.
     pub fn of(self, name: &Name) -> Call {
-        Call { name: name.clone(), ask: self, key: None, if_epoch: None }
+        Call { name: name.clone(), ask: self, key: None, if_epoch: None, force: Force::Never }
+    }
+
+    /// The same call, with `force=true`.
+    pub fn forced(self, name: &Name) -> Call {
+        Call { force: Force::Now, ..self.of(name) }
     }
 }
 
@@ -142,7 +149,7 @@ async fn serve(
     call: Call,
     arrived: Instant,
 ) -> Result<Reply, Error> {
-    let Call { name, ask, key, if_epoch } = call;
+    let Call { name, ask, key, if_epoch, force } = call;
     let node = &node.for_call(arrived + roost_node::REQUEST_DEADLINE);
     let (target, key) = (Target { name: &name, if_epoch, life: None }, key.as_deref());
     let (mut reply, extras) = (Reply::default(), with_a_secret(id, key));
@@ -171,15 +178,15 @@ async fn serve(
         Ask::Wake => node.wake(target).await?.epoch,
         Ask::Suspend => node.suspend(target).await?.epoch,
         Ask::Flush => node.flush(target).await?.epoch,
-        Ask::Reboot => node.reboot(target).await?.epoch,
-        Ask::Delete => node.delete(target).await?,
+        Ask::Reboot => node.reboot(target, force).await?.epoch,
+        Ask::Delete => node.delete_with(target, force).await?,
         Ask::Checkpoint => {
             let made = node.checkpoint(target, key).await?;
             reply.checkpoint = Some(made.id);
             made.epoch
         }
         Ask::DropCheckpoint(id) => node.delete_checkpoint(target, id).await?,
-        Ask::Restore(id) => node.restore(target, id).await?.epoch,
+        Ask::Restore(id) => node.restore(target, id, force).await?.epoch,
         Ask::CreateVolume => node.create_volume(name, VOLUME_MIB, key).await.map(|_| Epoch(0))?,
         Ask::DeleteVolume => node.delete_volume(&name).await.map(|()| Epoch(0))?,
     };

@@ -12,9 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_chunks::PageRun;
-use roost_driver::{
-    CoreTime, Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launch, Stream,
-};
+use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launch, Stream};
 use roost_types::{Env, PAGE_BYTES, PAGES_PER_MIB, Platform};
 use tokio::sync::{MutexGuard, OwnedMutexGuard, oneshot};
 
@@ -95,8 +93,6 @@ impl SimDriver {
             self.env.sleep(delay).await;
         }
         launch.memory.prefetch().await?;
-        let (env, parts) = (self.env.clone(), *self.world.starts_core_share.lock());
-        launch.cpu.connect_core_time(move || parts.map(|parts| core_time(&env, parts)));
         Ok(())
     }
 }
@@ -148,7 +144,6 @@ impl Driver for SimDriver {
             cache: Arc::default(),
             is_hung_up: Mutex::default(),
             has_job: Mutex::default(),
-            core_share: Mutex::default(),
             resume_delay: Mutex::default(),
         });
         if std::mem::take(&mut *world.next_start_fails.lock()) {
@@ -181,12 +176,6 @@ impl Driver for SimDriver {
     }
 }
 
-/// What a guest has had that always gets one part in so many of a core.
-fn core_time(env: &Env, parts: u32) -> CoreTime {
-    let all = env.now() - roost_types::Instant::default();
-    CoreTime { used: all / parts, awaited: all - all / parts, is_runnable: true }
-}
-
 /// Tells the oracle if the machine's guest has been dropped without being killed.
 fn report_if_dropped(world: &World, name: &roost_types::Name) {
     let Some(id) = world.oracle().guest_of(name) else { return };
@@ -215,8 +204,6 @@ pub struct SimGuest {
     cache: Arc<Mutex<Cache>>,
     is_hung_up: Mutex<bool>,
     has_job: Mutex<bool>,
-    /// It has had one part in so many of a core, and waited for the rest.
-    core_share: Mutex<Option<u32>>,
     resume_delay: Mutex<Duration>,
 }
 
@@ -546,11 +533,6 @@ impl SimGuest {
         *self.has_job.lock() = true;
     }
 
-    /// Has it say that it gets one part in so many of a core. That does not slow it down.
-    pub fn starve(&self, parts: u32) {
-        *self.core_share.lock() = Some(parts);
-    }
-
     /// Whether its host has hung up on it, and so would open no connection to it.
     pub fn is_hung_up(&self) -> bool {
         *self.is_hung_up.lock()
@@ -632,10 +614,6 @@ impl Guest for SimGuest {
 
     fn platform(&self) -> Option<Platform> {
         self.io.world.platforms.lock().get(&self.io.address).copied()
-    }
-
-    fn core_time(&self) -> Option<CoreTime> {
-        self.core_share.lock().map(|parts| core_time(&self.io.env, parts))
     }
 
     fn has_caches(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_node::Force;
 use roost_types::{Epoch, Kind, LogName, Name, Settings};
 
 use crate::Chance;
@@ -158,7 +159,8 @@ impl Workload {
         );
         let epoch = record.filter(|_| takes_epoch && key.is_none() && chance.percent(15));
         let if_epoch = epoch.map(|it| Epoch(it.epoch.0.saturating_sub(chance.one_of([0, 0, 1]))));
-        Some(Call { name: target, ask, key, if_epoch })
+        let force = if number.is_multiple_of(3) { Force::Now } else { Force::Never };
+        Some(Call { name: target, ask, key, if_epoch, force })
     }
 }
 

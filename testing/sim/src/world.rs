@@ -179,8 +179,6 @@ pub struct Shared {
     pub next_start_lingers: Mutex<Option<crate::guest::Work>>,
     /// For how long such a start lingers.
     pub start_lingers_for: Mutex<Duration>,
-    /// Guests that are starting say that they get one part in so many of a core.
-    pub starts_core_share: Mutex<Option<u32>>,
     pub(crate) guests: Mutex<Guests>,
     /// The memory that each host finds, by its address. The others have no limit.
     pub memory: Mutex<BTreeMap<SocketAddr, roost_driver::HostMemory>>,
@@ -247,7 +245,6 @@ impl World {
             starts_take: Mutex::default(),
             next_start_zeroes: Mutex::default(),
             next_start_lingers: Mutex::default(),
-            starts_core_share: Mutex::default(),
             start_lingers_for: Mutex::new(Duration::from_secs(2)),
             guests: Mutex::default(),
             memory: Mutex::default(),

@@ -30,6 +30,12 @@ pub(crate) async fn answer(
     if let Ok(Answer::Report(report)) = &mut outcome {
         report.life = report.life.map(|life| life.in_format(local.env.formats().current()));
     }
+    if let Err(RouteError::Failed(error) | RouteError::Later(error)) = &mut outcome
+        && error.code == Code::Unsynced
+        && !local.env.formats().has_v6()
+    {
+        error.code = Code::Unavailable;
+    }
     let response = Response::VERSIONS.encode(&Response(outcome), local.env.formats().current());
     response.expect("no host holds a required field until it writes format 6").into()
 }
@@ -43,6 +49,7 @@ async fn answer_for_client(
 ) -> Result<Answer, RouteError> {
     let priority = match &request.call {
         Call::Command { command, .. } => command.priority(),
+        Call::Forced { command, force, .. } => command.priority_with(*force),
         _ => Priority::Ordinary,
     };
     let admit = |name: &Name| {
@@ -87,17 +94,20 @@ pub(crate) async fn execute(
     call: Call,
     deadline: Instant,
 ) -> Result<Answer, RouteError> {
+    let force = call.force();
     match call {
         Call::Command { attempt: Some(attempt), .. }
+        | Call::Forced { attempt: Some(attempt), .. }
             if local.attempts.is_overtaken(attempt, local.env.now()) =>
         {
             Err(RouteError::Moved(None))
         }
-        Call::Command { name, command, if_epoch, life, attempt } => {
+        Call::Command { name, command, if_epoch, life, attempt }
+        | Call::Forced { name, command, if_epoch, life, attempt, .. } => {
             let last = attempt.and_then(|attempt| attempt.last_epoch);
             let call = attempt.map(|attempt| attempt.call);
             let is_suspend = matches!(command, Command::Suspend | Command::Pause);
-            let preconditions = Preconditions { only: if_epoch, last, life, call };
+            let preconditions = Preconditions { only: if_epoch, last, life, call, force };
             let answer = local.machines.send_command(&name, command, preconditions, deadline).await;
             if is_suspend {
                 local.machines.report_awake_soon(&name);

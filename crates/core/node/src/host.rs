@@ -11,11 +11,12 @@ use roost_fence::fleet::FleetMember;
 use roost_fence::gc::DeleteQueue;
 use roost_gossip::Gossip;
 use roost_store::Bucket;
-use roost_types::{Env, HostName, Name, Network};
+use roost_types::{Env, Epoch, HostName, Instant, Name, Network};
 
 use crate::calls::Priority;
 use crate::fair_limit::FairLimit;
 use crate::pack_homes::Homes;
+use crate::recent::Recent;
 use crate::replica::Replica;
 use crate::standing::RollCaller;
 
@@ -67,4 +68,6 @@ pub(crate) struct Host {
     pub homes: Arc<Homes>,
     /// The clients' calls that peers have sent here, by machine and priority.
     pub forwarded_calls: FairLimit<(Name, Priority)>,
+    /// When a kill was first tried, for each life of a name whose guest has to sync before it.
+    pub kills: Recent<(Name, Epoch), Instant>,
 }

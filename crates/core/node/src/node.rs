@@ -22,10 +22,12 @@ use crate::host::{Config, Host, Parts};
 use crate::local::LocalIncarnation;
 use crate::machine::Permit;
 use crate::pack_homes::Homes;
+use crate::recent::Recent;
 use crate::replica::Replica;
 use crate::standing::{Observation, RollCaller};
 use crate::tuning::admission::FORWARDED_CALLS;
 use crate::tuning::liveness::LAST_ANSWERS;
+use crate::tuning::machine::FORGET_KILL_AFTER;
 use crate::tuning::routing::NETWORK_DELAY;
 use crate::{background, handler, reconcile};
 
@@ -50,6 +52,7 @@ impl Node {
             roll_caller,
             homes,
             forwarded_calls: FairLimit::new(FORWARDED_CALLS),
+            kills: Recent::new(FORGET_KILL_AFTER),
         });
         let local = LocalIncarnation::new(host, lease, None);
         watched.get_or_init(|| Arc::downgrade(&local));

@@ -47,6 +47,8 @@ pub enum Code {
     /// The bucket has lost or spoilt something that the request needs. The request had no effect,
     /// and will succeed only once an operator has repaired that.
     Damaged,
+    /// The request would drop files that the guest has not written to its disks. It had no effect.
+    Unsynced,
 }
 
 impl Code {
@@ -67,6 +69,7 @@ impl Code {
             Self::Overloaded => ("overloaded", 503),
             Self::Interrupted => ("interrupted", 502),
             Self::Damaged => ("damaged", 503),
+            Self::Unsynced => ("unsynced", 503),
         }
     }
 

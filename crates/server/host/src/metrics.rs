@@ -9,7 +9,7 @@ use roost_types::Code;
 
 const WAIT: &str = "roost_request_wait_seconds";
 const WAKES: [Wake; 5] = [Wake::None, Wake::Hot, Wake::Warm, Wake::Cold, Wake::Boot];
-const RARE_EVENTS: [&str; 9] = [
+const RARE_EVENTS: [&str; 10] = [
     "roost_captures_abandoned_total",
     "roost_connections_evicted_total",
     "roost_host_stalls_total",
@@ -18,6 +18,7 @@ const RARE_EVENTS: [&str; 9] = [
     "roost_leases_lost_total",
     "roost_requests_shed_total",
     "roost_unreadable_objects_total",
+    "roost_unsynced_kills_total",
     "roost_wakes_refused_total",
 ];
 

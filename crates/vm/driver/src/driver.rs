@@ -10,7 +10,7 @@ use roost_chunks::{PageRun, ReadError, Space};
 use roost_types::{Drivers, Name, Platform, Settings};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{Console, CoreTime};
+use crate::Console;
 
 /// A root disk or a volume, as a guest uses it.
 ///
@@ -181,11 +181,6 @@ pub trait Guest: Any + Send + Sync {
         false
     }
 
-    /// What it has had of the computer's cores so far, if that is known.
-    fn core_time(&self) -> Option<CoreTime> {
-        None
-    }
-
     /// Whether it holds writes to its disks back in its memory.
     fn has_caches(&self) -> bool {
         false
@@ -195,6 +190,12 @@ pub trait Guest: Any + Send + Sync {
     /// not do this, and its disks are of use without its memory only if this came first.
     async fn flush_caches(&self) -> Result<(), GuestError> {
         Ok(())
+    }
+
+    /// Like [`Guest::flush_caches`], for a guest that is then killed. Its programs may be kept from
+    /// writing more. If it is not killed after all, they soon run on by themselves.
+    async fn flush_caches_to_end(&self) -> Result<(), GuestError> {
+        self.flush_caches().await
     }
 
     /// The guest is about to sleep: closes its connections, if it would otherwise wake with them.

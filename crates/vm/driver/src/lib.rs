@@ -12,7 +12,7 @@ mod probe;
 mod tuning;
 
 pub use console::Console;
-pub use cpu_meter::{CoreTime, CpuMeter};
+pub use cpu_meter::CpuMeter;
 pub use driver::{
     Clock, Disk, DiskError, Driver, Gate, Guest, GuestError, HostMemory, Io, Launch, Stream,
 };

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use roost_sim::{Ask, BucketFault, Call, Fault, Setup, Symptom, Trouble, Work, World, name};
-use roost_types::{LogName, Name, PAGES_PER_MIB, Settings};
+use roost_types::{Code, LogName, Name, PAGES_PER_MIB, Settings};
 
 use crate::script::*;
 
@@ -381,7 +381,7 @@ fn no_guest_is_started_to_sync_memory_that_its_volume_has_left_behind() {
 }
 
 #[test]
-fn memory_that_a_crash_has_left_and_that_never_comes_back_holds_up_no_way_out() {
+fn memory_that_a_crash_has_left_and_that_never_comes_back_is_dropped_only_by_force() {
     for way in ["reboot", "restore", "delete"] {
         scenario_times(2, fleet(), async |world| {
             let name = &create_idle(world, true).await;
@@ -395,9 +395,14 @@ fn memory_that_a_crash_has_left_and_that_never_comes_back_holds_up_no_way_out() 
                 "restore" => Ask::Restore(checkpoint.checkpoint.expect("it has made one")),
                 _ => Ask::Delete,
             };
+            assert_eq!(
+                code(&world.call(ask.clone().of(name)).await),
+                Some(Code::Unsynced),
+                "{way}"
+            );
             let asked = world.now();
-            world.call(ask.of(name)).await.expect("a hung guest is not waited for");
-            assert!(world.now() - asked < seconds(7), "{way}");
+            world.call(ask.forced(name)).await.expect("no guest can refuse that");
+            assert!(world.now() - asked < seconds(2), "{way}");
         });
     }
 }

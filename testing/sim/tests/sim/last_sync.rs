@@ -1,12 +1,15 @@
-//! A restore, a delete and a kill at a timeout keep the volume, so they wait for the guest's sync
-//! as a reboot does. No guest and no fault can put them off for ever.
+//! A reboot, a restore and a delete drop no file that the guest has not synced, unless they are
+//! forced. A kill becomes forced after a minute.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_node::{Access, Credential, Permit, REQUEST_DEADLINE};
-use roost_sim::{Ask, BucketFault, Setup, SimGuest, Symptom, Trouble, Work, World};
-use roost_types::{Code, Epoch, Name, Settings};
+use roost_driver::HostMemory;
+use roost_node::{Access, Credential, Force, Permit, REQUEST_DEADLINE};
+use roost_sim::{
+    Ask, BucketFault, Call, Failure, Host, Setup, SimGuest, Symptom, Trouble, Work, World,
+};
+use roost_types::{Code, Epoch, Kind, Name};
 
 use crate::script::*;
 
@@ -15,203 +18,180 @@ const MOMENT: Duration = Duration::from_millis(100);
 
 /// A running machine with a volume, its guest, and a delete or else a restore of it.
 async fn about_to_end(world: &World, is_delete: bool) -> (Name, Arc<SimGuest>, Ask) {
-    about_to_end_in(world, is_delete, Settings::default().memory_mib).await
-}
-
-async fn about_to_end_in(
-    world: &World,
-    is_delete: bool,
-    memory_mib: u32,
-) -> (Name, Arc<SimGuest>, Ask) {
-    let name = create_with_volume_and_memory(world, memory_mib).await;
+    let name = create_with_volume(world).await;
     count(world, &name).await.expect("all is well");
     let checkpoint = world.call(Ask::Checkpoint.of(&name)).await.expect("all is well");
     let id = checkpoint.checkpoint.expect("it has made one");
     (name, world.guests().remove(0), if is_delete { Ask::Delete } else { Ask::Restore(id) })
 }
 
+/// A delete, a restore or a reboot.
+async fn about_to_end_by(world: &World, which: u32) -> (Name, Arc<SimGuest>, Ask) {
+    let (name, guest, ask) = about_to_end(world, which == 0).await;
+    (name, guest, if which == 2 { Ask::Reboot } else { ask })
+}
+
 /// Makes a call until it has worked, which must be `within` so long.
-async fn insist(world: &World, ask: &Ask, name: &Name, within: Duration) {
+async fn insist(world: &World, call: &Call, within: Duration) {
     let asked = world.now();
     loop {
-        let outcome = world.call(ask.clone().of(name)).await;
-        assert!(world.now() - asked < within, "{ask:?} was put off for too long");
+        let outcome = world.call(call.clone()).await;
+        assert!(world.now() - asked < within, "{call:?} was put off for too long");
         // One that got 502 may have been carried out since.
-        if outcome.is_ok() || *ask == Ask::Delete && code(&outcome) == Some(Code::NotFound) {
+        if outcome.is_ok() || call.ask == Ask::Delete && code(&outcome) == Some(Code::NotFound) {
             return;
         }
-        assert!(is_served_or_retryable(&outcome), "{outcome:?}");
+        // The client hangs up on a call that has moved data for half a minute.
+        assert!(
+            outcome == Err(Failure::NoAnswer) || is_served_or_retryable(&outcome),
+            "{outcome:?}"
+        );
+        world.pass_ms(100).await;
     }
 }
 
-/// The cache is for both disks. A simulated guest writes to its volume too slowly to count as well.
-fn cache_for(guest: &SimGuest, length_s: usize) {
-    guest.cache(Work::Bulk, length_s, seconds(1));
-    guest.cache(Work::Volume, 1, MOMENT);
+/// Makes a call again and again for so long. Each must be refused in time.
+async fn assert_is_refused_for(world: &World, call: &Call, length: Duration) {
+    let first = world.now();
+    while world.now() - first < length {
+        let asked = world.now();
+        assert_eq!(code(&world.call(call.clone()).await), Some(Code::Unsynced), "{call:?}");
+        assert!(world.now() - asked < seconds(10), "{call:?} was held open");
+        world.pass_ms(100).await;
+    }
+}
+
+async fn assert_is_forced_at_once(world: &World, ask: Ask, name: &Name) {
+    let asked = world.now();
+    world.call(ask.clone().forced(name)).await.expect("no guest can refuse that");
+    assert!(world.now() - asked < seconds(2), "{ask:?} waited for the guest");
+}
+
+fn kill(name: &Name) -> Call {
+    Call { force: Force::AfterAMinute, ..Ask::Delete.of(name) }
+}
+
+fn swallow_log_writes() -> BucketFault {
+    bucket(None, Symptom::SwallowedLogWrites)
 }
 
 #[test]
-fn a_restore_or_a_delete_waits_for_a_long_sync_that_is_making_progress() {
-    for (is_delete, length_s) in [(true, 7), (true, 22), (false, 7), (false, 22)] {
+fn one_call_waits_for_a_long_sync_that_is_moving_data() {
+    let syncs = [(Work::Bulk, 7), (Work::Bulk, 22), (Work::VolumeBulk, 22)];
+    for (which, (work, length_s)) in (0..3).flat_map(|which| syncs.map(|it| (which, it))) {
         scenario_times(2, hosts(2), async |world| {
             let _slow = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end(world, is_delete).await;
-            cache_for(&guest, length_s);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(work, length_s, seconds(1));
+            guest.cache(Work::Volume, 1, MOMENT);
             world.call(ask.of(&name)).await.expect("data was moving");
-            assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
-            assert!(is_delete || epoch(world, &name) == Epoch(2), "it was restored twice");
+            assert_eq!(guest.syncs_done(), 1, "its disks lack some of its files");
+            assert!(which == 0 || epoch(world, &name) == Epoch(2), "it was carried out twice");
         });
     }
 }
 
+/// The guests do nothing, log to their volumes with and without a rest, and log to the root disk.
 #[test]
-fn a_kill_at_a_timeout_waits_for_a_long_sync_and_for_a_starved_guest_but_not_for_ever() {
-    let starved = [
-        (50, seconds(20), 72),
-        (50, FOR_EVER, 72),
-        (1000, seconds(100), 106),
-        (1000, FOR_EVER, 1038),
+fn a_guest_that_never_syncs_is_refused_in_time_for_ever_and_is_ended_at_once_by_force() {
+    let syncs = [
+        (Work::Volume, FOR_EVER),
+        (Work::Volume, seconds(1)),
+        (Work::Volume, MOMENT),
+        (Work::Disk, MOMENT),
     ];
-    let starved = starved.map(|(parts, time, longest_s)| (Some(parts), Some(time), longest_s));
-    for (parts, time, longest_s) in [(None, None, 72)].into_iter().chain(starved) {
-        scenario_times(2, Setup { timeout_s: Some(3), ..hosts(2) }, async |world| {
-            let _slow = world.trouble(Trouble::Guest);
-            let (_, guest, _) = about_to_end(world, true).await;
-            match parts.zip(time) {
-                None => cache_for(&guest, 22),
-                Some((parts, time)) => {
-                    guest.starve(parts);
-                    guest.cache(Work::Volume, 1, time);
-                }
-            }
-            assert!(world.until(seconds(longest_s), || !guest.is_alive()).await);
-            assert_eq!(guest.syncs_done(), u64::from(time != Some(FOR_EVER)));
+    for (which, (work, time)) in (0..3).flat_map(|which| syncs.map(|it| (which, it))) {
+        scenario_times(1, hosts(2), async |world| {
+            let _hung = world.trouble(Trouble::Guest);
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(work, 10_000, time);
+            assert_is_refused_for(world, &ask.clone().of(&name), seconds(130)).await;
+            count(world, &name).await.expect("a refusal has no effect");
+            assert_eq!(epoch(world, &name), Epoch(1));
+            assert_is_forced_at_once(world, ask, &name).await;
+            assert!(!guest.is_alive());
         });
     }
 }
 
 #[test]
-fn a_guest_that_writes_and_never_ends_its_sync_cannot_put_them_off_for_ever() {
-    for is_delete in [true, false] {
+fn a_guest_that_writes_much_and_never_ends_its_sync_is_refused_in_the_end() {
+    for which in 0..3 {
         scenario_times(2, hosts(2), async |world| {
             let _hung = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end(world, is_delete).await;
-            guest.cache(Work::Bulk, 10_000, MOMENT);
-            insist(world, &ask, &name, seconds(15)).await;
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(Work::VolumeBulk, 10_000, MOMENT);
+            assert_eq!(code(&world.call(ask.of(&name)).await), Some(Code::Unsynced));
         });
     }
 }
 
 #[test]
-fn they_are_refused_while_the_guest_gets_next_to_no_core_but_not_for_ever() {
-    let cases = [
-        (50, seconds(20), 23),
-        (50, FOR_EVER, 69),
-        (1000, seconds(100), 106),
-        (1000, FOR_EVER, 1035),
-    ];
-    for (is_delete, (parts, time, longest_s)) in
-        [true, false].into_iter().flat_map(|it| cases.map(|case| (it, case)))
-    {
-        scenario_times(2, hosts(2), async |world| {
-            let _slow = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end(world, is_delete).await;
-            guest.starve(parts);
-            guest.cache(Work::Volume, 1, time);
-            insist(world, &ask, &name, seconds(longest_s)).await;
-            assert_eq!(guest.syncs_done(), u64::from(time != FOR_EVER));
-        });
-    }
-}
-
-#[test]
-fn they_are_refused_while_the_sync_waits_for_the_bucket_but_not_for_ever() {
-    for (is_delete, is_lasting) in [(true, false), (false, false), (true, true), (false, true)] {
-        scenario_times(2, hosts(2), async |world| {
-            let (name, guest, ask) = about_to_end(world, is_delete).await;
-            guest.cache(Work::Volume, 1, Duration::ZERO);
-            // A restore does not begin unless it can list its checkpoint's packs.
-            let symptom = if is_delete { Symptom::Swallowed } else { Symptom::SwallowedLogWrites };
-            let held =
-                world.break_bucket(BucketFault { spares_leases: true, ..bucket(None, symptom) });
-            assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
-            count(world, &name).await.expect("it needs no bucket");
-            if is_lasting {
-                let asked = world.now();
-                while guest.is_alive() {
-                    assert!(world.now() - asked < seconds(65));
-                    let _ = world.call(ask.clone().of(&name)).await;
-                }
-                return;
-            }
-            drop(held);
-            insist(world, &ask, &name, seconds(30)).await;
-            assert_eq!(guest.syncs_done(), 1);
-        });
-    }
-}
-
-/// The shorter start ends in time. The longer one never does, and is begun again.
-#[test]
-fn a_guest_that_owes_a_sync_and_is_starved_while_it_resumes_is_waited_for_but_not_for_ever() {
-    for (which, start_s) in (0..3).flat_map(|it| [(it, 20), (it, 1000)]) {
-        scenario_times(2, hosts(1), async |world| {
+fn force_does_not_wait_behind_a_call_that_waits_for_the_sync() {
+    for (first, forced) in (0..3).flat_map(|first| (0..3).map(move |forced| (first, forced))) {
+        scenario_times(1, hosts(2), async |world| {
             let _hung = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end(world, which == 0).await;
-            let ask = if which == 2 { Ask::Reboot } else { ask };
-            guest.cache(Work::Volume, 1, FOR_EVER);
-            drop(guest);
-            assert!(world.terminate(&owner_and_others(world, &name).0).await);
-            *world.next_start_lingers.lock() = Some(Work::Read);
-            *world.start_lingers_for.lock() = seconds(start_s);
-            *world.starts_core_share.lock() = Some(1000);
-            world.add_host();
-            assert!(world.until(seconds(60), || world.next_start_lingers.lock().is_none()).await);
-
-            let (syncs, asked) = (world.oracle().counted("syncs"), world.now());
-            let keep_lingering = async {
-                loop {
-                    *world.next_start_lingers.lock() = Some(Work::Read);
-                    world.pass_ms(100).await;
-                }
-            };
-            let ending = insist(world, &ask, &name, seconds(70));
-            futures::future::select(Box::pin(ending), Box::pin(keep_lingering)).await;
-            *world.next_start_lingers.lock() = None;
-            let has_synced = world.oracle().counted("syncs") > syncs;
-            assert_eq!(has_synced, start_s == 20, "{ask:?}");
-            assert!(has_synced || world.now() - asked > seconds(55), "{ask:?} gave up too soon");
+            let (name, guest, restore) = about_to_end(world, false).await;
+            let asks = [Ask::Delete, restore, Ask::Reboot];
+            guest.cache(Work::VolumeBulk, 10_000, seconds(1));
+            let _ = futures::join!(world.call(asks[first].clone().of(&name)), async {
+                world.pass_ms(12_000).await;
+                assert_is_forced_at_once(world, asks[forced].clone(), &name).await;
+            });
         });
     }
 }
 
+/// The first two are like a guest that gets next to no CPU. The last is written beside a program
+/// that rewrites twice the guest's memory in 2 s.
 #[test]
-fn attempts_that_are_over_a_minute_apart_are_not_refused_for_ever() {
-    for is_delete in [true, false] {
+fn a_sync_that_outlasts_any_number_of_calls_keeps_its_files() {
+    let syncs = [(Work::Volume, 1, 200), (Work::Volume, 100, 1), (Work::Bulk, 30, 1)];
+    for (which, (work, writes, each_s)) in (0..3).flat_map(|which| syncs.map(|it| (which, it))) {
         scenario_times(1, hosts(2), async |world| {
             let _slow = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end(world, is_delete).await;
-            guest.starve(60);
-            guest.cache(Work::Volume, 1, FOR_EVER);
-            assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
-            world.pass_ms(70_000).await;
-            world.call(ask.of(&name)).await.expect("that sync has had its second of a core");
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(work, writes, seconds(each_s));
+            if work == Work::Bulk {
+                guest.keep_rewriting(1000, Duration::from_millis(60));
+            }
+            insist(world, &ask.of(&name), seconds(220)).await;
+            assert_eq!(guest.syncs_done(), 1, "its disks lack some of its files");
         });
     }
 }
 
+/// A program may log to the root disk meanwhile, which is no progress of the sync.
 #[test]
-fn the_time_in_which_a_sync_moves_data_is_no_part_of_its_minute() {
+fn a_guest_whose_bucket_takes_no_write_for_minutes_keeps_its_files() {
+    for (which, logged_pages) in [(0, 0), (1, 0), (2, 0), (0, 600), (2, 600)] {
+        scenario_times(1, hosts(2), async |world| {
+            let (name, guest, ask) = about_to_end_by(world, which).await;
+            guest.cache(Work::Volume, 2, Duration::ZERO);
+            if logged_pages > 0 {
+                guest.keep_rewriting(logged_pages, seconds(1));
+            }
+            let held = world.break_bucket(swallow_log_writes());
+            assert_is_refused_for(world, &ask.clone().of(&name), seconds(130)).await;
+            drop(held);
+            insist(world, &ask.of(&name), seconds(60)).await;
+            assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+        });
+    }
+}
+
+/// The oracle demands that each call is answered within 10 s of the sync's last write.
+#[test]
+fn a_delete_that_waits_behind_another_is_refused_in_time_when_the_bucket_pauses() {
     scenario_times(1, hosts(2), async |world| {
         let _slow = world.trouble(Trouble::Guest);
         let (name, guest, ask) = about_to_end(world, true).await;
-        guest.cache(Work::Bulk, 28, Duration::from_millis(2100));
-        guest.cache(Work::Volume, 1, MOMENT);
+        guest.cache(Work::Bulk, 32, Duration::from_millis(60));
+        guest.cache(Work::VolumeBulk, 25, seconds(3));
         let pause_of_the_bucket = async {
-            world.pass_ms(57_000).await;
-            let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };
-            let _held = world.break_bucket(held);
-            world.pass_ms(20_000).await;
+            world.pass_ms(62_000).await;
+            let _held = world.break_bucket(swallow_log_writes());
+            world.pass_ms(18_000).await;
         };
         let deleting = async {
             while guest.is_alive() {
@@ -224,285 +204,173 @@ fn the_time_in_which_a_sync_moves_data_is_no_part_of_its_minute() {
 }
 
 #[test]
-fn nor_is_the_time_in_which_it_does_so_between_two_attempts() {
-    scenario_times(1, hosts(2), async |world| {
-        let _slow = world.trouble(Trouble::Guest);
-        let (name, guest, ask) = about_to_end(world, true).await;
-        guest.cache(Work::Volume, 1, Duration::ZERO);
-        guest.cache(Work::Bulk, 28, Duration::from_millis(2100));
-        guest.cache(Work::Volume, 1, MOMENT);
-        let pause_the_bucket = || world.break_bucket(bucket(None, Symptom::SwallowedLogWrites));
-        let paused = pause_the_bucket();
-        assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
-        drop(paused);
-        world.pass_ms(55_000).await;
-        let paused = pause_the_bucket();
-        world.pass_ms(15_000).await;
-        assert_eq!(guest.syncs_done(), 0, "the sync must still be waiting");
-        let _ = world.call(ask.clone().of(&name)).await;
-        drop(paused);
-        insist(world, &ask, &name, seconds(60)).await;
-        assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+fn a_restore_or_a_delete_of_a_machine_without_a_volume_needs_no_sync() {
+    scenario_times(2, hosts(2), async |world| {
+        let (name, _hung) = (&populate(world, "m", 1, 0).await[0], world.trouble(Trouble::Guest));
+        let checkpoint = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+        for ask in [Ask::Restore(checkpoint.checkpoint.expect("it has made one")), Ask::Delete] {
+            count(world, name).await.expect("all is well");
+            world.guests()[0].cache(Work::Disk, 1, FOR_EVER);
+            world.call(ask.of(name)).await.expect("it keeps none of the guest's files");
+        }
     });
 }
 
-/// A delete, a restore or a reboot.
-async fn about_to_end_by(world: &World, which: u32) -> (Name, Arc<SimGuest>, Ask) {
-    let (name, guest, ask) = about_to_end(world, which == 0).await;
-    (name, guest, if which == 2 { Ask::Reboot } else { ask })
+#[test]
+fn a_hung_guest_is_restored_by_one_forced_call_though_its_checkpoint_is_slow_to_read() {
+    scenario_times(1, hosts(2), async |world| {
+        let _hung = world.trouble(Trouble::Guest);
+        let (name, guest, restore) = about_to_end(world, false).await;
+        guest.cache(Work::Volume, 1, FOR_EVER);
+        let _slow = world.break_bucket(bucket(None, Symptom::SlowLogListings(1900)));
+        assert_eq!(code(&world.call(restore.clone().of(&name)).await), Some(Code::Unsynced));
+        world.call(restore.forced(&name)).await.expect("no guest can refuse that");
+    });
 }
 
-fn swallow_log_writes() -> BucketFault {
-    bucket(None, Symptom::SwallowedLogWrites)
+/// The guests sync in time, never sync, and never sync but keep writing.
+#[test]
+fn a_kill_waits_for_the_sync_for_a_minute_and_no_longer() {
+    let syncs = [(1, seconds(50)), (1, FOR_EVER), (10_000, seconds(2))];
+    for (is_at_timeout, (writes, time)) in
+        [true, false].into_iter().flat_map(|it| syncs.map(|sync| (it, sync)))
+    {
+        let setup = Setup { timeout_s: is_at_timeout.then_some(3), ..hosts(2) };
+        scenario_times(2, setup, async |world| {
+            let _slow = world.trouble(Trouble::Guest);
+            let (name, guest, _) = about_to_end(world, true).await;
+            guest.cache(Work::VolumeBulk, writes, time);
+            let asked = world.now();
+            if !is_at_timeout {
+                insist(world, &kill(&name), seconds(66)).await;
+            }
+            assert!(world.until(seconds(68), || !guest.is_alive()).await, "it was not killed");
+            let has_synced = time == seconds(50);
+            assert_eq!(guest.syncs_done(), u64::from(has_synced));
+            assert!(has_synced || world.now() - asked > seconds(58), "it was forced too soon");
+        });
+    }
 }
 
-/// Makes a call until it has ended the guest, and says how long that took, up to ten minutes.
-async fn time_to_end(world: &World, ask: &Ask, name: &Name, guest: &SimGuest) -> Duration {
-    let asked = world.now();
-    let asking = async {
+#[test]
+fn a_second_kill_is_forced_a_minute_after_the_first_but_not_an_hour_after() {
+    for (pause_s, expected) in [(70, None), (3600, Some(Code::Unsynced))] {
+        scenario_times(1, hosts(2), async |world| {
+            let _hung = world.trouble(Trouble::Guest);
+            let (name, guest, _) = about_to_end(world, true).await;
+            guest.cache(Work::Volume, 1, FOR_EVER);
+            assert_eq!(code(&world.call(kill(&name)).await), Some(Code::Unsynced));
+            world.pass_ms(1000 * pause_s).await;
+            assert_eq!(code(&world.call(kill(&name)).await), expected);
+        });
+    }
+}
+
+#[test]
+fn force_does_not_wait_behind_a_kill_at_a_timeout() {
+    scenario_times(2, Setup { timeout_s: Some(3), ..hosts(2) }, async |world| {
+        let _hung = world.trouble(Trouble::Guest);
+        let (name, guest, ask) = about_to_end_by(world, 2).await;
+        guest.cache(Work::Volume, 1, FOR_EVER);
+        world.pass_ms(15_000).await;
+        assert_is_forced_at_once(world, ask, &name).await;
+    });
+}
+
+/// A machine whose guest did not sync for a lone host that exited, and a call that would end it.
+async fn saved_unsynced(world: &World, which: u32) -> (Name, Ask) {
+    let (name, guest, ask) = about_to_end_by(world, which).await;
+    guest.cache(Work::Volume, 1, FOR_EVER);
+    drop(guest);
+    assert!(world.terminate(&owner_and_others(world, &name).0).await);
+    (name, ask)
+}
+
+async fn add_host_without_memory(world: &World) -> Arc<Host> {
+    let taker = world.add_host();
+    let memory = HostMemory { total_bytes: 16 << 30, available_bytes: 0 };
+    world.memory.lock().insert(taker.address(), memory);
+    world.pass_ms(10_000).await;
+    taker
+}
+
+/// Does `work` while every start of a guest takes so long.
+async fn while_starts_take(world: &World, length: Duration, work: impl Future<Output = ()>) {
+    *world.start_lingers_for.lock() = length;
+    let keep_lingering = async {
         loop {
-            let _ = world.call(ask.clone().of(name)).await;
-            world.pass_ms(10).await;
+            *world.next_start_lingers.lock() = Some(Work::Read);
+            world.pass_ms(100).await;
         }
     };
-    let ended = world.until(seconds(600), || !guest.is_alive());
-    futures::future::select(Box::pin(asking), Box::pin(ended)).await;
-    world.now() - asked
+    futures::future::select(Box::pin(keep_lingering), Box::pin(work)).await;
+    *world.next_start_lingers.lock() = None;
 }
 
-async fn assert_takes_a_minute(world: &World, ask: &Ask, name: &Name, guest: &SimGuest) {
-    let time = time_to_end(world, ask, name, guest).await;
-    assert!(time > seconds(58), "{ask:?} went ahead after {time:?}");
-    assert!(time < seconds(66), "it was put off for {time:?}");
-}
-
+/// The call comes to a machine that is asleep, or to one whose guest is already being resumed.
 #[test]
-fn they_wait_for_a_long_sync_of_the_volume_alone_whether_it_is_slow_or_fast() {
-    let syncs = [(Work::Volume, 100, MOMENT), (Work::VolumeBulk, 22, seconds(1))];
-    for (which, (work, count, time)) in (0..3).flat_map(|which| syncs.map(|it| (which, it))) {
-        scenario_times(1, hosts(2), async |world| {
-            let _slow = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end_by(world, which).await;
-            guest.cache(work, count, time);
-            world.call(ask.of(&name)).await.expect("data was moving");
-            assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
-        });
-    }
-}
-
-#[test]
-fn a_hung_guest_that_logs_to_its_volume_puts_them_off_for_a_minute() {
-    for which in 0..3 {
-        scenario_times(1, hosts(2), async |world| {
+fn a_guest_that_was_saved_unsynced_is_resumed_and_syncs_however_slowly_it_starts() {
+    let starts = [(0, 1), (0, 20), (25_000, 20)];
+    for (which, (after_ms, start_s)) in (0..3).flat_map(|which| starts.map(|it| (which, it))) {
+        scenario_times(2, hosts(1), async |world| {
             let _hung = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end_by(world, which).await;
-            guest.cache(Work::Volume, 10_000, seconds(1));
-            assert_takes_a_minute(world, &ask, &name, &guest).await;
-        });
-    }
-}
-
-#[test]
-fn each_call_in_that_minute_is_answered_in_time() {
-    for which in 0..3 {
-        scenario_times(1, hosts(2), async |world| {
-            let _hung = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end_by(world, which).await;
-            guest.cache(Work::Volume, 10_000, seconds(1));
-            let first = world.now();
-            while guest.is_alive() {
-                let asked = world.now();
-                let outcome = world.call(ask.clone().of(&name)).await;
-                assert!(world.now() - asked < seconds(10), "{ask:?} was held open");
-                assert_eq!(code(&outcome), guest.is_alive().then_some(Code::Unavailable));
-                assert!(world.now() - first < seconds(66), "{ask:?} was put off for too long");
-            }
-        });
-    }
-}
-
-#[test]
-fn a_sync_that_writes_as_seldom_as_that_logger_keeps_its_files() {
-    for which in 0..3 {
-        scenario_times(1, hosts(2), async |world| {
-            let _slow = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end_by(world, which).await;
-            guest.cache(Work::Volume, 50, seconds(1));
-            insist(world, &ask, &name, seconds(66)).await;
-            assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
-        });
-    }
-}
-
-#[test]
-fn a_logger_does_not_put_them_off_while_the_bucket_refuses_the_volume() {
-    for (is_delete, pages) in [(true, 1), (false, 1), (true, 600)] {
-        scenario_times(1, hosts(2), async |world| {
-            let _slow = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end(world, is_delete).await;
-            guest.cache(Work::Volume, 1, Duration::ZERO);
-            guest.keep_rewriting(pages, seconds(1));
-            let _held = world.break_bucket(swallow_log_writes());
-            assert_takes_a_minute(world, &ask, &name, &guest).await;
-        });
-    }
-}
-
-#[test]
-fn a_hung_guest_that_writes_its_root_disk_puts_off_a_restore_or_a_delete_for_a_minute() {
-    for is_delete in [true, false] {
-        scenario_times(1, hosts(2), async |world| {
-            let _hung = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end_in(world, is_delete, 256).await;
-            guest.cache(Work::Bulk, 10_000, seconds(2));
-            assert_takes_a_minute(world, &ask, &name, &guest).await;
-        });
-    }
-}
-
-/// The program rewrites twice the guest's memory in 2 s. The bucket pauses after a minute.
-#[test]
-fn a_program_that_rewrites_the_root_disk_takes_nothing_from_the_volumes_sync() {
-    for which in 0..3 {
-        scenario_times(1, hosts(2), async |world| {
-            let _slow = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end_by(world, which).await;
-            guest.cache(Work::Bulk, 32, Duration::from_millis(60));
-            guest.cache(Work::VolumeBulk, 25, seconds(3));
-            let pause_of_the_bucket = async {
-                world.pass_ms(62_000).await;
-                let _held = world.break_bucket(swallow_log_writes());
-                world.pass_ms(18_000).await;
-            };
+            let (name, ask) = saved_unsynced(world, which).await;
+            let syncs = world.oracle().counted("syncs");
+            let taker = world.add_host();
             let ending = async {
-                // Its client gives up after a minute.
-                let _ = world.call(ask.clone().of(&name)).await;
-                world.pass_ms(10_000).await;
-                time_to_end(world, &ask, &name, &guest).await;
+                assert!(world.until(seconds(60), || taker.node().is_some()).await);
+                world.pass_ms(after_ms).await;
+                insist(world, &ask.of(&name), seconds(30)).await;
             };
-            futures::join!(ending, pause_of_the_bucket);
-            assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
+            while_starts_take(world, seconds(start_s), ending).await;
+            assert_eq!(world.oracle().counted("resumes"), 1);
+            assert!(world.oracle().counted("syncs") > syncs, "its disks lack some of its files");
         });
     }
 }
 
 #[test]
-fn the_time_in_which_a_guest_is_starved_is_no_part_of_the_minute_that_the_bucket_has() {
-    scenario_times(1, hosts(2), async |world| {
-        let _slow = world.trouble(Trouble::Guest);
-        let (name, guest, ask) = about_to_end(world, true).await;
-        guest.starve(80);
-        guest.cache(Work::Volume, 1, seconds(75));
-        let pause_of_the_bucket = async {
-            world.pass_ms(74_000).await;
-            let _held = world.break_bucket(swallow_log_writes());
-            world.pass_ms(30_000).await;
-        };
-        futures::join!(time_to_end(world, &ask, &name, &guest), pause_of_the_bucket);
-        assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
-    });
-}
-
-#[test]
-fn attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket() {
-    for is_delete in [true, false] {
-        scenario_times(1, hosts(2), async |world| {
-            let (name, guest, ask) = about_to_end(world, is_delete).await;
-            guest.cache(Work::Volume, 1, Duration::ZERO);
-            let held = world.break_bucket(swallow_log_writes());
-            assert_eq!(code(&world.call(ask.clone().of(&name)).await), Some(Code::Unavailable));
-            world.pass_ms(70_000).await;
-            // The call's own commit needs the bucket, which is back only once the guest has ended.
-            let (outcome, ()) = futures::join!(world.call(ask.of(&name)), async {
-                let has_ended = world.until(seconds(9), || !guest.is_alive()).await;
-                assert!(has_ended, "that sync has had its minute");
-                drop(held);
-            });
-            outcome.expect("that sync has had its minute");
-            assert_eq!(guest.syncs_done(), 0);
+fn a_guest_that_was_saved_unsynced_and_cannot_be_resumed_needs_force() {
+    for (which, has_memory) in (0..3).flat_map(|which| [(which, true), (which, false)]) {
+        scenario_times(1, hosts(1), async |world| {
+            let _hung = world.trouble(Trouble::Guest);
+            let (name, ask) = saved_unsynced(world, which).await;
+            let ending = async {
+                let taker = add_host_without_memory(world).await;
+                if has_memory {
+                    world.memory.lock().remove(&taker.address());
+                }
+                assert_is_refused_for(world, &ask.clone().of(&name), seconds(130)).await;
+                assert_is_forced_at_once(world, ask, &name).await;
+            };
+            while_starts_take(world, FOR_EVER, ending).await;
         });
     }
 }
 
 #[test]
-#[should_panic(expected = "the volume lacks some of its files")]
-fn known_bug_a_delete_keeps_the_files_of_a_guest_whose_bucket_is_away_for_over_a_minute() {
-    scenario_times(1, hosts(2), async |world| {
-        let (name, guest, ask) = about_to_end(world, true).await;
-        guest.cache(Work::Volume, 2, Duration::ZERO);
-        let outage = async {
-            let _held = world.break_bucket(swallow_log_writes());
-            world.pass_ms(80_000).await;
-        };
-        futures::join!(time_to_end(world, &ask, &name, &guest), outage);
-        assert_eq!(guest.syncs_done(), 1, "the volume lacks some of its files");
-    });
-}
-
-#[test]
-#[should_panic(expected = "its disks lack some of its files")]
-fn known_bug_a_reboot_keeps_the_files_of_a_guest_that_rewrites_twice_its_memory_meanwhile() {
-    scenario_times(1, hosts(2), async |world| {
-        let _slow = world.trouble(Trouble::Guest);
-        let (name, guest, ask) = about_to_end_by(world, 2).await;
-        guest.keep_rewriting(1000, Duration::from_millis(60));
-        guest.cache(Work::Bulk, 12, seconds(1));
-        world.call(ask.of(&name)).await.expect("data was moving");
-        assert_eq!(guest.syncs_done(), 1, "its disks lack some of its files");
-    });
-}
-
-#[test]
-#[should_panic(expected = "it was put off for")]
-fn known_bug_a_hung_guest_that_keeps_writing_its_volume_is_deleted_within_about_a_minute() {
-    scenario_times(1, hosts(2), async |world| {
-        let _hung = world.trouble(Trouble::Guest);
-        let (name, guest, ask) = about_to_end_in(world, true, 128).await;
-        guest.cache(Work::VolumeBulk, 10_000, seconds(2));
-        assert_takes_a_minute(world, &ask, &name, &guest).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "it was put off for")]
-fn known_bug_a_hung_guest_that_gets_next_to_no_core_is_deleted_within_about_a_minute() {
-    scenario_times(1, hosts(2), async |world| {
-        let _hung = world.trouble(Trouble::Guest);
-        let (name, guest, ask) = about_to_end(world, true).await;
-        guest.starve(1000);
-        guest.cache(Work::Volume, 1, FOR_EVER);
-        assert_takes_a_minute(world, &ask, &name, &guest).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "it was held open")]
-fn known_bug_a_delete_of_a_hung_guest_that_logs_to_its_volume_without_a_rest_is_answered_in_time() {
-    scenario_times(1, hosts(2), async |world| {
-        let _hung = world.trouble(Trouble::Guest);
-        let (name, guest, ask) = about_to_end(world, true).await;
-        guest.cache(Work::Volume, 10_000, MOMENT);
-        let asked = world.now();
-        let _ = world.call(ask.of(&name)).await;
-        assert!(world.now() - asked < seconds(10), "it was held open");
-    });
-}
-
-#[test]
-#[should_panic(expected = "answer-in-time")]
-fn known_bug_a_delete_that_waits_behind_another_is_refused_in_time_when_the_bucket_pauses() {
-    scenario_times(1, hosts(2), async |world| {
-        let _slow = world.trouble(Trouble::Guest);
-        let (name, guest, ask) = about_to_end(world, true).await;
-        guest.cache(Work::Bulk, 32, Duration::from_millis(60));
-        guest.cache(Work::VolumeBulk, 25, seconds(3));
-        let pause_of_the_bucket = async {
-            world.pass_ms(62_000).await;
-            let _held = world.break_bucket(swallow_log_writes());
-            world.pass_ms(18_000).await;
-        };
-        futures::join!(time_to_end(world, &ask, &name, &guest), pause_of_the_bucket);
-    });
+fn a_kill_waits_for_a_minute_for_a_guest_that_cannot_be_resumed() {
+    for (is_at_timeout, has_memory) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let setup = Setup { timeout_s: is_at_timeout.then_some(25), ..hosts(1) };
+        scenario_times(1, setup, async |world| {
+            let (_hung, began) = (world.trouble(Trouble::Guest), world.now());
+            let (name, _) = saved_unsynced(world, 0).await;
+            let killing = async {
+                let taker = add_host_without_memory(world).await;
+                if has_memory {
+                    world.memory.lock().remove(&taker.address());
+                }
+                if !is_at_timeout {
+                    insist(world, &kill(&name), seconds(72)).await;
+                }
+                let is_gone = || world.living(Kind::Machine).is_empty();
+                assert!(world.until(seconds(110), is_gone).await, "it was not killed");
+                assert!(world.now() - began > seconds(70), "it was forced too soon");
+            };
+            while_starts_take(world, FOR_EVER, killing).await;
+        });
+    }
 }
 
 /// The request is in the guest before the call, and ends 2 s into its sync.
@@ -512,7 +380,6 @@ fn a_request_that_ends_during_the_sync_is_answered_only_if_the_guest_carries_on(
         scenario_times(2, hosts(2), async |world| {
             let _slow = world.trouble(Trouble::Guest);
             let (name, guest, ask) = about_to_end_by(world, which).await;
-            guest.starve(1000);
             guest.cache(Work::Volume, 1, seconds(if is_refused { 20 } else { 4 }));
             guest.keep_busy(seconds(2));
             let (answer, ended) = futures::join!(count(world, &name), async {
@@ -533,14 +400,13 @@ fn a_held_answer_leaves_when_the_call_is_refused_after_its_requests_deadline() {
         scenario_times(2, hosts(2), async |world| {
             let _slow = world.trouble(Trouble::Guest);
             let (name, guest, ask) = about_to_end_by(world, which).await;
-            guest.starve(1000);
             guest.cache(Work::Volume, 1, seconds(20));
             guest.keep_busy(seconds(4));
             let (answer, ended) = futures::join!(count(world, &name), async {
                 world.pass_ms(2000).await;
                 world.call(ask.of(&name)).await
             });
-            assert_eq!(code(&ended), Some(Code::Unavailable));
+            assert_eq!(code(&ended), Some(Code::Unsynced));
             answer.expect("a refused call has no effect");
         });
     }
@@ -565,7 +431,6 @@ fn a_stream_outlasts_refused_calls_and_gets_a_piece_out_after_each() {
         scenario_times(2, hosts(1), async |world| {
             let _slow = world.trouble(Trouble::Guest);
             let (name, guest, ask) = about_to_end_by(world, which).await;
-            guest.starve(1000);
             guest.cache(Work::Volume, 1, seconds(30));
             let permit = begin_stream(world, &name).await;
             world.pass_ms(4000).await;
@@ -587,7 +452,6 @@ fn a_stream_gets_a_piece_out_between_two_holds_however_close() {
     scenario_times(2, Setup { timeout_s: Some(3), ..hosts(1) }, async |world| {
         let _slow = world.trouble(Trouble::Guest);
         let (name, guest, _) = about_to_end(world, true).await;
-        guest.starve(1000);
         guest.cache(Work::Volume, 1, seconds(40));
         let permit = begin_stream(world, &name).await;
         for _ in 0..3 {

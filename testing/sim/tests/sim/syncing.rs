@@ -82,8 +82,8 @@ fn a_guest_whose_sync_waits_for_the_bucket_is_neither_saved_nor_rebooted_and_ans
         guest.cache(Work::Volume, 1, Duration::ZERO);
         let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };
         let held = world.break_bucket(held);
-        for ask in [Ask::Suspend, Ask::Reboot] {
-            assert_eq!(code(&world.call(ask.of(name)).await), Some(Code::Unavailable));
+        for (ask, refusal) in [(Ask::Suspend, Code::Unavailable), (Ask::Reboot, Code::Unsynced)] {
+            assert_eq!(code(&world.call(ask.of(name)).await), Some(refusal));
             count(world, name).await.expect("it needs no bucket");
         }
         drop(held);
@@ -135,7 +135,8 @@ fn a_suspend_syncs_again_for_a_request_that_was_answered_during_its_first_sync()
 }
 
 #[test]
-fn a_guest_that_never_syncs_is_refused_every_save_but_is_moved_awake_and_can_be_rebooted() {
+fn a_guest_that_never_syncs_is_refused_every_save_but_is_moved_awake_and_can_be_rebooted_by_force()
+{
     scenario(hosts(2), async |world| {
         let name = &populate(world, "m", 1, 1000).await[0];
         let ((owner, _), _hung) = (owner_and_others(world, name), world.trouble(Trouble::Guest));
@@ -150,23 +151,9 @@ fn a_guest_that_never_syncs_is_refused_every_save_but_is_moved_awake_and_can_be_
         assert!(world.until(seconds(20), || world.oracle().counted("resumes") == 1).await);
         world.pass_ms(100).await;
         world.guests()[0].cache(Work::Disk, 1, FOR_EVER);
-        let asked = world.now();
-        world.call(Ask::Reboot.of(name)).await.expect("a hung guest is not waited for");
-        assert!(world.now() - asked < seconds(7));
+        assert_eq!(code(&world.call(Ask::Reboot.of(name)).await), Some(Code::Unsynced));
+        world.call(Ask::Reboot.forced(name)).await.expect("no guest can refuse that");
     });
-}
-
-#[test]
-fn a_reboot_does_not_wait_for_ever_for_a_guest_that_writes_and_never_ends_its_sync() {
-    for (work, time) in [(Work::Disk, Duration::from_millis(20)), (Work::Bulk, BULK_TIME)] {
-        scenario_times(2, hosts(1), async |world| {
-            let name = &populate(world, "m", 1, 0).await[0];
-            let (asked, _hung) = (world.now(), world.trouble(Trouble::Guest));
-            world.guests()[0].cache(work, 10_000, time);
-            world.call(Ask::Reboot.of(name)).await.expect("its memory holds no such cache");
-            assert!(world.now() - asked < seconds(10));
-        });
-    }
 }
 
 #[test]
@@ -208,44 +195,6 @@ fn a_guest_that_never_syncs_holds_up_neither_a_resignation_nor_the_exit_of_a_lon
             assert_eq!(world.oracle().counted("boots"), 1);
         });
     }
-}
-
-#[test]
-fn a_restore_or_a_delete_lets_the_guest_sync_its_volume_but_does_not_wait_for_long() {
-    for (is_delete, time) in
-        [true, false].into_iter().flat_map(|it| [(it, seconds(1)), (it, FOR_EVER)])
-    {
-        scenario_times(2, hosts(2), async |world| {
-            let (name, _slow) = (&create_with_volume(world).await, world.trouble(Trouble::Guest));
-            count(world, name).await.expect("all is well");
-            let checkpoint = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
-            let id = checkpoint.checkpoint.expect("it has made one");
-            let guest = world.guests().remove(0);
-            guest.cache(Work::Volume, 1, time);
-            let ask = if is_delete { Ask::Delete } else { Ask::Restore(id) };
-            world.call(ask.of(name)).await.expect("no guest can refuse that");
-            assert_eq!(guest.syncs_done(), u64::from(time != FOR_EVER));
-        });
-    }
-}
-
-/// L38. Each call reads the checkpoint back, and has too little time left to find the guest hung.
-#[test]
-#[should_panic(expected = "three calls were not enough")]
-fn known_bug_a_hung_guest_with_a_volume_is_soon_restored_though_its_checkpoint_is_slow_to_read() {
-    scenario_times(1, hosts(2), async |world| {
-        let (name, _hung) = (&create_with_volume(world).await, world.trouble(Trouble::Guest));
-        world.call(Ask::Request(Work::Disk).of(name)).await.expect("all is well");
-        let checkpoint = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
-        let restore = Ask::Restore(checkpoint.checkpoint.expect("it has made one"));
-        world.guests()[0].cache(Work::Volume, 1, FOR_EVER);
-        let _slow = world.break_bucket(bucket(None, Symptom::SlowLogListings(1900)));
-        for _ in 0..3 {
-            let Err(refusal) = world.call(restore.clone().of(name)).await else { return };
-            assert!(format!("{refusal:?}").contains("its guest is busy"), "{refusal:?}");
-        }
-        panic!("three calls were not enough");
-    });
 }
 
 #[test]
@@ -311,7 +260,8 @@ fn a_guest_that_was_saved_without_a_sync_is_resumed_before_any_save_or_reboot() 
             let _hung = world.trouble(Trouble::Guest);
             let (name, taker) = &saved_without_a_sync(world).await;
             let refused = world.call(ask.clone().of(name)).await;
-            assert_eq!(code(&refused), Some(Code::Overloaded), "{ask:?}");
+            let refusal = if ask == Ask::Reboot { Code::Unsynced } else { Code::Overloaded };
+            assert_eq!(code(&refused), Some(refusal), "{ask:?}");
 
             world.memory.lock().remove(&taker.address());
             world.pass_ms(2000).await;
@@ -319,21 +269,6 @@ fn a_guest_that_was_saved_without_a_sync_is_resumed_before_any_save_or_reboot() 
             assert_eq!(world.oracle().counted("resumes"), 1, "{ask:?}");
         });
     }
-}
-
-#[test]
-fn a_reboot_waits_only_briefly_for_an_unsynced_guest_that_does_not_come_back() {
-    scenario_times(4, hosts(1), async |world| {
-        let _hung = world.trouble(Trouble::Guest);
-        let (name, taker) = &saved_without_a_sync(world).await;
-        *world.next_start_lingers.lock() = Some(Work::Read);
-        *world.start_lingers_for.lock() = seconds(100);
-        world.memory.lock().remove(&taker.address());
-        world.pass_ms(1500).await;
-        let asked = world.now();
-        world.call(Ask::Reboot.of(name)).await.expect("a hung guest is not waited for");
-        assert!((seconds(3)..seconds(7)).contains(&(world.now() - asked)));
-    });
 }
 
 #[test]
@@ -355,93 +290,4 @@ fn no_request_is_answered_during_the_last_sync_before_a_restore_or_a_delete() {
             ended.expect("no guest can refuse that");
         });
     }
-}
-
-/// The call comes to a machine that is asleep, or to one whose guest is already being resumed.
-#[test]
-fn a_restore_or_a_delete_resumes_a_guest_that_owes_its_volume_a_sync_but_does_not_wait_for_long() {
-    let cases = [(false, 1), (false, 100), (true, 2), (true, 100)];
-    for (is_delete, (is_waking, start_s)) in
-        [true, false].into_iter().flat_map(|it| cases.map(|case| (it, case)))
-    {
-        scenario_times(2, hosts(1), async |world| {
-            let (name, _hung) = (&create_with_volume(world).await, world.trouble(Trouble::Guest));
-            count(world, name).await.expect("all is well");
-            let checkpoint = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
-            let id = checkpoint.checkpoint.expect("it has made one");
-            world.guests()[0].cache(Work::Volume, 1, FOR_EVER);
-            assert!(world.terminate(&owner_and_others(world, name).0).await);
-            *world.next_start_lingers.lock() = Some(Work::Read);
-            *world.start_lingers_for.lock() = seconds(start_s);
-            let syncs = world.oracle().counted("syncs");
-            let taker = world.add_host();
-            let is_ready = || match is_waking {
-                true => world.next_start_lingers.lock().is_none(),
-                false => taker.node().is_some(),
-            };
-            assert!(world.until(seconds(60), is_ready).await);
-
-            let (ask, asked) =
-                (if is_delete { Ask::Delete } else { Ask::Restore(id) }, world.now());
-            world.call(ask.clone().of(name)).await.expect("no guest can refuse that");
-            let (waited, case) = (world.now() - asked, (ask, is_waking, start_s));
-            assert!(waited < seconds(7), "{case:?} took {waited:?}");
-            assert_eq!(world.oracle().counted("resumes"), 1, "{case:?}");
-            let syncs = world.oracle().counted("syncs") - syncs;
-            assert_eq!(syncs, u64::from(start_s < 100), "{case:?}");
-        });
-    }
-}
-
-#[test]
-fn a_reboot_is_refused_while_the_guest_gets_next_to_no_core_but_not_for_ever() {
-    // Each case has the guest's share of a core, its sync's time, and the longest wait in seconds.
-    // A hung guest is rebooted 5 s after it has had a core for 1 s. A host's clock may be 2% slow.
-    let cases =
-        [(50, seconds(20), 23), (2, FOR_EVER, 7), (20, FOR_EVER, 29), (1000, FOR_EVER, 1035)];
-    for (parts, time, longest_s) in cases {
-        scenario_times(2, hosts(2), async |world| {
-            let name = &populate(world, "m", 1, 0).await[0];
-            let (guest, _slow) = (world.guests().remove(0), world.trouble(Trouble::Guest));
-            guest.starve(parts);
-            guest.cache(Work::Disk, 1, time);
-            let (asked, mut has_rebooted) = (world.now(), false);
-            while !has_rebooted {
-                let outcome = world.call(Ask::Reboot.of(name)).await;
-                has_rebooted = outcome.is_ok();
-                assert!(has_rebooted || code(&outcome) == Some(Code::Unavailable), "{outcome:?}");
-                assert!(world.now() - asked < seconds(longest_s), "with 1/{parts} of a core");
-            }
-            assert_eq!(guest.syncs_done(), u64::from(time != FOR_EVER));
-            assert_eq!(epoch(world, name), Epoch(2));
-        });
-    }
-}
-
-/// The first sync ends while nobody waits for it, and the guest then runs for over a second.
-#[test]
-fn a_refused_reboot_does_not_use_up_the_wait_of_the_next() {
-    scenario_times(2, hosts(2), async |world| {
-        let name = &populate(world, "m", 1, 0).await[0];
-        let (guest, _slow) = (world.guests().remove(0), world.trouble(Trouble::Guest));
-        guest.starve(20);
-        for _ in 0..2 {
-            guest.cache(Work::Disk, 1, seconds(12));
-            assert_eq!(code(&world.call(Ask::Reboot.of(name)).await), Some(Code::Unavailable));
-            world.pass_ms(30_000).await;
-        }
-        assert_eq!(guest.syncs_done(), 2);
-    });
-}
-
-#[test]
-fn a_guest_that_is_starved_for_over_a_minute_keeps_its_files() {
-    scenario_times(1, hosts(2), async |world| {
-        let name = &populate(world, "m", 1, 0).await[0];
-        let (guest, _slow) = (world.guests().remove(0), world.trouble(Trouble::Guest));
-        guest.starve(1000);
-        guest.cache(Work::Disk, 1, seconds(100));
-        while world.call(Ask::Reboot.of(name)).await.is_err() {}
-        assert_eq!(guest.syncs_done(), 1, "its disks lack some of its files");
-    });
 }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, IncarnationId, Instant, LogName, Result, Row};
+use roost_types::{Code, Epoch, FleetFormat, IncarnationId, Instant, LogName, Result, Row};
 
 use super::saves::Unfinished;
 use super::{Node, Target};
-use crate::calls::{Answer, AttemptId, Call, Command, Report, Route, RouteError};
+use crate::calls::{Answer, AttemptId, Call, Command, Force, Report, Route, RouteError};
 use crate::handler::execute;
 use crate::routing::RoutedCall;
 use crate::tuning::api::{LONGEST_UPLOAD, WAIT_AFTER_PROGRESS};
@@ -25,6 +25,17 @@ impl Node {
         command: Command,
         deadline: Instant,
     ) -> Result<Report> {
+        self.command_with(target, command, Force::Never, deadline).await
+    }
+
+    /// Like [`Node::command_by`], for a command that ends the guest.
+    pub(crate) async fn command_with(
+        &self,
+        target: Target<'_>,
+        command: Command,
+        force: Force,
+        deadline: Instant,
+    ) -> Result<Report> {
         let (name, began) = (target.name, self.env().now());
         let (mut is_under_way, is_restore) = (false, matches!(command, Command::Restore { .. }));
         let attempt = AttemptId { call: self.env().random(), unanswered: 0, last_epoch: None };
@@ -32,6 +43,7 @@ impl Node {
             node: self,
             target,
             command: &command,
+            force,
             deadline,
             attempt,
             unfinished: None,
@@ -58,6 +70,7 @@ impl Node {
                 Ok(_) => return Err(strange_answer()),
                 // All that a restore has done by then is to wait for a sync.
                 Err(error) if is_restore && error.code == Code::Damaged => return Err(error),
+                Err(error) if error.code == Code::Unsynced => return Err(error),
                 Err(error) if is_under_way => return Err(error.after_possible_effect()),
                 Err(error) => return Err(error),
             };
@@ -77,17 +90,21 @@ struct RoutedCommand<'a> {
     node: &'a Node,
     target: Target<'a>,
     command: &'a Command,
+    force: Force,
     deadline: Instant,
     attempt: AttemptId,
     unfinished: Option<Unfinished>,
 }
 
 impl RoutedCommand<'_> {
-    fn call(&self, last_epoch: Option<Epoch>) -> Call {
+    fn call(&self, last_epoch: Option<Epoch>, force: Force) -> Call {
         let Target { name, if_epoch, life } = self.target;
         let (name, command) = (name.clone(), self.command.clone());
         let attempt = Some(AttemptId { last_epoch, ..self.attempt });
-        Call::Command { name, command, if_epoch, life, attempt }
+        match force {
+            Force::Never => Call::Command { name, command, if_epoch, life, attempt },
+            force => Call::Forced { name, command, if_epoch, life, attempt, force },
+        }
     }
 
     /// Awaits the `attempt` that goes `to` an incarnation, and notes a save that it leaves unfinished.
@@ -128,16 +145,28 @@ impl RoutedCall for RoutedCommand<'_> {
 
     async fn here(&mut self) -> Result<Answer, RouteError> {
         let local = self.node.local();
-        self.watch(local.id(), execute(&local, self.call(None), self.deadline)).await
+        self.watch(local.id(), execute(&local, self.call(None, self.force), self.deadline)).await
     }
 
     async fn there(&mut self, route: Route) -> Result<Answer, RouteError> {
         let local = self.node.local();
         let row = local.gossip().get(&LogName::machine(self.target.name));
         let last_epoch = row.and_then(|row| Some(row.machine()?.epoch.next()));
-        let attempt = local.peers.call(route, self.call(last_epoch), self.deadline);
-        let outcome = self.watch(route.incarnation, attempt).await;
+        // An older format cannot say `force`. The plain command drops no more than that would.
+        let can_force = local.env.formats().has_v6();
+        let force = if can_force { self.force } else { Force::Never };
+        let attempt = local.peers.call(route, self.call(last_epoch, force), self.deadline);
+        let mut outcome = self.watch(route.incarnation, attempt).await;
         self.attempt.unanswered += u32::from(matches!(outcome, Err(RouteError::Unanswered)));
+        if let Err(RouteError::Failed(error) | RouteError::Later(error)) = &mut outcome
+            && error.code == Code::Unavailable
+            && force != self.force
+        {
+            error.message += &format!(
+                ". Until the fleet has format {}, only the machine's own host can force this call",
+                FleetFormat::V6
+            );
+        }
         outcome
     }
 

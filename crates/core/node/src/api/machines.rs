@@ -5,7 +5,7 @@ use roost_types::{Code, Epoch, FleetFormat, LogName, Profile, Result, Update};
 use super::command::strange_answer;
 use super::status::{MachineInfo, from_report};
 use super::{Node, Target};
-use crate::calls::{CheckpointInfo, Command, Detail, Report, Timeout};
+use crate::calls::{CheckpointInfo, Command, Detail, Force, Report, Timeout};
 
 impl Node {
     /// Returns once the machine's guest runs.
@@ -53,13 +53,20 @@ impl Node {
     }
 
     /// Takes memory and root disk back to a checkpoint, in a new epoch.
-    pub async fn restore(&self, target: Target<'_>, checkpoint: String) -> Result<MachineInfo> {
-        self.command_and_describe(target, Command::Restore { id: checkpoint }).await
+    pub async fn restore(
+        &self,
+        target: Target<'_>,
+        id: String,
+        force: Force,
+    ) -> Result<MachineInfo> {
+        let restored = self.command_with(target, Command::Restore { id }, force, self.deadline());
+        self.describe_report(target, restored.await?)
     }
 
-    /// Ends the guest whatever it is doing, and begins a new epoch with its disks and fresh memory.
-    pub async fn reboot(&self, target: Target<'_>) -> Result<MachineInfo> {
-        self.command_and_describe(target, Command::Reboot).await
+    /// Ends the guest, and begins a new epoch with its disks and fresh memory.
+    pub async fn reboot(&self, target: Target<'_>, force: Force) -> Result<MachineInfo> {
+        let rebooted = self.command_with(target, Command::Reboot, force, self.deadline());
+        self.describe_report(target, rebooted.await?)
     }
 
     /// Changes a machine's settings, durably. This wakes nothing, and keeps the epoch.
@@ -70,8 +77,13 @@ impl Node {
 
     /// Deletes a machine. Its volume is detached and kept.
     pub async fn delete(&self, target: Target<'_>) -> Result<Epoch> {
+        self.delete_with(target, Force::Never).await
+    }
+
+    /// Like [`Node::delete`], but the volume may be left without what the guest has not synced.
+    pub async fn delete_with(&self, target: Target<'_>, force: Force) -> Result<Epoch> {
         let deadline = self.deadline();
-        match self.command_by(target, Command::Delete, deadline).await {
+        match self.command_with(target, Command::Delete, force, deadline).await {
             // The epoch and life of a damaged machine are unknown, so only the operator can delete
             // it, and only without a condition.
             Err(error)
@@ -123,7 +135,10 @@ impl Node {
         target: Target<'_>,
         command: Command,
     ) -> Result<MachineInfo> {
-        let report = self.command(target, command).await?;
+        self.describe_report(target, self.command(target, command).await?)
+    }
+
+    fn describe_report(&self, target: Target<'_>, report: Report) -> Result<MachineInfo> {
         let machine = from_report(report).ok_or_else(strange_answer)?;
         let hint = (machine.epoch, machine.state);
         self.state.state_hints.insert(target.name.clone(), hint, self.env().now());

@@ -59,6 +59,20 @@ pub(crate) enum Priority {
     Restore,
     Reboot,
     Delete,
+    /// Any of those three that waits for no sync.
+    Forced,
+}
+
+/// Whether a reboot, a restore or a delete may drop files that the guest has not synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Force {
+    /// It is refused as `unsynced` instead.
+    #[default]
+    Never,
+    /// It may once it has been tried for a minute. This is for a kill, whose caller has no say.
+    AfterAMinute,
+    /// It goes ahead at once, like a power cut.
+    Now,
 }
 
 /// A step in letting go of what was kept for forks. A host sends these only to itself.
@@ -146,10 +160,20 @@ impl Command {
         )
     }
 
+    /// Whether it drops the guest's memory for a client.
+    pub fn ends_guest(&self) -> bool {
+        matches!(self, Self::Reboot | Self::Restore { .. } | Self::Delete)
+    }
+
+    pub(crate) fn priority_with(&self, force: Force) -> Priority {
+        if force == Force::Now { Priority::Forced } else { self.priority() }
+    }
+
     pub(crate) fn priority(&self) -> Priority {
         match self {
             Self::Delete => Priority::Delete,
-            Self::Reboot | Self::Kill => Priority::Reboot,
+            Self::Reboot => Priority::Reboot,
+            Self::Kill => Priority::Forced,
             Self::Restore { .. } => Priority::Restore,
             _ => Priority::Ordinary,
         }

@@ -8,7 +8,7 @@ use roost_types::codec::Versions;
 use roost_types::{Drivers, Epoch, IncarnationId, Instant, Life, Name, TraceId};
 use serde::{Deserialize, Serialize};
 
-use super::command::{Command, Report};
+use super::command::{Command, Force, Report};
 use super::route::RouteError;
 use crate::recent::Recent;
 use crate::tuning::routing::REMEMBER_ATTEMPTS_FOR;
@@ -37,6 +37,15 @@ pub(crate) enum Call {
     ReadPack(PackRead),
     /// Has a host that is about to be offered a machine bring its saved memory into its cache.
     FetchAhead { name: Name },
+    /// In place of `Command`, for one that may drop files which the guest has not synced.
+    Forced {
+        name: Name,
+        command: Command,
+        if_epoch: Option<Epoch>,
+        life: Option<Life>,
+        attempt: Option<AttemptId>,
+        force: Force,
+    },
 }
 
 /// Tells one attempt at a client's call from the others.
@@ -81,11 +90,14 @@ impl Call {
 
     pub fn machine(&self) -> Option<&Name> {
         match self {
-            Self::Command { name, .. } | Self::Status { name } | Self::Console { name, .. } => {
-                Some(name)
-            }
+            Self::Command { name, .. } | Self::Forced { name, .. } => Some(name),
+            Self::Status { name } | Self::Console { name, .. } => Some(name),
             _ => None,
         }
+    }
+
+    pub fn force(&self) -> Force {
+        if let Self::Forced { force, .. } = self { *force } else { Force::Never }
     }
 }
 

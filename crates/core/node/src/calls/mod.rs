@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use roost_types::{CallError, Code, Env, Instant, Network, Service, TraceId};
 
-pub use self::command::{CheckpointInfo, Timeout, Transition};
+pub use self::command::{CheckpointInfo, Force, Timeout, Transition};
 pub(crate) use self::command::{
     Command, Create, Detail, ForkCleanup, Forked, Offer, Priority, Report,
 };

@@ -10,11 +10,11 @@ use tokio::sync::oneshot;
 use super::context::{ActorContext, lapsed};
 use super::gate::Permit;
 use super::long_calls::{LongCall, Posted};
-use super::message::{Envelope, Message, Preconditions};
+use super::message::{Envelope, Message, Preconditions, unsynced};
 use super::restorable::Checked;
 use super::table::{Machines, NewActor};
 use crate::admission::Access;
-use crate::calls::{Answer, Command, Priority, RouteError};
+use crate::calls::{Answer, Command, Force, Priority, RouteError};
 
 impl Machines {
     pub async fn admit(
@@ -89,8 +89,7 @@ impl Machines {
         let is_checked = checked == Checked::Whole;
         let may_repeat = command.may_repeat();
         let sets_timeout = matches!(command, Command::SetTimeout(_));
-        let ends_guest =
-            matches!(command, Command::Reboot | Command::Restore { .. } | Command::Delete);
+        let may_need_sync = command.ends_guest() && preconditions.force != Force::Now;
         let (moves_data, arrived) = (command.moves_data(), self.env.now());
         // Only a move or the host's exit waits for requests. To a client's save that is no progress.
         let vacates = matches!(command, Command::Release { .. }) || preconditions.call.is_none();
@@ -111,7 +110,6 @@ impl Machines {
             }
         };
 
-        let is_syncing = || self.status(name).is_some_and(|status| status.is_syncing());
         let moved_at = || match self.status(name) {
             Some(it) if it.is_syncing() || vacates && it.is_finishing_requests() => self.env.now(),
             status => status.map(|it| it.progress.moved_at()).unwrap_or_default(),
@@ -132,11 +130,11 @@ impl Machines {
         // refused, the old one could kill the machine as soon as the owner was free.
         let is_kept = sets_timeout && outcome.is_err() && self.record(name).is_some();
         let has_begun = *posted.decided.get_or_init(|| is_kept);
-        // What ends a guest does nothing until the sync is done, and then only for a caller who
-        // waits.
+        let awaits_sync = may_need_sync
+            && !has_begun
+            && self.status(name).is_some_and(|status| status.awaits_last_sync());
         let is_moving = || {
-            ends_guest && is_syncing()
-                || (may_repeat || !has_begun) && moves_data && moved_at() > counts_from
+            (awaits_sync || (may_repeat || !has_begun) && moves_data) && moved_at() > counts_from
         };
         let late = || format!("machine {name} is waiting for the bucket or for its guest");
         let is_live = async || self.env.timeout_at(deadline, lease.until_live()).await == Ok(true);
@@ -153,6 +151,7 @@ impl Machines {
                 let call = preconditions.call.map(|id| LongCall { id, told_at, moved_at, begun });
                 Ok(call.map_or(Answer::Working, |call| self.ask_to_send_again(name, call)))
             }
+            Err(_) if awaits_sync => Err(RouteError::Failed(unsynced(name, "it is not done yet"))),
             Err(_) if has_begun => Err(RouteError::Failed(Code::Interrupted.because(late()))),
             Err(_) => Err(RouteError::Failed(Code::Unavailable.because(late()))),
         }

@@ -3,13 +3,13 @@
 use std::sync::{Arc, OnceLock};
 
 use roost_fence::record::Machine;
-use roost_types::{Code, Epoch, IncarnationId, Instant, Life, Name, Settings};
+use roost_types::{Code, Epoch, Error, IncarnationId, Instant, Life, Name, Settings};
 use tokio::sync::oneshot;
 
 use super::gate::Permit;
 use super::log_writer::{check_room_for_checkpoint, check_share, checkpoint};
 use crate::admission::Access;
-use crate::calls::{Command, Priority, Report, RouteError};
+use crate::calls::{Command, Force, Priority, Report, RouteError};
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, RouteError>>;
 
@@ -31,6 +31,8 @@ pub(crate) struct Preconditions {
     /// The client's call. It is sent again for as long as its data is moving, and work that was
     /// done for one attempt holds for the next.
     pub call: Option<u64>,
+    /// Whether a command that ends the guest needs a sync first.
+    pub force: Force,
 }
 
 /// What comes with a command: its preconditions, its deadline, and whether it has begun.
@@ -64,7 +66,19 @@ impl Message {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Request { .. } => Priority::Ordinary,
-            Self::Command { command, .. } => command.priority(),
+            Self::Command { command, envelope, .. } => {
+                command.priority_with(envelope.preconditions.force)
+            }
+        }
+    }
+
+    /// Whether it asks for the same restore, delete or reboot as `first`.
+    pub fn repeats(&self, first: &Command) -> bool {
+        let Self::Command { command, .. } = self else { return false };
+        match (command, first) {
+            (Command::Restore { id }, Command::Restore { id: first }) => id == first,
+            (Command::Reboot, Command::Reboot) | (Command::Delete, Command::Delete) => true,
+            _ => false,
         }
     }
 
@@ -120,6 +134,14 @@ impl Message {
             Self::Command { reply, .. } => drop(reply.send(Err(error))),
         }
     }
+}
+
+/// The refusal of a command that would drop files which the guest of `name` has not synced.
+pub(super) fn unsynced(name: &Name, why: impl std::fmt::Display) -> Error {
+    Code::Unsynced.because(format!(
+        "the guest of machine {name} has not written its files to its disks: {why}. Call again, or \
+         go ahead without those files, with `force=true` or `--force`"
+    ))
 }
 
 /// Refuses a request that could not reach the guest of `machine`, which has no owner.

@@ -40,8 +40,11 @@ pub(super) struct MachineStatus {
     pub is_frozen: AtomicBool,
     pub progress: SaveProgress,
     pub long_calls: LongCalls,
-    /// Each save or reboot holds a clone while its guest's sync takes it past its deadline.
+    /// Each save holds a clone while the staging of its memory takes it past its deadline.
     pub long_syncs: Arc<()>,
+    /// The owner holds a clone while a reboot, a restore or a delete would have to wait for a sync
+    /// that is under way, or for a guest that is being resumed and owes one.
+    pub last_syncs: Arc<()>,
     /// A move or an exit holds a clone while it waits for the guest's requests.
     pub request_waits: Arc<()>,
     /// Until when the last attempt to move the machine waited for its requests, or may.
@@ -73,6 +76,7 @@ impl MachineStatus {
             progress,
             long_calls: LongCalls::default(),
             long_syncs: Arc::default(),
+            last_syncs: Arc::default(),
             request_waits: Arc::default(),
             put_off_until: Mutex::default(),
             suspended_in: Mutex::default(),
@@ -94,6 +98,11 @@ impl MachineStatus {
     /// Whether a call is taking longer because the guest has much to write to its disks.
     pub fn is_syncing(&self) -> bool {
         Arc::strong_count(&self.long_syncs) > 1
+    }
+
+    /// See [`MachineStatus::last_syncs`].
+    pub fn awaits_last_sync(&self) -> bool {
+        Arc::strong_count(&self.last_syncs) > 1
     }
 
     /// Whether a move or an exit is taking longer because the guest has requests to finish.

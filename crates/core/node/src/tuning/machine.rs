@@ -82,39 +82,29 @@ pub const HOLD_FOR_MOVE: Range<Duration> =
 
 // The sync in which a guest writes its caches to its disks.
 
-/// A guest counts as hung once its sync has written next to nothing for this long. Time in which
-/// its host holds it back does not count.
-pub const SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 1, 3);
-/// The same for a reboot, a restore or a delete, which then drops those caches.
-pub const REBOOT_SYNC_HUNG_AFTER: Duration = fraction(REQUEST_DEADLINE, 5, 9);
-/// A guest that mostly waits for a core is not hung for those until it has run for this long,
-/// which is several times what a usual sync needs under emulation.
-pub const STARVED_SYNC_CPU_TIME: Duration = Duration::from_secs(1);
-/// They are refused for no longer than this while the guest is being resumed. Nor is a restore or a
-/// delete while the sync is stalled.
-pub const MAX_STARVED_SYNC: Duration = Duration::from_secs(60);
-/// They wait for this long for a guest that writes next to nothing to its volume. Linux writes a
-/// volume's cache back within some 10 s, whatever its root disk is doing.
-pub const MAX_SLOW_VOLUME_SYNC: Duration = Duration::from_secs(60);
-/// A guest that writes less than this does not keep a call past its deadline, if it also rests, as
-/// a program that logs does. The call is refused, and the next carries that minute on.
-pub const TRICKLE_PAGES_PER_S: u32 = PAGES_PER_MIB as u32 / 4;
-/// How long such a rest between two writes is.
-pub const SLOW_SYNC_REST: Duration = Duration::from_millis(500);
-/// How long before its deadline the call is refused. One that goes ahead needs that to commit.
-pub const REFUSE_SLOW_SYNC_AHEAD: Duration = fraction(REQUEST_DEADLINE, 1, 6);
-/// How much of its time a restore or a delete keeps for its commit, once it may not be refused.
-pub const TIME_AFTER_LAST_SYNC: Duration = fraction(REQUEST_DEADLINE, 4, 9);
-/// Fewer pages than this in a second are next to nothing. A program that logs writes fewer.
-pub const MIN_SYNCED_PAGES_PER_S: u32 = 2 * PAGES_PER_MIB as u32;
-/// A sync is stalled once the guest has written no page, and the bucket taken no pack, for this long.
-pub const SYNC_STALLED_AFTER: Duration = fraction(REQUEST_DEADLINE, 2, 3);
+/// A sync is moving data while it makes steps of so many pages, or the bucket sets its pace.
+pub const SYNC_STEP_PAGES: u64 = 8 * PAGES_PER_MIB;
+/// For how long a call goes on after a step. Its refusal must still reach its client in time.
+pub const SYNC_STALLED_AFTER: Duration = fraction(REQUEST_DEADLINE, 8, 9);
+/// A move takes a guest unsynced once that has been free to write for this long, and made no step.
+pub const MOVE_UNSYNCED_AFTER: Duration = fraction(REQUEST_DEADLINE, 1, 3);
+/// The same for a host that is exiting or resigning.
+pub const DEPART_UNSYNCED_AFTER: Duration = fraction(REQUEST_DEADLINE, 5, 9);
+/// E2B's kill, and a kill at a timeout, go ahead without a sync this long after the first attempt.
+pub const FORCE_KILL_AFTER: Duration = Duration::from_secs(60);
+/// The attempt that does so still waits this long for the sync.
+pub const LEAST_SYNC_BEFORE_KILL: Duration = fraction(REQUEST_DEADLINE, 1, 3);
+/// A kill that has not been tried for this long has its whole time again.
+pub const FORGET_KILL_AFTER: Duration = Duration::from_secs(10 * 60);
+/// The pause between two attempts at a kill at a timeout.
+pub const KILL_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often an owner looks at a sync's progress.
 pub const SYNC_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// For how many of the calls that are sent again an owner remembers that their sync is done.
 pub const MAX_SYNCED_CALLS: usize = 32;
 
-const _: () = assert!(is_shorter(REBOOT_SYNC_HUNG_AFTER, REQUEST_DEADLINE));
+const _: () =
+    assert!(is_shorter(SYNC_STALLED_AFTER.saturating_add(NETWORK_DELAY), REQUEST_DEADLINE));
 
 // Requests that are past their deadline.
 

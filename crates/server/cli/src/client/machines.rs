@@ -21,6 +21,20 @@ const MACHINE_COLUMNS: &[Column] = &[
     ("ADDRESS", "address"),
 ];
 
+/// The flag of the commands that end a guest.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Force {
+    /// Go ahead at once, like a power cut, without the files that the guest has not synced
+    #[arg(long, env = "ROOST_FORCE", value_parser = super::yes_or_no())]
+    force: bool,
+}
+
+impl Force {
+    fn query(self) -> &'static str {
+        if self.force { "?force=true" } else { "" }
+    }
+}
+
 /// The flags of `roost create`.
 #[derive(clap::Args)]
 pub struct Create {
@@ -185,14 +199,15 @@ pub async fn save(
     output.say(&answer, format_args!("{name} {outcome}"))
 }
 
-pub async fn reboot(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> {
-    let answer = api.call(Method::POST, &format!("/v1/machines/{name}/reboot"), None).await?;
+pub async fn reboot(api: &Api, output: Output, name: &Name, force: Force) -> anyhow::Result<()> {
+    let path = format!("/v1/machines/{name}/reboot{}", force.query());
+    let answer = api.call(Method::POST, &path, None).await?;
     output.say(&answer, format_args!("{name} will boot at its next request"))
 }
 
-pub async fn remove(api: &Api, output: Output, names: &[Name]) -> anyhow::Result<()> {
+pub async fn remove(api: &Api, output: Output, names: &[Name], force: Force) -> anyhow::Result<()> {
     for name in names {
-        api.call(Method::DELETE, &format!("/v1/machines/{name}"), None).await?;
+        api.call(Method::DELETE, &format!("/v1/machines/{name}{}", force.query()), None).await?;
         output.say(&json!({"deleted": name}), format_args!("{name} is deleted"))?;
     }
     Ok(())
@@ -227,8 +242,14 @@ pub async fn checkpoint(api: &Api, output: Output, command: Checkpoint) -> anyho
     }
 }
 
-pub async fn restore(api: &Api, output: Output, machine: &Name, id: &Name) -> anyhow::Result<()> {
-    let path = format!("/v1/machines/{machine}/restore");
+pub async fn restore(
+    api: &Api,
+    output: Output,
+    machine: &Name,
+    id: &Name,
+    force: Force,
+) -> anyhow::Result<()> {
+    let path = format!("/v1/machines/{machine}/restore{}", force.query());
     let answer = api.call(Method::POST, &path, Some(json!({"checkpoint": id}))).await?;
     output.say(&answer, format_args!("{machine} is back at checkpoint {id}"))
 }

@@ -86,10 +86,12 @@ enum Command {
         /// The machine's name
         machine: Name,
     },
-    /// End a machine's guest, even a hung one; it keeps its disks, and boots at its next request
+    /// End a machine's guest; it keeps its disks, and boots at its next request
     Reboot {
         /// The machine's name
         machine: Name,
+        #[command(flatten)]
+        force: machines::Force,
     },
     /// Delete machines; their volumes are kept
     #[command(alias = "delete")]
@@ -97,6 +99,8 @@ enum Command {
         /// The machines' names
         #[arg(required = true)]
         machines: Vec<Name>,
+        #[command(flatten)]
+        force: machines::Force,
     },
     /// Set, show and remove the command that a Linux machine keeps running
     #[command(subcommand)]
@@ -110,6 +114,8 @@ enum Command {
         machine: Name,
         /// The checkpoint's id
         checkpoint: Name,
+        #[command(flatten)]
+        force: machines::Force,
     },
     /// Make a new machine with another's memory and root disk
     Fork {
@@ -208,12 +214,12 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
         Command::Flush { machine } => {
             machines::save(api, output, &machine, "flush", "has its root disk in the bucket").await
         }
-        Command::Reboot { machine } => machines::reboot(api, output, &machine).await,
-        Command::Rm { machines } => machines::remove(api, output, &machines).await,
+        Command::Reboot { machine, force } => machines::reboot(api, output, &machine, force).await,
+        Command::Rm { machines, force } => machines::remove(api, output, &machines, force).await,
         Command::Service(command) => machines::service(api, output, command).await,
         Command::Checkpoint(command) => machines::checkpoint(api, output, command).await,
-        Command::Restore { machine, checkpoint } => {
-            machines::restore(api, output, &machine, &checkpoint).await
+        Command::Restore { machine, checkpoint, force } => {
+            machines::restore(api, output, &machine, &checkpoint, force).await
         }
         Command::Fork { parent, name, checkpoint } => {
             machines::fork(api, output, &parent, name, checkpoint).await

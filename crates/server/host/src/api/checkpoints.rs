@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::extract::{IdempotencyKey, IfEpoch, InPath, Input, MachineCall, Named, Reply};
+use super::extract::{Forced, IdempotencyKey, IfEpoch, InPath, Input, MachineCall, Named, Reply};
 use super::machines::{Machine, at_epoch};
 use crate::error::ErrorBody;
 
@@ -94,14 +94,16 @@ pub async fn delete(call: MachineCall, InPath(path): InPath<Identified>) -> Repl
 
 /// Take a machine back to a checkpoint
 #[utoipa::path(post, path = "/v1/machines/{name}/restore", tag = "checkpoints",
-    params(Named, IfEpoch), request_body = Restore,
+    params(Named, IfEpoch, Forced), request_body = Restore,
     responses((status = 200, description = "Memory and root disk went back, durably; the volume did not", body = Machine)))]
 pub async fn restore(
     State(api): State<Arc<Api>>,
     call: MachineCall,
+    forced: Forced,
     Input(restore): Input<Restore>,
 ) -> Reply<Response> {
-    Ok(api.present(StatusCode::OK, call.node.restore(call.target(), restore.checkpoint).await?))
+    let restored = call.node.restore(call.target(), restore.checkpoint, forced.force()).await?;
+    Ok(api.present(StatusCode::OK, restored))
 }
 
 /// Make a new machine from this one, copying no data

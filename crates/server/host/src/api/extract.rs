@@ -9,7 +9,7 @@ use http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use http::request::Parts;
 use http::{Extensions, HeaderMap, HeaderValue};
 use http_body_util::{LengthLimitError, Limited};
-use roost_node::{Credential, Node, REQUEST_DEADLINE, Target, time_to_refuse};
+use roost_node::{Credential, Force, Node, REQUEST_DEADLINE, Target, time_to_refuse};
 use roost_types::{Code, Epoch, Error, Instant, Life, Name};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
@@ -290,6 +290,31 @@ impl<S: Send + Sync> FromRequestParts<S> for Search {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
         Query::try_from_uri(&parts.uri).map(|Query(search)| search).map_err(bad)
+    }
+}
+
+/// Whether a call that ends a guest waits for that to write its files to its disks.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Forced {
+    /// Go ahead at once, like a power cut. Without it, a guest that cannot sync files which would be
+    /// kept gets 503 `unsynced`.
+    #[param(default = false)]
+    #[serde(default)]
+    force: bool,
+}
+
+impl Forced {
+    pub fn force(&self) -> Force {
+        if self.force { Force::Now } else { Force::Never }
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Forced {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        Query::try_from_uri(&parts.uri).map(|Query(forced)| forced).map_err(bad)
     }
 }
 

@@ -14,7 +14,7 @@ use utoipa::{PartialSchema, ToSchema};
 
 use super::Api;
 use super::extract::{
-    Call, IdempotencyKey, IfEpoch, Input, MachineCall, Named, Page, Reply, Search, epoch_in,
+    Call, Forced, IdempotencyKey, IfEpoch, Input, MachineCall, Named, Page, Reply, Search, epoch_in,
 };
 use crate::error::ErrorBody;
 
@@ -338,10 +338,11 @@ pub async fn update(
 
 /// Delete a machine
 #[utoipa::path(delete, path = "/v1/machines/{name}", operation_id = "delete_machine", tag = "machines",
-    params(Named, IfEpoch),
+    params(Named, IfEpoch, Forced),
     responses((status = 204, description = "It is gone; its volume is detached and kept")))]
-pub async fn delete(call: MachineCall) -> Reply<Response> {
-    Ok(at_epoch(call.node.delete(call.target()).await?, StatusCode::NO_CONTENT))
+pub async fn delete(call: MachineCall, forced: Forced) -> Reply<Response> {
+    let epoch = call.node.delete_with(call.target(), forced.force()).await?;
+    Ok(at_epoch(epoch, StatusCode::NO_CONTENT))
 }
 
 /// Put a machine to sleep
@@ -367,12 +368,16 @@ pub async fn flush(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Resp
     Ok(api.present(StatusCode::OK, call.node.flush(call.target()).await?))
 }
 
-/// Reboot a machine, whatever its guest is doing
+/// Reboot a machine
 #[utoipa::path(post, path = "/v1/machines/{name}/reboot", tag = "machines",
-    params(Named, IfEpoch),
+    params(Named, IfEpoch, Forced),
     responses((status = 200, description = "It has a new epoch and keeps its disks, and its next request boots it with fresh memory", body = Machine)))]
-pub async fn reboot(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
-    Ok(api.present(StatusCode::OK, call.node.reboot(call.target()).await?))
+pub async fn reboot(
+    State(api): State<Arc<Api>>,
+    call: MachineCall,
+    forced: Forced,
+) -> Reply<Response> {
+    Ok(api.present(StatusCode::OK, call.node.reboot(call.target(), forced.force()).await?))
 }
 
 /// The last 32 KiB of a machine's console. They are in its host's memory, and do not move with it.

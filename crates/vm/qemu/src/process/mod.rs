@@ -192,17 +192,12 @@ impl Qemu {
         Err(GuestError::Unsupported(format!("it did not boot: {why}")))
     }
 
-    pub fn core_time(&self) -> Option<roost_driver::CoreTime> {
-        priority::core_time(self.pid)
-    }
-
     /// Connects the process to a machine's memory, disks and console.
     pub fn assign(&self, launch: &Launch) {
         self.lifecycle.machines_console.get_or_init(|| launch.console.clone());
         *self.files.source.lock() = Some(launch.memory.clone());
         let pid = self.pid;
         launch.cpu.connect(move || priority::time_used(pid));
-        launch.cpu.connect_core_time(move || priority::core_time(pid));
         for (slot, disk) in self.disks.iter().zip([&launch.disk].into_iter().chain(&launch.volume))
         {
             let _ = slot.set(disk.clone());

@@ -45,28 +45,6 @@ pub fn time_used(pid: u32) -> Option<Duration> {
     user_and_system.map(|ticks| Some(TICK * ticks.parse::<u32>().ok()?)).sum()
 }
 
-pub fn core_time(pid: u32) -> Option<roost_driver::CoreTime> {
-    let (used, awaited, is_runnable) = (time_used(pid)?, time_awaited(pid)?, is_runnable(pid)?);
-    Some(roost_driver::CoreTime { used, awaited, is_runnable })
-}
-
-fn is_runnable(pid: u32) -> Option<bool> {
-    let is_runnable = |thread: std::fs::DirEntry| {
-        let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
-        stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with('R'))
-    };
-    Some(std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten().any(is_runnable))
-}
-
-/// For how long its threads have waited for a core. One that has just exited is left out.
-fn time_awaited(pid: u32) -> Option<Duration> {
-    let awaited = |thread: std::fs::DirEntry| {
-        let stat = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
-        stat.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
-    };
-    Some(std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten().filter_map(awaited).sum())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -87,9 +65,6 @@ mod tests {
             lowered = lower_after(busy, cpu_time, &frozen) => lowered.unwrap(),
         }
         assert_eq!([busy, idle].map(niceness), [(usual + NICER_BY).min(19), usual]);
-        while [busy, idle].map(is_runnable) != [Some(true), Some(false)] {
-            tokio::time::sleep(TICK).await;
-        }
     }
 
     #[tokio::test]

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_chunks::prefetch::WorkingSet;
 use roost_chunks::{PageRun, Space};
-use roost_driver::{CoreTime, Guest, GuestError, Launch, Stream};
+use roost_driver::{Guest, GuestError, Launch, Stream};
 use roost_init::protocol::{Call, PARKS, mailbox};
 use roost_types::Platform;
 use roost_types::codec::Format;
@@ -300,10 +300,6 @@ impl Guest for Vm {
     async fn is_busy(&self) -> bool {
         // A guest that is slow to answer may well be busy. Only its own word makes it idle.
         timeout(INIT_CALL_TIMEOUT, self.qemu.network.call(|| Call::IsBusy)).await != Ok(0)
-    }
-
-    fn core_time(&self) -> Option<CoreTime> {
-        self.qemu.core_time()
     }
 
     fn has_caches(&self) -> bool {

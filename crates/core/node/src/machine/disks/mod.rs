@@ -147,11 +147,6 @@ impl Spaces {
         self.all().skip(2).map(Space::written_pages).sum()
     }
 
-    /// How many of those went to the volume.
-    pub fn written_volume_pages(&self) -> u64 {
-        self.volume.as_ref().map_or(0, |volume| volume.space.written_pages())
-    }
-
     /// How many pages of memory and root disk are not in the bucket yet.
     pub fn unsaved_pages(&self) -> usize {
         self.all().take(3).map(Space::unsaved_pages).sum()

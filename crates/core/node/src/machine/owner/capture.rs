@@ -71,7 +71,6 @@ impl Owner<'_> {
         (capture.is_sleep, capture.drops_timeout) = (true, synced.purpose == SyncFor::Pause);
         if synced.is_hung {
             self.mark_unsynced(&mut capture);
-            *self.starvation.get_mut() = None;
         }
         // A hung guest must not be left asleep, since its disks may lack some of its files.
         capture.keeps_running |= synced.is_hung;
@@ -295,7 +294,7 @@ impl Owner<'_> {
     }
 
     pub(super) fn too_busy(&self) -> RouteError {
-        self.not_saved("its guest is busy. If it has hung, reboot the machine")
+        self.not_saved("its guest is busy. If it has hung, reboot the machine with `force`")
     }
 
     pub(super) fn not_saved(&self, why: impl std::fmt::Display) -> RouteError {

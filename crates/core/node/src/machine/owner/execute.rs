@@ -10,11 +10,12 @@ use super::capture::Uncaptured;
 use super::roll_back::Loss;
 use super::sync::SyncFor;
 use super::{Guest, Owner, Step, machine_of};
-use crate::calls::{Command, Detail, Priority, Report, RouteError, Timeout};
+use crate::calls::{Command, Detail, Force, Priority, Report, RouteError, Timeout};
 use crate::gc::collect_deleted;
 use crate::machine::context::answer_repeated_create;
 use crate::machine::log_writer::{self, Contents, Edit};
 use crate::machine::message::{Envelope, Message, Reply};
+use crate::tuning::machine::KILL_RETRY_PAUSE;
 use crate::tuning::routing::NETWORK_DELAY;
 
 /// Sends back a restore that came before this host had its machine or its checkpoint. Its checkpoint
@@ -34,7 +35,12 @@ impl Owner<'_> {
         if let Err(refusal) = self.wake_to_sync(&command, &envelope).await {
             return answer(reply, Err(refusal));
         }
-        if let Err(refusal) = self.accept(&command, &envelope).await {
+        if command.ends_guest() {
+            return self.end_guest(command, envelope, reply).await;
+        }
+        if let Err(refusal) =
+            self.validate(&command, &envelope).and_then(|()| self.begin(&envelope))
+        {
             return answer(reply, Err(refusal));
         }
         let (by, call) = (envelope.deadline - NETWORK_DELAY, envelope.preconditions.call);
@@ -54,7 +60,7 @@ impl Owner<'_> {
             }
             Command::Release { .. } => return self.release(by, reply).await,
             Command::Restore { .. } | Command::Delete | Command::Reboot => {
-                return self.end_guest(command, by, reply).await;
+                unreachable!("it ends the guest")
             }
             Command::Kill => {
                 if matches!(self.guest, Guest::Running { .. }) {
@@ -94,8 +100,8 @@ impl Owner<'_> {
         Continue(())
     }
 
-    /// Refuses a command while that still has no effect, or else begins it.
-    async fn accept(&self, command: &Command, envelope: &Envelope) -> Result<(), RouteError> {
+    /// Refuses a restore, a delete or a reboot before it troubles the guest.
+    async fn check_ending(&self, command: &Command, envelope: &Envelope) -> Result<(), RouteError> {
         self.validate(command, envelope)?;
         if let Command::Restore { id } = command {
             // The guest is about to be killed, so earlier commands on checkpoints must be done.
@@ -115,7 +121,7 @@ impl Owner<'_> {
                 return Err(UNCHECKED);
             }
         }
-        self.begin(envelope)
+        Ok(())
     }
 
     /// Whether a command can be carried out as things stand.
@@ -229,10 +235,18 @@ impl Owner<'_> {
     }
 
     /// Carries out a restore, a delete or a reboot.
-    async fn end_guest(&mut self, command: Command, by: Instant, reply: Reply<Report>) -> Step {
+    async fn end_guest(
+        &mut self,
+        command: Command,
+        envelope: Envelope,
+        reply: Reply<Report>,
+    ) -> Step {
+        if let Err(refusal) = self.check_ending(&command, &envelope).await {
+            return answer(reply, Err(refusal));
+        }
         let status = self.context.status.clone();
         let _stopping = matches!(command, Command::Delete).then(|| status.begin_stopping());
-        let Some(reply) = self.prepare_to_end(&command, by, reply).await else {
+        let Some(reply) = self.begin_after_last_sync(&command, envelope, reply).await else {
             return Continue(());
         };
         match command {
@@ -259,7 +273,7 @@ impl Owner<'_> {
         if has_failed { self.recover(Loss::Unsaved).await } else { Continue(()) }
     }
 
-    async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
+    pub(super) async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
         let mut stays_awake =
             matches!(self.guest, Guest::Running { .. }) && self.settings().idle_timeout().is_none();
         match self.sleep(SyncFor::Move, by).await {
@@ -288,16 +302,17 @@ impl Owner<'_> {
         Break(())
     }
 
-    /// Deletes the machine at its timeout. If that has to be put off, the timer fires again at
-    /// once.
+    /// Deletes the machine at its timeout. If that has to be put off, the timer fires again.
     pub(super) async fn time_out(&mut self) -> Step {
         let by = self.context.machines.env.now() + REQUEST_DEADLINE;
         let status = self.context.status.clone();
         let _stopping = status.begin_stopping();
-        match self.last_sync(SyncFor::Delete, by).await {
-            Ok(_) => self.delete(tokio::sync::oneshot::channel().0).await,
-            Err(_) => Continue(()),
+        if self.last_sync(&Command::Delete, Force::AfterAMinute, by).await.is_ok() {
+            return self.delete(tokio::sync::oneshot::channel().0).await;
         }
+        // A guest that cannot be resumed is refused at once.
+        self.context.machines.env.sleep(KILL_RETRY_PAUSE).await;
+        Continue(())
     }
 
     async fn delete(&mut self, reply: Reply<Report>) -> Step {

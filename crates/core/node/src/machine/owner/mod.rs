@@ -16,7 +16,6 @@ mod pause;
 mod reclaim;
 mod roll_back;
 mod save_ahead;
-mod starvation;
 mod sync;
 mod sync_progress;
 mod tick;
@@ -33,20 +32,18 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::Mutex;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
-use roost_types::tuning::SHORT_PAUSE;
+use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Epoch, Instant, Settings, Task};
 
 use self::fence_volume::Unfenced;
 use self::flush_schedule::FlushSchedule;
 use self::offer::Offer;
-use self::owed_sync::OwedSync;
 use self::roll_back::{Damage, Loss};
-use self::starvation::Starvation;
 use self::timer::Timer;
 use super::context::ActorContext;
 use super::disks::Spaces;
 use super::gate::RequestGate;
-use super::log_writer::{Edit, LogWriter, WriterFailure};
+use super::log_writer::{LogWriter, WriterFailure};
 use super::memory_age::MemoryAge;
 use super::message::Message;
 use super::ownership::{Claim, Ownership};
@@ -80,9 +77,8 @@ pub(super) struct Owner<'a> {
     synced_calls: VecDeque<(u64, Instant)>,
     /// The offer of the machine to a host that can resume its memory, if one has been made.
     offer: Option<Offer>,
-    owed_sync: OwedSync,
-    /// This is boxed to keep a sleeping machine's task small.
-    starvation: Mutex<Option<Box<Starvation>>>,
+    /// When to give up the start that is under way, if that is only for the sync before a kill.
+    give_up_start_at: Option<Instant>,
     volume_task: Option<Task>,
     /// This is boxed to keep a sleeping machine's task small.
     unfenced: Option<Box<Unfenced>>,
@@ -158,8 +154,7 @@ impl<'a> Owner<'a> {
             starts_cut_short: 0,
             synced_calls: VecDeque::new(),
             offer: None,
-            owed_sync: OwedSync::default(),
-            starvation: Mutex::default(),
+            give_up_start_at: None,
             volume_task: None,
             is_carrying_on: false,
             history: WakeHistory::default(),
@@ -179,11 +174,13 @@ impl<'a> Owner<'a> {
                 break;
             }
             // The restore or delete was refused. Whoever takes the machine next will find the
-            // damage, and will have a slot for it.
+            // damage, and will have a slot for it. A guest that was resumed to sync is saved again.
             let is_extra = self.context.slot.as_ref().is_some_and(|slot| slot.is_extra);
             if is_extra || self.damaged_in == Some(self.ownership.epoch()) {
-                let _ = self.log_writer.commit(Edit::Release).await;
-                break;
+                let by = self.context.machines.env.now() + REQUEST_DEADLINE;
+                if Box::pin(self.release(by, tokio::sync::oneshot::channel().0)).await.is_break() {
+                    break;
+                }
             }
             // A mailbox that is never empty must not keep this thread from other work.
             tokio::task::coop::consume_budget().await;
@@ -271,8 +268,9 @@ impl<'a> Owner<'a> {
         }
     }
 
-    /// Waits for `work`, unless a command of higher priority comes. That command is accepted here,
-    /// so that one which is going to be refused preempts nothing.
+    /// Waits for `work`, unless a command of higher priority comes. That command is checked here,
+    /// so that one which is sure to be refused preempts nothing. It is begun too, unless it has first
+    /// to wait for a sync.
     async fn unless_preempted<T>(
         &self,
         priority: Priority,
@@ -287,7 +285,8 @@ impl<'a> Owner<'a> {
             {
                 false
             }
-            _ => message.priority() > priority || self.ends_futile_boot(message),
+            _ if message.priority() > priority => !self.waits_for_resume(message),
+            _ => self.ends_futile_boot(message),
         };
         let preempted = async {
             loop {
@@ -301,7 +300,9 @@ impl<'a> Owner<'a> {
                         return mailbox.put_back(message);
                     }
                     Message::Command { command, envelope, .. } if !message.is_abandoned() => {
-                        match self.validate(command, envelope).and_then(|()| self.begin(envelope)) {
+                        let waits = self.needs_last_sync(command, envelope.preconditions.force);
+                        let begin = |()| if waits { Ok(()) } else { self.begin(envelope) };
+                        match self.validate(command, envelope).and_then(begin) {
                             Ok(()) => return mailbox.put_back(message),
                             Err(refusal) => message.refuse(refusal),
                         }
@@ -402,11 +403,13 @@ fn awaits_next_attempt(context: &ActorContext, message: &Message) -> bool {
         && context.machines.env.now() + MIN_TIME_TO_SAVE > envelope.deadline
 }
 
-/// Completes when the machine is to be deleted, unless a command is waiting to change its timeout.
+/// Completes when the machine is to be deleted, unless a command is waiting to change its timeout
+/// or to end its guest at once.
 async fn deletion_due(context: &ActorContext, timer: &Timer) {
     timer.deletion_due(&context.machines.env).await;
     let changes_it = |it: &Message| {
         matches!(it, Message::Command { command: Command::Pause | Command::SetTimeout(_), .. })
+            || it.priority() == Priority::Forced
     };
     if context.mailbox.has(changes_it) {
         std::future::pending().await

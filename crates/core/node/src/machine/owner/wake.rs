@@ -162,7 +162,7 @@ impl Owner<'_> {
         self.context.machines.set_gate(&self.context.status, Some(gate.clone()));
         self.context.status.is_starting.store(false, SeqCst);
         self.history.note_wake(gate.opened);
-        (self.wake_at, *self.starvation.get_mut()) = (None, None);
+        self.wake_at = None;
         if !self.is_carrying_on {
             self.timer.begin_run(gate.opened);
         }
@@ -268,7 +268,7 @@ impl Owner<'_> {
             // memory of a guest that is resuming, which has only to be refreshed.
             let _waiver = is_resuming.then(|| self.spaces.disk.waive_budget());
             let mut starting = match is_resuming {
-                true => Box::pin(self.watch_start(starting, cpu)) as BoxFuture<_>,
+                true => Box::pin(starting) as BoxFuture<_>,
                 false => Box::pin(self.while_flushing(starting)),
             };
             match env.timeout_at(deadline, &mut starting).await {

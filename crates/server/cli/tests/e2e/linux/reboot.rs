@@ -11,10 +11,10 @@ async fn start_with_volume(lab: &Lab) {
 }
 
 /// Reboots `vole`, and checks that it has a new epoch, fresh memory, and `word` on both disks.
-async fn reboot_keeps(lab: &Lab, word: &str) {
+async fn reboot_keeps(lab: &Lab, query: &str, word: &str) {
     let client = lab.client(0);
     let epoch = client.machine("vole").await.unwrap().epoch;
-    let answer = client.call(&post("/v1/machines/vole/reboot")).await.unwrap();
+    let answer = client.call(&post(format!("/v1/machines/vole/reboot{query}"))).await.unwrap();
     assert!(answer.epoch().unwrap() > epoch);
     retried(async || client.wake("vole").await).await;
     let kept = lab.sh("vole", "cat file /volume/file; ls /dev/shm").await;
@@ -33,11 +33,14 @@ async fn write_and_wedge(lab: &Lab, word: &str) {
 }
 
 #[tokio::test]
-async fn a_wedged_machine_is_revived_with_its_disks() {
+async fn a_wedged_machine_is_revived_with_its_disks_but_only_by_force() {
     let lab = Lab::with_linux(2).await;
     start_with_volume(&lab).await;
     write_and_wedge(&lab, "running").await;
-    reboot_keeps(&lab, "running").await;
+    let unforced = lab.client(0).with_timeout(TEST_TIMEOUT);
+    let refused = unforced.send(&post("/v1/machines/vole/reboot?force=false")).await.unwrap();
+    assert_eq!((refused.status.as_u16(), refused.header("roost-error")), (503, Some("unsynced")));
+    reboot_keeps(&lab, "?force=true", "running").await;
 
     // A move takes the guest as it is, so its next wake waits for an init that never answers.
     write_and_wedge(&lab, "waking").await;
@@ -46,7 +49,7 @@ async fn a_wedged_machine_is_revived_with_its_disks() {
     until_moved(&lab.client(0), "vole", &from).await;
     let impatient = lab.client(0).with_timeout(Duration::from_secs(2));
     assert!(impatient.wake("vole").await.is_err());
-    reboot_keeps(&lab, "waking").await;
+    reboot_keeps(&lab, "?force=true", "waking").await;
 }
 
 #[tokio::test]
@@ -58,7 +61,7 @@ async fn what_a_healthy_guest_has_not_synced_is_kept_and_a_full_disk_boots() {
         sync; echo 0 | sudo tee /proc/sys/vm/dirty_writeback_centisecs";
     lab.sh("vole", fill).await;
     lab.sh("vole", "echo new 1<>file; echo new | tee /volume/file /dev/shm/file").await;
-    reboot_keeps(&lab, "new").await;
+    reboot_keeps(&lab, "", "new").await;
 }
 
 #[tokio::test]
@@ -110,5 +113,5 @@ async fn a_guest_whose_volume_is_held_up_is_neither_saved_nor_rebooted_without_i
     lab.tap.stop_catching();
     hold.release().await;
     retried(async || client.suspend("vole").await).await;
-    reboot_keeps(&lab, "precious").await;
+    reboot_keeps(&lab, "", "precious").await;
 }

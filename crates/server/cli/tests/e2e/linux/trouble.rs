@@ -286,7 +286,7 @@ async fn a_guest_that_cannot_pause_is_refused_every_save_and_carries_on_or_is_re
     lab.sh("vole", "echo more >>file; sync").await;
     let stopped = qemus(&lab, 0);
     stopped.iter().for_each(|&qemu| processes::signal(qemu, Signal::STOP));
-    succeeds(&mut lab.cli("reboot vole")).await;
+    succeeds(&mut lab.cli("reboot vole --force")).await;
     for spare in stopped.into_iter().filter(|&qemu| processes::is_alive(qemu)) {
         processes::signal(spare, Signal::CONT);
     }

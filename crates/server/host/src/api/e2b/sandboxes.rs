@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use chrono::{DateTime, SecondsFormat};
 use http::{HeaderMap, StatusCode};
-use roost_node::{Extras, MachineInfo, MachineState, Naming, Node, Target, Timeout};
+use roost_node::{Extras, Force, MachineInfo, MachineState, Naming, Node, Target, Timeout};
 use roost_types::{Code, Error, Name, OnTimeout, Pairs, Profile, Purpose, Result, Settings};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -265,7 +265,7 @@ pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Json<
 
 pub async fn kill(call: MachineCall) -> Reply<StatusCode> {
     find(&call.node, call.target()).await?;
-    call.node.delete(call.target()).await?;
+    call.node.delete_with(call.target(), Force::AfterAMinute).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
