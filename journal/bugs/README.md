@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 243: 212 fixed, 29 partly fixed, 2 open.
+There are 244: 214 fixed, 28 partly fixed, 2 open.
 
 ## Lost data
 
@@ -73,6 +73,7 @@ There are 243: 212 fixed, 29 partly fixed, 2 open.
 | L56 | [A reboot that waited for an upload kept a new timeout out, and the old one killed the sandbox](L56-reboot-keeps-a-new-timeout-out.md) | fixed | yes |
 | L57 | [Pages that compress passed the test of a narrow link, and a neighbour lost its memory](L57-compressible-pages-pass-the-link-test.md) | fixed | yes |
 | L58 | [Watchers that nobody polled killed a guest's programs](L58-unread-changes-fill-a-guest.md) | fixed | yes |
+| L110 | [An upload that was spoilt on its way was acknowledged](L110-spoilt-upload-is-acknowledged.md) | fixed |  |
 
 ## Security
 
@@ -161,7 +162,7 @@ There are 243: 212 fixed, 29 partly fixed, 2 open.
 | W50 | [A date after 2038 wrapped in an imported image](W50-late-date-wraps.md) | fixed | yes |
 | W51 | [E2B's SDKs repeated a save whose owner had died under it, and so it succeeded without the files](W51-sdks-repeat-a-lost-save.md) | partly fixed | yes |
 | W52 | [With `Connection: close`, an upload that was accepted early was dropped after 85 s](W52-closing-cuts-an-accepted-upload.md) | fixed | yes |
-| W53 | [`roost doctor` passed a bucket whose `fleet.json` or leases no host could read](W53-doctor-passes-an-unreadable-fleet.md) | partly fixed | yes |
+| W53 | [`roost doctor` passed a bucket whose `fleet.json` or leases no host could read](W53-doctor-passes-an-unreadable-fleet.md) | fixed |  |
 | W54 | [A volume whose first claim failed stayed unfenced, and its old owner's write was read back](W54-volume-left-unfenced.md) | fixed | yes |
 | W55 | [In HTTP/2, a pause lost output that was still waiting for the client's window](W55-output-that-waits-for-a-window-is-confirmed.md) | fixed | yes |
 | W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | partly fixed | yes |

@@ -153,6 +153,10 @@ impl Backend for Shards {
         self.servers[home].put(key, body, condition).await
     }
 
+    async fn put_spoilt(&self, key: &str) -> Option<Result<ETag, StoreError>> {
+        self.servers[self.home(key)].put_spoilt(key).await
+    }
+
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
         if let Some(home) = self.home_of_all(prefix) {
             let _turn = self.turn(home).await?;

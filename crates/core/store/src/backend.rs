@@ -163,6 +163,12 @@ pub trait Backend: Send + Sync + 'static {
         condition: Condition,
     ) -> Result<ETag, StoreError>;
 
+    /// Writes a small object at `key`, and flips a bit of it after its checksum has been made. None
+    /// if this backend has no way on which that could happen.
+    async fn put_spoilt(&self, _key: &str) -> Option<Result<ETag, StoreError>> {
+        None
+    }
+
     /// Lists the keys under `prefix`, which ends in `/`, that sort after the whole key `after`.
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError>;
 

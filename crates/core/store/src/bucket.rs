@@ -32,7 +32,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) env: Env,
-    backend: Arc<dyn Backend>,
+    pub(crate) backend: Arc<dyn Backend>,
     for_leases: Arc<dyn Backend>,
     limiter: Limiter,
     meters: Arc<Meters>,

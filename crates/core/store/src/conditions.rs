@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use futures::future::{join, join_all, try_join, try_join_all};
 
-use crate::tuning::MAX_FAILURES;
+use crate::tuning::{LEASE_CALL_TIMEOUT, MAX_FAILURES};
 use crate::{Bucket, Class, Condition, ETag, Part, StoreError};
 
 /// How many writers race for one key. They are few, because SeaweedFS may keep each further one
@@ -62,6 +62,20 @@ impl Bucket {
                 verdict => return verdict,
             }
         }
+    }
+
+    /// Whether the store takes an upload that does not match its checksum, and so would acknowledge
+    /// a write that was spoilt on its way. Ask this once some other write has succeeded.
+    pub async fn accepts_spoilt_uploads(&self) -> Result<bool, StoreError> {
+        let key = format!("selftest/{:016x}", self.env.random());
+        let outcome = self.env.timeout(LEASE_CALL_TIMEOUT, self.backend.put_spoilt(&key)).await;
+        let verdict = match outcome {
+            Ok(None | Some(Err(StoreError::Unreachable(_)))) => return Ok(false),
+            Ok(Some(outcome)) => outcome.map(|_| true),
+            Err(_) => Err(StoreError::Unknown("a write timed out".into())),
+        };
+        let cleaned = self.delete(&[key], Class::Waiting).await;
+        verdict.and_then(|accepts| cleaned.map(|()| accepts))
     }
 
     async fn test_create(&self, key: &str) -> Result<(), ConditionsError> {

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "the simulator has a backend of its own")]
 
 mod answers;
+mod checksums;
 mod counted;
 mod signing;
 mod transport;
@@ -20,6 +21,7 @@ use object_store::{
     GetOptions, GetRange, ObjectStore, PutMode, PutOptions, RetryConfig, UpdateVersion,
 };
 
+use self::checksums::Upload;
 use crate::{
     Backend, Condition, ETag, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, Progress,
     StoreError,
@@ -116,11 +118,29 @@ impl S3Backend {
             .with_bucket_name(bucket)
             // A conditional write that is repeated can be refused because of its own first try.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            // Roost checks all that it reads against hashes of its own.
+            // A signed body would cost a SHA-256. The transport adds a cheaper checksum.
             .with_unsigned_payload(true)
             .build()
             .map_err(|error| ConnectError::Settings(error.to_string()))?;
         Ok(Self { store, prefix, last_date, extensions: http::Extensions::new() })
+    }
+
+    async fn upload(&self, key: &str, upload: Upload, when: Condition) -> Result<ETag, StoreError> {
+        let mode = match when {
+            Condition::None => PutMode::Overwrite,
+            Condition::Absent => PutMode::Create,
+            Condition::Matches(ETag(tag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
+            }
+        };
+        let payload = upload.pieces.iter().filter(|piece| !piece.is_empty()).cloned().collect();
+        let mut options = PutOptions { extensions: self.extensions.clone(), ..mode.into() };
+        options.extensions.insert(upload);
+        match self.store.put_opts(&self.path(key)?, payload, options).await.map_err(sort) {
+            Ok(written) => etag(written.e_tag),
+            Err(StoreError::NotFound) => Err(StoreError::Refused),
+            Err(error) => Err(error),
+        }
     }
 
     fn path(&self, key: &str) -> Result<Path, StoreError> {
@@ -221,20 +241,12 @@ impl Backend for S3Backend {
         body: Vec<Bytes>,
         condition: Condition,
     ) -> Result<ETag, StoreError> {
-        let mode = match condition {
-            Condition::None => PutMode::Overwrite,
-            Condition::Absent => PutMode::Create,
-            Condition::Matches(ETag(tag)) => {
-                PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
-            }
-        };
-        let payload = body.into_iter().filter(|piece| !piece.is_empty()).collect();
-        let options = PutOptions { extensions: self.extensions.clone(), ..mode.into() };
-        match self.store.put_opts(&self.path(key)?, payload, options).await.map_err(sort) {
-            Ok(written) => etag(written.e_tag),
-            Err(StoreError::NotFound) => Err(StoreError::Refused),
-            Err(error) => Err(error),
-        }
+        self.upload(key, Upload { pieces: body, is_to_be_spoilt: false }, condition).await
+    }
+
+    async fn put_spoilt(&self, key: &str) -> Option<Result<ETag, StoreError>> {
+        let upload = Upload { pieces: vec!["spoilt".into()], is_to_be_spoilt: true };
+        Some(self.upload(key, upload, Condition::None).await)
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {

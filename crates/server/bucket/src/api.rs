@@ -133,7 +133,7 @@ impl Api {
         self.stats.puts.add(1);
         let api = self.clone();
         self.change(async move {
-            let Received { content, etag, memory: _held } = body;
+            let Received { content, etag, memory: _held, .. } = body;
             let outcome = api.objects.put(&key, content, etag.clone(), attributes, condition).await;
             if matches!(outcome, Err(WriteError::Refused | WriteError::Missing)) {
                 api.stats.refused_conditions.add(1);
@@ -234,19 +234,21 @@ impl S3 for Api {
 
     async fn put_object(
         &self,
-        S3Request { input, .. }: S3Request<dto::PutObjectInput>,
+        S3Request { input, headers, trailing_headers, .. }: S3Request<dto::PutObjectInput>,
     ) -> Answer<dto::PutObjectOutput> {
         let declared = Declared {
             length: input.content_length,
             md5_base64: input.content_md5,
-            crc32_base64: input.checksum_crc32,
+            headers,
+            trailers: trailing_headers,
         };
         let body = self.transfers().receive(input.body, declared).await?;
         check_bucket(&input.bucket)?;
         let condition = condition(input.if_match, input.if_none_match)?;
         let attributes = attributes(input.content_type, input.metadata)?;
+        let verified = body.verified.clone();
         let e_tag = self.write(input.key, body, attributes, condition).await?;
-        Ok(S3Response::new(dto::PutObjectOutput { e_tag, ..Default::default() }))
+        Ok(S3Response::with_headers(dto::PutObjectOutput { e_tag, ..Default::default() }, verified))
     }
 
     async fn delete_object(
@@ -345,33 +347,36 @@ impl S3 for Api {
 
     async fn upload_part(
         &self,
-        S3Request { input, .. }: S3Request<dto::UploadPartInput>,
+        S3Request { input, headers, trailing_headers, .. }: S3Request<dto::UploadPartInput>,
     ) -> Answer<dto::UploadPartOutput> {
         let declared = Declared {
             length: input.content_length,
             md5_base64: input.content_md5,
-            crc32_base64: input.checksum_crc32.clone(),
+            headers,
+            trailers: trailing_headers,
         };
         let part = self.transfers().receive(input.body, declared).await?;
         check_bucket(&input.bucket)?;
         self.stats.puts.add(1);
         self.uploads.find(&input.upload_id, &input.key).await?;
-        let e_tag = Some(ETag::Strong(part.etag.clone()));
+        let (e_tag, verified) = (Some(ETag::Strong(part.etag.clone())), part.verified.clone());
         let adding = self.uploads.add(&input.upload_id, input.part_number, part);
         self.shaping.writes.around(adding).await?;
-        let checksum_crc32 = input.checksum_crc32;
-        Ok(S3Response::new(dto::UploadPartOutput { e_tag, checksum_crc32, ..Default::default() }))
+        Ok(S3Response::with_headers(
+            dto::UploadPartOutput { e_tag, ..Default::default() },
+            verified,
+        ))
     }
 
     async fn complete_multipart_upload(
         &self,
-        S3Request { input, .. }: S3Request<dto::CompleteMultipartUploadInput>,
+        S3Request { input, headers, .. }: S3Request<dto::CompleteMultipartUploadInput>,
     ) -> Answer<dto::CompleteMultipartUploadOutput> {
         check_bucket(&input.bucket)?;
         let condition = condition(input.if_match, input.if_none_match)?;
         let attributes = self.uploads.find(&input.upload_id, &input.key).await?;
         let parts = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
-        let body = self.uploads.join(&input.upload_id, &parts).await?;
+        let body = self.uploads.join(&input.upload_id, &parts, headers).await?;
         let e_tag = self.write(input.key.clone(), body, attributes, condition).await?;
         self.uploads.end(&input.upload_id).await?;
         Ok(S3Response::new(dto::CompleteMultipartUploadOutput {

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, stream};
+use http::HeaderMap;
 use md5::{Digest, Md5};
 use s3s::dto::StreamingBlob;
-use s3s::{S3Result, s3_error};
+use s3s::{S3Result, TrailingHeaders, s3_error};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::checksums;
 use crate::shaping::Shaping;
 use crate::stats::Stats;
 use crate::store::{Content, Object};
@@ -25,12 +27,16 @@ static BUFFERED_BYTES: Semaphore = Semaphore::const_new(MAX_BUFFERED_BYTES);
 pub(crate) struct Declared {
     pub length: Option<i64>,
     pub md5_base64: Option<String>,
-    pub crc32_base64: Option<String>,
+    pub headers: HeaderMap,
+    /// These arrive after the body.
+    pub trailers: Option<TrailingHeaders>,
 }
 
 pub(crate) struct Received {
     pub content: Content,
     pub etag: String,
+    /// The checksums that it was found to match, as headers.
+    pub verified: HeaderMap,
     pub memory: Option<SemaphorePermit<'static>>,
 }
 
@@ -79,15 +85,13 @@ impl Transfers {
             return Err(s3_error!(IncompleteBody));
         }
         let md5 = md5.finalize();
-        let matches = |declared: Option<String>, sum: &[u8]| {
-            declared.is_none_or(|declared| declared == BASE64_STANDARD.encode(sum))
-        };
-        if !matches(declared.md5_base64, &md5)
-            || !matches(declared.crc32_base64, &content.crc32().to_be_bytes())
-        {
-            return Err(s3_error!(BadDigest));
+        if declared.md5_base64.is_some_and(|declared| declared != BASE64_STANDARD.encode(md5)) {
+            return Err(s3_error!(BadDigest, "The body does not match its Content-MD5."));
         }
-        Ok(Received { content, etag: hex::encode(md5), memory })
+        let mut sums = declared.headers;
+        sums.extend(declared.trailers.and_then(|trailers| trailers.take()).unwrap_or_default());
+        let verified = checksums::verify(content.pieces(), &sums)?;
+        Ok(Received { content, etag: hex::encode(md5), verified, memory })
     }
 
     /// Streams part of an object from the disk.

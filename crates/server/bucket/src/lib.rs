@@ -5,6 +5,7 @@
 
 mod api;
 mod body;
+mod checksums;
 mod multipart;
 mod server;
 mod shaping;

@@ -1,10 +1,12 @@
 //! Uploads in parts. The parts are objects in a store of their own, so they are as durable as any.
 
+use http::HeaderMap;
 use md5::{Digest, Md5};
 use s3s::dto::CompletedPart;
 use s3s::{S3Result, s3_error};
 
 use crate::body::{Received, reserve};
+use crate::checksums;
 use crate::store::{Attributes, Condition, Content, Entry, Object, Query, Store};
 
 const MAX_PARTS: i32 = 10_000;
@@ -46,8 +48,14 @@ impl Uploads {
             .await?)
     }
 
-    /// Joins the parts. As on S3, the ETag is the MD5 of their MD5s, and their count.
-    pub async fn join(&self, id: &str, parts: &[CompletedPart]) -> S3Result<Received> {
+    /// Joins the parts, and checks them and the whole against the checksums that their client has
+    /// listed or put in `headers`. As on S3, the ETag is the MD5 of their MD5s, and their count.
+    pub async fn join(
+        &self,
+        id: &str,
+        parts: &[CompletedPart],
+        headers: HeaderMap,
+    ) -> S3Result<Received> {
         if parts.is_empty() || !parts.is_sorted_by(|a, b| a.part_number < b.part_number) {
             return Err(s3_error!(InvalidPartOrder));
         }
@@ -55,16 +63,19 @@ impl Uploads {
             let found = self.0.get(&format!("{id}/{}", part.part_number?))?;
             (part.e_tag.as_ref()?.value() == found.meta.etag).then_some(found)
         };
-        let parts: Option<Vec<Object>> = parts.iter().map(find).collect();
-        let parts = parts.ok_or_else(|| s3_error!(InvalidPart))?;
-        let memory = reserve(parts.iter().map(|part| part.meta.size).sum()).await?;
+        let found: Option<Vec<Object>> = parts.iter().map(find).collect();
+        let found = found.ok_or_else(|| s3_error!(InvalidPart))?;
+        let memory = reserve(found.iter().map(|part| part.meta.size).sum()).await?;
         let (mut content, mut md5) = (Content::default(), Md5::new());
-        for part in &parts {
+        for (part, listed) in found.iter().zip(parts) {
             md5.update(hex::decode(&part.meta.etag).unwrap_or_default());
-            content.push(read_whole(part).await?);
+            let bytes = read_whole(part).await?;
+            checksums::verify(std::slice::from_ref(&bytes), &checksums::of_part(listed)?)?;
+            content.push(bytes);
         }
+        let verified = checksums::verify(content.pieces(), &checksums::of_whole(headers))?;
         let etag = format!("{}-{}", hex::encode(md5.finalize()), parts.len());
-        Ok(Received { content, etag, memory })
+        Ok(Received { content, etag, verified, memory })
     }
 
     pub async fn end(&self, id: &str) -> S3Result<()> {

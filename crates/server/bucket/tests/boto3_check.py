@@ -7,6 +7,7 @@ import os
 import sys
 import urllib.error
 import urllib.request
+import zlib
 
 import boto3
 from botocore.config import Config
@@ -92,6 +93,34 @@ def multipart():
     fails(404, s3.upload_part, Key="left", UploadId=upload, PartNumber=1, Body=b"x")
 
 
+def checksums():
+    body = b"0123456789"
+    sums = {
+        "ChecksumCRC32": zlib.crc32(body).to_bytes(4, "big"),
+        "ChecksumCRC32C": bytes.fromhex("280c069e"),
+        "ChecksumCRC64NVME": bytes.fromhex("15f9b1ee4cfd9c1d"),
+        "ChecksumSHA1": hashlib.sha1(body).digest(),
+        "ChecksumSHA256": hashlib.sha256(body).digest(),
+    }
+    for name, digest in sums.items():
+        key, right = {"Key": name}, {name: base64.b64encode(digest).decode()}
+        wrong = {name: base64.b64encode(bytes(len(digest))).decode()}
+        fails(400, s3.put_object, **key, Body=body, **wrong)
+        upload = {**key, "UploadId": s3.create_multipart_upload(**B, **key)["UploadId"]}
+        fails(400, s3.upload_part, **upload, PartNumber=1, Body=body, **wrong)
+        sent = s3.upload_part(**B, **upload, PartNumber=1, Body=body, **right)
+        assert sent[name] == right[name]
+
+        def parts(listed):
+            return {"Parts": [{"PartNumber": 1, "ETag": sent["ETag"], **listed}]}
+
+        fails(400, s3.complete_multipart_upload, **upload, MultipartUpload=parts(wrong))
+        fails(400, s3.complete_multipart_upload, **upload, MultipartUpload=parts(right), **wrong)
+        fails(404, s3.get_object, **key)
+        s3.complete_multipart_upload(**B, **upload, MultipartUpload=parts(right), **right)
+        assert s3.put_object(**B, **key, Body=body, **right)[name] == right[name]
+
+
 def access():
     s3.head_bucket(**B)
     assert [each["Name"] for each in s3.list_buckets()["Buckets"]] == ["roost"]
@@ -111,6 +140,6 @@ def access():
 
 
 s3 = client()
-for check in [objects, conditions, listings, multipart, access]:
+for check in [objects, conditions, listings, multipart, checksums, access]:
     check()
     print("ok:", check.__name__)

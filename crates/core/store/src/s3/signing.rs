@@ -1,12 +1,14 @@
-//! Signing calls with the bucket's time when this host's wall clock is wrong.
+//! Signing calls with the bucket's time when this host's wall clock is wrong, or with a checksum.
 //!
-//! S3 refuses a signature whose date is 15 minutes from its own, and `object_store` can sign only
-//! with the wall clock. So such a call is signed again here, by Signature Version 4.
+//! S3 refuses a signature whose date is 15 minutes from its own, or that leaves out a header of
+//! Amazon's. `object_store` can sign only with the wall clock, and knows no CRC32. So such a call
+//! is signed again here, by Signature Version 4.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
-use http::HeaderValue;
 use http::header::AUTHORIZATION;
+use http::{HeaderName, HeaderValue};
 use object_store::client::HttpRequest;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -56,12 +58,16 @@ impl Signer {
         *self.accepted.lock() = Some((date, at));
     }
 
-    /// Replaces a call's date and its signature. Returns None if it has no signature to replace.
+    /// Replaces a call's date and its signature, which also covers any header of Amazon's that has
+    /// been added since. Returns None if it has no signature to replace.
     pub fn sign(&self, request: &mut HttpRequest, date: SystemTime) -> Option<()> {
         let before = request.headers().get(AUTHORIZATION)?.to_str().ok()?;
         let (credential, rest) =
             before.split_once("Credential=")?.1.split_once(", SignedHeaders=")?;
-        let names = rest.split_once(',')?.0;
+        let added = request.headers().keys().map(HeaderName::as_str);
+        let added = added.filter(|name| name.starts_with("x-amz-"));
+        let names = BTreeSet::from_iter(rest.split_once(',')?.0.split(';').chain(added));
+        let names = Vec::from_iter(names).join(";");
         let [_, service, region, _, key_id] =
             Vec::from_iter(credential.rsplitn(5, '/')).try_into().ok()?;
 
@@ -70,7 +76,7 @@ impl Signer {
         since_1970.filter(|age| *age < Duration::from_hours(8000 * 365 * 24))?;
         let stamp = humantime::format_rfc3339_seconds(date).to_string().replace(['-', ':'], "");
         let scope = format!("{}/{region}/{service}/aws4_request", &stamp[..8]);
-        let canonical = canonical_request(request, names, &stamp)?;
+        let canonical = canonical_request(request, &names, &stamp)?;
         let hash = hex::encode(digest::digest(&digest::SHA256, canonical.as_bytes()));
         let to_sign = format!("{ALGORITHM}\n{stamp}\n{scope}\n{hash}");
         let step = |key: Vec<u8>, text: &str| {

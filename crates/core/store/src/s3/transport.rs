@@ -20,6 +20,7 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 
+use super::checksums::{Checksums, Upload};
 use super::counted::Counted;
 use super::signing::{Signer, are_far_apart};
 use super::{answers, causes};
@@ -45,7 +46,8 @@ impl HttpConnector for Connector {
         let idle = (MAX_IDLE_CONNECTIONS / self.servers).max(MIN_IDLE_CONNECTIONS);
         let (plain, last_date) = (pool(tcp(), idle), self.last_date.clone());
         let (secure, signer) = (OnceLock::new(), self.signer.clone());
-        Ok(HttpClient::new(Transport { plain, secure, last_date, signer }))
+        let checksums = Checksums::default();
+        Ok(HttpClient::new(Transport { plain, secure, last_date, signer, checksums }))
     }
 }
 
@@ -59,6 +61,7 @@ struct Transport {
     secure: OnceLock<Result<SecureClient, StoreError>>,
     last_date: LastDate,
     signer: Arc<Signer>,
+    checksums: Checksums,
 }
 
 fn tcp() -> connect::HttpConnector {
@@ -123,8 +126,34 @@ impl Transport {
         Ok(response)
     }
 
-    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, StoreError> {
-        let response = self.exchange_with_right_date(request).await?;
+    /// An upload that is rejected has had no effect. It may have been spoilt on its way, or the
+    /// store may not know its checksum, so it is sent once more.
+    async fn exchange_with_checksum(
+        &self,
+        request: HttpRequest,
+        upload: Upload,
+    ) -> Result<HttpResponse, StoreError> {
+        let attempt = |was_rejected| {
+            let mut request = request.clone();
+            self.checksums.add(&mut request, &upload, was_rejected);
+            self.signer.sign(&mut request, SystemTime::now());
+            self.exchange_with_right_date(request)
+        };
+        let mut response = attempt(false).await?;
+        if matches!(response.status().as_u16(), 400 | 501) {
+            response = attempt(true).await?;
+        }
+        if response.status().is_success() {
+            self.checksums.record_accepted(response.headers());
+        }
+        Ok(response)
+    }
+
+    async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, StoreError> {
+        let response = match request.extensions_mut().remove() {
+            Some(upload) => self.exchange_with_checksum(request, upload).await?,
+            None => self.exchange_with_right_date(request).await?,
+        };
         let status = response.status();
         if status.is_success() {
             *self.last_date.lock() = date_unix_ms(response.headers());

@@ -1,6 +1,7 @@
 //! The bucket handle against stores that misbehave, in virtual time.
 #![allow(clippy::unwrap_used)]
 
+mod checksums;
 mod conditions;
 mod distant;
 mod limiter;

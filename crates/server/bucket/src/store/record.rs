@@ -131,6 +131,10 @@ impl Content {
         self.crc.clone().finalize()
     }
 
+    pub fn pieces(&self) -> &[Bytes] {
+        &self.pieces
+    }
+
     pub(super) fn into_pieces(self) -> Vec<Bytes> {
         self.pieces
     }

@@ -41,6 +41,19 @@ async fn the_start_up_test_passes_and_leaves_nothing() {
 }
 
 #[tokio::test]
+async fn an_upload_that_is_spoilt_on_its_way_is_refused_and_leaves_nothing() {
+    let subject = Subject::start();
+    subject.store.put("k", vec!["whole".into()], Condition::None).await.unwrap();
+    let outcome = subject.store.put_spoilt("k").await.unwrap();
+    assert!(
+        matches!(&outcome, Err(StoreError::Unreachable(why)) if why.contains("400")),
+        "{outcome:?}"
+    );
+    assert_eq!(subject.store.get("k", Part::Whole).await.unwrap().bytes, "whole");
+    assert_eq!(subject.bucket().accepts_spoilt_uploads().await, Ok(false));
+}
+
+#[tokio::test]
 async fn reads_give_the_part_asked_for() {
     let subject = Subject::start();
     let (store, pieces) = (&subject.store, vec!["hello".into(), Bytes::new(), " world".into()]);

@@ -120,12 +120,13 @@ async fn and_one_whose_leases_can_only_be_listed() {
     assert!(!passed && mark == "FAIL" && said.contains("leases/"), "{report}");
 }
 
-/// W53.
 #[tokio::test]
-#[should_panic(expected = "the bucket passed")]
-async fn known_bug_it_fails_a_bucket_whose_leases_cannot_be_written() {
-    let lab = Lab::start(0).await;
-    lab.tap.set(Mode::Unwritable("leases/"));
-    let (_, report) = examine(&lab, "").await;
-    assert!(finding(&report, "bucket").0 != "ok", "the bucket passed");
+async fn it_fails_a_bucket_whose_fleet_record_or_leases_cannot_be_written() {
+    for prefix in ["fleet.json", "leases/"] {
+        let lab = Lab::start(0).await;
+        lab.tap.set(Mode::Unwritable(prefix));
+        let (passed, report) = examine(&lab, "").await;
+        let (mark, said) = finding(&report, "bucket");
+        assert!(!passed && mark == "FAIL" && said.contains(prefix), "{report}");
+    }
 }

@@ -137,3 +137,14 @@ async fn many_writers_share_commits() {
     retried(async || survivor.wake("vole").await).await;
     survivor.check("vole", Volume, 0..64, Some(1)).await;
 }
+
+#[tokio::test]
+async fn a_volume_write_whose_upload_is_spoilt_on_its_way_is_not_lost() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make_with_volume("vole", "data").await;
+    lab.client(0).fill("vole", Volume, 0..1, 1).await;
+    lab.tap.set(Mode::SpoilsOne("volumes/"));
+    lab.client(0).fill("vole", Volume, 1..5, 1).await;
+    lab.replace_every_host().await;
+    lab.client(lab.running()[0]).check("vole", Volume, 0..5, Some(1)).await;
+}

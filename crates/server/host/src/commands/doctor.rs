@@ -14,7 +14,7 @@ use anyhow::ensure;
 use roost_driver::ProbeDriver;
 use roost_fence::{Fence, FenceError};
 use roost_qemu::{Accel, Policy, QemuDriver};
-use roost_store::{Bucket, Class, Condition, ConditionsError, Part, StoreError};
+use roost_store::{Bucket, Class, Condition, ConditionsError, ETag, Part, StoreError};
 use roost_types::{Env, FleetFormat, IncarnationId, SystemRuntime};
 
 use crate::process::args::{Args as HostArgs, Secrets, check_advertised, resolve, secret};
@@ -331,8 +331,8 @@ async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
                 fleet => fleet.map_err(|refusal| Broken.because(refusal))?,
             };
         }
-        let timed = time_writes(env, &bucket, &key).await;
-        timed.map_err(|error| Broken.because(ConditionsError::Unavailable(error)))
+        examine_writes(&bucket).await?;
+        time_writes(env, &bucket, &key).await.map_err(unavailable)
     };
     let mut examined = std::pin::pin!(examined);
     let outcome = match env.timeout(BUCKET_STARTUP_TIMEOUT, &mut examined).await {
@@ -360,6 +360,44 @@ async fn check_listing(bucket: &Bucket, missing_key: &str) -> Result<(), StoreEr
     }
 }
 
+fn unavailable(error: StoreError) -> Finding {
+    Broken.because(ConditionsError::Unavailable(error))
+}
+
+/// Checks that a host may write what it must, and that a spoilt write would be refused.
+async fn examine_writes(bucket: &Bucket) -> Result<(), Finding> {
+    for (what, key) in [
+        ("fleet.json", roost_fence::fleet::KEY),
+        ("leases/", &format!("leases/{}", IncarnationId(0))),
+    ] {
+        check_writable(bucket, key).await.map_err(|error| {
+            Broken
+                .because(format!("{what} cannot be written: {error}"))
+                .fix("allow s3:PutObject on the whole prefix")
+        })?;
+    }
+    if bucket.accepts_spoilt_uploads().await.map_err(unavailable)? {
+        return Err(Weak
+            .because("it ignores checksums, so a write that is spoilt on its way would be lost")
+            .fix("use a store that verifies x-amz-checksum-crc32 or Content-MD5"));
+    }
+    Ok(())
+}
+
+/// Writes `key` on a condition that cannot hold, so running hosts see nothing. A store checks the
+/// caller's rights first. The body is what the key holds already, in case that store is wrong.
+async fn check_writable(bucket: &Bucket, key: &str) -> Result<(), StoreError> {
+    let body = match bucket.get(key, Part::Whole, Class::Waiting).await {
+        Err(StoreError::NotFound) => Vec::new(),
+        found => vec![found?.bytes],
+    };
+    let never = Condition::Matches(ETag(format!("\"{:032x}\"", 0)));
+    match bucket.put(key, body, never, Class::Waiting).await {
+        Err(StoreError::Refused) => Ok(()),
+        outcome => outcome.map(drop),
+    }
+}
+
 /// The median time of a small write.
 async fn time_writes(env: &Env, bucket: &Bucket, key: &str) -> Result<Duration, StoreError> {
     let mut times = Vec::new();
@@ -378,7 +416,7 @@ mod tests {
     use std::sync::Arc;
 
     use bytes::Bytes;
-    use roost_store::{Backend, ETag, MemoryBackend, Object, Page};
+    use roost_store::{Backend, MemoryBackend, Object, Page};
     use roost_types::TokioTimeRuntime;
 
     use super::*;

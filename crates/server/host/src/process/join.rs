@@ -45,7 +45,20 @@ async fn try_join<'a>(
     let keys = key.for_joining(&fence).await.map_err(|error| with_advice(error.into()))?;
     fence.check_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)?;
     bucket.test_conditions().await?;
+    env.spawn(warn_if_checksums_are_ignored(bucket.clone()));
     Ok((fence.join_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)?, keys))
+}
+
+/// Such a store is not refused, since a fleet may have run on it before uploads had checksums.
+async fn warn_if_checksums_are_ignored(bucket: Bucket) {
+    match bucket.accepts_spoilt_uploads().await {
+        Ok(false) => {}
+        Ok(true) => tracing::warn!(
+            "the bucket ignores checksums, so a write that is spoilt on its way would be lost; \
+             use a store that verifies them"
+        ),
+        Err(error) => tracing::warn!(%error, "the bucket's checksums could not be tested"),
+    }
 }
 
 /// Gives a failed call to the bucket the message that says which settings to check.

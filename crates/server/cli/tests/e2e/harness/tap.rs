@@ -49,6 +49,8 @@ pub enum Mode {
     OnlyListable(&'static str),
     /// Every write under this prefix gets 403.
     Unwritable(&'static str),
+    /// The next write of a page or more under this prefix has one bit flipped.
+    SpoilsOne(&'static str),
     /// Every write is answered with this status, S3 error code and message.
     Refusing(u16, &'static str, &'static str),
 }
@@ -212,7 +214,7 @@ impl Tap {
 
     async fn relay(self, request: Request<Incoming>) -> anyhow::Result<Response<Full<Bytes>>> {
         let (mut head, body) = request.into_parts();
-        let body = body.collect().await?.to_bytes();
+        let mut body = body.collect().await?.to_bytes();
         let call = Call { method: head.method.clone(), key: self.key(&head.uri) };
         let (mode, hold) = {
             let mut state = self.state.lock();
@@ -246,6 +248,12 @@ impl Tap {
         if let (Mode::Refusing(status, code, why), &Method::PUT) = (mode, &call.method) {
             let error = format!("<Error><Code>{code}</Code><Message>{why}</Message></Error>");
             return Ok(Response::builder().status(status).body(Full::from(error))?);
+        }
+        if matches!(mode, Mode::SpoilsOne(of) if call.key.starts_with(of) && body.len() >= 4096) {
+            self.set(Mode::Normal);
+            let mut spoilt = body.to_vec();
+            spoilt[body.len() / 4] ^= 1;
+            body = spoilt.into();
         }
         // The Host header stays as it is, since it is signed.
         head.uri = format!("http://{}{}", self.store, head.uri).parse()?;
