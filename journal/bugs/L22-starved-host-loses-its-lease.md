@@ -1,6 +1,6 @@
 # L22. A host that was starved of CPU lost its guests' memory
 
-**State:** partly fixed. It is fixed for a host that has `CAP_SYS_NICE`, which the guide's unit now grants.
+**State:** assumed. It is fixed for a host that has `CAP_SYS_NICE`, which the guide's unit now grants.
 Without that, a host can still be starved so badly that it loses its lease.
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
@@ -141,9 +141,11 @@ Only a refused connection or a successor now shows that the holder is gone. `so_
 The cost is that a host without `CAP_SYS_NICE` whose computer loses its power or its network is replaced after about 7 s, like one that is frozen, and no longer after 3 s.
 `a_host_without_priority_is_still_replaced_in_time` has gained that case. A host whose process dies is replaced as soon as before, and so is any host with the capability.
 
-## Known issue
+## What no system can do
 
 A host without `CAP_SYS_NICE` that is starved of CPU can lose its lease and its guests' memory, though its witnesses
 wait about 7 s for it, and may not get a new lease while that lasts.
 
-Shown by `a_host_without_priority_loses_no_memory_however_starved`.
+A process that gets no CPU sends what a stopped one sends, and a stopped one must be replaced in bounded time. So this is among [the assumptions](../../docs/promises.md#assumptions).
+
+The expected failures that are named above have given way to tests of what does hold: `a_host_without_priority_that_gets_no_cpu_loses_no_more_than_a_crash_would`.

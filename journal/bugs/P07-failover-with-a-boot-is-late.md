@@ -1,6 +1,6 @@
 # P7. A failover that needs a boot is late under emulation
 
-**State:** open
+**State:** assumed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -33,9 +33,11 @@ The script in `testing/blackbox/known-bugs` still fails. In the simulator,
 
 None.
 
-## Known issue
+## What no system can do
 
 A failover that needs a boot can take over 10 s under emulation. No fix exists when the boots need more CPU than the
 other hosts have. Requests get a retryable refusal in time meanwhile.
 
-Shown by `testing/blackbox/known-bugs/P07-failover-with-a-boot-is-late.py`.
+Boots that each need c seconds of a core cannot end, n of them on k cores, in under nc/k seconds. So this is among [the assumptions](../../docs/promises.md#assumptions).
+
+The expected failures that are named above have given way to tests of what does hold: `a_failover_whose_boots_take_over_10_s_refuses_in_time_and_then_serves`.

@@ -1,6 +1,6 @@
 # W4. A stream that was cut looked complete
 
-**State:** partly fixed
+**State:** assumed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -119,10 +119,11 @@ for as long as the proxy kept the connection.
 Between two chunks, the next byte is either a zero, which some clients take for the end, or another digit, which promises data that may never come. So no byte of the stream is safe
 in every case, and a proxy need pass on nothing else. A late half-close in a quiet stream therefore cannot be fixed in full without keeping abandoned streams open.
 
-## Known issue
+## What no system can do
 
 A client of HTTP/1.1 that shuts down its sending half after an answer of no stated length has begun is taken to have
 hung up. So is any client of a command's output. The answer is visibly broken off.
 
-Shown by `known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest`,
-`testing/blackbox/known-bugs/W04-late-half-close-cuts-a-stream.py`.
+A close and a half-close send the same FIN, and a quiet stream has no harmless byte to test it with. To wait instead would keep the machine of every client that has gone awake. So this is among [the assumptions](../../docs/promises.md#assumptions).
+
+The expected failures that are named above have given way to tests of what does hold: `a_stream_in_chunks_is_visibly_broken_off_when_its_client_shuts_down`.

@@ -7,7 +7,7 @@ use roost_fence::shard_snapshot::ShardSnapshot;
 use roost_fence::{Fence, FenceError};
 use roost_store::{Bucket, Class, Part, StoreError};
 use roost_types::codec::DecodeError;
-use roost_types::{Epoch, IncarnationId, LogName};
+use roost_types::{Epoch, IncarnationId, LogName, Position};
 
 use crate::tuning::CONCURRENCY;
 
@@ -184,7 +184,17 @@ async fn check(
         };
     }
     if key.starts_with("forks/") {
-        return Ok(parse_pin(&key).is_none().then(|| foreign(&key)));
+        let Some((child, birth)) = parse_pin(&key) else { return Ok(Some(foreign(&key))) };
+        // A later life of a name follows a tombstone, which stays for ever, so it is not merely unborn.
+        let log = fence.log(LogName::machine(&child));
+        let is_lost =
+            birth.position != Position::default() && matches!(log.tail(class).await, Ok(None));
+        return Ok(is_lost.then(|| {
+            format!(
+                "{key} keeps packs for the fork {child}, whose log is lost. Put that log back. Or, if \
+                 neither that machine nor any fork of it is wanted or running, delete this pin."
+            )
+        }));
     }
     if key.strip_prefix("registers/").is_none_or(|shard| u8::from_str_radix(shard, 16).is_err()) {
         return Ok(Some(foreign(&key)));

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_sim::{Ask, BucketFault, Hardware, Setup, Symptom, World};
+use roost_sim::{Ask, BucketFault, Failure, Hardware, Setup, Symptom, World};
 
 use crate::script::*;
 
@@ -161,19 +161,20 @@ fn a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up() {
     });
 }
 
-/// A known issue, so this is expected to fail. Even a refusal has to wait for its turn.
+/// Even a refusal has to wait for its turn, so this one is late.
 #[test]
-#[should_panic(expected = "the refusal was late")]
-fn known_bug_a_host_refuses_in_time_however_it_lags() {
+fn a_host_that_lags_beyond_the_deadline_gives_a_retryable_refusal_once_it_runs() {
     scenario_times(1, fleet(), async |world| {
         let (name, host) = (&populate(world, "m", 1, 0).await[0], &world.hosts()[0]);
         let ask = async {
             world.pass_ms(1000).await;
-            let began = world.now();
-            let _ = count_at(world, host, name).await;
-            world.now() - began
+            count_at(world, host, name).await
         };
-        let ((), took) = futures::join!(world.swamp(host, seconds(12), seconds(30)), ask);
-        assert!(took <= seconds(10), "the refusal was late");
+        let ((), outcome) = futures::join!(world.swamp(host, seconds(12), seconds(30)), ask);
+        let is_retryable =
+            matches!(&outcome, Err(Failure::Error(error)) if error.code.status() == 503);
+        assert!(is_retryable, "{outcome:?}");
+        world.pass_ms(30_000).await;
+        world.demand_answers().await;
     });
 }

@@ -162,30 +162,31 @@ fn machines_that_are_kept_for_their_requests_do_not_keep_the_balancer_from_other
     });
 }
 
-/// This is a known issue: a drain must end, and a connection cannot move with its machine.
+/// An exit must end, and a connection cannot move with its machine.
 #[test]
-#[should_panic(expected = "the request was cut off")]
-fn known_bug_a_request_outlasts_a_rolling_restart_however_long_it_takes() {
+fn a_request_that_outlasts_an_exit_is_cut_off_after_45_s_and_its_machine_keeps_its_memory() {
     scenario_times(1, hosts(2), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (owner, _) = owner_and_others(world, name);
-        let permit = enter(&owner, name).await.expect("all is well");
-        let request = finishes(world, permit, seconds(70));
-        let (has_finished, _) = join(request, vacate(world, &owner, name, true)).await;
-        assert!(has_finished, "the request was cut off");
+        let (permit, began) = (enter(&owner, name).await.expect("all is well"), world.now());
+        let request = async { (finishes(world, permit, seconds(70)).await, world.now() - began) };
+        let ((has_finished, took), _) = join(request, vacate(world, &owner, name, true)).await;
+        assert!(!has_finished && took >= seconds(45), "{took:?}");
+        world.demand_answers().await;
+        assert_eq!(world.oracle().counted("memories lost on living hosts"), 0);
     });
 }
 
-/// This is the other side of that issue: the balancer cuts off no request.
 #[test]
-#[should_panic(expected = "the joiner has no share")]
-fn known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request() {
+fn a_joiner_takes_its_share_of_machines_once_their_requests_have_ended() {
     scenario_times(1, hosts(1), async |world| {
         let names = populate(world, "m", 20, 0).await;
-        let _permits = occupy(&world.hosts()[0], &names).await;
+        let permits = occupy(&world.hosts()[0], &names).await;
         let joiner = world.add_host();
-        world.executor.sleep(seconds(300)).await;
-        assert!(names.iter().any(|name| is_on(world, name, &joiner)), "the joiner has no share");
+        let has_share = || names.iter().any(|name| is_on(world, name, &joiner));
+        let requests = permits.into_iter().map(|permit| finishes(world, permit, seconds(300)));
+        assert!(join_all(requests).await.iter().all(|it| *it), "a request was cut off");
+        assert!(world.until(seconds(120), has_share).await, "the joiner has no share");
     });
 }
 

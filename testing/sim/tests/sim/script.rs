@@ -182,3 +182,15 @@ pub async fn traffic(
     }
     join_all(requests).await
 }
+
+/// Asks until the machine answers. Every error before that must be retryable, and come within 10 s.
+pub async fn refused_in_time_until_served(world: &World, entry: &Arc<Host>, name: &Name) {
+    loop {
+        let began = world.now();
+        let Err(failure) = count_at(world, entry, name).await else { return };
+        let is_retryable =
+            matches!(&failure, Failure::Error(error) if matches!(error.code.status(), 502 | 503));
+        assert!(is_retryable && world.now() - began <= seconds(10), "{failure:?}");
+        world.pass_ms(100).await;
+    }
+}

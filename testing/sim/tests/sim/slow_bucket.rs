@@ -125,12 +125,13 @@ fn a_dead_hosts_lease_is_ended_even_if_the_bucket_stays_slow_for_all() {
     });
 }
 
-/// Kills a host while every call takes 1.2 s, and times the end of its lease and the first answer.
-async fn fail_over_on_a_slow_bucket(world: &World) -> [Duration; 2] {
+/// Kills a host while every call takes `each_way_ms` to arrive and as long to be answered. Times the
+/// end of its lease and the first answer, before which every refusal is retryable and in time.
+async fn fail_over_on_a_slow_bucket(world: &World, each_way_ms: u64) -> [Duration; 2] {
     let names = populate(world, "m", 3, 0).await;
     world.pass_ms(3000).await;
     let (owner, others) = owner_and_others(world, &names[0]);
-    let _slow = world.break_bucket(bucket(None, Symptom::Delayed(600, 600)));
+    let _slow = world.break_bucket(bucket(None, Symptom::Delayed(each_way_ms, each_way_ms)));
     world.pass_ms(5000).await;
     let began = world.now();
     world.kill(&owner);
@@ -139,9 +140,7 @@ async fn fail_over_on_a_slow_bucket(world: &World) -> [Duration; 2] {
         world.now() - began
     };
     let answered = async {
-        while count_at(world, &others[0], &names[0]).await.is_err() {
-            world.pass_ms(100).await;
-        }
+        refused_in_time_until_served(world, &others[0], &names[0]).await;
         world.now() - began
     };
     futures::join!(ended, answered).into()
@@ -150,18 +149,26 @@ async fn fail_over_on_a_slow_bucket(world: &World) -> [Duration; 2] {
 #[test]
 fn witnesses_end_a_dead_hosts_lease_sooner_than_others_would_on_a_slow_bucket() {
     scenario_times(3, hosts(3), async |world| {
-        let [ended, _] = fail_over_on_a_slow_bucket(world).await;
+        let [ended, _] = fail_over_on_a_slow_bucket(world, 600).await;
         assert!(ended < seconds(12), "{ended:?}");
     });
 }
 
-/// This is a known issue: the calls that a failover makes in a row take too long by themselves.
 #[test]
-#[should_panic(expected = "the failover was late")]
-fn known_bug_a_failover_is_late_while_every_call_takes_over_a_second() {
+fn a_failover_is_in_time_while_every_call_to_the_bucket_takes_800_ms() {
     scenario(hosts(3), async |world| {
-        let [ended, answered] = fail_over_on_a_slow_bucket(world).await;
-        assert!(answered < seconds(10), "the failover was late: {ended:?}, {answered:?}");
+        let [ended, answered] = fail_over_on_a_slow_bucket(world, 400).await;
+        assert!(answered < seconds(10), "{ended:?}, {answered:?}");
+    });
+}
+
+/// The calls that a failover makes in a row then take over 10 s by themselves.
+#[test]
+fn a_failover_on_a_still_slower_bucket_is_only_late() {
+    scenario(hosts(3), async |world| {
+        let [ended, answered] = fail_over_on_a_slow_bucket(world, 600).await;
+        assert!(answered < seconds(30), "{ended:?}, {answered:?}");
+        assert_eq!(world.oracle().counted("memories lost on living hosts"), 0);
     });
 }
 

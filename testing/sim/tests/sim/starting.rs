@@ -79,3 +79,19 @@ fn a_boot_that_a_reboot_cut_short_does_not_count_as_failed() {
         drop(futures::join!(world.call(Ask::Wake.of(name)), reboot));
     });
 }
+
+#[test]
+fn a_failover_whose_boots_take_over_10_s_refuses_in_time_and_then_serves() {
+    scenario(hosts(2), async |world| {
+        let names = populate(world, "m", 10, 0).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        let (theirs, _slow) = (owned_by(world, &names, &owner), world.trouble(Trouble::Guest));
+        *world.starts_take.lock() = Some(seconds(15));
+        let death = world.now();
+        world.kill(&owner);
+        join_all(theirs.iter().map(|name| refused_in_time_until_served(world, &others[0], name)))
+            .await;
+        let took = world.now() - death;
+        assert!(took > seconds(15) && took < seconds(60), "{took:?}");
+    });
+}

@@ -117,9 +117,9 @@ async fn so_does_that_of_one_whose_log_has_been_lost_for_as_long_as_it_has_forks
     assert!(!is_pinned().await);
 }
 
+/// Its log may yet be put back, so only an operator can free that pin.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the pin stays for ever")]
-async fn known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before() {
+async fn the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept() {
     let [host] = hosts();
     let (parent, position) = (LogName::machine(&"parent".parse().unwrap()), Position::default());
     let origin = Origin { parent, parent_birth: position, share: position };
@@ -129,7 +129,7 @@ async fn known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_
     is_pinned().await;
     let intent = Intent { log: LogName::machine(&name()), position: birth.position };
     host.fence.abort_birth(&intent, CLASS).await.unwrap();
-    assert!(!is_pinned().await, "the pin stays for ever");
+    assert!(is_pinned().await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -314,15 +314,37 @@ async fn nor_is_it_taken_over_though_no_row_shows_the_loss() {
     futures::join!(case(true), case(false));
 }
 
-/// W22. The bucket and the hosts are then just as if the machine had never been woken again.
+/// The bucket and the hosts are then just as if the machine had never been woken again.
 #[tokio::test]
-#[should_panic(expected = "not refused")]
-async fn known_bug_a_log_that_is_partly_back_is_not_taken_over_though_nothing_shows_the_loss() {
+async fn a_machine_whose_log_loses_its_end_without_a_trace_is_served_whole_as_of_the_rest() {
     let lab = Lab::start(1).await;
     lab.client(0).make("vole").await;
     lose_the_last_epoch(&lab).await;
     lab.restart(0).await.unwrap();
-    assert_damaged(lab.client(0).wake("vole").await);
+    retried(async || lab.client(0).wake("vole").await).await;
+    lab.client(0).check_mark("vole", 1).await;
+}
+
+#[tokio::test]
+async fn fsck_names_the_pin_of_a_fork_that_is_lost_without_a_trace() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("parent").await;
+    client.mark("parent", 1).await;
+    client.make("vole").await;
+    client.delete("vole").await.unwrap();
+    client.fork("parent", "vole", None).await.unwrap();
+    succeeds(&mut fsck(&lab)).await;
+    lab.kill(0).await;
+    let is_its = |key: &String| {
+        key.starts_with("machines/vole/") || key.starts_with("index/") && key.contains("vole")
+    };
+    let lost = Vec::from_iter(lab.objects("").await.into_iter().map(|it| it.0).filter(is_its));
+    lab.store.delete(&lost).await.unwrap();
+    let (pin, _) = lab.objects("forks/").await.remove(0);
+    let report = fsck(&lab).output().await.unwrap();
+    assert!(!report.status.success());
+    assert!(String::from_utf8_lossy(&report.stdout).contains(&pin));
 }
 
 #[tokio::test]
