@@ -53,8 +53,10 @@ tests:
       - { series: 'roost_lease_lapses_total{job="roost", instance="a"}', values: 0+1x30 }
       - { series: 'roost_wakes_refused_total{job="roost", instance="a"}', values: 0+5x30 }
       - { series: 'roost_guests_lost_total{job="roost", instance="a", why="crashed"}', values: 0+2x30 }
+      - { series: 'roost_linux_starts_total{job="roost", instance="a", accel="kvm"}', values: 0+2x30 }
+      - { series: 'roost_linux_starts_total{job="roost", instance="b", accel="tcg"}', values: 0x25 1x5 }
       - { series: 'roost_cache_damaged_total{job="roost", instance="a"}', values: 0x25 1x5 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{ labels: "{}", value: 14 }]
+        exp_samples: [{ labels: "{}", value: 15 }]

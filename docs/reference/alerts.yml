@@ -112,6 +112,13 @@ groups:
           summary: "Guests on {{ $labels.instance }} keep crashing, or being taken by other hosts."
           description: The host's log names them, and `roost logs` shows their consoles. Is it out of memory?
 
+      - alert: RoostGuestsAreEmulated
+        expr: increase(roost_linux_starts_total{accel="tcg"}[1h]) > 0 and on () count(roost_linux_starts_total{accel="kvm"}) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has started guests under emulation, in a fleet that has KVM."
+          description: Emulation does not isolate them. Give the host --accel kvm, and reboot the machines whose status has `emulated`.
+
       - alert: RoostCacheIsDamaged
         expr: increase(roost_cache_damaged_total[1h]) > 0
         labels: { severity: ticket }

@@ -85,6 +85,8 @@ pub struct Launch {
     pub console: Console,
     /// What its clock is set by, unless that is this computer's wall clock.
     pub clock: Option<Clock>,
+    /// Whether every host can read a device state of format 6, which newer hardware needs.
+    pub has_v6: bool,
 }
 
 /// The memory of a host's computer, or of its control group if that has less.
@@ -287,6 +289,9 @@ pub enum GuestError {
     /// The saved memory is of no use on this host, but the guest could boot. Nothing was changed.
     #[error("its memory cannot be resumed here: {0}")]
     CannotResume(String),
+    /// The same, of memory that is still its image's. So a boot costs the machine only time.
+    #[error("its image's snapshot is not used here: {0}")]
+    StaleImage(String),
     /// Nothing listens on that port. The guest is well.
     #[error("nothing in the guest listens on port {0}")]
     NoSuchPort(u16),

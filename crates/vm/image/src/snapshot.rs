@@ -30,6 +30,7 @@ pub struct Builder {
     image: Image,
     settings: Settings,
     driver: QemuDriver,
+    has_v6: bool,
     chunks: Chunks,
     memory: Space,
     disk: Space,
@@ -50,7 +51,7 @@ impl Builder {
         let cache = Cache::on_disk(scratch.join("cache"), CACHE_BYTES)?;
         let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
         let Settings { image: name, memory_mib, disk_mib, .. } = &settings;
-        let fence = Fence::new(env, bucket);
+        let fence = Fence::new(env.clone(), bucket);
         // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
         fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
         let writer = fence.begin_image(name, settings.shape()).await;
@@ -60,7 +61,18 @@ impl Builder {
         let image = writer.last().image().expect("an image's writer holds an image").clone();
         let blank = |mib| Space::open(&chunks, Default::default(), u64::from(mib) * PAGES_PER_MIB);
         let (memory, disk) = (blank(*memory_mib), blank(*disk_mib));
-        Ok(Self { writer, image, settings, driver, chunks, memory, disk, reads: Arc::default() })
+        let has_v6 = env.formats().has_v6();
+        Ok(Self {
+            writer,
+            image,
+            settings,
+            driver,
+            has_v6,
+            chunks,
+            memory,
+            disk,
+            reads: Arc::default(),
+        })
     }
 
     /// Stores the root disk: the kernel, and then the filesystem in this sparse file.
@@ -127,6 +139,7 @@ impl Builder {
             resume,
             outbound: None,
             clock: None,
+            has_v6: self.has_v6,
             console: Default::default(),
         })
     }

@@ -13,9 +13,8 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use roost_chunks::Space;
 use roost_driver::{Driver, Guest, GuestError, Launch};
-use roost_types::{Drivers, PAGES_PER_MIB, Platform};
+use roost_types::{Drivers, Platform};
 use tokio::runtime::Runtime;
-use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -23,15 +22,15 @@ use crate::blank_volume::BlankVolume;
 use crate::boot::{self, Boot};
 use crate::jail;
 use crate::kernel_snapshot::{KernelSnapshot, KernelSnapshots, start_kernel};
+use crate::kvm_trial::KvmTrial;
 use crate::net::Policy;
 use crate::platform::{Accel, Installed, cores};
 use crate::process::{Qemu, VmConfig};
 use crate::tuning::{
-    BOOT_TIMEOUT, KVM_TRIAL_TIMEOUT, MAX_WARM_GUESTS, MAX_WARM_PROCESSES, RESUME_TIMEOUT,
-    UPGRADE_CHECK_INTERVAL,
+    BOOT_TIMEOUT, MAX_WARM_GUESTS, MAX_WARM_PROCESSES, RESUME_TIMEOUT, UPGRADE_CHECK_INTERVAL,
 };
 use crate::unchecked_volume::{self, UncheckedVolume};
-use crate::vm::{DeviceState, ImageId, Vm};
+use crate::vm::{DeviceState, Hardware, ImageId, Vm};
 use crate::warm_pool::WarmPool;
 use crate::warm_up::run_a_command;
 
@@ -52,9 +51,9 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 pub struct QemuDriver(Arc<Shared>);
 
 struct Shared {
-    installed: Installed,
+    installed: Arc<Installed>,
     accel: Accel,
-    kvm_boots: OnceCell<bool>,
+    kvm_trial: Arc<KvmTrial>,
     policy: Arc<Policy>,
     warm_processes: WarmPool<VmConfig, Qemu>,
     warm_guests: WarmPool<ImageId, Vm>,
@@ -64,7 +63,7 @@ struct Shared {
 impl QemuDriver {
     /// Finds QEMU, or says why this host cannot run Linux guests. This blocks for some 30 ms.
     pub fn new(accel: Accel, policy: Arc<Policy>) -> anyhow::Result<Self> {
-        let installed = Installed::find()?;
+        let installed = Arc::new(Installed::find()?);
         if accel == Accel::Kvm {
             crate::sys::check_kvm()
                 .context("`--accel kvm` was given, but /dev/kvm is of no use")?;
@@ -73,12 +72,14 @@ impl QemuDriver {
         let shared = Arc::new(Shared {
             installed,
             accel,
-            kvm_boots: OnceCell::new(),
+            kvm_trial: Arc::default(),
             policy,
             warm_processes: WarmPool::new(MAX_WARM_PROCESSES),
             warm_guests: WarmPool::new(MAX_WARM_GUESTS),
             kernel_snapshots: KernelSnapshots::default(),
         });
+        // An alert sees the first emulated guest only if the count was there before it.
+        metrics::counter!("roost_linux_starts_total", "accel" => "tcg").increment(0);
         RUNTIME.spawn(watch_for_upgrades(Arc::downgrade(&shared)));
         Ok(Self(shared))
     }
@@ -114,11 +115,21 @@ impl Driver for QemuDriver {
         let started = AbortOnDropHandle::new(RUNTIME.spawn(async move {
             shared.installed.current_version().await.map_err(GuestError::unavailable)?;
             match &launch.resume {
-                Some(state) => shared.resume(DeviceState::read(state)?, launch).await,
+                Some(state) => {
+                    let saved = DeviceState::read(state)?;
+                    let is_images = saved.image.is_some();
+                    shared.resume(saved, launch).await.map_err(|error| match error {
+                        GuestError::CannotResume(why) if is_images => GuestError::StaleImage(why),
+                        error => error,
+                    })
+                }
                 None => shared.boot(launch).await,
             }
         }));
-        Ok(Arc::new(started.await.map_err(GuestError::unavailable)??))
+        let vm = started.await.map_err(GuestError::unavailable)??;
+        let accel = if vm.platform().is_some_and(|it| it.has_kvm()) { "kvm" } else { "tcg" };
+        metrics::counter!("roost_linux_starts_total", "accel" => accel).increment(1);
+        Ok(Arc::new(vm))
     }
 }
 
@@ -126,21 +137,27 @@ impl Shared {
     /// Until its first boot has tried KVM, a host that may have it is taken to have it.
     fn platform(&self) -> Platform {
         self.installed.platform(match self.accel {
-            Accel::Auto => self.installed.may_have_kvm && self.kvm_boots.get() != Some(&false),
+            Accel::Auto => self.installed.may_have_kvm && !self.kvm_trial.has_failed(),
             accel => accel == Accel::Kvm,
         })
     }
 
-    async fn boot(self: &Arc<Self>, mut launch: Launch) -> Result<Vm, GuestError> {
-        let boot = Boot::read(&*launch.disk).await?;
-        let under_kvm = match self.accel {
+    /// Whether a guest that boots now runs under KVM.
+    async fn boots_under_kvm(&self, launch: &Launch) -> Result<bool, GuestError> {
+        match self.accel {
             Accel::Auto if self.installed.may_have_kvm => {
-                *self.kvm_boots.get_or_init(|| self.try_kvm(boot.clone())).await
+                self.kvm_trial.works(&self.installed, &*launch.disk).await
             }
-            accel => accel == Accel::Kvm,
-        };
+            accel => Ok(accel == Accel::Kvm),
+        }
+    }
+
+    async fn boot(self: &Arc<Self>, mut launch: Launch) -> Result<Vm, GuestError> {
+        let under_kvm = self.boots_under_kvm(&launch).await?;
+        let boot = Boot::read(&*launch.disk).await?;
         let platform = self.installed.platform(under_kvm);
-        let config = config_of(&launch, platform);
+        let saved = DeviceState::for_boot(platform, Hardware::new(under_kvm && launch.has_v6));
+        let config = config_of(&launch, &saved);
         let unchecked = match &launch.volume {
             Some(volume) => UncheckedVolume::wrap(volume).await.map_err(GuestError::unavailable)?,
             None => None,
@@ -157,7 +174,6 @@ impl Shared {
         let booted = async {
             let deadline = Instant::now() + BOOT_TIMEOUT;
             let qemu = self.started_kernel(boot, config, &launch.memory, deadline).await?;
-            let saved = DeviceState::for_boot(platform);
             let vm = Vm::new(qemu, saved, launch.memory.clone());
             vm.assign(launch, &self.policy).boot(deadline).await
         };
@@ -213,7 +229,8 @@ impl Shared {
         if let Some(conflict) = saved.platform.conflict(&self.platform()) {
             return Err(GuestError::CannotResume(conflict.to_string()));
         }
-        let config = config_of(&launch, saved.platform);
+        self.check_isolation(&saved, &launch).await?;
+        let config = config_of(&launch, &saved);
         // A warm guest saves only translation, and under KVM there is none.
         let Some(image) = saved.image.filter(|_| !config.under_kvm) else {
             return self.wake(config, saved, launch.memory.clone(), Some(launch)).await;
@@ -228,6 +245,31 @@ impl Shared {
         };
         self.warm_guests.fill(image, self.clone().warm_guest(config, saved, images_memory));
         Ok(vm)
+    }
+
+    /// A new machine is isolated as well as this host can, whatever its image was made on. A machine's
+    /// own memory is worth more, so it is resumed as it was saved, and the operator is told.
+    async fn check_isolation(
+        &self,
+        saved: &DeviceState,
+        launch: &Launch,
+    ) -> Result<(), GuestError> {
+        let is_images = saved.image.is_some();
+        if saved.platform.has_kvm() {
+            let could_be_confined = saved.may_nest() && launch.has_v6;
+            if is_images && could_be_confined && self.boots_under_kvm(launch).await? {
+                return Err(GuestError::CannotResume(
+                    "it was saved with nested virtualization".into(),
+                ));
+            }
+        } else if is_images && self.boots_under_kvm(launch).await? {
+            return Err(GuestError::CannotResume(
+                "it was saved under emulation, and this host has KVM".into(),
+            ));
+        } else if self.platform().has_kvm() {
+            tracing::warn!(machine = %launch.name, "emulating a guest until it boots, as its memory was saved so");
+        }
+        Ok(())
     }
 
     /// Resumes a copy of an image, runs a command in it, and parks it.
@@ -287,37 +329,13 @@ impl Shared {
             Some(qemu)
         });
     }
-
-    /// Whether KVM gets a kernel as far as its first process, which here is missing. On some nested
-    /// hosts KVM opens and starts well, and then never gets there.
-    async fn try_kvm(&self, boot: Boot) -> bool {
-        let (memory_pages, disk_pages) = (256 * PAGES_PER_MIB, boot::AREA_PAGES + PAGES_PER_MIB);
-        let qemu = self.installed.version();
-        let config = VmConfig {
-            qemu,
-            under_kvm: true,
-            cpus: 1,
-            memory_pages,
-            disk_pages,
-            volume_pages: None,
-        };
-        let boot = Boot { initrd: vec![0; 512].into(), ..boot };
-        let trial = async {
-            let qemu = Qemu::start(&self.installed, config, Some(boot)).await.ok()?;
-            qemu.qmp.lock().await.run().await.ok()?;
-            qemu.lifecycle.gone.cancelled().await;
-            Some(qemu.lifecycle.kill_and_diagnose().await.contains("Unable to mount root"))
-        };
-        let works = tokio::time::timeout(KVM_TRIAL_TIMEOUT, trial).await == Ok(Some(true));
-        tracing::info!(works, "tried KVM");
-        works
-    }
 }
 
-fn config_of(launch: &Launch, platform: Platform) -> VmConfig {
+fn config_of(launch: &Launch, saved: &DeviceState) -> VmConfig {
     VmConfig {
-        qemu: platform.qemu,
-        under_kvm: platform.has_kvm(),
+        qemu: saved.platform.qemu,
+        under_kvm: saved.platform.has_kvm(),
+        is_confined: saved.hardware.is_confined,
         cpus: launch.settings.cpus,
         memory_pages: launch.memory.pages(),
         disk_pages: launch.disk.pages(),

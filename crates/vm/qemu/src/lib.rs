@@ -15,6 +15,7 @@ mod boot;
 mod driver;
 mod jail;
 mod kernel_snapshot;
+mod kvm_trial;
 mod memory;
 mod nbd;
 mod net;

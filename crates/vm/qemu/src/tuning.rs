@@ -12,8 +12,13 @@ use roost_types::tuning::{fraction, is_shorter};
 pub const BOOT_TIMEOUT: Duration = Duration::from_secs(28);
 /// How long a wake waits for QEMU to load a guest, and then for the guest's init to answer.
 pub const RESUME_TIMEOUT: Duration = Duration::from_secs(25);
-/// A kernel that KVM really runs is through its start in a fraction of this time.
-pub const KVM_TRIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A kernel that KVM really runs is through its start with a fraction of this CPU time. The clock
+/// would not do, since a host's first boot may well come while it is busy.
+pub const KVM_TRIAL_CPU_TIME: Duration = Duration::from_secs(2);
+/// This ends a trial that neither gets on nor uses any CPU.
+pub const KVM_TRIAL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A trial that has failed is made again, beside the first boot after this long.
+pub const KVM_RETRIAL_INTERVAL: Duration = Duration::from_secs(60);
 /// How many kinds of virtual hardware have a QEMU started ahead for them.
 pub const MAX_WARM_PROCESSES: usize = 4;
 /// How many images have a warm guest. Each takes some 60 MiB.

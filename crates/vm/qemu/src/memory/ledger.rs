@@ -161,10 +161,10 @@ impl Ledger {
     }
 
     /// Decides what a guest keeps that has not run since [`Ledger::save`].
-    pub fn plan_trim(&mut self) -> Trim {
+    pub fn plan_trim(&mut self, may_drop_copies: bool) -> Trim {
         let kept = self.residency.choose(&self.mapped);
         let copied: PageSet = self.saved.iter().map(|(page, _)| *page).collect();
-        let drops_copies = copied.without(&kept).len() > MAX_IDLE_COPIES;
+        let drops_copies = may_drop_copies && copied.without(&kept).len() > MAX_IDLE_COPIES;
         if drops_copies {
             // A forgotten hash only has its page saved again, if it is ever copied again.
             self.saved.retain(|(page, _)| kept.contains(*page));

@@ -1,5 +1,6 @@
-//! The virtual hardware, as QEMU's arguments. A change here that a guest could notice must raise
-//! the version of the saved state.
+//! The virtual hardware, as QEMU's arguments. Memory is resumed on the hardware that it was saved
+//! on. So a change that a guest could notice needs a field in [`Hardware`](crate::vm::Hardware), and
+//! applies from a machine's next boot.
 
 use roost_init::protocol::MTU;
 use roost_types::{PAGE_BYTES, PAGES_PER_MIB};
@@ -12,6 +13,8 @@ use crate::tuning::TRANSLATION_MIB;
 /// x86-64-v2, which today's Python wheels need. Wider vectors are slower to emulate than to do
 /// without. With `arat` the kernel trusts its timer, and stops its tick while it is idle.
 const EMULATED_CPU: &str = "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt,+arat";
+/// Nesting and performance counters would each let a guest reach much more of KVM's code.
+const CONFINED_CPU: &str = "host,vmx=off,svm=off,pmu=off";
 /// A panic or a reboot ends QEMU at once. The rest saves time, or keeps the kernel from doubting a
 /// clock that stops whenever the host is busy. A security module that has no policy still runs its
 /// hooks, so only those are named that programs use by themselves.
@@ -27,6 +30,8 @@ pub struct VmConfig {
     /// The major and minor version, which an upgrade may change under a running host.
     pub qemu: (u16, u16),
     pub under_kvm: bool,
+    /// See [`Hardware::is_confined`](crate::vm::Hardware::is_confined).
+    pub is_confined: bool,
     pub cpus: u32,
     pub memory_pages: u64,
     pub disk_pages: u64,
@@ -40,8 +45,11 @@ impl VmConfig {
         let (mib, cpus) = (self.memory_pages / PAGES_PER_MIB, self.cpus);
         let mac = GUEST_MAC.map(|byte| format!("{byte:02x}")).join(":");
         let room_mib = if boot_at_khz.is_some() { 2 * TRANSLATION_MIB } else { TRANSLATION_MIB };
+        let model = if self.is_confined { CONFINED_CPU } else { "host" };
         let processor = match self.under_kvm {
-            true => format!("-add-fd fd={KVM_FD},set=1 -accel kvm,device=/dev/fdset/1 -cpu host"),
+            true => {
+                format!("-add-fd fd={KVM_FD},set=1 -accel kvm,device=/dev/fdset/1 -cpu {model}")
+            }
             false => format!("-accel tcg,tb-size={room_mib} -cpu {EMULATED_CPU}"),
         };
         let mut line = format!(

@@ -37,6 +37,7 @@ pub struct Qemu {
     pub mapping: Arc<Mapping>,
     pub network: Network,
     pub lifecycle: Lifecycle,
+    pub config: VmConfig,
     pid: u32,
     /// The host's end of the console, for writing.
     keyboard: std::os::unix::net::UnixStream,
@@ -79,6 +80,11 @@ impl Lifecycle {
 }
 
 impl Qemu {
+    /// The CPU time that the process has had.
+    pub fn time_used(&self) -> Option<std::time::Duration> {
+        priority::time_used(self.pid)
+    }
+
     pub fn cpu_time(&self) -> Option<std::time::Duration> {
         priority::time_used(self.pid).filter(|_| !self.lifecycle.gone.is_cancelled())
     }
@@ -142,6 +148,7 @@ impl Qemu {
                 mapping,
                 network,
                 lifecycle,
+                config,
                 pid,
                 keyboard,
                 disks,

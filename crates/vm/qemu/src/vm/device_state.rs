@@ -5,6 +5,7 @@ use roost_chunks::prefetch::{History, Surprises};
 use roost_driver::GuestError;
 use roost_types::Platform;
 use roost_types::codec::Format;
+use roost_types::codec::tagged::{self, Tags};
 use serde::{Deserialize, Serialize};
 
 use super::parking::Mailbox;
@@ -31,7 +32,24 @@ pub struct DeviceState {
     pub service: Known,
     /// Set while it is an image's snapshot, which no machine has changed.
     pub image: Option<ImageId>,
+    /// It follows the rest, unless it is the default. So hosts of format 5 read all that they can run.
+    #[serde(skip)]
+    pub hardware: Hardware,
 }
+
+roost_types::tagged! {
+    /// How the hardware that a guest booted on differs from that of format 5. Its memory is resumed on
+    /// the same.
+    #[derive(Clone, Debug, Default, PartialEq)]
+    pub struct Hardware {
+        /// Under KVM, whether the processor is without nested virtualization and performance counters.
+        pub is_confined: bool,
+    } tagged {
+    }
+}
+
+/// The version byte of a device state that is followed by its [`Hardware`].
+const WITH_HARDWARE: u8 = 6;
 
 impl Format for DeviceState {
     const NAME: &'static str = "a Linux guest's device state";
@@ -40,12 +58,12 @@ impl Format for DeviceState {
 
 /// Marks a capture's device state as that of an image, from which many machines will start.
 pub fn as_image(state: &[u8]) -> Result<Bytes, GuestError> {
-    Ok(DeviceState { image: Some(rand::random()), ..DeviceState::read(state)? }.encode().into())
+    Ok(DeviceState { image: Some(rand::random()), ..DeviceState::read(state)? }.write())
 }
 
 impl DeviceState {
     /// For a guest that is about to boot.
-    pub fn for_boot(platform: Platform) -> Self {
+    pub fn for_boot(platform: Platform, hardware: Hardware) -> Self {
         let (devices, network, history, surprises) = Default::default();
         Self {
             platform,
@@ -57,11 +75,30 @@ impl DeviceState {
             mailbox: None,
             service: Known::Nothing,
             image: None,
+            hardware,
         }
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, GuestError> {
-        Self::decode(bytes).map_err(|error| GuestError::CannotResume(error.to_string()))
+        let read = match bytes.split_first() {
+            Some((&WITH_HARDWARE, body)) => tagged::decode(Self::NAME, Tags::Present, body)
+                .map(|(saved, hardware): (Self, _)| Self { hardware, ..saved }),
+            _ => Self::decode(bytes),
+        };
+        read.map_err(|error| GuestError::CannotResume(error.to_string()))
+    }
+
+    pub fn write(&self) -> Bytes {
+        if self.hardware == Hardware::default() {
+            return self.encode().into();
+        }
+        let both = tagged::encode(WITH_HARDWARE, Tags::Present, &(self, &self.hardware));
+        both.expect("with tags, every field has a place").into()
+    }
+
+    /// Whether the guest can run guests of its own.
+    pub fn may_nest(&self) -> bool {
+        self.platform.has_kvm() && !self.hardware.is_confined
     }
 
     pub fn devices(&self) -> Result<Vec<u8>, GuestError> {
@@ -89,13 +126,26 @@ mod tests {
         #[test]
         fn damaged_state_is_refused_or_bounded(devices: Vec<u8>, at: prop::sample::Index, flip: u8) {
             let platform = Platform { qemu: (10, 0), kvm_processor: None, counter_mhz: 1 };
-            let mut saved = DeviceState::for_boot(platform);
+            let mut saved = DeviceState::for_boot(platform, Hardware::default());
             saved.set_devices(&devices);
             let mut bytes = saved.encode();
             prop_assert_eq!(DeviceState::read(&bytes).unwrap().devices().unwrap(), devices);
             *at.get_mut(&mut bytes) ^= flip;
             if let Ok(devices) = DeviceState::read(&bytes).and_then(|saved| saved.devices()) {
                 prop_assert!(devices.len() <= FuseFiles::MAX_STATE_BYTES);
+            }
+        }
+    }
+
+    #[test]
+    fn memory_is_resumed_on_the_hardware_that_it_was_saved_on() {
+        let platform = Platform { qemu: (10, 0), kvm_processor: Some([1; 4]), counter_mhz: 1 };
+        for is_confined in [false, true] {
+            let saved = DeviceState::for_boot(platform, Hardware::new(is_confined));
+            for bytes in [saved.write(), as_image(&saved.write()).unwrap()] {
+                assert_eq!(DeviceState::read(&bytes).unwrap().may_nest(), !is_confined);
+                // That is how a host of format 5 reads it.
+                assert_eq!(DeviceState::decode(&bytes).is_ok(), !is_confined);
             }
         }
     }

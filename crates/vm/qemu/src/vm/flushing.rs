@@ -44,7 +44,8 @@ impl Vm {
     /// capture then reads only the pages that have been written since this one.
     async fn shed_copies(&self) -> io::Result<()> {
         let (qemu, mut ledger) = (self.qemu.clone(), self.ledger.clone().lock_owned().await);
-        let Some(pages) = ledger.plan_refill() else { return Ok(()) };
+        let pages = self.may_drop_copies().then(|| ledger.plan_refill());
+        let Some(pages) = pages.flatten() else { return Ok(()) };
         // This must not be left half done, and a resume waits for the ledger.
         let shedding = tokio::spawn(async move {
             let dropped = trimming::drop_copies(&qemu).await;

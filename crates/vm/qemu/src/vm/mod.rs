@@ -21,13 +21,12 @@ use roost_chunks::{PageRun, Space};
 use roost_driver::{Guest, GuestError, Launch, Stream};
 use roost_init::protocol::{Call, PARKS, mailbox};
 use roost_types::Platform;
-use roost_types::codec::Format;
 use serde_json::json;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::device_state::{DeviceState, ImageId, as_image};
+pub use self::device_state::{DeviceState, Hardware, ImageId, as_image};
 use self::parking::Mailbox;
 use self::refreshing::Refresher;
 use self::service::Declaration;
@@ -165,6 +164,12 @@ impl Vm {
         Ok(self)
     }
 
+    /// While a nested guest runs, KVM holds some pages by reference, and the processor would go on
+    /// writing to a copy that has been dropped. A parked processor runs no nested guest.
+    fn may_drop_copies(&self) -> bool {
+        !self.saved.may_nest() || self.qemu.config.cpus == 1 && self.mailbox.lock().is_some()
+    }
+
     pub fn is_alive(&self) -> bool {
         !self.qemu.lifecycle.stop.is_cancelled()
     }
@@ -212,7 +217,7 @@ impl Vm {
         (set, saved.surprises) = self.working_set.learn_unstaged(&used, &saved.surprises);
         (runs, saved.history) = set.save();
         self.memory.set_working_set(runs);
-        Ok(saved.encode().into())
+        Ok(saved.write())
     }
 
     /// Lets the guest run, after posting a refresh if it is parked. Returns the time of that
@@ -352,7 +357,7 @@ impl Guest for Vm {
     async fn freeze(&self) -> Result<(), GuestError> {
         let (qemu, mut ledger) = (self.qemu.clone(), self.ledger.clone().lock_owned().await);
         self.service.give_up();
-        let trim = ledger.plan_trim();
+        let trim = ledger.plan_trim(self.may_drop_copies());
         let bytes = trimming::bytes_left(&qemu, &trim).map_err(GuestError::unavailable)?;
         self.frozen_bytes.store(bytes, Relaxed);
         tokio::spawn(async move {

@@ -24,6 +24,15 @@ use crate::machine::ownership::EgressGate;
 use crate::tuning::admission::START_PERMIT_TIME;
 use crate::tuning::machine::{MAX_BOOTS_CUT_SHORT, MAX_TICK_INTERVAL, START_TIMEOUT};
 
+/// Why saved memory was not resumed.
+#[derive(Clone, Copy)]
+enum Unresumed {
+    /// It is the machine's own, and this host cannot resume it.
+    Memory,
+    /// It is only its image's.
+    Image,
+}
+
 impl Owner<'_> {
     pub(super) async fn admit(
         &mut self,
@@ -97,7 +106,7 @@ impl Owner<'_> {
             Err(RouteError::Failed(error)) if error.code == Code::Overloaded => {}
             started => (self.has_failed_start, self.starts_cut_short) = (started.is_err(), 0),
         }
-        if !matches!(started, Ok(Some(_))) {
+        if !matches!(started, Ok(Ok(_))) {
             // A driver ends an abandoned guest in the background, and until then it can still
             // write.
             loan.returned().await;
@@ -115,15 +124,26 @@ impl Owner<'_> {
                 let _ = Box::pin(self.recover(Loss::Unstarted)).await;
             }
         }
-        let Some(gate) = gate? else {
-            metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
-            self.roll_back(Contents::None, Edit::ForgetMemory).await?;
-            return Box::pin(self.wake()).await;
+        let gate = match gate? {
+            Ok(gate) => gate,
+            Err(why) => return Box::pin(self.boot_instead(why)).await,
         };
         if resume.is_none() {
             self.mark_boot().await;
         }
         Ok(gate)
+    }
+
+    async fn boot_instead(&mut self, why: Unresumed) -> Result<Arc<RequestGate>, RouteError> {
+        let edit = match why {
+            Unresumed::Memory => {
+                metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
+                Edit::ForgetMemory
+            }
+            Unresumed::Image => Edit::ForgetMemory,
+        };
+        self.roll_back(Contents::None, edit).await?;
+        self.wake().await
     }
 
     /// Whether `message` may cut short the boot that is under way. One that follows a failed start
@@ -191,7 +211,8 @@ impl Owner<'_> {
         &self,
         resume: Option<&Resume>,
         loan: &Loan,
-    ) -> Result<Option<(Arc<dyn roost_driver::Guest>, Option<ExpiringPermit>)>, RouteError> {
+    ) -> Result<Result<(Arc<dyn roost_driver::Guest>, Option<ExpiringPermit>), Unresumed>, RouteError>
+    {
         let (machines, needs) = (&self.context.machines, self.settings().needs());
         let admit = async |queue: &Arc<WakeQueue>| {
             queue.admit(&machines.env, needs).await.map_err(RouteError::Failed)
@@ -224,13 +245,13 @@ impl Owner<'_> {
         Ok(started.await?.map(|guest| (guest, linux_permit)))
     }
 
-    /// Starts the guest. Returns None if the saved memory cannot be resumed on this host.
+    /// Starts the guest, unless the saved memory cannot be resumed on this host.
     async fn start_guest(
         &self,
         resume: Option<&Resume>,
         loan: &Loan,
         cpu: &CpuMeter,
-    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
+    ) -> Result<Result<Arc<dyn roost_driver::Guest>, Unresumed>, RouteError> {
         let machines = &self.context.machines;
         let (env, deadline) = (&machines.env, machines.env.now() + START_TIMEOUT);
         let too_late = |late| self.cannot_start(late, RouteError::Later);
@@ -251,6 +272,7 @@ impl Owner<'_> {
         let bucket = machines.host.parts.bucket.clone();
         let launch = Launch {
             clock: Some(Arc::new(move || bucket.unix_time_ms())),
+            has_v6: env.formats().has_v6(),
             console: console.clone(),
             name: self.context.name.clone(),
             settings: self.settings().with_shape(self.spaces.shape),
@@ -285,7 +307,7 @@ impl Owner<'_> {
         let (started, _) =
             futures::join!(starting, env.timeout_at(deadline, self.spaces.prefetch_disks()));
         let error = match started.map_err(too_late)? {
-            Ok(guest) => return Ok(Some(guest)),
+            Ok(guest) => return Ok(Ok(guest)),
             Err(error) => error,
         };
         if let GuestError::Overloaded(why) = error {
@@ -294,7 +316,12 @@ impl Owner<'_> {
         tracing::warn!(machine = %self.context.name, %error, "cannot start a guest");
         console.note(&error);
         match error {
-            GuestError::CannotResume(_) if self.spaces.damage().is_none() => Ok(None),
+            GuestError::CannotResume(_) if self.spaces.damage().is_none() => {
+                Ok(Err(Unresumed::Memory))
+            }
+            GuestError::StaleImage(_) if self.spaces.damage().is_none() => {
+                Ok(Err(Unresumed::Image))
+            }
             GuestError::Damaged(damage) => Err(self.refuse_as_damaged(damage)),
             error if error.is_retryable() => Err(self.cannot_start(error, RouteError::Later)),
             error => Err(self.cannot_start(error, RouteError::Failed)),

@@ -24,6 +24,8 @@ async fn machines_boot_pause_sleep_fork_move_and_fail_over() {
     lab.create_linux("vole", "").await;
     lab.sh("vole", "echo kept >/dev/shm/file").await;
     assert!(kvm_processors(&lab, lab.owner("vole").await) >= 2);
+    let flags = lab.sh("vole", "cat /proc/cpuinfo").await;
+    assert!(!flags.split_whitespace().any(|flag| matches!(flag, "vmx" | "svm")), "{flags}");
 
     succeeds(&mut lab.cli("update vole --idle-timeout-ms 100")).await;
     until_paused(&client, "vole").await;
@@ -53,4 +55,13 @@ async fn machines_boot_pause_sleep_fork_move_and_fail_over() {
     }
     check_memory(&lab, "vole").await;
     assert_eq!(lab.sh("mole", "cat /volume/file").await, "kept");
+}
+
+#[tokio::test]
+async fn a_new_machine_runs_under_kvm_though_its_image_was_made_under_emulation() {
+    let lab = Lab::with_flags(1, &["--accel=kvm"]).await;
+    import_small_image(&lab, "--accel tcg").await;
+    lab.create_linux("vole", "").await;
+    retried(async || lab.client(0).wake("vole").await).await;
+    assert!(kvm_processors(&lab, 0) >= 1);
 }
