@@ -115,6 +115,17 @@ mod tests {
     }
 
     #[test]
+    fn no_path_has_a_fixed_part_where_another_has_a_name() {
+        let document = describe();
+        let paths = Vec::from_iter(document["paths"].as_object().unwrap().keys());
+        for (one, other) in paths.iter().flat_map(|one| paths.iter().map(move |it| (one, it))) {
+            let mut parts = one.split('/').zip(other.split('/'));
+            let difference = parts.find(|(one, other)| one != other);
+            assert!(difference.is_none_or(|(it, _)| !it.starts_with('{')), "{one} and {other}");
+        }
+    }
+
+    #[test]
     fn no_port_may_be_the_agents() {
         let schemas = &describe()["components"]["schemas"];
         for port in [&schemas["Port"], &schemas["NewMachine"]["properties"]["port"]] {

@@ -5,6 +5,7 @@
 mod sandboxes;
 mod search;
 mod snapshots;
+mod unsupported;
 
 use std::sync::Arc;
 
@@ -12,50 +13,31 @@ use axum::Router;
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use axum::response::Response;
-use axum::routing::{any, delete, get, post};
+use axum::routing::{delete, get, post};
 use http::header::AUTHORIZATION;
 use http::{HeaderValue, Method, StatusCode};
 use roost_node::MachineInfo;
-use roost_types::{Code, Error, Profile, Result};
+use roost_types::{Code, Profile, Result};
 
+use self::unsupported::{refuse_any, unsupported};
 use super::Api;
-use super::extract::{Call, Reply};
 use crate::error::add_e2b_error_fields;
 
 pub fn routes() -> Router<Arc<Api>> {
-    let mut router = Router::new();
+    let mut router = unsupported::routes();
     // SDKs before 2.51 create and connect without the prefix.
     for prefix in ["", "/v2"] {
         router = router
             .route(&format!("{prefix}/sandboxes"), post(sandboxes::create).get(search::sandboxes))
             .route(&format!("{prefix}/sandboxes/{{name}}/connect"), post(sandboxes::connect));
     }
-    for (path, what) in [
-        ("/sandboxes/{name}/metrics", "metrics of sandboxes"),
-        ("/sandboxes/{name}/network", "changing a sandbox's network"),
-        ("/sandboxes/{name}/paused-retention", "paused retention"),
-        ("/sandboxes/{name}/{*rest}", "this call on a sandbox"),
-        ("/v2/sandboxes/{name}/{*rest}", "this call on a sandbox"),
-        ("/templates", "E2B's templates; use `roost image`"),
-        ("/templates/{name}/{*rest}", "E2B's templates; use `roost image`"),
-        ("/v2/templates", "E2B's templates; use `roost image`"),
-        ("/v2/templates/{*rest}", "E2B's templates; use `roost image`"),
-        ("/v3/templates", "E2B's templates; use `roost image`"),
-        ("/volumes", "E2B's volumes; use `roost volume`"),
-        ("/volumes/{*rest}", "E2B's volumes; use `roost volume`"),
-        ("/secrets", "secrets"),
-        ("/secrets/{*rest}", "secrets"),
-    ] {
-        let refuse = move |_: Call| async move { Reply::<()>::Err(unsupported(what).into()) };
-        router = router.route(path, any(refuse));
-    }
+    let show = get(sandboxes::show).route_layer(from_fn(unsupported::refuse_metrics));
     router
-        .route("/sandboxes/{name}", get(sandboxes::show).delete(sandboxes::kill))
+        .route("/sandboxes/{name}", show.delete(sandboxes::kill))
         .route("/sandboxes/{name}/pause", post(sandboxes::pause))
         .route("/sandboxes/{name}/timeout", post(sandboxes::set_timeout))
         .route("/sandboxes/{name}/fork", post(snapshots::fork))
         .route("/sandboxes/{name}/snapshots", post(snapshots::create))
-        .route("/files", any(async || Reply::<()>::Err(unsupported("signed URLs").into())))
         .route("/snapshots", get(search::snapshots))
         .route("/templates/{name}", delete(snapshots::delete))
         .method_not_allowed_fallback(super::no_method)
@@ -85,16 +67,6 @@ async fn translate(mut request: Request, next: Next) -> Response {
         }
     }
     add_e2b_error_fields(response, Into::into)
-}
-
-fn unsupported(what: &str) -> Error {
-    Code::Unprocessable.because(format!("Roost does not support {what} (see docs/guide/e2b.md)"))
-}
-
-/// Refuses the first of the `options` that was asked for.
-fn refuse_any<const N: usize>(options: [(bool, &str); N]) -> Result<()> {
-    let asked = options.into_iter().find(|(is_asked, _)| *is_asked);
-    asked.map_or(Ok(()), |(_, what)| Err(unsupported(what)))
 }
 
 fn profile_of(machine: &MachineInfo) -> Result<&Profile> {

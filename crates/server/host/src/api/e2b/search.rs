@@ -97,7 +97,8 @@ impl Search {
 pub async fn sandboxes(State(api): State<Arc<Api>>, call: Call, uri: Uri) -> Reply<Response> {
     let search = Search::read(&uri)?;
     let (labels, started_after) = (search.labels()?, search.started_after_unix_ms()?);
-    let template = search.template.as_deref().map(|it| it.strip_suffix(":default").unwrap_or(it));
+    let template =
+        search.template.as_deref().map(|it| it.strip_suffix(snapshots::DEFAULT_TAG).unwrap_or(it));
     let show = |machine: &MachineInfo, profile: &Profile| {
         let fits = !matches!(profile.purpose, Purpose::SnapshotOf(_))
             && labels.iter().all(|(name, value)| profile.labels.get(name) == Some(value))

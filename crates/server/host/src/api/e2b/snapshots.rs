@@ -1,5 +1,5 @@
 //! Forks and snapshots. E2B's snapshots outlive their sandboxes, as a checkpoint would not, so a
-//! snapshot is a fork that is left asleep.
+//! snapshot is a fork that its owner never runs or changes.
 
 use std::sync::Arc;
 
@@ -13,12 +13,15 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::sandboxes::{self, DEFAULT_TIMEOUT_S};
+use super::unsupported::is_fixed_under_templates;
 use super::{profile_of, refuse_any};
 use crate::api::Api;
 use crate::api::extract::{Call, IdempotencyKey, InPath, Input, MachineCall, Reply};
 
 /// E2B's own limit.
 const MAX_FORKS: u32 = 20;
+/// What a template's name may end in, and still mean the same.
+pub const DEFAULT_TAG: &str = ":default";
 
 #[derive(Deserialize)]
 pub struct Forks {
@@ -155,13 +158,16 @@ pub async fn delete(call: Call, InPath(name): InPath<String>) -> Reply<StatusCod
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub fn describe(snapshot: &MachineInfo) -> Value {
-    json!({"snapshotID": snapshot.name, "names": [snapshot.name]})
+/// The SDKs put the id in paths, so one that would make a fixed path is spelled with its tag.
+pub fn describe(MachineInfo { name, .. }: &MachineInfo) -> Value {
+    let tag = if is_fixed_under_templates(name) { DEFAULT_TAG } else { "" };
+    let id = format!("{name}{tag}");
+    json!({"snapshotID": id, "names": [id]})
 }
 
 /// The name of a template or a snapshot, which has no tag but E2B's default one.
 pub fn untagged(template: &str) -> Result<Name> {
-    let name = template.strip_suffix(":default").unwrap_or(template);
+    let name = template.strip_suffix(DEFAULT_TAG).unwrap_or(template);
     refuse_any([(name.contains(':'), "tags")])?;
     name.parse()
 }
