@@ -47,7 +47,8 @@ default. That is what lets the default be to sleep.
 
 A checkpoint was the obvious match, but it dies with its machine, and people take a snapshot and then
 kill the sandbox. A snapshot is therefore a fork that nobody wakes. That needed no new kind of object
-and no change to collection. It takes a slot.
+and no change to collection. It takes a slot. That nobody wakes it was only a hope, until
+[its owner sealed it](sealed-snapshots.md).
 
 ## Things that the SDKs do
 

@@ -24,6 +24,7 @@ mod message;
 mod owner;
 mod ownership;
 mod restorable;
+mod sealed;
 mod spare_slots;
 mod status;
 mod table;

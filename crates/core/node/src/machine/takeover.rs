@@ -12,6 +12,7 @@ use roost_types::{Code, Epoch, Incarnation, Instant, LogName, Name, Row, Setting
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
 use super::message::Message;
+use super::sealed;
 use super::table::Slot;
 use crate::calls::{Answer, Call, Command, Detail, RouteError};
 use crate::tuning::admission::MAX_TAKEOVER_PERMIT_TIME;
@@ -164,6 +165,9 @@ impl ActorContext {
         if machine.owner.is_none() {
             taken.begin_clock(&here.host, self.machines.host.parts.bucket.unix_time_ms());
         }
+        if sealed::is_sealed(machine) {
+            sealed::seal(&mut taken);
+        }
         State::Machine(taken)
     }
 
@@ -242,6 +246,7 @@ impl ActorContext {
         epoch: Epoch,
     ) -> Result<(), RouteError> {
         let name = &self.name;
+        sealed::check(message, name, machine)?;
         message.check(name, machine, epoch)?;
         // The claim would begin a new epoch, in which this could only be refused.
         if message.only_epoch(machine).is_some() && self.may_be_reclaimed(machine).await? {

@@ -10,9 +10,10 @@
 
 use roost_types::FleetFormat;
 
-use super::{Guest, Owner};
+use super::{Guest, Owner, machine_of};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
+use crate::machine::sealed::is_sealed;
 use crate::tuning::machine::{
     ASK_BUSY_TIMEOUT, FAILED_WAKE_RETRY_AFTER, MARK_AT_LATEST_AFTER, MARK_TIMEOUT,
     MARK_WHEN_QUIET_FOR, UNASKED_WAKE_INTERVAL,
@@ -87,6 +88,10 @@ impl Owner<'_> {
 
     /// Wakes the machine, or else sets a time to try again, since no client will.
     pub async fn wake_unasked(&mut self) {
+        // A host of an earlier build may have had a snapshot running, and have asked for this.
+        if is_sealed(machine_of(&self.record())) {
+            return;
+        }
         self.is_carrying_on = true;
         let has_woken = self.context.lease.is_live()
             && self.check_may_wake().is_ok()

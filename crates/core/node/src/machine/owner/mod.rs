@@ -47,6 +47,7 @@ use super::log_writer::{LogWriter, WriterFailure};
 use super::memory_age::MemoryAge;
 use super::message::Message;
 use super::ownership::{Claim, Ownership};
+use super::sealed;
 use crate::admission::{PausedGuest, WakeHistory};
 use crate::calls::{Command, Detail, Priority, Report, RouteError};
 use crate::machine::log_writer::{self};
@@ -347,16 +348,22 @@ impl<'a> Owner<'a> {
             Event::Message(message) if !self.context.is_claimed() => {
                 Box::pin(self.reclaim_for(message)).await
             }
-            Event::Message(message) => match *message {
-                Message::Request { access, arrived, reply } => {
-                    drop(reply.send(Box::pin(self.admit(access, arrived)).await));
-                    Continue(())
-                }
-                Message::Command { command, envelope, reply } => {
-                    Box::pin(self.execute(command, envelope, reply)).await
-                }
-            },
+            Event::Message(message) => Box::pin(self.handle_message(*message)).await,
         }
+    }
+
+    async fn handle_message(&mut self, message: Message) -> Step {
+        let checked = sealed::check(&message, &self.context.name, machine_of(&self.record()));
+        match (checked, message) {
+            (Err(refusal), message) => message.refuse(refusal),
+            (Ok(()), Message::Request { access, arrived, reply }) => {
+                drop(reply.send(Box::pin(self.admit(access, arrived)).await));
+            }
+            (Ok(()), Message::Command { command, envelope, reply }) => {
+                return Box::pin(self.execute(command, envelope, reply)).await;
+            }
+        }
+        Continue(())
     }
 
     fn record(&self) -> Arc<Record> {

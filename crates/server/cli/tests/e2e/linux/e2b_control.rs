@@ -3,7 +3,7 @@
 use roost_store::Backend;
 
 use crate::backups::on_bucket;
-use crate::harness::processes::{freeze, signal, succeeds};
+use crate::harness::processes::{fails, freeze, signal, succeeds};
 use crate::harness::*;
 
 async fn make(client: &Client, body: Value) -> String {
@@ -168,6 +168,71 @@ async fn a_name_that_is_both_an_images_and_a_snapshots_makes_no_sandbox() {
     succeeds(&mut lab.image_command("import mine root.tar --memory-mib 128 --disk-mib 200")).await;
     let create = post("/v2/sandboxes").json(&json!({"templateID": "mine"}));
     assert_eq!(status(&client, create).await, 409);
+}
+
+#[tokio::test]
+async fn a_call_at_one_of_e2bs_fixed_paths_is_not_taken_for_a_call_on_that_name() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    lab.create_linux("metrics", "").await;
+    assert_eq!(status(&client, get("/sandboxes/metrics?sandbox_ids=vole,wren")).await, 422);
+    assert_eq!(show(&client, "metrics").await.unwrap()["sandboxID"], "metrics");
+
+    let snapshot = post("/sandboxes/metrics/snapshots").json(&json!({"name": "tags"}));
+    let snapshot: Value = retried(async || client.call_json(&snapshot).await).await;
+    let tags = json!({"name": "base", "target": "base", "tags": ["v1"]});
+    // A proxy may drop the body of a DELETE.
+    let (remove, assign) = (delete("/templates/tags"), post("/templates/tags"));
+    for call in [remove.clone().json(&tags), remove, assign.json(&tags)] {
+        assert_eq!(status(&client, call).await, 422);
+    }
+    let id = snapshot["snapshotID"].as_str().unwrap();
+    for template in ["tags", id] {
+        make(&client, json!({"templateID": template})).await;
+    }
+    assert_eq!(status(&client, delete(format!("/templates/{id}"))).await, 204);
+    assert_eq!(status(&client, get("/v1/machines/tags")).await, 404);
+}
+
+#[tokio::test]
+async fn nothing_runs_or_changes_a_snapshot_before_or_after_its_host_has_crashed() {
+    let lab = Lab::with_linux(2).await;
+    let parent = make(&lab.client(0), json!({"templateID": "base"})).await;
+    lab.sh(&parent, "touch before; nohup sleep 1d >/dev/null 2>&1 &").await;
+    let snapshot = post(format!("/sandboxes/{parent}/snapshots")).json(&json!({"name": "golden"}));
+    retried(async || lab.client(0).call(&snapshot).await).await;
+    let checkpoint = lab.client(0).checkpoint("golden").await.unwrap();
+
+    let on_it = |call: &str| format!("/v1/machines/golden{call}");
+    let changes = [
+        post(on_it("/wake")),
+        post(on_it("/reboot")),
+        post(on_it("/restore")).json(&json!({"checkpoint": checkpoint})),
+        update("golden", json!({"public": true})),
+        Request::api(Method::PUT, on_it("/service")).json(&json!({"command": "touch after"})),
+        delete(on_it("/service")),
+        Request::machine("golden", Method::GET, "/"),
+    ];
+    let complaint = fails(&mut lab.cli("exec golden -- touch after")).await;
+    assert!(complaint.contains("golden is a snapshot"), "{complaint}");
+    let owner = lab.owner("golden").await;
+    let client = lab.client(1 - owner).with_timeout(TEST_TIMEOUT);
+    for has_crashed in [false, true] {
+        if has_crashed {
+            lab.destroy_owner("golden").await;
+            until("it is an orphan", async || {
+                client.machine("golden").await.is_ok_and(|it| it.state != "unknown")
+            })
+            .await;
+        }
+        for change in &changes {
+            let answer = client.send(change).await.unwrap();
+            assert_eq!(answer.status, 422, "{change:?}: {answer}");
+        }
+    }
+    let made = make(&client, json!({"templateID": "golden"})).await;
+    let seen = lab.sh(&made, "ls; cat /proc/*/comm | grep -x sleep").await;
+    assert_eq!(seen, "before\nsleep");
 }
 
 #[tokio::test]
