@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use roost_fence::record::{Machine, Receipt, RequestId};
+use roost_fence::record::{Machine, Receipt, Record, RequestId, Snapshot};
+use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{
-    Code, Epoch, FleetFormat, Instant, Life, LogName, Name, Profile, Purpose, Result, Settings,
+    Code, Epoch, Error, FleetFormat, Instant, Kind, Life, LogName, Name, Profile, Purpose, Result,
+    Settings,
 };
 use serde::Serialize;
 
 use super::command::strange_answer;
+use super::placement::Placed;
 use super::profiles::Extras;
 use super::status::{MachineInfo, MachineState};
 use super::{Node, Target, names};
@@ -106,20 +109,8 @@ impl Node {
         Ok(machine)
     }
 
-    /// Creates a machine with the memory and root disk of `parent`, now or at a checkpoint.
-    ///
-    /// Also returns the parent's epoch.
-    pub async fn fork(
-        &self,
-        parent: Target<'_>,
-        name: Option<Name>,
-        checkpoint: Option<String>,
-        idempotency_key: Option<&str>,
-    ) -> Result<(MachineInfo, Epoch)> {
-        self.fork_with(parent, name, checkpoint, &Extras::default(), idempotency_key).await
-    }
-
-    /// The same as [`Node::fork`], with other labels, more environment or a timeout.
+    /// Creates a machine with the root disk of `parent`, now or at a checkpoint, and with its memory
+    /// if [`MachineInfo::memory_kept`] says so. Also returns the parent's epoch.
     pub async fn fork_with(
         &self,
         parent: Target<'_>,
@@ -130,10 +121,32 @@ impl Node {
     ) -> Result<(MachineInfo, Epoch)> {
         let what = ("fork", parent.name, &checkpoint, extras);
         let naming = Naming { life: extras.life, ..self.naming(name, idempotency_key, &what)? };
-        self.fork_named(&naming, parent, checkpoint, extras).await
+        let (mut child, epoch) = self.fork_named(&naming, parent, checkpoint, extras).await?;
+        if child.memory_kept.is_none() {
+            let born_with = self.born_with(&naming).await.map_err(Error::after_possible_effect)?;
+            child.memory_kept = Some(self.will_resume(&child, &born_with));
+        }
+        Ok((child, epoch))
     }
 
-    /// The same as [`Node::fork_with`], under a name that has been worked out.
+    /// What the machine that an earlier call made started from. It may have run since, but the entry
+    /// of its birth is kept for as long as it lives.
+    async fn born_with(&self, naming: &Naming) -> Result<Snapshot> {
+        let gone = || Code::NotFound.because(format!("machine {} has been deleted", naming.name));
+        let holder = self.holder_of(naming).await?.ok_or_else(gone)?;
+        let log = self.local().fence.log(LogName::machine(&naming.name));
+        let reading = log.read(holder.birth.position, Class::Waiting);
+        let late = |_| Code::Unavailable.because("the bucket did not answer in time");
+        let birth = self.env().timeout_at(self.deadline(), reading).await.map_err(late)??;
+        Ok(birth.as_ref().and_then(Record::machine).ok_or_else(gone)?.saved.clone())
+    }
+
+    fn will_resume(&self, machine: &MachineInfo, snapshot: &Snapshot) -> bool {
+        snapshot.resume.is_some() && self.can_resume(machine, snapshot.platform)
+    }
+
+    /// The same as [`Node::fork_with`], under a name that has been worked out. It does not tell
+    /// a repeat whether memory was kept.
     pub async fn fork_named(
         &self,
         naming: &Naming,
@@ -333,8 +346,13 @@ impl Node {
         create: Create,
         deadline: Instant,
     ) -> Result<Made> {
-        let (settings, receipt) = self.place(&naming.name, &create, deadline).await?;
-        Ok(first_answer(&naming.name, settings, receipt))
+        let Placed { settings, receipt, is_repeat } =
+            self.place(&naming.name, &create, deadline).await?;
+        let (mut machine, parent_epoch) = first_answer(&naming.name, settings, receipt);
+        let forked =
+            create.forked.filter(|it| !is_repeat && it.origin.parent.kind == Kind::Machine);
+        machine.memory_kept = forked.map(|it| self.will_resume(&machine, &it.snapshot));
+        Ok((machine, parent_epoch))
     }
 }
 
@@ -350,6 +368,7 @@ fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
         epoch: receipt.epoch,
         life: Some(Life(receipt.epoch)),
         profile: None,
+        memory_kept: None,
     };
     (machine, receipt.parent_epoch.unwrap_or_default())
 }

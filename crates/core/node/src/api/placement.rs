@@ -20,7 +20,12 @@ use crate::tuning::api::FULL_HOSTS_ASKED;
 use crate::tuning::routing::{FAN_OUT, PING_TIMEOUT};
 
 /// What a new machine was made with, and what its client is told.
-pub(super) type Placed = (Settings, Receipt);
+pub(super) struct Placed {
+    pub settings: Settings,
+    pub receipt: Receipt,
+    /// Whether an earlier call made it, of which this one is a repeat.
+    pub is_repeat: bool,
+}
 
 /// One call's attempts to have a machine made under one name.
 struct Placement<'a> {
@@ -136,10 +141,12 @@ impl Placement<'_> {
                         (report.row.machine(), &report.detail)
                     {
                         local.gossip().learn(report.row.clone());
-                        if *call != self.create.call {
+                        let is_repeat = *call != self.create.call;
+                        if is_repeat {
                             self.outlive_offers(local).await?;
                         }
-                        return Ok((row.settings.clone(), receipt.clone()));
+                        let (settings, receipt) = (row.settings.clone(), receipt.clone());
+                        return Ok(Placed { settings, receipt, is_repeat });
                     }
                 }
                 Err(RouteError::Full) => continue,

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use roost_fence::watch::Verdict;
-use roost_gossip::{Gossip, Status};
+use roost_gossip::{Gossip, Member, Status};
 use roost_types::{
-    Code, Epoch, HostName, Instant, Kind, Life, LogName, Name, Profile, Result, Row, Settings,
-    Sketch,
+    Code, Epoch, HostName, Instant, Kind, Life, LogName, Name, Platform, Profile, Result, Row,
+    Settings, Sketch,
 };
 
 use super::{Node, Target};
 use crate::calls::{Answer, Call, Detail, Report, Transition};
 use crate::local::LocalIncarnation;
+use crate::ranking::{Fit, has_room};
 use crate::replica::not_found;
 use crate::routing;
 use crate::tuning::api::STATUS_TIMEOUT;
@@ -42,6 +43,8 @@ pub struct MachineInfo {
     pub life: Option<Life>,
     /// Its profile, if [`Node::machine`] could get it from the owner or the bucket.
     pub profile: Option<Arc<Profile>>,
+    /// In the answer to a fork or a restore, whether it will resume its memory and not boot.
+    pub memory_kept: Option<bool>,
 }
 
 /// What a machine is doing.
@@ -203,7 +206,20 @@ impl Node {
             epoch: machine.epoch,
             life: None,
             profile: None,
+            memory_kept: None,
         })
+    }
+
+    /// Whether memory that was saved on `platform` can be resumed by the owner of `machine`, or by a
+    /// host that the owner could offer it to.
+    pub(super) fn can_resume(&self, machine: &MachineInfo, platform: Option<Platform>) -> bool {
+        let is_able = |Member { incarnation, summary, status, .. }: &Member| {
+            let is_owner = machine.host.as_ref() == Some(&incarnation.host);
+            *status != Status::Dead
+                && (is_owner || has_room(summary) && !summary.draining)
+                && !Fit::of(machine.settings.memory_mib, platform, summary).loses_memory
+        };
+        platform.is_none() || self.host.gossip.members().iter().any(is_able)
     }
 }
 
@@ -275,5 +291,6 @@ pub(super) fn from_report(report: Report) -> Option<MachineInfo> {
         life: report.life,
         profile,
         transition,
+        memory_kept: None,
     })
 }

@@ -36,7 +36,7 @@ fn leaves_unchanged(command: &Command) -> bool {
         Command::Create(_)
             | Command::Take { .. }
             | Command::Release { .. }
-            | Command::Delete { .. }
+            | Command::Delete
             | Command::Share { .. }
             | Command::ForkCleanup(_)
             | Command::Checkpoint { .. }

@@ -251,6 +251,7 @@ pub async fn restore(
 ) -> anyhow::Result<()> {
     let path = format!("/v1/machines/{machine}/restore{}", force.query());
     let answer = api.call(Method::POST, &path, Some(json!({"checkpoint": id}))).await?;
+    warn_of_a_boot(&answer, "its volume has been written since the checkpoint");
     output.say(&answer, format_args!("{machine} is back at checkpoint {id}"))
 }
 
@@ -263,10 +264,23 @@ pub async fn fork(
 ) -> anyhow::Result<()> {
     let body = without_nulls(json!({"name": name, "checkpoint": checkpoint}));
     let path = format!("/v1/machines/{parent}/fork");
-    output.fields(&match checkpoint {
+    let answer = match checkpoint {
         Some(_) => api.call_repeatable(Method::POST, &path, Some(body)).await?,
         None => api.save(parent, &path, Some(body)).await?,
-    })
+    };
+    warn_of_a_boot(&answer, "its parent has a volume");
+    output.fields(&answer)
+}
+
+/// Tells the user if a fork or a restore has left a machine without its processes.
+fn warn_of_a_boot(answer: &Value, usual_cause: &str) {
+    if answer["memory_kept"] == false {
+        eprintln!(
+            "warning: {} will boot from its disks, without the processes that were running. Either \
+             {usual_cause}, or there is no saved memory that a host can resume.",
+            cell(&answer["name"])
+        );
+    }
 }
 
 /// Leaves out what the user left out, so that the defaults are the host's.

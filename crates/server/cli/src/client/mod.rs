@@ -108,7 +108,9 @@ enum Command {
     /// Create, list and delete a machine's checkpoints
     #[command(subcommand)]
     Checkpoint(machines::Checkpoint),
-    /// Take a machine's memory and root disk back to a checkpoint; its volume stays as it is
+    /// Take a machine back to a checkpoint; its volume stays as it is
+    ///
+    /// Its memory goes back too, unless the volume has been written since. It then boots.
     Restore {
         /// The machine's name
         machine: Name,
@@ -117,7 +119,9 @@ enum Command {
         #[command(flatten)]
         force: machines::Force,
     },
-    /// Make a new machine with another's memory and root disk
+    /// Make a new machine as a copy of another, without its volume
+    ///
+    /// It has the other's memory too, unless that has a volume. It then boots.
     Fork {
         /// The machine to copy
         parent: Name,

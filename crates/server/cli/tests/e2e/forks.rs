@@ -46,6 +46,35 @@ async fn a_fork_of_a_machine_with_a_volume_has_none_and_boots() {
 }
 
 #[tokio::test]
+async fn a_fork_says_whether_it_keeps_its_memory_and_its_repeat_says_the_same() {
+    let lab = Lab::start(2).await;
+    let client = lab.client(0);
+    client.make_with_volume("with-volume", "data").await;
+    for name in ["never-run", "plain"] {
+        client.make(name).await;
+    }
+    for name in ["with-volume", "plain"] {
+        client.mark(name, 1).await;
+    }
+    for (parent, keeps) in [("plain", true), ("with-volume", false), ("never-run", false)] {
+        let fork = post(format!("/v1/machines/{parent}/fork")).header("idempotency-key", "key");
+        let answer: Value = client.call_json(&fork).await.unwrap();
+        let child = answer["name"].as_str().unwrap();
+        let has_resumed = client.status(child).await.unwrap().1.wake() != Some(Wake::Boot);
+        assert_eq!((&answer["memory_kept"], has_resumed), (&json!(keeps), keeps), "{parent}");
+
+        // What the child has saved since is the opposite of what it was born with.
+        let undo = if keeps { "reboot" } else { "suspend" };
+        client.call(&post(format!("/v1/machines/{child}/{undo}"))).await.unwrap();
+        assert_eq!(lab.client(1).call_json::<Value>(&fork).await.unwrap(), answer);
+
+        let said = lab.cli(&format!("fork {parent}")).output().await.unwrap();
+        assert!(said.status.success(), "{said:?}");
+        assert_eq!(String::from_utf8(said.stderr).unwrap().contains("will boot"), !keeps);
+    }
+}
+
+#[tokio::test]
 async fn a_thousand_forks_of_256_mib_each_add_under_a_hundredth_of_that() {
     const PAGES: u64 = 256 * 256;
     let lab = Lab::start(3).await;

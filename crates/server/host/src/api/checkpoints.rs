@@ -95,7 +95,7 @@ pub async fn delete(call: MachineCall, InPath(path): InPath<Identified>) -> Repl
 /// Take a machine back to a checkpoint
 #[utoipa::path(post, path = "/v1/machines/{name}/restore", tag = "checkpoints",
     params(Named, IfEpoch, Forced), request_body = Restore,
-    responses((status = 200, description = "Memory and root disk went back, durably; the volume did not", body = Machine)))]
+    responses((status = 200, description = "The root disk went back, durably, and so did memory if `memory_kept` says so; the volume did not", body = Machine)))]
 pub async fn restore(
     State(api): State<Arc<Api>>,
     call: MachineCall,
@@ -110,7 +110,7 @@ pub async fn restore(
 #[utoipa::path(post, path = "/v1/machines/{name}/fork", tag = "checkpoints",
     params(Named, IfEpoch, IdempotencyKey), request_body = Fork,
     responses(
-        (status = 201, description = "It has that memory and root disk, and no volume", body = Machine),
+        (status = 201, description = "It has that root disk and no volume, and that memory if `memory_kept` says so", body = Machine),
         (status = 507, description = "No slot is free", body = ErrorBody)))]
 pub async fn fork(
     State(api): State<Arc<Api>>,

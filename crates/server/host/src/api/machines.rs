@@ -162,6 +162,12 @@ pub struct Machine {
     host: Option<String>,
     /// Rises whenever it changes owner or goes back to saved state.
     epoch: u64,
+    /// Only in the answer to a fork or a restore. False if it will boot from its disks, without the
+    /// processes that were running: it is a fork of a machine with a volume, or its volume has been
+    /// written since the checkpoint, or there is no saved memory that a host can resume. A restore
+    /// leaves this out while the fleet's format is below 6.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    memory_kept: Option<bool>,
 }
 
 /// `asleep` means that the guest's process is gone and the machine's state is in the bucket.
@@ -194,7 +200,7 @@ pub fn at_epoch(epoch: Epoch, answer: impl IntoResponse) -> Response {
 
 impl Api {
     fn describe(&self, machine: MachineInfo) -> Machine {
-        let MachineInfo { name, settings, state, host, epoch, .. } = machine;
+        let MachineInfo { name, settings, state, host, epoch, memory_kept, .. } = machine;
         Machine {
             name: name.to_string(),
             image: settings.image.to_string(),
@@ -219,6 +225,7 @@ impl Api {
             },
             host: host.map(|host| host.to_string()),
             epoch: epoch.0,
+            memory_kept,
         }
     }
 

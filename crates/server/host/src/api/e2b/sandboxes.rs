@@ -375,6 +375,7 @@ mod tests {
                 host: None,
                 epoch: Epoch(1),
                 life: None,
+                memory_kept: None,
                 profile: Some(Profile { timeout_unix_ms, ..Profile::default() }.into()),
             };
             state_name(&machine, 1000).map_err(|error| error.code)
@@ -406,6 +407,7 @@ mod tests {
                     host: None,
                     epoch: Epoch(1),
                     life: None,
+                    memory_kept: None,
                     profile: Some(profile.into()),
                 };
                 assert_eq!(state_name(&machine, 1000), Ok(expected), "{machine:?}");
