@@ -16,6 +16,7 @@ pub mod protocol;
 mod server;
 mod service;
 mod setup;
+mod syncing;
 mod sys;
 mod tuning;
 mod volume;

@@ -26,6 +26,8 @@ pub const LISTENING: u32 = u32::MAX;
 pub const KERNEL_STARTED: &str = "roost: the kernel has started";
 /// The level from which init knows [`Call::Park`]. An image keeps the init that it was made with.
 pub const PARKS: u64 = 2;
+/// The value with which an init that knows [`Call::Freeze`] answers a [`Call::Sync`].
+pub const FREEZES: u64 = 2;
 /// While a guest boots with a volume that is blank, its host shows it this at the start of
 /// [`BLANK_MARK_PAGE`]. Init formats no other volume.
 pub const BLANK_MARK: &[u8] = b"roost: this volume is blank";
@@ -59,6 +61,9 @@ pub enum Call {
     },
     /// Keeps this shell command running, in place of any other.
     Service(Option<String>),
+    /// Stops every command, and then syncs the root disk and the volume. The commands run on soon
+    /// after the last repeat of this call.
+    Freeze,
 }
 
 /// What a guest cannot know after a sleep.

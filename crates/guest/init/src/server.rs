@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::net::UdpSocket;
-use std::sync::mpsc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use roost_types::Name;
@@ -15,6 +14,7 @@ use crate::cgroups::MAX_PROCESS_ID;
 use crate::protocol::{BOOTED, Call, GUEST, HOST, LISTENING, PARKS, PORT, Refresh, Reply, Request};
 use crate::service::Supervisor;
 use crate::setup::{AGENT_AWAKE_LOCK, AWAKE_LOCK};
+use crate::syncing::Syncer;
 use crate::tuning::MAX_CALL_BYTES;
 use crate::{hosts, parking, sys};
 
@@ -49,20 +49,8 @@ fn receive(socket: &UdpSocket) -> Option<Request> {
 pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -> io::Result<()> {
     let awake = [File::open(AWAKE_LOCK)?, File::open(AGENT_AWAKE_LOCK)?];
 
-    // A sync may take long, and must not hold up the refresh after a sleep that cut it short.
-    let (syncs, wanted) = mpsc::sync_channel(1);
     let replies = socket.try_clone()?;
-    std::thread::Builder::new().spawn(move || {
-        let mut last = None;
-        for number in wanted {
-            // The host repeats a call until it is answered, and one sync serves all those repeats.
-            if last.replace(number) != Some(number) {
-                hosts::save();
-                rustix::fs::sync();
-            }
-            reply(&replies, number, 1);
-        }
-    })?;
+    let syncer = Syncer::start(move |number, value| reply(&replies, number, value))?;
 
     // A page that had to be read from the disk would let others run before the reseeding.
     sys::keep_resident()?;
@@ -79,7 +67,8 @@ pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -
                 Call::Refresh(it) => {
                     reply(&socket, number, refresher.apply(it, advance_clock).is_ok().into());
                 }
-                Call::Sync => drop(syncs.try_send(number)),
+                Call::Sync => syncer.sync(number),
+                Call::Freeze => syncer.freeze_and_sync(number),
                 Call::Service(command) => {
                     service.declare(command);
                     reply(&socket, number, 1);

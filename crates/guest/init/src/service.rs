@@ -60,10 +60,7 @@ impl Supervisor {
             let wait = start_at.map_or(Duration::MAX, |at: Instant| at - Instant::now());
             let failure = match (events.recv_timeout(wait), running) {
                 (Ok(Event::Declared(command)), _) if command != wanted => {
-                    let processes = fs::read_to_string(format!("{SERVICE}/cgroup.procs"));
-                    let leader = running.take().map(|(leader, _)| leader);
-                    ask_to_end(leader, &processes.unwrap_or_default());
-                    await_their_end();
+                    ask_to_end(running.take().map(|(leader, _)| leader));
                     stop();
                     start_at = command.is_some().then(Instant::now);
                     (wanted, delay) = (command, MIN_RESTART_DELAY);
@@ -124,13 +121,24 @@ fn stop() {
 }
 
 /// Sends SIGTERM to the group of the service's `leader`, which may want to end the others in its own way.
-/// Once that is lost its number may be another's, and the signal goes to the cgroup's `processes`.
-fn ask_to_end(leader: Option<Pid>, processes: &str) {
-    if leader.is_some_and(|it| rustix::process::kill_process_group(it, Signal::TERM).is_ok()) {
-        return;
+/// Those outside that group get it only once they would otherwise be killed. If the leader is lost its
+/// number may be another's, and they all get it at once.
+fn ask_to_end(leader: Option<Pid>) {
+    let asked = leader.filter(|it| rustix::process::kill_process_group(*it, Signal::TERM).is_ok());
+    if asked.is_some() {
+        await_their_end();
     }
-    for pid in processes.lines().filter_map(|line| Pid::from_raw(line.parse().ok()?)) {
-        let _ = rustix::process::kill_process(pid, Signal::TERM);
+    let processes = fs::read_to_string(format!("{SERVICE}/cgroup.procs")).unwrap_or_default();
+    let mut rest = processes
+        .lines()
+        .filter_map(|line| Pid::from_raw(line.parse().ok()?))
+        .filter(|pid| rustix::process::getpgid(Some(*pid)).is_ok_and(|group| Some(group) != asked))
+        .peekable();
+    if rest.peek().is_some() {
+        for pid in rest {
+            let _ = rustix::process::kill_process(pid, Signal::TERM);
+        }
+        await_their_end();
     }
 }
 
@@ -142,23 +150,5 @@ fn await_their_end() {
     let began = Instant::now();
     while has_any() && began.elapsed() < STOP_TIMEOUT {
         std::thread::sleep(STOP_CHECK_INTERVAL);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::process::{CommandExt, ExitStatusExt};
-    use std::process::Command;
-
-    use super::*;
-
-    #[test]
-    fn a_child_in_a_group_of_its_own_is_left_to_its_supervisor() {
-        let start = || Command::new("sleep").arg("600").process_group(0).spawn().unwrap();
-        let (mut leader, mut child) = (start(), start());
-        ask_to_end(Some(Pid::from_child(&leader)), &format!("{}\n{}\n", leader.id(), child.id()));
-        assert_eq!(leader.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
-        child.kill().unwrap();
-        assert_eq!(child.wait().unwrap().signal(), Some(Signal::KILL.as_raw()));
     }
 }

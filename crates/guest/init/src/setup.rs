@@ -38,13 +38,17 @@ const FILESYSTEMS: [(&str, &str, &CStr); 7] = [
     ("tmpfs", "/run", c"mode=755,size=10%"),
 ];
 
-const KERNEL_SETTINGS: [(&str, &str); 8] = [
+const KERNEL_SETTINGS: [(&str, &str); 10] = [
     // The host connects to 127.0.0.1, and so reaches servers that listen only there.
     ("net/ipv4/conf/all/route_localnet", "1"),
     ("net/ipv4/ip_unprivileged_port_start", "0"),
     // What is still in the guest's cache is not covered by the host's flushes, so keep that short.
     ("vm/dirty_expire_centisecs", "200"),
     ("vm/dirty_writeback_centisecs", "200"),
+    // A writer is slowed to what the bucket takes. With a larger cache a sync would take minutes on a
+    // narrow link, and the machine would have to stop answering meanwhile.
+    ("vm/dirty_bytes", "8388608"),
+    ("vm/dirty_background_bytes", "4194304"),
     // Without this, the kernel would let other tasks run while init is parked.
     ("kernel/sched_rt_runtime_us", "-1"),
     // Listing every process on the console would stall the guest for seconds at each kill.
@@ -133,10 +137,10 @@ fn prepare_image() -> anyhow::Result<()> {
         fs::create_dir_all(directory).context(directory)?;
     }
     fs::set_permissions("/tmp", Permissions::from_mode(0o1777))?;
-    for stale in ["/etc/hosts", "/etc/hostname", "/etc/resolv.conf"] {
+    for stale in [hosts::PATH, "/etc/hostname", "/etc/resolv.conf"] {
         let _ = fs::remove_file(stale);
     }
-    symlink(hosts::IN_MEMORY, "/etc/hosts")?;
+    symlink(hosts::IN_MEMORY, hosts::PATH)?;
     symlink("/proc/sys/kernel/hostname", "/etc/hostname")?;
     fs::write("/etc/resolv.conf", format!("nameserver {HOST}\n"))?;
     add_accounts().context("cannot add the accounts")?;

@@ -20,10 +20,18 @@ pub const MAX_CALL_BYTES: usize = 4 * roost_types::Profile::MAX_SERVICE_CHARS + 
 /// the service has run for as long as the longest pause.
 pub const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 pub const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
-/// How long a service that is no longer wanted has between SIGTERM and SIGKILL.
+/// How long a service that is no longer wanted has after each SIGTERM.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often init looks whether such a service has ended.
 pub const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+// The freeze before a guest is ended.
+
+/// How long after the host's last call the commands run on. It repeats that twice a second.
+pub const THAW_AFTER: Duration = Duration::from_secs(2);
+/// How long the sync waits for the commands to stop. One may be stuck in the kernel.
+pub const FREEZE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const FREEZE_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 // Parking.
 

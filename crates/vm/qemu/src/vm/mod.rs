@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use roost_chunks::prefetch::WorkingSet;
 use roost_chunks::{PageRun, Space};
 use roost_driver::{Guest, GuestError, Launch, Stream};
-use roost_init::protocol::{Call, PARKS, mailbox};
+use roost_init::protocol::{Call, FREEZES, PARKS, mailbox};
 use roost_types::Platform;
 use serde_json::json;
 use tokio::sync::OwnedMutexGuard;
@@ -257,6 +257,12 @@ impl Vm {
         Some((page?.ok()?, nonce))
     }
 
+    /// Waits for init's reply for as long as the guest lives.
+    async fn call_init(&self, call: impl Fn() -> Call) -> Result<u64, GuestError> {
+        let reply = self.qemu.lifecycle.stop.run_until_cancelled(self.qemu.network.call(call));
+        reply.await.ok_or(GuestError::Gone)
+    }
+
     fn report_crash(&self) {
         let (lifecycle, machine) = (self.qemu.lifecycle.clone(), self.refresher.name.clone());
         tokio::spawn(async move {
@@ -312,8 +318,15 @@ impl Guest for Vm {
     }
 
     async fn flush_caches(&self) -> Result<(), GuestError> {
-        let synced = self.qemu.network.call(|| Call::Sync);
-        self.qemu.lifecycle.stop.run_until_cancelled(synced).await.map(drop).ok_or(GuestError::Gone)
+        self.call_init(|| Call::Sync).await.map(drop)
+    }
+
+    async fn flush_caches_to_end(&self) -> Result<(), GuestError> {
+        // The plain sync comes first, since it covers every filesystem, and older inits have no other.
+        if self.call_init(|| Call::Sync).await? >= FREEZES {
+            self.call_init(|| Call::Freeze).await?;
+        }
+        Ok(())
     }
 
     fn hang_up(&self) -> bool {

@@ -64,6 +64,45 @@ async fn what_a_healthy_guest_has_not_synced_is_kept_and_a_full_disk_boots() {
     reboot_keeps(&lab, "", "new").await;
 }
 
+/// The first fork resumes its parent's memory, and the second boots.
+#[tokio::test]
+async fn forks_have_their_own_names_in_a_hosts_file_that_an_editor_has_replaced() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "sudo sed -i '$a 127.0.0.9 mine' /etc/hosts && test ! -L /etc/hosts").await;
+    succeeds(&mut lab.cli("fork vole wren")).await;
+    lab.sh("wren", "true").await;
+    succeeds(&mut lab.cli("reboot wren")).await;
+    succeeds(&mut lab.cli("fork wren mole")).await;
+    for name in ["vole", "wren", "mole"] {
+        let hosts = format!("127.0.0.1 localhost {name}\n127.0.0.9 mine");
+        assert_eq!(lab.sh(name, "cat /etc/hosts").await, hosts);
+    }
+}
+
+/// The program counts on its console only what it has written, and never syncs.
+#[tokio::test]
+async fn a_reboot_keeps_what_a_program_writes_until_its_last_moment() {
+    let lab = Lab::with_linux(1).await;
+    start_with_volume(&lab).await;
+    let counter = "n=0; while :; do n=$((n+1)); echo $n >>count; echo $n >>/volume/count
+        echo wrote $n.; done";
+    succeeds(lab.cli("service set vole").arg(format!("[ -e count ] && exit; {counter}"))).await;
+    let last_told = async || {
+        let console = succeeds(&mut lab.cli("logs vole")).await;
+        let number = |it: &str| it.split_once('.')?.0.parse::<usize>().ok();
+        console.rsplit("wrote ").find_map(number)
+    };
+    until("it counts", async || last_told().await.is_some()).await;
+    succeeds(&mut lab.cli("reboot vole")).await;
+    let told = last_told().await.unwrap();
+    retried(async || lab.client(0).wake("vole").await).await;
+    for file in ["count", "/volume/count"] {
+        let kept: usize = lab.sh("vole", &format!("wc -l <{file}")).await.parse().unwrap();
+        assert!(kept >= told, "{file} has {kept} of {told} lines");
+    }
+}
+
 #[tokio::test]
 async fn machines_that_boot_from_one_snapshot_have_their_own_disks_clocks_and_randomness() {
     let lab = Lab::with_linux(1).await;

@@ -84,3 +84,21 @@ async fn a_daemon_that_a_service_has_left_is_asked_to_end() {
     succeeds(&mut lab.cli("service rm vole")).await;
     until("it is asked", async || is("asked").await).await;
 }
+
+/// The supervisor asks its child to end with another signal, and leaves the daemon alone.
+#[tokio::test]
+async fn a_daemon_beside_a_running_service_is_asked_to_end_but_only_after_its_supervisor() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let daemon = r#"trap "echo term >>$1; exit" TERM; trap "echo usr1 >>$1; exit" USR1
+        echo ready >$1; while :; do sleep 0.1; done"#;
+    lab.sh("vole", &format!("cat >daemon <<'END'\n{daemon}\nEND")).await;
+    let supervisor = "setsid sh daemon left & setsid sh daemon child &
+        trap 'sleep 1; kill -USR1 $!; exit' TERM; echo ready >supervisor; wait";
+    succeeds(lab.cli("service set vole").arg(supervisor)).await;
+    let states = async || lab.sh("vole", "cat supervisor child left | xargs").await;
+    until("all are ready", async || states().await == "ready ready ready").await;
+    succeeds(&mut lab.cli("service rm vole")).await;
+    until("the daemon is asked", async || states().await.ends_with("term")).await;
+    assert_eq!(states().await, "ready ready usr1 ready term");
+}
