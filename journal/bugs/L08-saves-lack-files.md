@@ -1,6 +1,6 @@
 # L8. A save of a Linux machine lacked files that were written before it
 
-**State:** partly fixed. The last section says which syncs are still given up.
+**State:** fixed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -273,7 +273,7 @@ Refusing everything under 2 MiB a second was tried too. A healthy sync of 1.5 MB
 `each_call_in_that_minute_is_answered_in_time` failed without this, and `a_sync_that_writes_as_seldom_as_that_logger_keeps_its_files` shows that the refusals lose nothing. The same tester found
 `attempts_that_are_far_apart_are_not_refused_for_ever_for_want_of_the_bucket` milder than the check that it took over. It now has a restore too, and demands that the second call succeeds.
 
-## What is left
+## What that left
 
 In the first five a host sees the same of a guest that will sync as of one that never will, up to whatever bound is chosen. A larger bound loses fewer files and delays the way out
 for longer, and no bound does neither.
@@ -290,17 +290,15 @@ for longer, and no bound does neither.
 - A sync counts as moving for 6 s after its last page, so a call that waits behind it is given a second attempt, and failed after 18 s when the bucket paused. Nothing is lost:
   `known_bug_a_delete_that_waits_behind_another_is_refused_in_time_when_the_bucket_pauses`. By reading it is as old as the wait. No fix has been tried.
 
-## Known issue
+## The caller decides
 
-A restore or a delete drops the files that a Linux guest has not synced if the bucket takes none of its writes for a
-minute, or if it was saved unsynced and cannot be resumed within one. They would otherwise be no way out of trouble.
-They and a reboot take a guest for hung once its sync has waited for reads for a minute, or once it has written twice
-its memory during the sync, so a program that rewrites that much can cost it the unsynced files of that disk. A guest
-that really is hung and keeps writing its volume puts all three off by up to a second for each MiB of its memory. One
-that writes its root disk does so to a reboot. One that only logs to its volume puts them off for a minute, and for
-longer the nearer it comes to 2 MiB a second (over three minutes at 1.5 MB). They get 503 meanwhile, but one call is
-held open for all that time if the guest writes over 256 KiB a second or never rests for half a second. A hung guest
-that gets next to no CPU puts them off until it has had 1 s of a core, which takes 17 minutes at a thousandth. If the
-bucket pauses, a call that waits behind another's sync can take 18 s to fail.
+All of those came of guessing whether a guest would ever sync. [The guessing has gone](../decisions/force.md): a reboot, a restore or a delete is refused until the sync has ended,
+unless its caller says `force`. Many of the tests that are named above went with it. The six expected failures are now these, in the simulator's `last_sync`:
 
-Shown by the six named `known_bug_…` in `testing/sim/tests/sim/last_sync.rs`.
+| What was left | Test |
+| --- | --- |
+| A minute without the bucket, or without a resume | `a_guest_whose_bucket_takes_no_write_for_minutes_keeps_its_files`, `a_guest_that_was_saved_unsynced_and_cannot_be_resumed_needs_force` |
+| A program that rewrites twice the memory | `a_sync_that_outlasts_any_number_of_calls_keeps_its_files` |
+| A hung guest that keeps writing | `force_does_not_wait_behind_a_call_that_waits_for_the_sync`, `a_kill_waits_for_the_sync_for_a_minute_and_no_longer` |
+| One that logs without a rest, or has next to no CPU | `a_guest_that_never_syncs_is_refused_in_time_for_ever_and_is_ended_at_once_by_force` |
+| A call that waits behind another | `a_delete_that_waits_behind_another_is_refused_in_time_when_the_bucket_pauses` |

@@ -1,6 +1,6 @@
 # L38. `roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the operator's tools, on `821b80c3`.
 
@@ -87,7 +87,7 @@ which demanded that a restore outlast its deadline. `a_restore_that_is_overtaken
 The cost is that a checkpoint which takes over 6 s to read needs more than one call. `roost restore` repeats for 30 s, or for `--retry-s`. After that it has to be run again,
 and the reading starts afresh if nobody has asked for 30 s.
 
-## What is left
+## What that left
 
 **Found by:** the simulator, in seed 485, and a tester of the last correction.
 
@@ -98,9 +98,6 @@ If a Linux guest with a volume is hung, and its checkpoint takes 4 to 6 s to rea
 65 s of repeats, and `roost restore` gives up sooner. Nothing is lost, which is better than restoring a damaged checkpoint. Spending a check only when its restore is carried out should mend it,
 and was not tried. `known_bug_a_hung_guest_with_a_volume_is_soon_restored_though_its_checkpoint_is_slow_to_read`, in the simulator, is expected to fail.
 
-## Known issue
+## No call has to find a guest hung any more
 
-If a Linux guest with a volume is hung, and its checkpoint takes 4 to 6 s to read, a restore needs about a minute of
-repeats. `roost restore` needs `--retry-s` for that.
-
-Shown by `known_bug_a_hung_guest_with_a_volume_is_soon_restored_though_its_checkpoint_is_slow_to_read`.
+That went with [the guessing](../decisions/force.md). The expected failure is now `a_hung_guest_is_restored_by_one_forced_call_though_its_checkpoint_is_slow_to_read`.

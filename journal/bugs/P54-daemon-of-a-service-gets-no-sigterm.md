@@ -1,6 +1,6 @@
 # P54. A daemon that a service had left was killed with no SIGTERM
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the clients and connectors, on `7ef4810f`.
 
@@ -18,7 +18,7 @@ SIGTERM went to the process group of the service's first process, and so only wh
 
 If the first process has gone, each process in the service's cgroup gets SIGTERM.
 
-## What is left
+## What that left
 
 A tester found that a daemon with a session of its own still gets no SIGTERM while the first process runs. Programs under `sudo`, `timeout` and `setsid`
 had no time to save their state either. A service can pass the signal on itself, with a `trap`.
@@ -41,10 +41,10 @@ and is expected to fail.
 
 A daemon that ignores SIGTERM delays the next service by 5 s. It takes a new image.
 
-## Known issue
+## The third fix
 
-While a service's first process runs, only its process group gets SIGTERM when the service is replaced or removed. A
-process outside that group, such as a daemon or a program under `sudo` or `timeout`, can be killed 5 s later without
-having had one. A fix was undone, because it kept a supervisor's children from ending in order.
+The first SIGTERM is as it was. At the moment when the processes outside the first one's group would have been killed, they now get SIGTERM, and 5 s more. So none is worse off than before, and a
+supervisor has had its 5 s. If there is such a process, the next service starts up to 10 s after the change, and not 5.
 
-Shown by `testing/blackbox/known-bugs/P54-daemon-beside-a-running-service-gets-no-sigterm.py`.
+`service::a_daemon_beside_a_running_service_is_asked_to_end_but_only_after_its_supervisor` replaces the script, and the unit test of a supervisor's child. A machine keeps the init of its image,
+so one from an older image behaves as before.

@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 244: 214 fixed, 28 partly fixed, 2 open.
+There are 247: 220 fixed, 17 partly fixed, 1 open, 9 assumed.
 
 ## Lost data
 
@@ -24,13 +24,13 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | L6 | [An import that stalled took the volume from a living machine](L06-stalled-import-steals-volume.md) | fixed | yes |
 | L7a | [A fork inherited being killed at its timeout, unseen](L07a-fork-inherits-kill-at-timeout.md) | fixed | yes |
 | L7b | [An import dated a timeout by its own computer's clock](L07b-import-goes-by-its-own-clock.md) | fixed | yes |
-| L8 | [A save of a Linux machine lacked files that were written before it](L08-saves-lack-files.md) | partly fixed | yes |
+| L8 | [A save of a Linux machine lacked files that were written before it](L08-saves-lack-files.md) | fixed | yes |
 | L9 | [A checkpoint got 201 and captured nothing](L09-checkpoint-saves-nothing.md) | fixed | yes |
 | L10 | [A small volume had no journal, and lost fsynced files in a crash](L10-small-volume-has-no-journal.md) | fixed | yes |
 | L11 | [Init formatted a volume that had data, if its first page was zeros](L11-volume-with-data-formatted.md) | fixed | yes |
 | L12 | [A machine with a large root disk never booted](L12-large-disk-never-boots.md) | fixed | yes |
 | L13 | [An upload that broke off, or met a full disk, destroyed the file that was there](L13-broken-upload-destroys-file.md) | fixed | yes |
-| L14 | [A slow bucket cost a living host its guests' memory](L14-slow-bucket-costs-a-lease.md) | partly fixed | yes |
+| L14 | [A slow bucket cost a living host its guests' memory](L14-slow-bucket-costs-a-lease.md) | assumed | yes |
 | L15 | [A host took its own commit for another's takeover, and killed the guest](L15-own-commit-taken-for-a-takeover.md) | fixed | yes |
 | L16a | [A host misjudged its own processor, and its own QEMU](L16a-host-misjudges-its-platform.md) | fixed | yes |
 | L16b | [The first hosts of a restarted fleet kept machines that only others could resume](L16b-first-host-up-keeps-memory-it-cannot-resume.md) | fixed | yes |
@@ -41,7 +41,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | L19c | [A host that lost a machine's state as it left exited with 0](L19c-lost-sleep-exits-0.md) | fixed | yes |
 | L20 | [A service that was not root could panic its guest's kernel](L20-service-panics-init.md) | fixed | yes |
 | L21 | [A crash resumed memory of any age](L21-crash-resumes-old-memory.md) | fixed | by reading |
-| L22 | [A host that was starved of CPU lost its guests' memory](L22-starved-host-loses-its-lease.md) | partly fixed | yes |
+| L22 | [A host that was starved of CPU lost its guests' memory](L22-starved-host-loses-its-lease.md) | assumed | yes |
 | L23a | [A thaw or a resume of over 30 s could lose the memory of a machine with a volume](L23a-slow-thaw-loses-memory.md) | fixed | yes |
 | L23b | [The lease depended on threads that may get no core](L23b-liveness-thread-waits-for-others.md) | fixed | yes |
 | L24 | [A call that was refused took a stopped host's machine, and so ended its guest](L24-refused-call-takes-a-stopped-hosts-machine.md) | partly fixed | yes |
@@ -54,7 +54,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | L35 | [After a reboot had been refused for want of CPU, the next one dropped a healthy guest's files](L35-refused-reboot-uses-up-the-next-ones-wait.md) | fixed | yes |
 | L36 | [The remedy for a machine's lost log destroyed a healthy fork of it](L36-lost-log-frees-a-forks-packs.md) | fixed | yes |
 | L37 | [One rotten bit made `roost bucket` drop up to 255 other objects at its next start](L37-rot-taken-for-a-torn-write.md) | fixed | yes |
-| L38 | [`roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine](L38-damaged-checkpoint-is-restored.md) | partly fixed | yes |
+| L38 | [`roost fsck` advised restoring a damaged checkpoint, and that restore destroyed a healthy machine](L38-damaged-checkpoint-is-restored.md) | fixed | yes |
 | L39 | [A save of a Linux machine that had not been woken since a crash lacked files that the machine had](L39-save-after-a-crash-lacks-files.md) | fixed | yes |
 | L40 | [A host that was signalled again during an outage of the bucket exited at once, and lost its guests' disks](L40-second-signal-in-an-outage-loses-disks.md) | fixed | yes |
 | L41 | [A snapshot was woken by its first use, ran on, and lost files](L41-snapshot-is-woken-and-changes.md) | fixed | yes |
@@ -74,6 +74,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | L57 | [Pages that compress passed the test of a narrow link, and a neighbour lost its memory](L57-compressible-pages-pass-the-link-test.md) | fixed | yes |
 | L58 | [Watchers that nobody polled killed a guest's programs](L58-unread-changes-fill-a-guest.md) | fixed | yes |
 | L110 | [An upload that was spoilt on its way was acknowledged](L110-spoilt-upload-is-acknowledged.md) | fixed |  |
+| L145 | [Guests had nested virtualization, under which trimming could lose a write](L145-nested-guest-loses-a-write.md) | fixed |  |
 
 ## Security
 
@@ -100,6 +101,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | S12 | [In a large fleet, a host that gossip did not reach accepted a revoked token for minutes](S12-revocation-is-found-late-in-a-large-fleet.md) | fixed | yes |
 | S13 | [A revoked token's stream went on holding its machine while its client read nothing](S13-unread-stream-outlives-its-token.md) | fixed | yes |
 | S14 | [A machine token swamped the bucket with `Roost-Moved-From`](S14-questions-about-moves-swamp-the-bucket.md) | fixed | yes |
+| S146 | [A KVM fleet could emulate its guests, and nobody was told](S146-kvm-fleet-emulates-unnoticed.md) | fixed |  |
 
 ## Wrong answers
 
@@ -108,7 +110,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | W1 | [`roost exec` exited with 0 though input was lost, and died in a move](W01-exec-loses-input.md) | fixed | yes |
 | W2 | [`roost cp` exited with 0 with files missing](W02-cp-succeeds-with-files-missing.md) | fixed | yes |
 | W3 | [Attaching again skipped output, or found no command after `--detach`](W03-attaching-skips-output.md) | partly fixed | yes |
-| W4 | [A stream that was cut looked complete](W04-cut-stream-looks-complete.md) | partly fixed | yes |
+| W4 | [A stream that was cut looked complete](W04-cut-stream-looks-complete.md) | assumed | yes |
 | W5 | [An export and `roost fsck` reported the wrong outcome](W05-export-and-fsck-misreport.md) | fixed | yes |
 | W6 | [E2B's pause and connect were refused, and had changed the timeout](W06-refused-pause-removes-timeout.md) | fixed | yes |
 | W6b | [A paused sandbox was destroyed at the timeout that its pause had removed](W06b-paused-sandbox-killed-at-its-old-timeout.md) | fixed | yes |
@@ -139,7 +141,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | W19 | [Output was skipped in silence when the host that an SDK talked to crashed](W19-crashed-entry-host-skips-output.md) | fixed | yes |
 | W20 | [An ended command was forgotten while its `roost exec` was on its way back](W20-ended-command-evicted-too-soon.md) | fixed | by reading |
 | W21 | [An upload was cut short, under a 2xx, if its guest answered before it had read all](W21-early-answer-cuts-an-upload.md) | fixed | yes |
-| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | partly fixed | yes |
+| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | assumed | yes |
 | W25 | [A repeat of E2B's create or fork woke a sandbox that had been paused since](W25-repeat-wakes-a-paused-sandbox.md) | fixed | by reading |
 | W26 | [After a suspend, `roost exec` advised an attachment that ended a slow pipe's input early](W26-advice-ends-a-slow-pipe.md) | fixed | by reading |
 | W27 | [After a crash, a lost command's or watcher's id named another](W27-ids-are-given-out-twice.md) | fixed | by reading |
@@ -172,6 +174,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | W60 | [`roost cp FILE m:dir/.` wrote the file `dir`](W60-copy-to-a-dot-writes-a-file.md) | fixed | yes |
 | W61 | [After two directories were exchanged, a watcher was silent about one of them](W61-exchanged-directory-is-not-watched.md) | fixed | yes |
 | W62 | [An upload to `/proc/sys` got 400, and had taken effect](W62-upload-to-proc-is-refused-and-takes-effect.md) | fixed | yes |
+| W120 | [A fork had its parent's name in an `/etc/hosts` that `sed -i` had edited](W120-fork-keeps-its-parents-name-in-etc-hosts.md) | fixed |  |
 | W140 | [`roost image import --url` wrote to another fleet, and exited with 0](W140-image-goes-to-another-fleet.md) | fixed |  |
 | W142 | [The guide had balancers repeat requests that had taken effect](W142-guide-retries-a-guests-503.md) | fixed |  |
 
@@ -180,7 +183,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | Bug | What | State | Attacked |
 | --- | --- | --- | --- |
 | H1 | [On a bucket that was short of bandwidth, nothing was ever saved](H01-narrow-bucket-never-saves.md) | partly fixed | yes |
-| H2 | [A fleet that was short of CPU collapsed at a fault](H02-fleet-short-of-cpu-collapses.md) | partly fixed | yes |
+| H2 | [A fleet that was short of CPU collapsed at a fault](H02-fleet-short-of-cpu-collapses.md) | assumed | yes |
 | H3 | [A host that was killed during a Linux machine's cold wake never exited](H03-killed-host-never-exits.md) | fixed | by reading |
 | H4 | [Two refused suspends left a running Linux machine unreachable](H04-refused-suspends-close-network.md) | fixed | yes |
 | H5a | [Making a token could take 13 s](H05a-token-takes-two-deadlines.md) | fixed | yes |
@@ -208,7 +211,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | H27 | [128 commands that had yet to read their input shut everyone out of the agent](H27-unread-input-shuts-the-agent.md) | fixed | by reading |
 | H28 | [A machine's own flushes overtook its saves and its move, with no bound](H28-flushes-overtake-saves.md) | fixed | by reading |
 | H29 | [A save that had moved data was answered over 10 s after it last did](H29-stalled-save-is-answered-late.md) | fixed | yes |
-| H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | partly fixed | yes |
+| H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | assumed | yes |
 | H31 | [A fork spun on a host that had begun to lag](H31-late-fork-spins.md) | fixed | yes |
 | H32 | [An import with read-only keys never ended](H32-import-with-read-only-keys-never-ends.md) | fixed | yes |
 | H33 | [Linux guests hung on a host that ran Linux 6.18](H33-guests-hang-on-an-older-kernel.md) | fixed | yes |
@@ -220,13 +223,13 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | Bug | What | State | Attacked |
 | --- | --- | --- | --- |
 | P1 | [A machine that had to stay awake was left asleep](P01-left-asleep.md) | fixed | yes |
-| P2 | [A drain or a SIGTERM failed any request that needed 3 s more](P02-move-fails-a-slow-request.md) | partly fixed | yes |
+| P2 | [A drain or a SIGTERM failed any request that needed 3 s more](P02-move-fails-a-slow-request.md) | assumed | yes |
 | P3 | [A busy guest with a large heap fell behind after a planned move](P03-busy-guest-falls-behind-after-a-move.md) | fixed | by reading |
 | P4a | [A small body that took over 9 s was always refused](P04a-slow-small-body-is-refused.md) | fixed | yes |
 | P4b | [A reader that paused for a minute lost the output of `roost exec`](P04b-paused-reader-loses-output.md) | fixed | yes |
 | P5 | [The packs of a commit that was begun again were not collected](P05-abandoned-packs.md) | fixed | yes |
 | P6 | [A delete that was refused left its host with more machines than slots](P06-refused-delete-leaves-host-over-its-slots.md) | fixed | yes |
-| P7 | [A failover that needs a boot is late under emulation](P07-failover-with-a-boot-is-late.md) | open |  |
+| P7 | [A failover that needs a boot is late under emulation](P07-failover-with-a-boot-is-late.md) | assumed |  |
 | P8 | [A cut chain of certificates was served, and HTTP/1.0 failed its handshake](P08-tls-cut-chain-and-http-1-0.md) | fixed | by reading |
 | P8a | [`/dev/stdin` was denied, an odd name stopped `roost cp`, and edits of `/etc/hosts` vanished](P08a-stdin-odd-names-and-hosts.md) | fixed | yes |
 | P8i | [`roost image import` dropped extended attributes and capabilities without a word](P08i-import-drops-attributes.md) | fixed | by reading |
@@ -256,7 +259,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | P33 | [An import wrote a sandbox's snapshot into a fleet whose format could not say it](P33-import-writes-a-newer-purpose.md) | fixed | yes |
 | P34 | [An import or a new image founded a fleet above `ROOST_MAX_FORMAT`](P34-tools-found-a-fleet-above-max-format.md) | fixed | yes |
 | P35 | [An export into an empty file left it readable by others](P35-export-keeps-an-empty-files-mode.md) | fixed | yes |
-| P36 | [A long chain of deleted forks outlasted the five minutes of garbage collection](P36-long-chain-of-forks-is-collected-late.md) | partly fixed | yes |
+| P36 | [A long chain of deleted forks outlasted the five minutes of garbage collection](P36-long-chain-of-forks-is-collected-late.md) | assumed | yes |
 | P37 | [With two hosts in `ROOST_URL`, `roost exec` mostly failed to follow a drain](P37-two-calls-come-round-to-a-dead-host.md) | fixed | yes |
 | P38 | [A save got 502 for a machine that had been born on a host just as that left](P38-save-of-a-newborn-gets-502.md) | fixed | yes |
 | P39 | [A long save got 502 if the host that forwarded it was restarted](P39-left-host-drops-a-long-call.md) | fixed | yes |
@@ -274,7 +277,7 @@ There are 244: 214 fixed, 28 partly fixed, 2 open.
 | P51 | [An answer that was followed by a reset did not reach the guest](P51-answer-before-a-reset-is-lost.md) | fixed | yes |
 | P52 | [File calls could not follow a user's link in `/volume` or `/tmp`](P52-links-in-sticky-directories.md) | fixed | yes |
 | P53 | [A watcher did not say that its own directory had gone](P53-watcher-is-silent-about-its-directory.md) | fixed | yes |
-| P54 | [A daemon that a service had left was killed with no SIGTERM](P54-daemon-of-a-service-gets-no-sigterm.md) | partly fixed | yes |
+| P54 | [A daemon that a service had left was killed with no SIGTERM](P54-daemon-of-a-service-gets-no-sigterm.md) | fixed | yes |
 | P55 | [A host that began to leave alone refuses a request that a newcomer could serve](P55-lone-leaver-refuses-beside-a-newcomer.md) | fixed |  |
 | P58 | [After a stream of input was refused, the next call failed](P58-refused-input-fails-the-next-call.md) | fixed | yes |
 | P141 | [A token with a line ending shut everyone out of a healthy host](P141-secret-with-a-line-ending.md) | fixed |  |
