@@ -18,7 +18,7 @@ A lease that has ended does not hold the format back, but a leaving host ended i
 A leaving host releases every machine, so that its lease keeps nothing from others, and ends the lease after its last forwarded call ([leaving](../decisions/leaving.md)).
 
 The fix is in the host that leaves, so it does not help while a build without it is the last old host. Nor does it help a host that gives up on machines which it cannot release, since that must end its lease at once.
-Holding the format with `ROOST_MAX_FORMAT` covers both.
+For both, an owner now answers a call in the format that it came in. Such a host still cannot read a log entry of the new format, and refuses with 503 a call for which it needs one. Holding the format with `ROOST_MAX_FORMAT` avoids that.
 
 ## Test
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_types::{Code, Incarnation, Instant, Name};
+use roost_types::{Code, FleetFormat, Incarnation, Instant, Name};
 
 use crate::calls::{Answer, Call, Command, Priority, Request, Response, Route, RouteError};
 use crate::local::LocalIncarnation;
@@ -16,6 +16,8 @@ pub(crate) async fn answer(
     request: &[u8],
     deadline: Instant,
 ) -> Bytes {
+    // The format may have risen while a host of the old one is leaving, and still forwards calls.
+    let format = Request::VERSIONS.format_of(request);
     let mut outcome = match Request::VERSIONS.decode(request, local.env.formats()) {
         Ok(request @ Request { trace: Some(id), .. }) => {
             let (machine, relays) = (request.call.machine().cloned(), request.pass_on_to.is_some());
@@ -27,17 +29,16 @@ pub(crate) async fn answer(
         Ok(request) => execute_or_relay(local, request, deadline).await,
         Err(error) => Err(RouteError::Failed(Code::Unavailable.because(error))),
     };
-    if let Ok(Answer::Report(report)) = &mut outcome {
-        report.life = report.life.map(|life| life.in_format(local.env.formats().current()));
-    }
     if let Err(RouteError::Failed(error) | RouteError::Later(error)) = &mut outcome
         && error.code == Code::Unsynced
-        && !local.env.formats().has_v6()
+        && format < FleetFormat::V6
     {
         error.code = Code::Unavailable;
     }
-    let response = Response::VERSIONS.encode(&Response(outcome), local.env.formats().current());
-    response.expect("no host holds a required field until it writes format 6").into()
+    let response = Response(outcome);
+    let encode = |format| Response::VERSIONS.encode(&response, format);
+    // No host holds a required field until every host with a lease reads it.
+    encode(format).or_else(|_| encode(FleetFormat::V6)).expect("format 6 holds any field").into()
 }
 
 /// A call that waits keeps one of the peer port's permits. Each host limits its own callers, but a

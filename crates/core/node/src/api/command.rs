@@ -65,7 +65,7 @@ impl Node {
                 Ok(Answer::Progressed { ago_ms }) => {
                     WAIT_AFTER_PROGRESS.saturating_sub(Duration::from_millis(ago_ms.into()))
                 }
-                // The fleet's format is too old to say when.
+                // An owner that was not told whose call this is cannot say when.
                 Ok(Answer::Working) => REQUEST_DEADLINE,
                 Ok(_) => return Err(strange_answer()),
                 // All that a restore has done by then is to wait for a sync.

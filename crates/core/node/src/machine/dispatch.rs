@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use roost_fence::lease::Lease;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, FleetFormat, Instant, LogName, Name, Safeguard};
+use roost_types::{Code, Instant, LogName, Name, Safeguard};
 use tokio::sync::oneshot;
 
 use super::context::{ActorContext, lapsed};
@@ -164,10 +164,7 @@ impl Machines {
         if let Some(status) = self.status(name) {
             status.long_calls.keep(call);
         }
-        match self.env.formats().current() >= FleetFormat::PROGRESS_AGES {
-            true => Answer::Progressed { ago_ms },
-            false => Answer::Working,
-        }
+        Answer::Progressed { ago_ms }
     }
 
     /// Suspends a machine so that this host can resign, and says whether it is saved. No client is
