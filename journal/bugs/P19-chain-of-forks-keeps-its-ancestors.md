@@ -1,10 +1,8 @@
 # P19. A chain of forks keeps the memory of every deleted ancestor
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the core, on `6a99c521`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -36,15 +34,19 @@ rule, in the world `a_chain_of_forks`, and loses a pack without either of its tw
 A deleted machine that forks still pin takes one more listing and up to 33 more reads for each share, at its delete and every two minutes after it.
 A delete in a chain may take a write for each ancestor. A pin may now have a body. An earlier build never reads that, so the format did not rise.
 
-## What is left
+## A living fork
 
-A living fork keeps all of the snapshot that it was born with, for as long as it reads any of it. That is one snapshot for each living fork, however long the
-chain. Its latest record would say more, but its guest may still be paging from the record before, and a fork of its own that is not yet born may have been
-given any earlier one. `testing/blackbox/known-bugs/P19-fork-keeps-all-that-it-was-born-with.py` is expected to fail.
+That left a living fork with all of the snapshot that it was born with, for as long as it read any of it. We had thought that its latest record could not be trusted, because its guest might be paging from the record before,
+and an unborn fork of its own might have been given any earlier one. But removing a pin already rests on the latest record, and an unborn fork has a share.
 
-## Known issue
+So once the parent seems to be gone, a fork's owner lists in its pin the inherited packs that its committed record still names, unless one of its shares has any. The parent's collector prefers that list to the first entry.
+It costs a read and a write each time that the list shrinks. An earlier build ignores the list of a living fork, and keeps more.
 
-While a living fork reads any pack of the snapshot that it was born with, the bucket keeps all of that snapshot, even if
-the parent has been deleted.
+The model has the rule in the world `a_living_fork_narrows_its_pin`, and loses a pack without `NarrowOnlyWithoutHeirs`. In the simulator, `a_living_fork_keeps_of_its_deleted_parent_only_what_it_still_reads` replaces the script.
 
-Shown by `testing/blackbox/known-bugs/P19-fork-keeps-all-that-it-was-born-with.py`.
+That change moved the schedule of `a_chain_of_thousands_of_deleted_forks_is_collected_in_time`, which then failed, and showed an older race. A scan that saw a pin, and then found it gone, wrote an empty list.
+That set off a pass up the chain at 150 ms a link, and the real collector, at 80 ms, waited 5 s each time that it caught up. A collector that finds a pin gone now writes no list.
+
+## Limits
+
+A share is still kept whole while its machine lives, or has over 32 forks. A fork that has forks of its own keeps what it last listed. Each is at most one snapshot for each share that a living fork uses.

@@ -105,6 +105,8 @@ pub enum Safeguard {
     UnbornForksCount,
     /// A fork removes its pin only when it refers to no pack of an ancestor.
     UnpinLast,
+    /// A living fork narrows its pin only while none of its shares has a pack of an ancestor.
+    NarrowOnlyWithoutHeirs,
     /// A deleted machine's pinned shares are kept.
     TombstoneKeepsShares,
     /// All of a share is kept for a fork that may yet be born, whatever the other forks read.

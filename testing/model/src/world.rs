@@ -56,6 +56,8 @@ pub enum Op {
     CloseShare,
     /// Stop keeping that, if it has no pin.
     DropShare,
+    /// List in its own pin what it still reads of its ancestors.
+    NarrowPin,
     /// Remove its own pin, if it no longer needs its parent.
     Unpin,
     /// Delete the volume, if it is not attached.

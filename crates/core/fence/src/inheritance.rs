@@ -2,8 +2,9 @@
 //!
 //! A record refers to no older pack that the record before it did not, and a fork begins with a
 //! snapshot of its parent. So all that a machine and its descendants will ever inherit is in that
-//! machine's first entry. Once the machine has been deleted that entry is redacted, and its
-//! collector writes into its pin what its own forks inherit through it.
+//! machine's first entry. As the machine replaces those pages, its owner lists in its pin the packs
+//! that are left. Once the machine has been deleted, its collector lists there what its own forks
+//! inherit through it.
 //!
 //! Each such list stays true for ever, so it may be written by anyone, in any order, however late.
 //! Where there is none to be had, the whole share is kept.
@@ -17,7 +18,7 @@ use roost_types::{Kind, LogName};
 use serde::{Deserialize, Serialize};
 
 use crate::fork::{parse_pin, pin_key, pins_prefix};
-use crate::record::{Birth, Origin, Share, State};
+use crate::record::{Birth, Machine, Origin, Share, Snapshot, State};
 use crate::tuning::MAX_PINS_READ;
 use crate::{Fence, FenceError};
 
@@ -47,7 +48,33 @@ impl Inherited {
     }
 }
 
+impl Machine {
+    /// The packs of other machines that it and its forks may still read. None if a share has some,
+    /// since a share does not say which.
+    pub fn inherited_packs(&self, log: &LogName) -> Option<BTreeSet<PackId>> {
+        let packs = self.snapshots().flat_map(Snapshot::packs);
+        let is_known = !self.shares.iter().any(|share| share.inherits);
+        is_known.then(|| packs.filter(|pack| is_inherited(pack, log, self.birth)).collect())
+    }
+}
+
+fn is_inherited(pack: &PackId, log: &LogName, birth: Birth) -> bool {
+    pack.log.kind == Kind::Machine && !birth.owns(log, pack)
+}
+
 impl Fence {
+    /// Lists in the pin of a living fork its [`Machine::inherited_packs`], as of any record that has
+    /// been committed. Returns whether the pin now asks for less than it did.
+    pub async fn narrow_own_pin(
+        &self,
+        origin: &Origin,
+        log: &LogName,
+        birth: Birth,
+        inherited: BTreeSet<PackId>,
+    ) -> Result<bool, FenceError> {
+        self.narrow_pin(&pin_key(origin, &log.name, birth), Inherited(inherited)).await
+    }
+
     /// What must stay for the `pinned` shares of the deleted life that had its `birth` in `log`.
     /// Also returns whether its own pin on `origin` now asks for less than it did.
     pub(crate) async fn keep_for_forks(
@@ -75,7 +102,7 @@ impl Fence {
         let Some((origin, mut inherited)) = origin.zip(inherited).filter(|_| passes_on) else {
             return Ok((kept, false));
         };
-        inherited.retain(|pack| pack.log.kind == Kind::Machine && !birth.owns(log, pack));
+        inherited.retain(|pack| is_inherited(pack, log, birth));
         let key = pin_key(origin, &log.name, birth);
         Ok((kept, self.narrow_pin(&key, Inherited(inherited)).await?))
     }
@@ -90,7 +117,9 @@ impl Fence {
     ) -> Result<Option<BTreeSet<PackId>>, FenceError> {
         let class = Class::Background;
         let page = self.bucket.list(&pins_prefix(parent, share.id), None, class).await?;
-        if page.more || page.objects.len() > MAX_PINS_READ {
+        // Whoever has just removed a pin collects this share next. A list written now would only set
+        // off a slower pass up the chain, ahead of that collector.
+        if page.more || !(1..=MAX_PINS_READ).contains(&page.objects.len()) {
             return Ok(None);
         }
         let mut packs = BTreeSet::new();
@@ -109,11 +138,16 @@ impl Fence {
                 _ if born.birth() != Some(birth) => {}
                 State::Redacted(_) => match self.read_pin(&pin.key).await? {
                     Some((Some(Inherited(listed)), _)) => packs.extend(listed),
-                    Some((None, _)) => return Ok(None),
-                    None => {}
+                    Some((None, _)) | None => return Ok(None),
                 },
-                _ if passes_on => packs.extend(born.packs(log.name())),
-                _ => return Ok(None),
+                _ => {
+                    let read = if pin.size > 0 { self.read_pin(&pin.key).await? } else { None };
+                    match read {
+                        Some((Some(Inherited(listed)), _)) => packs.extend(listed),
+                        _ if passes_on => packs.extend(born.packs(log.name())),
+                        _ => return Ok(None),
+                    }
+                }
             }
         }
         Ok(Some(packs))

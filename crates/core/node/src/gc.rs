@@ -47,13 +47,19 @@ pub(crate) async fn collect_with_ancestors(
         cleared.parent = fence.collect_parent(parent).await;
     }
     // The caller may be a scan of the index, which a longer chain must not hold up.
-    if let Some(mut parent) = cleared.parent {
-        let fence = fence.clone();
-        env.spawn(async move {
-            while let Some(next) = fence.collect_parent(&parent).await {
-                parent = next;
-            }
-        });
+    if let Some(parent) = cleared.parent {
+        collect_ancestors(env, fence, parent);
     }
     Ok(cleared.done)
+}
+
+/// Begins to collect a `parent` that a fork needs less of, if it has been deleted, and then those
+/// that it needs less of in turn.
+pub(crate) fn collect_ancestors(env: &Env, fence: &Fence, mut parent: Intent) {
+    let fence = fence.clone();
+    env.spawn(async move {
+        while let Some(next) = fence.collect_parent(&parent).await {
+            parent = next;
+        }
+    });
 }

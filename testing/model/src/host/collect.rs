@@ -98,7 +98,7 @@ impl Turn<'_> {
             let its = match self.bucket.get(pin.child.key) {
                 None if self.world.upholds(Safeguard::UnbornForksReadAll) => return None,
                 Some(born) if born.birth() == Some(pin.child) => {
-                    born.machine().map(|it| it.saved).or(pin.inherited)?
+                    pin.inherited.or(born.machine().map(|it| it.saved))?
                 }
                 _ => continue,
             };
@@ -108,9 +108,9 @@ impl Turn<'_> {
     }
 
     /// `Fence::narrow_pin`.
-    fn narrow_pin(&mut self, tombstone: &Record, birth: Birth, read: Snapshot) {
+    fn narrow_pin(&mut self, record: &Record, birth: Birth, read: Snapshot) {
         let is_listed = |pack: &Key| {
-            !tombstone.owns(*pack) && self.world.upholds(Safeguard::PinListsAllThatIsInherited)
+            !record.owns(*pack) && self.world.upholds(Safeguard::PinListsAllThatIsInherited)
         };
         let (memory, disk) = (read.memory.filter(is_listed), read.disk.filter(is_listed));
         for pin in self.bucket.pins.iter_mut().filter(|pin| pin.child == birth) {
@@ -157,6 +157,22 @@ impl Turn<'_> {
             self.ledger.told_of_the_volumes_tombstone |= tail.volume().is_none();
             Task::Unmarking(intent)
         })
+    }
+
+    /// `Fence::narrow_own_pin`. A share does not say which of an ancestor's packs it has.
+    pub(super) fn narrow_own_pin(&mut self, last: Record) -> Option<Task> {
+        let machine = last.machine().filter(|machine| machine.origin.is_some())?;
+        let is_inherited = |pack: &Key| !last.owns(*pack);
+        let passes_on =
+            machine.share.is_some_and(|it| it.snapshot.packs().any(|it| is_inherited(&it)));
+        if passes_on && self.world.upholds(Safeguard::NarrowOnlyWithoutHeirs) {
+            return None;
+        }
+        let (saved, kept) = (machine.saved, machine.checkpoint.unwrap_or_default());
+        let memory = saved.memory.filter(is_inherited).or(kept.memory);
+        let disk = saved.disk.filter(is_inherited).or(kept.disk);
+        self.narrow_pin(&last, machine.birth, Snapshot { memory, disk, resume: None });
+        Some(Task::Idle)
     }
 
     pub(super) fn unpin(&mut self, last: Record) -> Option<Task> {

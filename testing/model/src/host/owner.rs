@@ -71,6 +71,7 @@ impl Turn<'_> {
             Op::CloseShare => machine.share.as_mut().filter(|share| share.open)?.open = false,
             Op::Reclaim => return self.reclaim(last, machine),
             Op::DropShare => return self.drop_share(last),
+            Op::NarrowPin => return self.narrow_own_pin(last),
             Op::Unpin => return self.unpin(last),
             Op::LoseGuest => return self.go_back(Machine { saved: saved.usable(), ..machine }),
             Op::Restore => return self.go_back(Machine { saved: machine.checkpoint?, ..machine }),

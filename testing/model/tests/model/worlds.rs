@@ -311,6 +311,17 @@ pub fn a_chain_of_forks() -> World {
     World { redacts: true, ..world(&hosts, &[Redaction, OrphanedFork, CollectedShare]) }
 }
 
+/// A fork replaces what it inherited bit by bit, and says so in its pin, while it keeps a checkpoint
+/// and is forked in its turn.
+pub fn a_living_fork_narrows_its_pin() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Sleep, Share], 2, &[Delete, ClearTombstone(A)]),
+        host(B, &[Fork], 4, &[Sleep, Flush, Checkpoint, Share, NarrowPin]),
+        host(C, &[], 1, &[Fork]),
+    ];
+    world(&hosts, &[OrphanedFork, CollectedShare])
+}
+
 /// Every operation, a few at a time.
 pub fn everything() -> World {
     const ALL: &[Op] = &[

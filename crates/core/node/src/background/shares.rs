@@ -1,31 +1,42 @@
 //! Releases the packs that a living machine keeps for its forks (a share) once no fork pins them,
-//! and a fork's pin once it uses none of its parent's packs. Garbage collection can then delete
-//! them.
+//! and narrows or removes a fork's pin as it uses fewer of its parent's packs. Garbage collection can
+//! then delete them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use roost_fence::FenceError;
-use roost_fence::record::Machine;
+use roost_fence::index::Intent;
+use roost_fence::record::{Birth, Machine};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{LogName, Name, Position};
+use roost_types::{Kind, LogName, Name, Position};
 
 use crate::calls::{Answer, Command, ForkCleanup};
+use crate::gc::collect_ancestors;
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::tuning::background::{SHARE_ROUND, SHARE_ROUND_PER_SHARE, SHARES_AT_ONCE};
 
+/// For the forks whose pins this host has narrowed, which life each is and how many packs it lists.
+type Narrowed = BTreeMap<Name, (Birth, usize)>;
+
 pub async fn release_unused(local: Arc<LocalIncarnation>) {
-    let mut pause = SHARE_ROUND.start;
+    let (mut pause, mut narrowed) = (SHARE_ROUND.start, Narrowed::new());
     loop {
         local.env.sleep_coarsely(local.env.jitter(pause)).await;
         let (mut shares, mut has_dropped) = (0, false);
+        let mut before = std::mem::take(&mut narrowed);
         for (name, record, _) in local.machines.owned() {
             let Some(machine) = record.machine() else { continue };
             shares += machine.shares.len() as u32;
             match tidy(&local, &name, machine).await {
                 Ok(dropped) => has_dropped |= dropped,
                 Err(error) => tracing::debug!(machine = %name, %error, "cannot look at its forks"),
+            }
+            match narrow_pin(&local, &name, machine, before.remove(&name)).await {
+                Ok(listed) => narrowed.extend(listed.map(|listed| (name, listed))),
+                Err(error) => tracing::debug!(machine = %name, %error, "cannot narrow its pin"),
             }
         }
         // Where forks come and go, shares would pile up during a long pause.
@@ -78,6 +89,33 @@ async fn tidy(
         commit(ForkCleanup::ForgetOrigin(machine.birth.position)).await;
     }
     Ok(has_dropped)
+}
+
+/// Has a fork's pin list only the packs that the fork still reads, unless it `listed` those last time.
+/// They only ever get fewer, so their number tells.
+async fn narrow_pin(
+    local: &LocalIncarnation,
+    name: &Name,
+    machine: &Machine,
+    listed: Option<(Birth, usize)>,
+) -> Result<Option<(Birth, usize)>, FenceError> {
+    let origin = machine.origin.as_ref().filter(|origin| origin.parent.kind == Kind::Machine);
+    let Some(origin) = origin else { return Ok(None) };
+    // A living parent keeps its share whole, so the write would be wasted. A row in another epoch may
+    // be of a later machine with the parent's name.
+    let parents_epoch =
+        local.gossip().get(&origin.parent).and_then(|row| Some(row.machine()?.epoch));
+    if parents_epoch == machine.receipt.parent_epoch {
+        return Ok(listed);
+    }
+    let log = LogName::machine(name);
+    let Some(packs) = machine.inherited_packs(&log) else { return Ok(listed) };
+    let now = Some((machine.birth, packs.len()));
+    if now != listed && local.fence.narrow_own_pin(origin, &log, machine.birth, packs).await? {
+        let parent = Intent { log: origin.parent.clone(), position: origin.parent_birth };
+        collect_ancestors(&local.env, &local.fence, parent);
+    }
+    Ok(now)
 }
 
 /// Those of the `shares` of `log` that are found to have no pin, in order. It stops at a failure.
