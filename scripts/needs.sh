@@ -10,7 +10,8 @@
 TESTS_NEEDING=(
     'chromium              test(/^dashboard::/)'
     'fuse_mounts           test(/^memory::fuse::/)'
-    'linux_guests          test(/^linux::/)'
+    'git_history           test(/^upgrade::old_builds::/)'
+    'linux_guests          test(/^linux::/) | test(/^upgrade::old_builds::the_linux_data/)'
     'high_priority         test(/^process::boost::/)'
     'kvm                   test(/^linux::kvm::/)'
     'memory_groups         test(/^linux::shortage::/)'
@@ -39,6 +40,11 @@ has_programs() {
 }
 
 has_chromium() { has_programs chromium; }
+
+has_git_history() {
+    has_programs git || return
+    works "this checkout lacks the commits of earlier builds" git cat-file -e '8c13f9e^{commit}'
+}
 
 has_high_priority() {
     [[ $(nice -n -40 nice 2>/dev/null) -le -15 ]] || lack "the user $(id -un) cannot raise a thread's priority"

@@ -285,6 +285,11 @@ impl Fleet {
         self.with(member.into(), |state| state.spec.args = args);
     }
 
+    /// Replaces the `roost` that a member is when it next starts. None is the fleet's.
+    pub fn set_binary(&self, member: impl Into<Member>, binary: Option<PathBuf>) {
+        self.with(member.into(), |state| state.spec.binary = binary);
+    }
+
     /// Replaces the extra environment that a member has when it next starts.
     pub fn set_env(&self, member: impl Into<Member>, env: &[(&str, &str)]) {
         let env = env.iter().map(|&(name, value)| (name.into(), value.into())).collect();
@@ -419,11 +424,12 @@ impl Fleet {
     }
 
     fn command(&self, member: Member, state: &MemberState) -> Command {
+        let binary = state.spec.binary.as_ref().unwrap_or(&self.spec.binary);
         let mut command = match state.spec.prefix.split_first() {
-            None => Command::new(&self.spec.binary),
+            None => Command::new(binary),
             Some((program, rest)) => {
                 let mut command = Command::new(program);
-                command.args(rest).arg(&self.spec.binary);
+                command.args(rest).arg(binary);
                 command
             }
         };

@@ -12,6 +12,8 @@ pub struct ProcessSpec {
     /// Put before the binary, such as `ip netns exec NAME`. It must end in an `exec`, so that
     /// signals reach Roost.
     pub prefix: Vec<String>,
+    /// Another `roost` than the fleet's, such as an earlier release.
+    pub binary: Option<PathBuf>,
     /// Where it listens. By default a port on the fleet's own loopback address.
     pub listen: Option<SocketAddr>,
     /// Extra flags.
