@@ -1,10 +1,8 @@
 # S4. A deleted sandbox's token opened an imported machine of that name
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -30,11 +28,14 @@ log is lost.
 - From format 3, a *machine* token that is made for a machine which exists also carries 24 random bits of
   that machine's birth, and the owner compares them. So it opens no later machine, whatever the bucket loses.
 
-**What is left cannot be fixed.** A token that is made for a free name is good for the next machine to take
-it. If that machine is made, and the bucket then loses its log, and its intent record is deleted by hand, the
-bucket is exactly as it was before the machine was made. No host can tell the two apart, and in one of them the
-token must work. Any further record of the birth could be lost or deleted likewise. Until it is deleted, the
-intent record is that record, and keeps the name from being used. `roost fsck` says to revoke the name's tokens first.
+- From format 6, a token for a *free* name reserves that mark, in a tombstone of the name's log. The next birth takes it, whether it is a create, a fork or an import,
+  and any tombstone in between carries it on. If the log is lost, so is the reservation, and the next machine has another mark.
+
+We had written that the last case could not be fixed: once the log and the intent record are gone, the bucket is as it was before the machine was made, and there the token must work.
+That holds only while making a token leaves the bucket as it was. The evidence forbade, so its loss opened a machine. Now it permits, so its loss shuts one.
+
+A token that was made for a free name before format 6 has no mark, and stays as it was until it expires. `roost fsck` still says to revoke a lost name's tokens, for their sake.
+The reservation is a tombstone in a vacant place, which is the model's `AbortBirth`, so the model did not change.
 
 ## Tests
 
@@ -45,6 +46,9 @@ and `recoveries::a_deleted_machines_token_does_not_open_one_that_is_imported_aft
 each got 200, and so did
 `recoveries::a_machines_token_does_not_open_the_next_of_its_name_though_the_bucket_has_forgotten_it`. The reproduction on real processes now holds.
 
+`recoveries::a_token_for_a_free_name_opens_the_next_machine_and_no_later_one_though_the_bucket_forgets` replaces the script that showed the last case.
+`a_reserved_mark_is_shared_by_rivals_and_outlasts_the_tombstones_that_follow_it` follows a reservation through an aborted birth, padding and redaction.
+
 ## Cost
 
 Access tokens that earlier builds gave out no longer work, and during an upgrade old and new hosts
@@ -52,7 +56,7 @@ refuse each other's. A client gets a new one when it connects. Machine tokens go
 mark only if they are made in format 3. It takes 7 bytes a name, so the largest token names about 360 machines
 and not 450. An
 access token for a machine that was made through Roost's own API costs each host that sees it a call
-to the owner every 30 s.
+to the owner every 30 s. A token for a free name costs a listing and a write for that name, and the entry stays for ever.
 
 ## Attempts to break it
 
@@ -60,15 +64,4 @@ Made separately from the fix. Reading found no way round for an access token, un
 puts the bucket back and then gives a new machine the generated name of a sandbox that was lost with
 it.
 
-What is left for a token that is made before its machine is staged by
-`testing/blackbox/known-bugs/S04-machine-token-outlives-a-lost-log.py`.
-
 The two unit tests in `auth` that were changed only join a fleet first, and assert what they did.
-
-## Known issue
-
-If a token was made before its machine, and that machine's log is lost and its intent record is deleted by hand, the
-token opens the next machine of that name. No fix is possible, since the bucket is then as it was before the machine was
-made.
-
-Shown by `testing/blackbox/known-bugs/S04-machine-token-outlives-a-lost-log.py`.

@@ -2,7 +2,7 @@
 //! beaten.
 
 use roost_store::{Class, StoreError};
-use roost_types::{Code, Epoch, LogName, Position};
+use roost_types::{Code, Epoch, Life, LogName, Position};
 
 use crate::FenceError;
 use crate::index::Intent;
@@ -72,6 +72,32 @@ impl Log {
             last = Some(writer.last().clone());
         }
         Ok(Err(Fenced))
+    }
+
+    /// The life that a token is for, if it is made now: that of the machine which has the name, or
+    /// else of the next to have it. `hint` is as for [`Log::tail_near`].
+    ///
+    /// A free name gets a tombstone that reserves the next machine's mark. Format 5 has no place for
+    /// that, so there the token goes by the epoch alone.
+    pub async fn life_for_token(&self, hint: Position, class: Class) -> Result<Life, FenceError> {
+        self.retry_claim(|| async move {
+            let tail = self.tail_near(hint, class).await?;
+            let last = tail.as_ref().map(|tail| &tail.record);
+            if let Some(machine) = last.and_then(Record::machine) {
+                return Ok(Ok(machine.life()));
+            }
+            if last.and_then(Record::next_mark).is_some() || !self.fence.env.formats().has_v6() {
+                return Ok(Ok(Record::next_life(last)));
+            }
+            // The tombstone would hide that a machine which was born there has been lost.
+            self.fence.check_births(self.name(), class).await?;
+            let next_mark = Some(self.fence.env.random() as u32);
+            let state = State::Tombstone(Tombstone { next_mark, ..Tombstone::default() });
+            let epoch = last.map_or(Epoch::default(), |last| last.epoch);
+            let claimed = self.claim(last, epoch, state, class).await;
+            Ok(claimed.map(|writer| Record::next_life(Some(writer.last()))))
+        })
+        .await
     }
 
     /// Begins the life of a volume, an image or a token after `last`, where nothing lives.

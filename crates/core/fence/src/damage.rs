@@ -29,8 +29,7 @@ use crate::log::{Fenced, Log, Tail};
 use crate::record::{Birth, Machine, Record, Share, State, Tombstone};
 use crate::takeover::may_await_first_owner;
 use crate::tuning::{
-    CLAIM_ATTEMPTS, CONTROL_READS, FIRST_READ_BYTES, LOGS_AT_ONCE, MAX_WARNINGS, OBJECT_FAILURES,
-    WARN_INTERVAL,
+    CONTROL_READS, FIRST_READ_BYTES, LOGS_AT_ONCE, MAX_WARNINGS, OBJECT_FAILURES, WARN_INTERVAL,
 };
 use crate::{Fence, FenceError};
 
@@ -119,22 +118,6 @@ impl Fence {
             self.warn_of(&key, &cause);
         }
         FenceError::Unreadable { key, cause }
-    }
-
-    /// Makes a write that nothing waits for. If it fails, some damage is only harder to notice.
-    pub(crate) fn leave_evidence<F>(&self, write: impl Fn(Self) -> F + Send + 'static)
-    where
-        F: Future<Output = Result<(), StoreError>> + Send,
-    {
-        let fence = self.clone();
-        self.env.spawn(async move {
-            for failures in 0..CLAIM_ATTEMPTS {
-                match write(fence.clone()).await {
-                    Ok(()) | Err(StoreError::NotFound | StoreError::Refused) => break,
-                    Err(_) => fence.back_off(failures).await,
-                }
-            }
-        });
     }
 }
 

@@ -76,6 +76,15 @@ impl Intent {
     }
 }
 
+/// What a listing of some shards of the index shows.
+#[derive(Default)]
+pub struct IndexListing {
+    /// Every intent record, sorted.
+    pub intents: Vec<Intent>,
+    /// Those of them that do not say that their birth has landed.
+    pub unnoted: BTreeSet<Intent>,
+}
+
 /// What became of a birth.
 #[derive(Debug)]
 pub enum BirthOutcome {
@@ -106,6 +115,18 @@ impl Fence {
             let intent = intent.clone();
             async move { fence.write_birth_note(&intent, Class::Suspend).await }
         });
+    }
+
+    /// Makes up for a note of birth that was never written, if what was born at `intent` lives.
+    pub async fn note_birth_if_alive(
+        &self,
+        intent: &Intent,
+        class: Class,
+    ) -> Result<(), FenceError> {
+        if let BirthOutcome::Alive(_) = self.birth_outcome(intent, class).await? {
+            self.write_birth_note(intent, class).await?;
+        }
+        Ok(())
     }
 
     /// Notes in `intent` that its birth has landed, unless it says so already or has been collected.
@@ -185,15 +206,24 @@ impl Fence {
     }
 
     /// The intent records of `shards`, sorted.
-    ///
-    /// Each page is asked for at the next of `shards` that has not been read to its end. So a small
-    /// index takes one call however many shards are wanted, and a large one about a call for each.
     pub async fn intents(
         &self,
         shards: &BTreeSet<Shard>,
         class: Class,
     ) -> Result<Vec<Intent>, FenceError> {
-        let (mut intents, mut after) = (Vec::new(), String::new());
+        Ok(self.list_index(shards, class).await?.intents)
+    }
+
+    /// Lists `shards` of the index.
+    ///
+    /// Each page is asked for at the next of `shards` that has not been read to its end. So a small
+    /// index takes one call however many shards are wanted, and a large one about a call for each.
+    pub async fn list_index(
+        &self,
+        shards: &BTreeSet<Shard>,
+        class: Class,
+    ) -> Result<IndexListing, FenceError> {
+        let (mut listing, mut after) = (IndexListing::default(), String::new());
         'listing: for prefix in shards.iter().map(|shard| shard.prefix()) {
             if after < prefix {
                 after.clone_from(&prefix);
@@ -202,7 +232,10 @@ impl Fence {
                 let page = self.bucket.list("index/", Some(&after), class).await?;
                 for object in &page.objects {
                     match Intent::parse(&object.key) {
-                        Some(intent) if shards.contains(&intent.shard()) => intents.push(intent),
+                        Some(intent) if shards.contains(&intent.shard()) => {
+                            listing.unnoted.extend((object.size == 0).then(|| intent.clone()));
+                            listing.intents.push(intent);
+                        }
                         Some(_) => {}
                         None => {
                             self.warn_of(&object.key, "it is not an intent record, and is skipped")
@@ -215,8 +248,8 @@ impl Fence {
                 }
             }
         }
-        intents.sort();
-        Ok(intents)
+        listing.intents.sort();
+        Ok(listing)
     }
 
     /// What became of whichever birth was attempted at `intent`.

@@ -16,6 +16,7 @@ pub mod claim;
 pub mod damage;
 mod delete_queue;
 mod entry;
+mod evidence;
 pub mod fleet;
 pub mod fork;
 pub mod gc;
@@ -47,7 +48,9 @@ pub struct Fence {
     env: Env,
     bucket: Bucket,
     collections: Arc<gc::Collections>,
+    evidence: Arc<evidence::Evidence>,
     seen_ends: Arc<takeover::SeenEnds>,
+    stalled_imports: Arc<scavenge::StalledImports>,
     sweeps: Arc<sweep::Sweeps>,
     warnings: Arc<damage::Warnings>,
 }
@@ -59,7 +62,9 @@ impl Fence {
             env,
             bucket,
             collections: Arc::default(),
+            evidence: Arc::default(),
             seen_ends: Arc::default(),
+            stalled_imports: Arc::default(),
             sweeps: Arc::default(),
             warnings: Arc::default(),
         }

@@ -261,9 +261,10 @@ impl Log {
         &self,
         last: Option<&Record>,
         epoch: Epoch,
-        state: State,
+        mut state: State,
         class: Class,
     ) -> Result<Writer, Fenced> {
+        last.inspect(|last| state.take_reserved_mark(last));
         let position = last.map(Record::next).unwrap_or_default();
         let nonce = self.fence.env.random();
         let record =

@@ -104,6 +104,8 @@ tagged! {
     } tagged {
         /// Whether it was running and had to stay awake, so that whoever takes it must wake it.
         ignorable keeps_running: bool,
+        /// The [`Tombstone::next_mark`] that it was born after. Its [`Life`] has this mark.
+        required mark: Option<u32>,
     }
 }
 
@@ -287,6 +289,21 @@ tagged! {
         /// Where it was forked from.
         pub origin: Option<Origin>,
     } tagged {
+        /// The mark of the next machine's [`Life`], if a token has been made for that machine. Should
+        /// the log be lost, this goes with it, and so the token opens no later machine.
+        required next_mark: Option<u32>,
+    }
+}
+
+impl State {
+    /// Carries on the mark that `last` has reserved, if any: a machine takes it, and another
+    /// tombstone keeps it reserved.
+    pub(crate) fn take_reserved_mark(&mut self, last: &Record) {
+        match (self, last.next_mark()) {
+            (Self::Machine(machine), mark @ Some(_)) => machine.mark = mark,
+            (Self::Tombstone(tombstone), mark @ Some(_)) => tombstone.next_mark = mark,
+            _ => {}
+        }
     }
 }
 
@@ -326,10 +343,24 @@ impl Record {
         }
     }
 
-    /// The life that a birth after `last` begins. A tombstone keeps the epoch of the entry before
+    /// The epoch that a birth after `last` begins. A tombstone keeps the epoch of the entry before
     /// it, so this stays the same for as long as the name is free.
+    pub fn next_epoch(last: Option<&Self>) -> Epoch {
+        last.map_or(Epoch::default(), |last| last.epoch).next()
+    }
+
+    /// The life that a birth after `last` begins. It has no mark unless one has been reserved.
     pub fn next_life(last: Option<&Self>) -> Life {
-        Life(last.map_or(Epoch::default(), |last| last.epoch).next())
+        let epoch = Self::next_epoch(last);
+        last.and_then(Self::next_mark).map_or(Life(epoch), |mark| Life::born(epoch, mark.into()))
+    }
+
+    /// The mark that is reserved for the next machine of this name, if this is a tombstone.
+    pub fn next_mark(&self) -> Option<u32> {
+        match &self.state {
+            State::Tombstone(tombstone) => tombstone.next_mark,
+            _ => None,
+        }
     }
 
     /// The machine, if one lives here.
@@ -374,7 +405,8 @@ impl Record {
     pub fn redacted(&self) -> Self {
         let state = match &self.state {
             State::Tombstone(tombstone) => {
-                State::Tombstone(Tombstone { birth: tombstone.birth, ..Tombstone::default() })
+                let Tombstone { birth, next_mark, .. } = *tombstone;
+                State::Tombstone(Tombstone { birth, next_mark, ..Tombstone::default() })
             }
             _ => State::Redacted(self.birth().expect("only a tombstone has no birth")),
         };
@@ -486,7 +518,7 @@ impl Machine {
 
     /// Which of the machines that have had its name this is, as tokens tell it.
     pub fn life(&self) -> Life {
-        Life::born(self.receipt.epoch, self.birth.nonce)
+        Life::born(self.receipt.epoch, self.mark.map_or(self.birth.nonce, u64::from))
     }
 
     /// The saved state and every checkpoint.

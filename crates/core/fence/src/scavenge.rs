@@ -1,25 +1,71 @@
-//! A pass over every log, for what has landed in a deleted life since it was last swept.
+//! A pass over every log, for what has landed in a deleted life since it was last swept, and for
+//! what an abandoned import has uploaded.
 //!
 //! A write may land however late, and its writer may be gone. The life has no intent record by then,
-//! so only a listing of all the logs leads to it.
+//! and an import has none until it has uploaded everything. So only a listing of all the logs leads
+//! to them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use parking_lot::Mutex;
 use roost_chunks::PackId;
 use roost_store::Class;
-use roost_types::{Kind, LogName, Position};
+use roost_types::{Instant, Kind, LogName, Position};
 
 use crate::index::{Intent, Shard};
-use crate::listing::{MAY_FENCE_TAG, fence_entries};
-use crate::tuning::SCAVENGE_PAGE_INTERVAL;
+use crate::listing::{MAY_FENCE_TAG, fence_entries, is_mark};
+use crate::log::Log;
+use crate::record::{Record, State};
+use crate::tuning::{IMPORT_EXPIRY, IMPORT_EXPIRY_PER_PACK, SCAVENGE_PAGE_INTERVAL};
 use crate::{Fence, FenceError};
+
+/// The uploads that the last pass found waiting for their birth. Listings give no dates, so an
+/// upload's age is counted from when this host first saw it.
+#[derive(Default)]
+pub(crate) struct StalledImports(Mutex<BTreeMap<Intent, Stalled>>);
+
+struct Stalled {
+    packs: usize,
+    /// When it was first seen with so many.
+    since: Instant,
+    last_seen: Instant,
+}
+
+impl StalledImports {
+    fn has_expired(&self, upload: &Intent, packs: usize, now: Instant) -> bool {
+        let mut uploads = self.0.lock();
+        let since = uploads.get(upload).filter(|it| it.packs == packs).map_or(now, |it| it.since);
+        uploads.insert(upload.clone(), Stalled { packs, since, last_seen: now });
+        now - since > IMPORT_EXPIRY + IMPORT_EXPIRY_PER_PACK * packs as u32
+    }
+}
+
+impl Log {
+    /// Deletes what an import has uploaded to the position of `entry`, if that is a tombstone which
+    /// took the place of a birth. No life can have those `objects` then.
+    pub async fn delete_aborted_upload(
+        &self,
+        entry: &Record,
+        objects: &[PackId],
+    ) -> Result<(), FenceError> {
+        if !matches!(&entry.state, State::Tombstone(tombstone) if tombstone.birth.is_none()) {
+            return Ok(());
+        }
+        let is_left = |it: &&PackId| it.position == entry.position && is_side_pack(it);
+        self.fence.delete(&Vec::from_iter(objects.iter().filter(is_left).cloned())).await
+    }
+}
+
+fn is_side_pack(object: &PackId) -> bool {
+    object.side.is_some() && !is_mark(object)
+}
 
 impl Fence {
     /// Sweeps each deleted life that has more than its fence entries, and no intent record.
     ///
     /// `seems_alive` is only a hint, which spares reading the logs of what lives.
     pub async fn scavenge(&self, seems_alive: impl Fn(&LogName) -> bool) -> Result<(), FenceError> {
-        let class = Class::Background;
+        let (class, began) = (Class::Background, self.env.now());
         let intents = self.intents(&Shard::all().collect(), class).await?;
         // A token's log has only fence entries.
         for kind in [Kind::Machine, Kind::Volume, Kind::Image] {
@@ -47,6 +93,7 @@ impl Fence {
                 self.env.sleep(SCAVENGE_PAGE_INTERVAL).await;
             }
         }
+        self.stalled_imports.0.lock().retain(|_, upload| upload.last_seen >= began);
         Ok(())
     }
 
@@ -71,11 +118,27 @@ impl Fence {
             objects.iter().filter(is_stray).filter_map(next_fence).collect();
         let mut lives = BTreeSet::new();
         for end in ends {
-            let record = log.read_if_sound(end, Class::Background).await?;
-            lives.extend(record.and_then(|record| log.life_of(&record)));
+            let Some(record) = log.read_if_sound(end, Class::Background).await? else { continue };
+            log.delete_aborted_upload(&record, objects).await?;
+            lives.extend(log.life_of(&record));
         }
         for life in lives.iter().filter(|life| intents.binary_search(life).is_err()) {
             self.sweep(life).await?;
+        }
+        if is_alive { Ok(()) } else { self.expire_import(objects).await }
+    }
+
+    /// If a log's `objects` end with side packs that have long had no entry, puts a tombstone where
+    /// their birth would go. The next pass deletes them. An import that was only slow is refused its
+    /// position, and uploads again, so the clock decides nothing but how much is wasted.
+    async fn expire_import(&self, objects: &[PackId]) -> Result<(), FenceError> {
+        let Some(PackId { log, position, .. }) = objects.last().cloned() else { return Ok(()) };
+        let last = Vec::from_iter(objects.iter().filter(|object| object.position == position));
+        let upload = Intent { log, position };
+        if last.iter().all(|object| is_side_pack(object))
+            && self.stalled_imports.has_expired(&upload, last.len(), self.env.now())
+        {
+            self.abort_birth(&upload, Class::Background).await?;
         }
         Ok(())
     }

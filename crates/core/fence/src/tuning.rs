@@ -195,6 +195,15 @@ pub const MAX_QUEUED_DELETES: usize = 250_000;
 pub const SWEEP_DELAYS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(120)];
 /// How many logs may be waiting for those sweeps. Any more are not swept.
 pub const MAX_SWEEPS: usize = 100_000;
+/// How many writes of evidence a host has under way. A note of birth is two calls, so at 30 ms a call
+/// this keeps up with a thousand creates a second.
+pub const EVIDENCE_AT_ONCE: usize = 64;
+/// How many may wait for their turn.
+pub const MAX_WAITING_EVIDENCE: usize = 50_000;
+/// An import that has added no pack for this long has been abandoned.
+pub const IMPORT_EXPIRY: Duration = Duration::from_secs(3600);
+/// It gets this much longer for each pack, because it reads them all back before its birth.
+pub const IMPORT_EXPIRY_PER_PACK: Duration = Duration::from_secs(10);
 /// The pause between two pages of a pass over all the logs.
 pub const SCAVENGE_PAGE_INTERVAL: Duration = Duration::from_millis(100);
 

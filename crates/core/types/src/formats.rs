@@ -27,18 +27,12 @@ impl FleetFormat {
 
     /// From here on a log entry can say that its machine is to be woken by whoever takes it.
     pub const KEEPS_RUNNING: Self = Self(3);
-    /// From here on saved memory can say that it holds writes which its disks lack.
-    pub const UNSYNCED_MEMORY: Self = Self(3);
     /// From here on a sandbox's record can name the snapshot that it was made from.
     pub const SANDBOX_ORIGINS: Self = Self(3);
     /// From here on a machine's status can say that its guest is being stopped, or was cut off.
     pub const TRANSITIONS: Self = Self(3);
     /// From here on one command can suspend a machine and remove its timeout.
     pub const PAUSES: Self = Self(3);
-    /// From here on a life has a mark of its birth, in machine tokens and in hosts' answers.
-    pub const MARKED_LIVES: Self = Self(3);
-    /// From here on an owner can say how long ago the data of an unfinished call last moved.
-    pub const PROGRESS_AGES: Self = Self(5);
 
     /// The format after this one.
     pub const fn next(self) -> Self {

@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Error, FleetFormat, HostName, Name};
+use crate::{Code, Error, HostName, Name};
 
 /// A number that rises whenever a machine changes owner or goes back to saved state, also across
 /// reuse of its name.
@@ -33,7 +33,8 @@ impl fmt::Display for Epoch {
 /// later machine has a higher one.
 ///
 /// Epochs begin again if a name's log is lost. So the life of a machine that exists also has a
-/// *mark* of its birth, in bits that no epoch reaches.
+/// *mark* of its birth, in bits that no epoch reaches. A token for a free name reserves the mark of
+/// the next machine. Those that were made before format 6 have none, and nor have access tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Life(pub Epoch);
 
@@ -49,11 +50,6 @@ impl Life {
     /// The same life, as it was known before its birth.
     pub fn unmarked(self) -> Self {
         Self(Epoch(self.0.0 % (1 << Self::EPOCH_BITS)))
-    }
-
-    /// This life as it may be shown to the hosts of a fleet in `format`.
-    pub fn in_format(self, format: FleetFormat) -> Self {
-        if format >= FleetFormat::MARKED_LIVES { self } else { self.unmarked() }
     }
 
     fn is_marked(self) -> bool {
@@ -72,9 +68,11 @@ impl Life {
         }
     }
 
-    /// The same, for a life that has yet to begin. No token for a machine that existed is for that.
+    /// The same, for a life that has yet to begin. A token with a mark is for that only if this very
+    /// mark is reserved.
     pub fn check_unborn(self, wanted: Option<Self>) -> Result<(), Error> {
-        if wanted.is_some_and(Self::is_marked) { Err(Self::is_over()) } else { self.check(wanted) }
+        let is_anothers = wanted.is_some_and(|wanted| wanted.is_marked() && wanted != self);
+        if is_anothers { Err(Self::is_over()) } else { self.check(wanted) }
     }
 
     fn is_over() -> Error {

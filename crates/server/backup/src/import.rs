@@ -1,7 +1,7 @@
 //! Gives the items of an export new lives in a fleet, which may be running.
 //!
 //! An item's packs become side packs of the position where its birth will go. Until that birth no
-//! host knows of them, so the upload may take any time, and a rerun finds what is there already.
+//! host touches them for as long as more keep coming, and a rerun finds what is there already.
 //! The birth then names them all in one conditional write. A machine is born with no owner, and
 //! the hosts take it over like any orphan.
 
@@ -12,12 +12,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roost_chunks::PackId;
 use roost_fence::Fence;
 use roost_fence::index::{BirthOutcome, Intent};
-use roost_fence::listing::is_mark;
 use roost_fence::log::{Fenced, Log, Tail};
 use roost_fence::record::{Birth, Holder, Image, Machine, Record, RequestId, State, Volume};
 use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::{Bucket, Condition, Part};
-use roost_types::{Env, Epoch, Kind, Life, LogName, Position};
+use roost_types::{Env, Epoch, Kind, LogName, Position};
 
 use crate::backup::{Backup, Catalog};
 use crate::check::Checker;
@@ -204,7 +203,7 @@ impl Importer<'_> {
     async fn upload(&self, log: &Log, item: &Item, tail: Option<&Tail>) -> anyhow::Result<Item> {
         let position = tail.map(|tail| tail.record.next()).unwrap_or_default();
         if let Some(tail) = tail {
-            self.delete_aborted_upload(tail).await?;
+            log.delete_aborted_upload(&tail.record, &tail.objects).await?;
         }
         let rename = |pack: &PackId| PackId { side: Some(self.tag(pack)), ..log.entry(position) };
         let moved = item.with_packs_renamed(rename);
@@ -230,20 +229,6 @@ impl Importer<'_> {
         let bytes = self.backup.bucket().get(&from.key(), Part::Suffix(size), CLASS).await?.bytes;
         self.bucket.put(&to.key(), vec![bytes], Condition::None, CLASS).await?;
         self.progress.add_copied(size as usize);
-        Ok(())
-    }
-
-    /// If an earlier run stopped just before a birth, a host has put a tombstone in its place. No
-    /// life had that position, so nobody else would collect the side packs there.
-    async fn delete_aborted_upload(&self, Tail { record, objects }: &Tail) -> anyhow::Result<()> {
-        if matches!(&record.state, State::Tombstone(tombstone) if tombstone.birth.is_none()) {
-            let is_left =
-                |it: &&PackId| it.position == record.position && it.side.is_some() && !is_mark(it);
-            let keys = Vec::from_iter(objects.iter().filter(is_left).map(PackId::key));
-            for batch in keys.chunks(roost_store::MAX_PAGE_OBJECTS) {
-                self.bucket.delete(batch, CLASS).await?;
-            }
-        }
         Ok(())
     }
 
@@ -291,7 +276,7 @@ impl Importer<'_> {
     /// The epoch that a machine begins with. If the fleet has lost the name's log, only the export
     /// still tells which epochs are used up, and with them the lives that old tokens are for.
     fn first_epoch(&self, item: &Item, last: Option<&Record>) -> Epoch {
-        let Life(next) = Record::next_life(last);
+        let next = Record::next_epoch(last);
         if self.is_same_fleet { next.max(item.record.epoch.next()) } else { next }
     }
 

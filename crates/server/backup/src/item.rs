@@ -22,7 +22,8 @@ impl Item {
         match (log.kind, &mut record.state) {
             (Kind::Machine, State::Machine(machine)) => {
                 (machine.owner, machine.origin, machine.shares) = (None, None, Vec::new());
-                (machine.saved, machine.keeps_running) = (machine.saved.usable(), false);
+                (machine.keeps_running, machine.mark) = (false, None);
+                machine.saved = machine.saved.usable();
             }
             (Kind::Volume, State::Volume(volume)) => volume.holder = None,
             (Kind::Image, State::Image(image)) if image.is_ready => {}

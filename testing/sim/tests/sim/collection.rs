@@ -6,6 +6,7 @@ use roost_fence::listing::is_mark;
 use roost_fence::record::State;
 use roost_node::TokenInfo;
 use roost_sim::{Ask, BucketFault, Reply, Setup, Symptom, Work, World, name};
+use roost_store::{Backend, Condition};
 use roost_types::FleetFormat;
 use roost_types::{LogName, Name, Settings};
 
@@ -86,6 +87,33 @@ fn a_chain_of_forks_keeps_of_its_deleted_ancestors_only_what_the_living_were_bor
         ask(world, Ask::Delete, &branch).await;
         demand_no_side_packs_but(world, &of_last).await;
         change_owner(world, &last, true).await;
+        world.demand_answers().await;
+        world.oracle().check_bucket();
+    });
+}
+
+#[test]
+fn a_living_fork_keeps_of_its_deleted_parent_only_what_it_still_reads() {
+    scenario_times(4, hosts(3), async |world| {
+        let (parent, child) = (populate(world, "m", 1, 0).await.remove(0), name("child"));
+        let log = LogName::machine(&child);
+        let needed = || -> Vec<String> {
+            let packs = world.oracle().tail(&log).expect("it lives").packs(&log);
+            packs.iter().map(PackId::key).collect()
+        };
+        // The child will replace its memory, and go on reading this disk.
+        ask(world, Ask::Request(Work::Bulk), &parent).await;
+        ask(world, Ask::Flush, &parent).await;
+        ask(world, Ask::Request(Work::FillMemory(6)), &parent).await;
+        let born_with = fork(world, &parent, &child).await;
+        ask(world, Ask::Delete, &parent).await;
+        ask(world, Ask::Reboot, &child).await;
+        ask(world, Ask::Suspend, &child).await;
+        let is_kept = |key: &&String| needed().contains(key);
+        assert!((1..born_with.len()).contains(&born_with.iter().filter(is_kept).count()));
+
+        demand_no_side_packs_but(world, &needed()).await;
+        change_owner(world, &child, true).await;
         world.demand_answers().await;
         world.oracle().check_bucket();
     });
@@ -337,5 +365,20 @@ fn a_copy_of_a_commit_that_lands_after_its_machine_was_collected_is_swept() {
         ask(world, Ask::Delete, name).await;
         world.pass_ms(60_000).await;
         demand_erased(world, name).await;
+    });
+}
+
+#[test]
+fn a_birth_is_noted_in_the_index_though_its_creator_died_before_it_could_do_that() {
+    scenario_times(2, hosts(3), async |world| {
+        let names = populate(world, "m", 30, 0).await;
+        world.pass_ms(5000).await;
+        let intents = || world.store.contents().into_iter().filter(|it| it.0.starts_with("index/"));
+        for (key, _) in intents() {
+            world.store.put(&key, Vec::new(), Condition::None).await.expect("the store is well");
+        }
+        let noted = || intents().filter(|(_, body)| !body.is_empty()).count();
+        world.until(seconds(90), || noted() == names.len()).await;
+        assert_eq!(noted(), names.len());
     });
 }

@@ -1,6 +1,7 @@
 //! The races that the fence and the lease exist for, played out one bucket call at a time.
 #![allow(clippy::disallowed_methods, reason = "the tests run on tokio's paused clock")]
 
+mod births;
 mod collection;
 mod fleet;
 mod images;
@@ -45,6 +46,8 @@ enum Fault {
     /// Reads take a second, and happen at its end.
     SlowReads,
     NoWrites,
+    /// Writes to the index are turned away at once, as in a burst.
+    IndexIsBusy,
     /// Writes get no answer, and do not land.
     WritesHang,
     /// Writes of leases do the same, and all others take this long.
@@ -85,6 +88,9 @@ impl Backend for Link {
             return Err(StoreError::Unreachable("cut".into()));
         }
         let fault = *self.fault.lock();
+        if fault == Fault::IndexIsBusy && key.starts_with("index/") {
+            return Err(StoreError::Busy);
+        }
         if let Fault::OneBusyAmongHung(before) = fault {
             let next = before.checked_sub(1).map(Fault::OneBusyAmongHung);
             *self.fault.lock() = next.unwrap_or(Fault::WritesHang);

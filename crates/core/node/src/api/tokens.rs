@@ -14,7 +14,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::log::{Log, Tail};
-use roost_fence::record::{Machine, Record, State, Token};
+use roost_fence::record::{State, Token};
 use roost_gossip::Status;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
@@ -58,11 +58,8 @@ impl Node {
         let local = &self.local();
         let life = |name: Name| async move {
             let log = local.fence.log(LogName::machine(&name));
-            let tail =
-                log.tail_near(local.replica.known_position(log.name()), Class::Waiting).await?;
-            let last = tail.as_ref().map(|tail| &tail.record);
-            let life = last.and_then(Record::machine).map(Machine::life);
-            Ok(life.unwrap_or_else(|| Record::next_life(last)))
+            let hint = local.replica.known_position(log.name());
+            Ok(Box::pin(log.life_for_token(hint, Class::Waiting)).await?)
         };
         let lives =
             stream::iter(names.to_vec()).map(life).buffered(TOKEN_LOOKUPS_AT_ONCE).try_collect();

@@ -7,7 +7,7 @@ use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log};
 use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, State};
 use roost_store::Class;
-use roost_types::{Code, Life};
+use roost_types::Code;
 
 use super::context::{Acquired, ActorContext, answer_repeated_create, lapsed};
 use super::message::Envelope;
@@ -88,7 +88,7 @@ impl ActorContext {
         let (machines, class) = (&self.machines, Class::Waiting);
         let position = last.map(Record::next).unwrap_or_default();
         let birth = Birth::for_call(position, create.call, machines.env.random());
-        let Life(epoch) = Record::next_life(last);
+        let epoch = Record::next_epoch(last);
 
         let intent = Intent { log: log.name().clone(), position };
         let marked = async { Ok(machines.fence.write_intent(&intent, class).await?) };

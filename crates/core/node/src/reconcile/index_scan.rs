@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use roost_fence::FenceError;
-use roost_fence::index::{Intent, Shard};
+use roost_fence::index::{IndexListing, Intent, Shard};
 use roost_store::Class;
 use roost_types::{Instant, Kind, Row, Value};
 
@@ -16,8 +16,10 @@ use super::garbage;
 use super::reconciler::Reconciler;
 use super::snapshots::{self, SavedSnapshots};
 use crate::local::LocalIncarnation;
+use crate::rate_limit::RateLimit;
 use crate::tuning::reconcile::{
-    FLEET_REBUILD_LOOKUPS, MEETING_TIME_PER_HOST, PAGE_PAUSE, POLL_INTERVAL, REBUILDERS_PER_SHARD,
+    FLEET_LATE_NOTES_PER_S, FLEET_REBUILD_LOOKUPS, LATE_NOTES_FOR, LOOKUPS_AT_ONCE,
+    MEETING_TIME_PER_HOST, PAGE_PAUSE, POLL_INTERVAL, REBUILDERS_PER_SHARD,
     REPLICA_WALK_INTERVAL_PER_ROW, ROWS_PER_PAGE, SCAN_INTERVAL, SCAN_RETRY_INTERVAL,
 };
 
@@ -29,6 +31,7 @@ pub(super) async fn run(local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler
         reconciler: &reconciler,
         snapshots: SavedSnapshots::default(),
         next_walk: started,
+        unnoted: BTreeSet::new(),
     };
     let scavenger = garbage::Scavenger::new(started);
     let mut interval = SCAN_RETRY_INTERVAL;
@@ -118,25 +121,48 @@ struct Scanner<'a> {
     snapshots: SavedSnapshots,
     /// When the replica's volumes are next gone through, and its expired tokens collected.
     next_walk: Instant,
+    /// The intent records that the last scan found without their note of birth.
+    unnoted: BTreeSet<Intent>,
 }
 
 impl Scanner<'_> {
     async fn scan(&mut self) -> Result<(), FenceError> {
         let Self { local, reconciler, .. } = *self;
         let shards = claim_shards(local, reconciler);
-        let intents = local.fence.intents(&shards, Class::Background).await?;
+        let IndexListing { intents, unnoted } =
+            local.fence.list_index(&shards, Class::Background).await?;
         reconciler.collector.retain(&intents);
 
         // Lookups are queued even if the snapshots cannot be read, as the slower way to the same
         // rows.
         let restored = snapshots::restore(local, &intents).await;
-        let doubtful = unexplained(local, &intents).into_iter();
+        let doubtful = unexplained(local, &intents);
+        let unnoted =
+            unnoted.into_iter().filter(|it| doubtful.binary_search(it).is_err()).collect();
+        let doubtful = doubtful.into_iter();
         reconciler.enqueue(doubtful.filter(|intent| !reconciler.collector.is_pinned(intent)));
         if restored.is_ok() {
             self.snapshots.save(local, &shards, &intents).await;
         }
         self.walk_replica(&shards, &intents).await;
+        self.note_births(unnoted).await;
         restored
+    }
+
+    /// Writes the notes of birth that two scans in turn have found missing, as when their creator
+    /// died first. Without one, a lost log would pass for a create that was cut short.
+    async fn note_births(&mut self, unnoted: BTreeSet<Intent>) {
+        let (local, before) = (self.local, std::mem::replace(&mut self.unnoted, unnoted));
+        let overdue = self.unnoted.intersection(&before).cloned().collect();
+        let note = |intent: Intent| async move {
+            if let Err(error) = local.fence.note_birth_if_alive(&intent, Class::Background).await {
+                tracing::debug!(log = %intent.log, %error, "cannot note its birth");
+            }
+        };
+        let limit = RateLimit::share(FLEET_LATE_NOTES_PER_S, local.membership.live_hosts(), 1);
+        let noting = limit.for_each(&local.env, overdue, LOOKUPS_AT_ONCE, note);
+        // The next scan goes on with the rest.
+        let _ = local.env.timeout(LATE_NOTES_FOR, noting).await;
     }
 
     /// Queues the volumes, images and tokens that have a row and no intent record, and collects

@@ -54,6 +54,10 @@ pub const SCAVENGE_INTERVAL: Duration = Duration::from_secs(120);
 pub const SCAVENGE_REST: u32 = 4;
 /// How far a chain of deleted parents is followed before the rest is left to a task of its own.
 pub const AWAITED_ANCESTORS: usize = 1000;
+/// How many missing notes of birth the fleet makes up for in a second. Each is five bucket calls.
+pub const FLEET_LATE_NOTES_PER_S: usize = 200;
+/// For how long one scan does that.
+pub const LATE_NOTES_FOR: Duration = fraction(SCAN_INTERVAL, 1, 4);
 /// How many expired tokens the fleet deletes in a second. Each is about a dozen bucket calls.
 pub const FLEET_TOKEN_COLLECTIONS_PER_S: usize = 50;
 

@@ -126,6 +126,28 @@ async fn a_machines_token_does_not_open_the_next_of_its_name_though_the_bucket_h
 }
 
 #[tokio::test]
+async fn a_token_for_a_free_name_opens_the_next_machine_and_no_later_one_though_the_bucket_forgets()
+{
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    let first = client.create_token(&["vole"], 3600).await.unwrap().token;
+    let second = client.create_token(&["vole"], 3600).await.unwrap().token;
+    client.make("vole").await;
+    for token in [&first, &second] {
+        retried(async || client.with_token(token).count("vole").await).await;
+    }
+    stop(&lab).await;
+    let keys = lab.objects("").await.into_iter().map(|(key, _)| key);
+    lab.store.delete(&Vec::from_iter(keys.filter(|key| key.contains("vole")))).await.unwrap();
+
+    let client = start(&lab).await;
+    client.make("vole").await;
+    retried(async || client.wake("vole").await).await;
+    assert_eq!(refusal(client.with_token(&first).count("vole").await), 403);
+    assert_eq!(refusal(client.with_token(&second).delete("vole").await), 403);
+}
+
+#[tokio::test]
 async fn an_export_fails_for_a_lost_log_and_finds_a_machine_that_the_index_has_lost() {
     let lab = Lab::start(1).await;
     for name in ["lost", "unlisted"] {
