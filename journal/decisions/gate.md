@@ -1,4 +1,4 @@
-# A shorter `scripts/test`
+# A shorter `scripts/test`, and a smaller binary
 
 ## The problem
 
@@ -18,7 +18,9 @@ These are samples on four cores, beside other work. The last column is an estima
 | End-to-end tests with probes | 29 of 355, at 8.5 s each | 0.14 cores for each test | 3,000 s of tests |
 | Linux tests | 8 of 141, at 18 s each | about 0.5 cores for each test | 2,500 s of tests |
 | Other tests | 98 of 1,370, in 18 s | 2.9 cores | 1,000 s of cores |
-| The simulator, in the dev profile | 32 seeds | 0.24 s for each seed | 480 s of CPU |
+| The simulator, in the dev profile | 2,000 seeds, in 121 s | 4 cores | 480 s of CPU |
+| The trial `mixed` | 323 s | 1.7 cores | the longest of the trials |
+| `fleet`, `overloaded`, `linux_trial` | 101, 164 and 82 s | about 1.2, not measured and 1.9 cores | each passed on these four, and is given six |
 
 ## Options
 
@@ -51,3 +53,17 @@ would run the code that users get.
 more, so only `scripts/release` checks the binary's size.
 
 **A wrong guess.** The simulator was thought to need the release profile. Its 2,000 seeds take less CPU in the dev profile than that build did.
+
+## The binary's size
+
+The release binary was 243 MB, of which 187 MB was debug information.
+
+| Option | Size | Cost |
+| --- | ---: | --- |
+| No debug information | 56 MB | It is still over 50 MB. |
+| No names either | 46 MB | A backtrace has only addresses, though a panic still gives its file and line. |
+| One unit of code generation, with names | 38 MB | The last three crates compile on one core each, for 143, 187 and 200 s on a busy computer. With 16 units and a quiet one they took 28, 46 and 61 s. |
+| One unit, with no names | 32 MB | The same. |
+
+The first plan was one unit for every release build, since it keeps the names. That would have added minutes to a newcomer's first `scripts/dev`, and to
+every benchmark. So `cargo build --release` takes the second row, and `scripts/release` takes the last and keeps the names and lines in a file of their own.
