@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 247: 220 fixed, 17 partly fixed, 1 open, 9 assumed.
+There are 251: 226 fixed, 15 partly fixed, 1 open, 9 assumed.
 
 ## Lost data
 
@@ -73,7 +73,9 @@ There are 247: 220 fixed, 17 partly fixed, 1 open, 9 assumed.
 | L56 | [A reboot that waited for an upload kept a new timeout out, and the old one killed the sandbox](L56-reboot-keeps-a-new-timeout-out.md) | fixed | yes |
 | L57 | [Pages that compress passed the test of a narrow link, and a neighbour lost its memory](L57-compressible-pages-pass-the-link-test.md) | fixed | yes |
 | L58 | [Watchers that nobody polled killed a guest's programs](L58-unread-changes-fill-a-guest.md) | fixed | yes |
+| L100 | [The notes that show a lost log were dropped in a burst of creates](L100-notes-of-birth-are-dropped-in-a-burst.md) | fixed |  |
 | L110 | [An upload that was spoilt on its way was acknowledged](L110-spoilt-upload-is-acknowledged.md) | fixed |  |
+| L130 | [Removing a template's tag deleted a snapshot named `tags`](L130-removing-a-tag-deletes-a-snapshot.md) | fixed |  |
 | L145 | [Guests had nested virtualization, under which trimming could lose a write](L145-nested-guest-loses-a-write.md) | fixed |  |
 
 ## Security
@@ -83,7 +85,7 @@ There are 247: 220 fixed, 17 partly fixed, 1 open, 9 assumed.
 | S1 | [Anyone, with no token, could fill a host's memory](S01-clients-fill-memory.md) | fixed | yes |
 | S2 | [Root in a guest could abort its host with a SYN](S02-guest-syn-aborts-host.md) | fixed | yes |
 | S3 | [A hostile archive put the operator's own files into an image](S03-archive-steals-files.md) | fixed | yes |
-| S4 | [A deleted sandbox's token opened an imported machine of that name](S04-dead-sandbox-token-opens-an-imported-machine.md) | partly fixed | yes |
+| S4 | [A deleted sandbox's token opened an imported machine of that name](S04-dead-sandbox-token-opens-an-imported-machine.md) | fixed |  |
 | S5 | [A machine's token could lift that machine's limits](S05-token-lifts-its-machines-limits.md) | fixed | yes |
 | S6 | [A revoked token went on working, through a host without the bucket and in open streams](S06-revoked-token-outlives-its-revocation.md) | fixed | by reading |
 | S7 | [A generated name could be worked out from its idempotency key](S07-generated-names-can-be-worked-out.md) | fixed | yes |
@@ -175,6 +177,7 @@ There are 247: 220 fixed, 17 partly fixed, 1 open, 9 assumed.
 | W61 | [After two directories were exchanged, a watcher was silent about one of them](W61-exchanged-directory-is-not-watched.md) | fixed | yes |
 | W62 | [An upload to `/proc/sys` got 400, and had taken effect](W62-upload-to-proc-is-refused-and-takes-effect.md) | fixed | yes |
 | W120 | [A fork had its parent's name in an `/etc/hosts` that `sed -i` had edited](W120-fork-keeps-its-parents-name-in-etc-hosts.md) | fixed |  |
+| W132 | [A snapshot could be changed after it was taken](W132-snapshot-changes-after-it-was-taken.md) | fixed |  |
 | W140 | [`roost image import --url` wrote to another fleet, and exited with 0](W140-image-goes-to-another-fleet.md) | fixed |  |
 | W142 | [The guide had balancers repeat requests that had taken effect](W142-guide-retries-a-guests-503.md) | fixed |  |
 
@@ -245,7 +248,7 @@ There are 247: 220 fixed, 17 partly fixed, 1 open, 9 assumed.
 | P16 | [Kept output filled a guest's memory, and every new command was killed](P16-kept-output-fills-the-guest.md) | partly fixed | by reading |
 | P17 | [After a pause, all of a steady command's output came again](P17-steady-output-comes-again.md) | fixed | yes |
 | P18 | [A damaged pack was reported as a crashing guest, and was not counted](P18-damaged-pack-looks-like-a-crash.md) | fixed | yes |
-| P19 | [A chain of forks keeps the memory of every deleted ancestor](P19-chain-of-forks-keeps-its-ancestors.md) | partly fixed | yes |
+| P19 | [A chain of forks keeps the memory of every deleted ancestor](P19-chain-of-forks-keeps-its-ancestors.md) | fixed |  |
 | P20 | [An attached `roost exec` undid a suspend that took over 10 s](P20-exec-undoes-a-slow-suspend.md) | fixed | by reading |
 | P21 | [A guest that was slow to say that it was busy was put to sleep](P21-slow-guest-counts-as-idle.md) | fixed | by reading |
 | P25 | [A timeout that came before a wake still ended that run on the next host](P25-spent-timeout-ends-a-later-run.md) | fixed | by reading |
@@ -280,6 +283,7 @@ There are 247: 220 fixed, 17 partly fixed, 1 open, 9 assumed.
 | P54 | [A daemon that a service had left was killed with no SIGTERM](P54-daemon-of-a-service-gets-no-sigterm.md) | fixed | yes |
 | P55 | [A host that began to leave alone refuses a request that a newcomer could serve](P55-lone-leaver-refuses-beside-a-newcomer.md) | fixed |  |
 | P58 | [After a stream of input was refused, the next call failed](P58-refused-input-fails-the-next-call.md) | fixed | yes |
+| P101 | [What an abandoned import had uploaded stayed in the bucket for ever](P101-abandoned-import-is-never-collected.md) | fixed |  |
 | P141 | [A token with a line ending shut everyone out of a healthy host](P141-secret-with-a-line-ending.md) | fixed |  |
 | P143 | [`roost dev` dropped `ROOST_OUTBOUND_ALLOW`](P143-dev-drops-hosts-variables.md) | fixed |  |
 | P144 | [Guests could look up no name while the host's first name server was down](P144-only-the-first-name-server-is-asked.md) | fixed |  |
