@@ -19,6 +19,7 @@ pub struct Ledger {
     pub told_of_the_volumes_tombstone: bool,
     pub resumed_with_other_disks: bool,
     pub has_thawed: bool,
+    pub has_overtaken: bool,
     pub thawed_another_state: bool,
     pub refused_a_birth_that_landed: bool,
     pub refused_the_owners_volume: bool,
@@ -209,6 +210,8 @@ pub enum Sight {
     KeptGuest,
     /// A guest has been thawed.
     Thawed,
+    /// A capture has been committed after a later root disk.
+    Overtaken,
     /// Two hosts answer for one machine, as they can with wrong clocks.
     TwoOwners,
     /// A host answers from memory that another host saved.
@@ -247,6 +250,7 @@ impl Sight {
             }),
             Self::KeptGuest => ("a guest that is kept", has_kept_guest),
             Self::Thawed => ("a thaw", |_, fleet| fleet.ledger.has_thawed),
+            Self::Overtaken => ("an overtaken capture", |_, fleet| fleet.ledger.has_overtaken),
             Self::TwoOwners => ("two owners", |world, fleet| !one_answering_owner(world, fleet)),
             Self::ResumeElsewhere => ("a resume elsewhere", |world, fleet| {
                 answering(world, fleet).any(|(record, volume)| {

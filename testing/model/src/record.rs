@@ -70,6 +70,8 @@ pub struct Machine {
     pub share: Option<Share>,
     /// The entry that made the share that it was forked from.
     pub origin: Option<Key>,
+    /// A root disk that has been staged, and the one of a capture whose memory is being uploaded.
+    pub held: [Option<Key>; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -174,8 +176,9 @@ impl Record {
         let snapshots = self.machine().into_iter().flat_map(|machine| {
             [Some(machine.saved), machine.checkpoint, machine.share.map(|share| share.snapshot)]
         });
+        let held = self.machine().into_iter().flat_map(|machine| machine.held);
         let data = self.volume().and_then(|volume| volume.data);
-        snapshots.flatten().flat_map(Snapshot::packs).chain(data)
+        snapshots.flatten().flat_map(Snapshot::packs).chain(data).chain(held.flatten())
     }
 }
 

@@ -90,6 +90,14 @@ pub enum Safeguard {
     CompareVolumeWrites,
     /// A flush that changes the root disk withdraws it.
     FlushWithdrawsMemory,
+    /// So does the flush of a staged disk, though its own entry changes no page.
+    StagedFlushWithdrawsMemory,
+    /// A capture that a later disk has passed is saved with that disk, and so is not to be resumed.
+    OvertakenCaptureIsNotResumed,
+    /// The record holds a staged disk.
+    HoldStagedDisk,
+    /// It holds the disk of a capture that is waiting, too.
+    HoldCapturedDisk,
     /// A frozen guest is killed when its host ends the epoch, or loses the machine.
     FrozenGuestEnds,
 

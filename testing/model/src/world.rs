@@ -38,6 +38,14 @@ pub enum Op {
     Evict,
     /// Commit a changed root disk.
     Flush,
+    /// Upload a changed root disk, without making it the saved one.
+    StageDisk,
+    /// Make the staged root disk the saved one, in an entry that has no pages.
+    FlushStaged,
+    /// Capture its guest for a checkpoint. The guest goes on while the memory is uploaded.
+    BeginCapture,
+    /// Commit that memory and the checkpoint, though later disks may have gone ahead.
+    EndCapture,
     /// Keep its saved state.
     Checkpoint,
     /// Stop keeping that.

@@ -47,8 +47,12 @@ impl Turn<'_> {
     /// None until the owner's lease has ended.
     pub(super) fn claim_machine(&mut self, tail: Record) -> Option<Task> {
         let machine = self.vacancy(tail)?;
-        let machine =
-            Machine { owner: Some(self.incarnation()), saved: machine.saved.usable(), ..machine };
+        let machine = Machine {
+            owner: Some(self.incarnation()),
+            saved: machine.saved.usable(),
+            held: [None; 2],
+            ..machine
+        };
         let mut claim =
             Record::fence_entry(self.name, Some(tail), self.id, State::Machine(machine));
         claim.epoch += 1;
@@ -73,6 +77,7 @@ impl Turn<'_> {
             saved: share.map(|share| share.snapshot).unwrap_or_default(),
             checkpoint: None,
             share: None,
+            held: [None; 2],
             origin: share.map(|share| share.id),
         });
         Some(match (op, share) {

@@ -29,6 +29,10 @@ pub struct Host {
     /// The entry that is to save its frozen guest's memory, the disks that this has seen, and the
     /// epoch in which it was frozen.
     pub frozen: Option<(Key, Resume, u8)>,
+    /// The root disk that its guest has, if that has been staged and not saved.
+    pub staged_disk: Option<Key>,
+    /// The terms of a capture whose memory is still being uploaded. They name its root disk.
+    pub capture: Option<Resume>,
 }
 
 /// A volume that has been claimed. Its commits go on beside the host's task.

@@ -2,7 +2,7 @@
 
 use super::{AfterRead, AfterWrite, Task, Turn, read};
 use crate::bucket::Write;
-use crate::record::{Machine, Name, Record, Share, State, Volume};
+use crate::record::{Key, Machine, Name, Record, Share, Snapshot, State, Volume};
 use crate::{Op, Safeguard};
 
 impl Turn<'_> {
@@ -27,8 +27,10 @@ impl Turn<'_> {
         let (last, mut machine) = self.owned()?;
         let (entry, saved) = (last.next(), machine.saved);
         match op {
-            Op::Sleep | Op::Pause if self.host.is_open => {
-                let resume = self.terms(saved.disk);
+            // Captures are committed in the order in which they were made.
+            Op::Sleep | Op::Pause if self.host.is_open && self.host.capture.is_none() => {
+                machine.saved.disk = self.host.staged_disk.take().or(saved.disk);
+                let resume = self.terms(machine.saved.disk);
                 if op == Op::Pause {
                     self.host.is_open = false;
                     self.host.frozen = Some((entry, resume, last.epoch));
@@ -42,22 +44,26 @@ impl Turn<'_> {
                     AfterWrite::Committed,
                 ));
             }
-            Op::Thaw => {
-                let (memory, resume, epoch) = self.host.frozen.take()?;
-                self.ledger.thawed_another_state |= saved.memory != Some(memory)
-                    || resume != self.terms(saved.disk)
-                    || epoch != last.epoch;
-                (self.ledger.has_thawed, self.host.is_open) = (true, true);
-                return Some(Task::Idle);
-            }
+            Op::Thaw => return self.thaw(saved, last.epoch),
             Op::Evict => return self.host.frozen.take().map(|_| self.wake()),
             Op::Flush if self.host.is_open => {
-                machine.saved.disk = Some(entry);
+                (machine.saved.disk, self.host.staged_disk) = (Some(entry), None);
                 machine
                     .saved
                     .resume
                     .take_if(|_| self.world.upholds(Safeguard::FlushWithdrawsMemory));
             }
+            Op::StageDisk if self.host.is_open => self.host.staged_disk = Some(entry),
+            Op::FlushStaged => {
+                machine.saved.disk = Some(self.host.staged_disk.take()?);
+                let withdraws = self.world.upholds(Safeguard::StagedFlushWithdrawsMemory);
+                machine.saved.resume.take_if(|_| withdraws);
+            }
+            Op::BeginCapture if self.host.is_open && self.host.capture.is_none() => {
+                self.host.capture = Some(self.terms(self.host.staged_disk.or(saved.disk)));
+                return Some(Task::Idle);
+            }
+            Op::EndCapture => return self.end_capture(entry, machine),
             Op::Checkpoint if machine.checkpoint.is_none() => {
                 machine.checkpoint = Some(saved.usable());
             }
@@ -75,14 +81,45 @@ impl Turn<'_> {
             Op::Unpin => return self.unpin(last),
             Op::LoseGuest => return self.go_back(Machine { saved: saved.usable(), ..machine }),
             Op::Restore => return self.go_back(Machine { saved: machine.checkpoint?, ..machine }),
-            Op::Release => return self.resign(State::Machine(Machine { owner: None, ..machine })),
+            Op::Release => {
+                let released = Machine { owner: None, held: [None; 2], ..machine };
+                return self.resign(State::Machine(released));
+            }
             Op::Delete => return self.resign(State::Tombstone(Some(machine))),
             _ => return None,
         }
         self.commit(machine)
     }
 
-    fn entry(&self, machine: Machine) -> Option<Record> {
+    fn thaw(&mut self, saved: Snapshot, epoch: u8) -> Option<Task> {
+        let (memory, resume, frozen_in) = self.host.frozen.take()?;
+        self.ledger.thawed_another_state |=
+            saved.memory != Some(memory) || resume != self.terms(saved.disk) || frozen_in != epoch;
+        (self.ledger.has_thawed, self.host.is_open) = (true, true);
+        Some(Task::Idle)
+    }
+
+    fn end_capture(&mut self, entry: Key, mut machine: Machine) -> Option<Task> {
+        let resume = self.host.capture.take()?;
+        let (disk, saved_disk) = (resume.saved_with.0, machine.saved.disk);
+        let captured = Snapshot { memory: Some(entry), disk, resume: Some(resume) };
+        (machine.checkpoint, machine.saved) = (Some(captured), captured);
+        self.host.staged_disk.take_if(|staged| Some(*staged) == disk);
+        if saved_disk > disk {
+            self.ledger.has_overtaken = true;
+            machine.saved.disk = saved_disk;
+            let withdraws = self.world.upholds(Safeguard::OvertakenCaptureIsNotResumed);
+            machine.saved.resume.take_if(|_| withdraws);
+        }
+        Some(self.once_durable(resume.volume_writes, self.entry(machine)?, AfterWrite::Committed))
+    }
+
+    fn entry(&self, mut machine: Machine) -> Option<Record> {
+        let captured_disk = self.host.capture.and_then(|capture| capture.saved_with.0);
+        machine.held = [
+            self.host.staged_disk.filter(|_| self.world.upholds(Safeguard::HoldStagedDisk)),
+            captured_disk.filter(|_| self.world.upholds(Safeguard::HoldCapturedDisk)),
+        ];
         let mut entry = self.host.owned?.then(self.id, State::Machine(machine));
         entry.deeds |= self.deed();
         Some(entry)
@@ -125,6 +162,7 @@ impl Turn<'_> {
 
     fn stop_answering(&mut self) {
         self.host.is_open &= !self.world.upholds(Safeguard::StopBeforeSending);
+        (self.host.staged_disk, self.host.capture) = (None, None);
         self.end_frozen_guest();
     }
 
@@ -183,6 +221,7 @@ impl Turn<'_> {
 
     pub(super) fn let_go(&mut self) {
         (self.host.owned, self.host.is_open) = (None, false);
+        (self.host.staged_disk, self.host.capture) = (None, None);
         self.end_frozen_guest();
         if let Some(commit) = self.host.volume.take().and_then(|volume| volume.commit) {
             commit.abandon(self.bucket);

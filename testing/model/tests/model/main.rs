@@ -23,6 +23,7 @@ every_promise_holds! {
     failover,
     second_claim,
     second_claims_and_collection,
+    disks_that_go_ahead,
     paused_guests,
     paused_guests_and_epochs,
     rival_takers,
@@ -121,6 +122,10 @@ without! {
     the_volume_before_memory: VolumeBeforeMemory in stale_volume_owners breaks MemoryOnlyWithItsDisks;
     comparing_volume_writes: CompareVolumeWrites in checkpoints breaks MemoryOnlyWithItsDisks;
     withdrawing_memory: FlushWithdrawsMemory in checkpoints breaks MemoryOnlyWithItsDisks;
+    withdrawing_memory_for_a_staged_disk: StagedFlushWithdrawsMemory in disks_that_go_ahead breaks MemoryOnlyWithItsDisks;
+    withdrawing_an_overtaken_capture: OvertakenCaptureIsNotResumed in disks_that_go_ahead breaks MemoryOnlyWithItsDisks;
+    holding_a_staged_disk: HoldStagedDisk in disks_that_go_ahead breaks NoNeededPackIsDeleted;
+    holding_a_captured_disk: HoldCapturedDisk in disks_that_go_ahead breaks NoNeededPackIsDeleted;
     ending_a_frozen_guest: FrozenGuestEnds in paused_guests_and_epochs breaks ThawIsAResume;
     ending_a_frozen_guest_at_a_second_claim: FrozenGuestEnds in paused_guests breaks ThawIsAResume;
     the_lease_check_after_a_thaw: LeaseCheck in paused_guests breaks NoStaleAnswer;

@@ -263,6 +263,13 @@ pub fn checkpoints() -> World {
     world(&hosts, &[ResumeElsewhere, DoomedClaim])
 }
 
+/// Root disks are staged, and pass a capture whose checkpoint a taker may go on to restore.
+pub fn disks_that_go_ahead() -> World {
+    let ops = &[StageDisk, FlushStaged, Flush, BeginCapture, EndCapture, Restore, LoseGuest];
+    let hosts = [host(A, &[Create, Flush, Sleep], 5, ops), host(A, &[], 2, &[TakeOver, Restore])];
+    World { timeouts: 0, ..world(&hosts, &[Overtaken, ResumeElsewhere]) }
+}
+
 /// A fork is made while its parent, under either of two owners, lets the share go or is deleted.
 pub fn a_fork_races_its_parent() -> World {
     let hosts = [
