@@ -98,6 +98,7 @@ pub fn simulate_fleet(seed: u64, hosts: Option<usize>, removed: Option<Safeguard
         ride_out: Duration::from_secs(RIDE_OUTS_S[seed as usize % RIDE_OUTS_S.len()]),
         paused_guests: [0, 1, 2, 1000, 1000, 1000, 1000][seed as usize % 7],
         flushes_memory: seed % 3 == 2,
+        max_format: None,
         removed,
     };
     let workload = workload::Workload::draw(&chance);

@@ -13,7 +13,9 @@ use roost_fence::fleet::FleetMember;
 use roost_gossip::Gossip;
 use roost_node::{Config, Node, Parts, Unsaved};
 use roost_store::{Bucket, Class, MemoryBackend};
-use roost_types::{Env, HostName, Incarnation, IncarnationId, LogName, Name, Runtime, Safeguard};
+use roost_types::{
+    Env, FleetFormat, HostName, Incarnation, IncarnationId, LogName, Name, Runtime, Safeguard,
+};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -70,6 +72,8 @@ pub struct Setup {
     pub paused_guests: u64,
     /// Whether flushes save the guests' memory, as they do a Linux guest's.
     pub flushes_memory: bool,
+    /// The `--max-format` of every host, if that is set.
+    pub max_format: Option<FleetFormat>,
     /// A planted bug.
     pub removed: Option<Safeguard>,
 }
@@ -92,6 +96,7 @@ impl Default for Setup {
             ride_out: roost_types::tuning::DEFAULT_RIDE_OUT,
             paused_guests: 1000,
             flushes_memory: false,
+            max_format: None,
             removed: None,
         }
     }
@@ -358,6 +363,7 @@ impl World {
             .with_others(threads(COMMIT_THREADS, BOOSTED_AFTER), threads(1, Duration::ZERO));
         let may_starve = self.setup.hardware.is_some() && !self.setup.has_priority;
         let env = Env::new(process.clone()).with_may_starve(may_starve);
+        let env = self.setup.max_format.into_iter().fold(env, Env::with_max_format);
         let (world, id) = (self.clone(), process.id());
         tracing::info!(%name, %address, process = id.0, rate_ppm, "starting a host");
 

@@ -35,12 +35,17 @@ struct Shared {
 #[derive(Default)]
 struct State {
     manifest: Manifest,
-    /// Pages not yet committed, each with the number of the write that it came from.
+    /// Pages not yet committed, each with its serial number: `written_pages` just after its write.
     unsaved: BTreeMap<u64, (u64, Contents)>,
     writes: u64,
     written_pages: u64,
-    /// The manifest holds every write up to this one.
-    saved_writes: u64,
+    /// The manifest holds the pages up to this serial number, as they were at `saved_moment`.
+    saved_serial: u64,
+    saved_moment: u64,
+    /// The moment of the last freeze.
+    frozen_moment: u64,
+    /// The serial numbers of pages that were overwritten while a [`Frozen`] had yet to commit them.
+    overwritten: Vec<u64>,
     /// None until it is set, or read from the manifest.
     working_set: Option<Arc<PageList>>,
     /// The pages that were fetched because the guest is expected to use them, or has asked to.
@@ -54,32 +59,56 @@ struct State {
 /// A page's bytes, or none if it is zero.
 pub(crate) type Contents = Option<Arc<Page>>;
 
-/// A space's contents at one moment, to be committed. Cloning it is cheap.
+/// A space's contents at one moment, or the oldest part of them, to be committed. Cloning it is cheap.
 #[derive(Clone)]
 pub struct Frozen {
     pub(crate) space: Space,
-    pub(crate) writes: u64,
+    /// How many pages had been written to the space when this was taken from it.
+    pub(crate) moment: u64,
+    /// It has that moment's pages up to this serial number.
+    pub(crate) serial: u64,
     /// These are sorted by page.
-    pub(crate) unsaved: Arc<[(u64, Contents)]>,
+    pub(crate) unsaved: Arc<[Unsaved]>,
     pub(crate) working_set: Option<Arc<PageList>>,
 }
 
+/// A page that is to be committed.
+#[derive(Clone)]
+pub(crate) struct Unsaved {
+    pub page: u64,
+    serial: u64,
+    pub contents: Contents,
+}
+
 impl Frozen {
-    /// How many of its pages had not been committed when it was made.
+    /// How many of its pages have not been committed, by itself or by steps.
     pub fn unsaved_pages(&self) -> usize {
-        self.unsaved.len()
+        let saved = self.space.0.state.lock().saved_serial;
+        self.unsaved.iter().filter(|it| it.serial > saved).count()
     }
 
-    /// Which pages those are.
+    /// Which pages had not been committed when it was made.
     pub fn unsaved(&self) -> PageSet {
-        self.unsaved.iter().map(|(page, _)| *page).collect()
+        self.unsaved.iter().map(|it| it.page).collect()
     }
 
-    /// A step of about `pages` towards its own commit, unless no more than that is left. It has no
-    /// later write, so this moment can still be committed after it.
-    pub fn step(&self, pages: usize) -> Option<Frozen> {
-        let step = self.space.freeze_step_until(self.writes, pages);
-        (step.writes < self.writes).then_some(step)
+    /// Whether pages of a later moment have been committed, so that it no longer can be.
+    pub fn is_overtaken(&self) -> bool {
+        self.space.0.state.lock().saved_moment > self.moment
+    }
+
+    /// The next step towards its own commit: the oldest `pages` of those that are left. If that is all
+    /// of them, the space has this very moment once the step has been committed.
+    pub fn step(&self, pages: usize) -> Frozen {
+        let saved = self.space.0.state.lock().saved_serial;
+        let left = || self.unsaved.iter().filter(|it| it.serial > saved);
+        let mut serials: Vec<u64> = left().map(|it| it.serial).collect();
+        let serial = match serials.len() > pages {
+            true => *serials.select_nth_unstable(pages).1 - 1,
+            false => self.serial,
+        };
+        let unsaved = left().filter(|it| it.serial <= serial).cloned().collect();
+        Frozen { serial, unsaved, ..self.clone() }
     }
 }
 
@@ -247,9 +276,15 @@ impl Space {
         let contents: Vec<Contents> = pages.iter().map(copy).collect();
         let mut state = self.0.state.lock();
         state.writes += 1;
-        state.written_pages += pages.len() as u64;
-        let write = state.writes;
-        state.unsaved.extend((first..).zip(contents.into_iter().map(|page| (write, page))));
+        for (page, contents) in (first..).zip(contents) {
+            state.written_pages += 1;
+            let serial = state.written_pages;
+            if let Some((old, _)) = state.unsaved.insert(page, (serial, contents))
+                && old <= state.frozen_moment
+            {
+                state.overwritten.push(old);
+            }
+        }
     }
 
     /// The pages to install ahead, sorted. A freshly opened space knows them after `prefetch`.
@@ -340,37 +375,26 @@ impl Space {
         self.0.state.lock().unsaved.len()
     }
 
+    /// The same, and the older versions of pages that frozen moments have yet to commit.
+    pub fn pages_to_upload(&self) -> usize {
+        let state = self.0.state.lock();
+        state.unsaved.len() + state.overwritten.len()
+    }
+
     /// This moment's contents. No page is copied, and later writes go on beside it.
     pub fn freeze(&self) -> Frozen {
-        let state = self.0.state.lock();
+        let mut state = self.0.state.lock();
+        state.frozen_moment = state.written_pages;
+        let unsaved = state.unsaved.iter().map(|(&page, (serial, contents))| Unsaved {
+            page,
+            serial: *serial,
+            contents: contents.clone(),
+        });
         Frozen {
             space: self.clone(),
-            writes: state.writes,
-            unsaved: state.unsaved.iter().map(|(&page, (_, it))| (page, it.clone())).collect(),
-            working_set: state.working_set.clone(),
-        }
-    }
-
-    /// A step towards a later commit: all that is unsaved, or if that is over half as much again as
-    /// `pages`, the oldest writes that make up so many. Those need not be of one moment.
-    pub fn freeze_step(&self, pages: usize) -> Frozen {
-        self.freeze_step_until(u64::MAX, pages)
-    }
-
-    /// The same, of the writes up to the `last`.
-    fn freeze_step_until(&self, last: u64, pages: usize) -> Frozen {
-        let state = self.0.state.lock();
-        let mut writes = state.writes.min(last);
-        let all = state.unsaved.values().map(|(write, _)| *write);
-        let mut all: Vec<u64> = all.filter(|write| *write <= last).collect();
-        if all.len() > pages + pages / 2 {
-            writes = *all.select_nth_unstable(pages.saturating_sub(1)).1;
-        }
-        let oldest = state.unsaved.iter().filter(|(_, (write, _))| *write <= writes);
-        Frozen {
-            space: self.clone(),
-            writes,
-            unsaved: oldest.map(|(&page, (_, it))| (page, it.clone())).collect(),
+            moment: state.written_pages,
+            serial: state.written_pages,
+            unsaved: unsaved.collect(),
             working_set: state.working_set.clone(),
         }
     }
@@ -432,19 +456,21 @@ impl Space {
         &self.0.node_cache
     }
 
-    /// The manifest, and the last write that is in it.
-    pub(crate) fn saved(&self) -> (Manifest, u64) {
-        let state = self.0.state.lock();
-        (state.manifest.clone(), state.saved_writes)
-    }
-
-    /// Moves to `manifest`, which holds every write up to `writes`.
-    pub(crate) fn advance(&self, manifest: Manifest, writes: u64) {
+    /// Moves to `manifest`, which holds the pages of `moment` up to this `serial` number.
+    pub(crate) fn advance(&self, manifest: Manifest, moment: u64, serial: u64) {
         let mut state = self.0.state.lock();
         state.manifest = manifest;
-        assert!(writes <= state.writes, "a manifest holds only writes that its space has taken");
-        state.saved_writes = state.saved_writes.max(writes);
-        state.unsaved.retain(|_, (write, _)| *write > writes);
+        assert!(moment <= state.written_pages, "a manifest holds only what its space has taken");
+        state.saved_moment = state.saved_moment.max(moment);
+        state.saved_serial = state.saved_serial.max(serial);
+        state.unsaved.retain(|_, (written, _)| *written > serial);
+        state.overwritten.retain(|written| *written > serial);
+    }
+
+    /// The manifest, and the serial number of the last page that is in it.
+    pub(crate) fn saved(&self) -> (Manifest, u64) {
+        let state = self.0.state.lock();
+        (state.manifest.clone(), state.saved_serial)
     }
 }
 

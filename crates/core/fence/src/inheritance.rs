@@ -18,7 +18,7 @@ use roost_types::{Kind, LogName};
 use serde::{Deserialize, Serialize};
 
 use crate::fork::{parse_pin, pin_key, pins_prefix};
-use crate::record::{Birth, Machine, Origin, Share, Snapshot, State};
+use crate::record::{Birth, Machine, Origin, Share, State};
 use crate::tuning::MAX_PINS_READ;
 use crate::{Fence, FenceError};
 
@@ -52,7 +52,7 @@ impl Machine {
     /// The packs of other machines that it and its forks may still read. None if a share has some,
     /// since a share does not say which.
     pub fn inherited_packs(&self, log: &LogName) -> Option<BTreeSet<PackId>> {
-        let packs = self.snapshots().flat_map(Snapshot::packs);
+        let packs = self.needed_packs();
         let is_known = !self.shares.iter().any(|share| share.inherits);
         is_known.then(|| packs.filter(|pack| is_inherited(pack, log, self.birth)).collect())
     }

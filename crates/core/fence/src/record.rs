@@ -106,6 +106,10 @@ tagged! {
         ignorable keeps_running: bool,
         /// The [`Tombstone::next_mark`] that it was born after. Its [`Life`] has this mark.
         required mark: Option<u32>,
+        /// Packs that its owner keeps for commits that are under way: of a root disk that is being
+        /// uploaded in steps, and of one that a checkpoint or a fork is waiting to take. Nobody else
+        /// has a use for them, so they go with the owner.
+        required held: Vec<PackId>,
     }
 }
 
@@ -435,7 +439,7 @@ impl Record {
             State::Tombstone(tombstone) => {
                 tombstone.shares.iter().flat_map(|share| share.packs(log)).collect()
             }
-            State::Machine(machine) => (machine.snapshots().flat_map(Snapshot::packs))
+            State::Machine(machine) => (machine.needed_packs())
                 .chain(machine.shares.iter().flat_map(|share| share.packs(log)))
                 .chain(base.map(|position| PackId { log: log.clone(), position, side: None }))
                 .collect(),
@@ -526,10 +530,15 @@ impl Machine {
         std::iter::once(&self.saved).chain(self.checkpoints.iter().map(|kept| &kept.snapshot))
     }
 
+    /// The packs that it reads itself, or may come to, as opposed to those that it keeps for forks.
+    pub fn needed_packs(&self) -> impl Iterator<Item = PackId> {
+        self.snapshots().flat_map(Snapshot::packs).chain(self.held.iter().cloned())
+    }
+
     /// Whether it, or a fork of it, may still read an ancestor's packs. Once false, always false.
     pub fn inherits(&self, log: &LogName) -> bool {
         self.shares.iter().any(|share| share.inherits)
-            || self.snapshots().flat_map(Snapshot::packs).any(|pack| !self.birth.owns(log, &pack))
+            || self.needed_packs().any(|pack| !self.birth.owns(log, &pack))
     }
 
     /// Fails if `volume`, as it was read after this record, lacks writes that the saved memory has
@@ -556,6 +565,12 @@ impl Snapshot {
         [&self.memory, &self.devices, &self.disk, &self.staged]
             .into_iter()
             .flat_map(Manifest::packs)
+    }
+
+    /// Replaces its root disk. Its memory is resumed only with the very disk that it was saved with.
+    pub fn set_disk(&mut self, disk: Manifest) {
+        self.resume.take_if(|_| self.disk != disk);
+        self.disk = disk;
     }
 
     /// The most recent of its memory, which may be of no one moment.

@@ -70,6 +70,7 @@ mod replica;
 mod routing;
 mod standing;
 mod tuning;
+mod uploads;
 
 pub use admission::{Access, Credential};
 pub use api::{

@@ -28,7 +28,7 @@ pub use backend::{
 };
 pub use bucket::Bucket;
 pub use conditions::ConditionsError;
-pub use limiter::{Class, Limiter, Overloaded, Permit, Speculative, Work};
+pub use limiter::{Class, Limiter, LinkState, Overloaded, Permit, Speculative, Work};
 pub use memory::MemoryBackend;
 pub use s3::{ConnectError, S3Backend, prefix_of};
 pub use tuning::{MAX_PREFETCH_BYTES, SLOW_CALL};

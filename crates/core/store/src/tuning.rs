@@ -112,9 +112,7 @@ pub const MIN_ADMITTED: usize = 2;
 /// The time constant of the moving average of throughput, from which a wait is foretold.
 pub const THROUGHPUT_AVERAGE: Duration = fraction(MAX_REQUEST_WAIT, 1, 4);
 /// A link is full once uploads have queued for it for this long. A shorter queue is only a burst.
-pub const LINK_IS_FULL_AFTER: Duration = fraction(THROUGHPUT_AVERAGE, 3, 2);
-/// For how long a link that was full is taken to carry no more than it has been seen to.
-pub const FULL_LINK_LASTS: Duration = Duration::from_secs(60);
+pub const LINK_IS_FULL_AFTER: Duration = SLOW_CALL;
 /// For this long after work has been shed, the host starts nothing that can be left out or put off.
 pub const OVERLOAD_LASTS: Duration = fraction(MAX_REQUEST_WAIT, 1, 2);
 /// A limit returns to its initial value after this long without work.

@@ -24,6 +24,7 @@ impl Item {
                 (machine.owner, machine.origin, machine.shares) = (None, None, Vec::new());
                 (machine.keeps_running, machine.mark) = (false, None);
                 machine.saved = machine.saved.usable();
+                machine.held.clear();
             }
             (Kind::Volume, State::Volume(volume)) => volume.holder = None,
             (Kind::Image, State::Image(image)) if image.is_ready => {}
@@ -64,6 +65,10 @@ impl Item {
                 machine.settings.validate()?;
                 machine.receipt.settings.as_deref().map_or(Ok(()), Settings::validate)?;
                 machine.profile.validate()?;
+                if !machine.held.is_empty() {
+                    let why = "only a machine that has an owner holds packs for its uploads";
+                    return Err(roost_types::Code::Unprocessable.because(why));
+                }
                 let mut resumes = machine.snapshots().flat_map(|snapshot| &snapshot.resume);
                 resumes.try_for_each(|resume| validate_shape(resume.shape))
             }

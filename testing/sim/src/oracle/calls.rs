@@ -260,7 +260,7 @@ impl Oracle {
             }
             let floor = attempt.state.filter(|(epoch, _)| *epoch == record.epoch);
             let epoch_state = &self.epoch_states[&(parent.clone(), record.epoch)];
-            let mut saved = epoch_state.saved.iter().chain(epoch_state.overtaken());
+            let mut saved = epoch_state.saved.iter().chain(self.overtaken(epoch_state));
             saved.any(|it| gives(*it) && floor.is_none_or(|(_, moment)| it.covers(moment)))
         })
     }

@@ -67,12 +67,6 @@ impl EpochState {
     pub fn durable(&self) -> Saved {
         *self.saved.last().expect("an epoch begins with a commit")
     }
-
-    /// The captures that a later root disk has overtaken. No crash would resume them, so they need
-    /// never become the machine's saved state. A checkpoint or a fork may still be made of one.
-    pub fn overtaken(&self) -> impl Iterator<Item = &Saved> {
-        self.captured.iter().filter(|capture| capture.root < self.durable().root)
-    }
 }
 
 /// Where a guest belongs. It has no epoch if its host had already lost the machine.
@@ -193,6 +187,18 @@ impl Oracle {
         epoch_state.unflushed.retain(|(version, _)| *version > saved.root);
     }
 
+    /// The captures that a later root disk has overtaken, or that have expired on their way. No crash
+    /// would resume them, so they need never become the machine's saved state. A checkpoint or a fork
+    /// may still be made of one.
+    pub(super) fn overtaken<'a>(&'a self, of: &'a EpochState) -> impl Iterator<Item = &'a Saved> {
+        let has_expired = |memory: Version| {
+            self.flushes_memory && self.now() - self.memory_made_at[&memory] >= EXPIRES_AFTER
+        };
+        let is_overtaken =
+            move |it: &&Saved| it.root < of.durable().root || it.memory.is_some_and(has_expired);
+        of.captured.iter().filter(is_overtaken)
+    }
+
     /// Whether saved `memory` may be given up, so that no crash resumes it when it is too old.
     fn may_expire(&self, name: &Name, memory: Version) -> bool {
         let age = self.now() - self.memory_made_at[&memory];
@@ -295,8 +301,8 @@ impl Oracle {
         for new in after.checkpoints.iter().filter(|new| !before.checkpoints.contains(new)) {
             let kept = self.read_saved(&new.snapshot);
             let epoch_state = self.epoch_states.get(&(name.clone(), epoch));
-            let is_lawful =
-                kept == saved || epoch_state.is_some_and(|it| it.overtaken().any(|it| *it == kept));
+            let is_lawful = kept == saved
+                || epoch_state.is_some_and(|it| self.overtaken(it).any(|it| *it == kept));
             demand!(self, is_lawful, "restore", "{name} kept {kept:?} while it was {saved:?}");
             self.ledger.checkpoints.push((name.clone(), new.id.clone(), epoch, kept));
             self.effect(name, Effect::CheckpointMade);

@@ -51,7 +51,14 @@ impl Oracle {
         let has_volume = |record: Option<&Record>| {
             record.and_then(Record::machine).is_some_and(|it| it.settings.volume.is_some())
         };
+        let had_narrow_link =
+            self.troubles.any_since(attempt.began, |it| matches!(it, Trouble::NarrowLink(_)));
         let idle = match attempt.call.ask {
+            // Over a narrow link a save may have to wait its turn, for as long as others' data moves.
+            _ if moves_data && had_narrow_link => {
+                let everyones = Vec::from_iter(self.ledger.moves.values().flatten().copied());
+                self.time_without_progress(attempt, Some(&everyones))
+            }
             _ if moves_data => self.time_without_progress(attempt, self.ledger.moves.get(name)),
             // These move no data but that of the sync which a volume is owed.
             Ask::Restore(_) | Ask::Delete
@@ -133,7 +140,7 @@ impl Oracle {
             Ask::Status if reply.is_asleep => ("asleep", is_saved),
             Ask::Status | Ask::Wake => return,
             Ask::Suspend => {
-                let mut overtaken = epoch_state.into_iter().flat_map(|it| it.overtaken());
+                let mut overtaken = epoch_state.into_iter().flat_map(|it| self.overtaken(it));
                 let is_void = owed.is_some_and(|owed| overtaken.any(|it| it.covers(owed)));
                 ("memory-resumed", is_saved || is_void)
             }

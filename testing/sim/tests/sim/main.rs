@@ -35,4 +35,5 @@ mod throttled;
 mod timeouts;
 mod tokens;
 mod unreadable;
+mod uploads;
 mod witnesses;

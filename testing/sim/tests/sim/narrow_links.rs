@@ -84,15 +84,13 @@ fn a_large_write_is_flushed_in_a_minute_over_a_wide_link() {
 
 /// L26.
 #[test]
-#[should_panic(expected = "writes that were 62 s old were lost")]
-fn known_bug_a_large_write_is_flushed_in_a_minute_though_the_link_then_narrows() {
+fn a_large_write_is_flushed_in_a_minute_though_the_link_then_narrows() {
     write_and_then_change_the_link(Some(NarrowLink::new(1 << 10, Queue::LargeInOrder)));
 }
 
 /// L26.
 #[test]
-#[should_panic(expected = "writes that were 62 s old were lost")]
-fn known_bug_a_large_write_is_flushed_in_a_minute_over_a_narrow_link_that_was_idle() {
+fn a_large_write_is_flushed_in_a_minute_over_a_narrow_link_that_was_idle() {
     scenario_times(SCHEDULES, one_host(20), async |world| {
         let _narrow = world.narrow_link(&the_host(world), capped_at(1));
         let machine = create_large(world, "m", 64, 0).await;
@@ -124,8 +122,7 @@ fn a_write_is_flushed_in_a_minute_during_a_long_sleep() {
 
 /// L45.
 #[test]
-#[should_panic(expected = "writes that were 62 s old were lost")]
-fn known_bug_a_write_is_flushed_in_a_minute_during_a_checkpoint_of_a_long_sleep() {
+fn a_write_is_flushed_in_a_minute_during_a_checkpoint_of_a_long_sleep() {
     write_during(&[Ask::Suspend, Ask::Checkpoint]);
 }
 
@@ -151,15 +148,13 @@ fn the_writes_of_many_machines_that_stay_awake_are_flushed_in_a_minute_over_a_na
 
 /// L45.
 #[test]
-#[should_panic(expected = "writes that were 62 s old were lost")]
-fn known_bug_writes_are_flushed_in_a_minute_during_many_small_sleeps() {
+fn writes_are_flushed_in_a_minute_during_many_small_sleeps() {
     write_to_forty_machines(2000);
 }
 
 /// H35.
 #[test]
-#[should_panic(expected = "the suspend was answered late")]
-fn known_bug_a_save_whose_packs_vanish_is_refused_in_time_beside_a_neighbours_uploads() {
+fn a_save_whose_packs_vanish_is_refused_in_time_beside_a_neighbours_uploads() {
     scenario_times(SCHEDULES, one_host(2), async |world| {
         let (host, vole) = (the_host(world), create_large(world, "vole", 256, 0).await);
         let mole = create_large(world, "mole", 256, 0).await;
@@ -223,8 +218,7 @@ fn a_sigterm_refuses_no_request_while_a_little_memory_is_uploaded() {
 
 /// P45.
 #[test]
-#[should_panic(expected = "requests were refused")]
-fn known_bug_a_sigterm_refuses_no_request_while_much_memory_is_uploaded() {
+fn a_sigterm_refuses_no_request_while_much_memory_is_uploaded() {
     terminate_under_requests(200);
 }
 

@@ -38,8 +38,6 @@ pub struct Added {
 /// A commit that is ready to be written. Dropping it loses nothing.
 #[must_use = "call `committed` once the entry has landed"]
 pub struct Staged {
-    /// Whether packs have gone ahead of the entry.
-    pub has_side_packs: bool,
     chunks: Chunks,
     advances: Vec<Advance>,
 }
@@ -47,7 +45,8 @@ pub struct Staged {
 struct Advance {
     space: Space,
     manifest: Manifest,
-    writes: u64,
+    moment: u64,
+    serial: u64,
     superseded: Vec<Hash>,
     hot: Vec<Chunk>,
 }
@@ -67,8 +66,8 @@ impl Draft {
         self
     }
 
-    /// Tells `observer` of each attempt at a side pack, and whether it landed.
-    pub fn observed_by(mut self, observer: impl Fn(bool) + Send + Sync + 'static) -> Self {
+    /// Tells `observer` of each attempt at a side pack, and of its bytes if it landed.
+    pub fn observed_by(mut self, observer: impl Fn(Option<usize>) + Send + Sync + 'static) -> Self {
         self.writer.observer = Some(std::sync::Arc::new(observer));
         self
     }
@@ -80,8 +79,15 @@ impl Draft {
         let shared = earlier.map(|pack| &pack.id).collect();
         let Outcome { manifest, changed, superseded, hot } =
             prepare(&mut self.writer, frozen, shared).await?;
-        let (space, writes) = (frozen.space.clone(), frozen.writes);
-        self.advances.push(Advance { space, manifest: manifest.clone(), writes, superseded, hot });
+        let (space, moment, serial) = (frozen.space.clone(), frozen.moment, frozen.serial);
+        self.advances.push(Advance {
+            space,
+            manifest: manifest.clone(),
+            moment,
+            serial,
+            superseded,
+            hot,
+        });
         Ok(Added { manifest, changed })
     }
 
@@ -99,11 +105,7 @@ impl Draft {
     /// Waits until the side packs are durable. The entry's object must begin with these bytes.
     pub async fn finish(self) -> Result<(Vec<Bytes>, Staged), DraftError> {
         let chunks = self.writer.chunks.clone();
-        let has_side_packs = !self.writer.side_packs.is_empty();
-        Ok((
-            self.writer.finish().await?,
-            Staged { has_side_packs, chunks, advances: self.advances },
-        ))
+        Ok((self.writer.finish().await?, Staged { chunks, advances: self.advances }))
     }
 }
 
@@ -111,8 +113,8 @@ impl Staged {
     /// Moves the spaces to their new manifests, once the entry has landed. The packs that those
     /// manifests dropped may be deleted only after this.
     pub fn committed(self) {
-        for Advance { space, manifest, writes, superseded, hot } in self.advances {
-            space.advance(manifest.clone(), writes);
+        for Advance { space, manifest, moment, serial, superseded, hot } in self.advances {
+            space.advance(manifest.clone(), moment, serial);
             self.chunks.0.cache.supersede(&superseded);
             space.background().keep_cached(manifest, hot);
         }

@@ -65,9 +65,9 @@ pub(super) async fn prepare(
     frozen: &Frozen,
     shared: BTreeSet<&PackId>,
 ) -> Result<Outcome, DraftError> {
-    let (base, saved_writes) = frozen.space.saved();
+    let (base, saved_serial) = frozen.space.saved();
     let unchanged = Outcome::new(base.clone(), false, Vec::new());
-    if frozen.writes < saved_writes {
+    if frozen.serial < saved_serial {
         // A later freeze has been committed since, and this one must not undo it.
         return Ok(unchanged);
     }
@@ -146,10 +146,10 @@ impl Commit<'_> {
         hot: Vec<u64>,
     ) -> Result<Vec<Item<'f>>, ReadError> {
         let unsaved = frozen.unsaved.clone();
-        let hash = move || hash_pages(unsaved.iter().filter_map(|(_, bytes)| bytes.as_deref()));
+        let hash = move || hash_pages(unsaved.iter().filter_map(|it| it.contents.as_deref()));
         let mut hashes = self.source.chunks.compute(frozen.unsaved.len(), hash).await.into_iter();
 
-        let written = frozen.unsaved.iter().map(|(page, _)| *page);
+        let written = frozen.unsaved.iter().map(|it| it.page);
         let pages: Vec<u64> = hot.iter().copied().chain(written).collect();
         let found = self.map.find(&pages).await?;
         self.seen =
@@ -159,7 +159,8 @@ impl Commit<'_> {
         self.hot = hot.map(|(page, old)| HotPage { page, old, chunk: old.chunk }).collect();
 
         let mut items = Vec::new();
-        for ((page, bytes), Found { chunk: old, .. }) in frozen.unsaved.iter().zip(found) {
+        for (unsaved, Found { chunk: old, .. }) in frozen.unsaved.iter().zip(found) {
+            let (page, bytes) = (&unsaved.page, &unsaved.contents);
             let new = bytes.as_deref().and_then(|bytes| Some((hashes.next()?, bytes)));
             if new.map(|(hash, _)| hash) != old.map(|chunk| chunk.hash) {
                 old.into_iter().for_each(|chunk| self.supersede(chunk));
@@ -196,7 +197,14 @@ impl Commit<'_> {
         let (layout, log) = (&self.packer.layout, &self.packer.writer.entry.log);
         let (hot_pages, hot_places) = (self.hot.len(), self.hot_places());
         let (fresh, capacity) = (fresh as u64, self.packer.capacity as u64);
-        Planner { layout, log, shared, fresh, capacity, hot_pages, hot_places }.plan()
+        let mut plan =
+            Planner { layout, log, shared, fresh, capacity, hot_pages, hot_places }.plan();
+        // Over a narrow link a commit was sized for its own pages, and must not take several times
+        // as long.
+        if let Some(pack_bytes) = self.source.chunks.0.bucket.limiter().max_upload_bytes() {
+            plan.max_pages = plan.max_pages.min(fresh.max(pack_bytes / PAGE_BYTES as u64) as usize);
+        }
+        plan
     }
 
     /// The unchanged pages that the plan moves.

@@ -29,8 +29,8 @@ pub(super) struct Batch {
     weighed: Offset,
 }
 
-/// Is told of each attempt at a side pack, and whether it landed.
-pub(super) type Observer = Arc<dyn Fn(bool) + Send + Sync>;
+/// Is told of each attempt at a side pack, and of its bytes if it landed.
+pub(super) type Observer = Arc<dyn Fn(Option<usize>) + Send + Sync>;
 
 /// The packs of one commit. Dropping it stops its uploads.
 pub(super) struct PackWriter {
@@ -142,7 +142,9 @@ impl PackWriter {
             // The key is this draft's alone and always gets these bytes, so trying again is safe.
             let outcome = loop {
                 let outcome = bucket.put(&key, vec![bytes.clone()], Condition::None, class).await;
-                observer.iter().for_each(|observer| observer(outcome.is_ok()));
+                observer
+                    .iter()
+                    .for_each(|observer| observer(outcome.is_ok().then_some(bytes.len())));
                 match outcome {
                     Err(_) if keeps_trying => env.sleep(env.jitter(RETRY_INTERVAL)).await,
                     outcome => break outcome,

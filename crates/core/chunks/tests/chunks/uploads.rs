@@ -140,7 +140,7 @@ fn a_space_can_be_committed_in_steps_while_it_is_written() {
         let space = Space::open(&host, Manifest::default(), 400);
         fill(&space, 0..400, 1);
         for (seed, left) in [(1000, 310), (2000, 210), (3000, 110), (4000, 10)] {
-            let step = space.freeze_step(100);
+            let step = space.freeze().step(100);
             fill(&space, 0..10, seed);
             let before = read(&space, &all).await;
             rig.commit_all(&host, "vole", &[step]).await;
@@ -163,11 +163,11 @@ fn a_moment_that_is_staged_in_steps_is_committed_without_any_later_write() {
         fill(&space, 390..500, 1000);
         fill(&space, 0..10, 2000);
         let latest = read(&space, &all).await;
-        while let Some(step) = moment.step(100) {
-            rig.commit_all(&host, "vole", &[step]).await;
+        assert_eq!(space.pages_to_upload(), 520);
+        for left in [300, 200, 100, 0] {
+            rig.commit_all(&host, "vole", &[moment.step(100)]).await;
+            assert_eq!((moment.unsaved_pages(), space.pages_to_upload()), (left, left + 120));
         }
-        assert_eq!(space.unsaved_pages(), 200);
-        rig.commit_all(&host, "vole", &[moment]).await;
         assert!(read(&space.as_committed(), &all).await == before);
         assert!(read(&space, &all).await == latest);
     });

@@ -11,7 +11,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_store::{Limiter, Work};
@@ -19,8 +18,8 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Env, Instant};
 
 use crate::tuning::admission::{
-    BEHIND_AFTER, BEHIND_SLEEPS, DISK_AHEAD_AT_AGE, LARGE_FLUSH_BYTES, MAX_DEFERRED_BYTES,
-    MAX_HOST_BYTES, MAX_MACHINE_BYTES, MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS, YIELD_TO_WAKES_FOR,
+    BEHIND_AFTER, BEHIND_SLEEPS, MAX_DEFERRED_BYTES, MAX_HOST_BYTES, MAX_MACHINE_BYTES,
+    MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS, YIELD_TO_WAKES_FOR,
 };
 
 /// The waiting commits of all this host's machines. Clones share the counts.
@@ -29,8 +28,6 @@ pub(crate) struct HostCommits {
     counts: Arc<Mutex<HostCounts>>,
     /// Deferred sleeps queue for this lock. It holds the last of them that was let go.
     deferred: Arc<tokio::sync::Mutex<Option<UploadKey>>>,
-    /// Held by the one entry of a sleep that has the priority of a flush.
-    urgent_entry: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// When a sleep's upload began, with a number that tells those of one instant apart.
@@ -39,10 +36,6 @@ type UploadKey = (Instant, u32);
 #[derive(Default)]
 struct HostCounts {
     bytes: usize,
-    /// The part of `bytes` that is not of sleeps.
-    urgent_bytes: usize,
-    /// The part that is of small sleeps with the priority of a flush.
-    promoted_bytes: usize,
     uploads: BTreeSet<UploadKey>,
 }
 
@@ -66,7 +59,6 @@ pub(crate) struct QueuedCommit {
     queue: CommitQueue,
     bytes: Option<usize>,
     is_sleep: bool,
-    is_promoted: bool,
     upload: Option<UploadKey>,
 }
 
@@ -100,13 +92,20 @@ impl CommitQueue {
     pub fn push(&self, bytes: Option<usize>, is_sleep: bool) -> QueuedCommit {
         let (mut machine, mut host) = (self.machine.lock(), self.host.counts.lock());
         host.bytes += bytes.unwrap_or(0);
-        host.urgent_bytes += if is_sleep { 0 } else { bytes.unwrap_or(0) };
         machine.commits += 1;
         machine.with_pages += usize::from(bytes.is_some());
         machine.sleeps += usize::from(is_sleep);
         machine.bytes += bytes.unwrap_or(0);
         metrics::gauge!("roost_unsaved_bytes").set(host.bytes as f64);
-        QueuedCommit { queue: self.clone(), bytes, is_sleep, is_promoted: false, upload: None }
+        QueuedCommit { queue: self.clone(), bytes, is_sleep, upload: None }
+    }
+
+    /// Counts an entry that no commit has asked for, and that the machine's next sleep would wait behind,
+    /// among the uploads that show whether the bucket is behind.
+    pub fn count_upload(&self, now: Instant) -> QueuedCommit {
+        let mut counted = self.push(None, false);
+        counted.begin_upload(UploadPermit::default(), now);
+        counted
     }
 
     /// Waits until a sleep that nobody is waiting for may be uploaded.
@@ -128,30 +127,6 @@ impl CommitQueue {
             env.sleep(SHORT_PAUSE).await;
         }
         UploadPermit(Some(previous))
-    }
-
-    /// Waits for the turn of a sleep's entry to have the priority of a flush. Flushes would queue behind
-    /// such entries, so there is one at a time, and none while much is waiting to be flushed.
-    ///
-    /// An entry that gets no turn goes as a sleep. It waits neither while the link has no queue, nor for
-    /// ever behind one that is stuck.
-    pub async fn urgent_turn(
-        &self,
-        env: &Env,
-        limiter: &Limiter,
-    ) -> Option<tokio::sync::MutexGuard<'_, ()>> {
-        let until = env.now() + DISK_AHEAD_AT_AGE;
-        let give_up = async {
-            while limiter.is_queueing(Work::Upload) && env.now() < until {
-                env.sleep(SHORT_PAUSE).await;
-            }
-        };
-        let turn = tokio::select! {
-            biased;
-            turn = self.host.urgent_entry.lock() => turn,
-            () = give_up => return None,
-        };
-        (self.host.counts.lock().urgent_bytes < LARGE_FLUSH_BYTES).then_some(turn)
     }
 
     /// Whether more pages may be queued.
@@ -180,23 +155,6 @@ impl CommitQueue {
         self.has_room(false) && !self.host.counts.lock().is_bucket_behind(now)
     }
 
-    /// Whether the link is full, and would take longer than `time` for this host's waiting commits.
-    pub fn outlast(&self, time: Duration, limiter: &Limiter) -> bool {
-        let waiting_bytes = self.host.counts.lock().bytes as u64;
-        limiter.full_link_carries(time).is_some_and(|bytes| waiting_bytes > bytes)
-    }
-
-    /// The same for a link that is full or has lately been. Nothing is known of any other.
-    pub fn would_outlast(&self, time: Duration, limiter: &Limiter) -> Option<bool> {
-        let waiting_bytes = self.host.counts.lock().bytes as u64;
-        limiter.lately_full_link_carries(time).map(|bytes| waiting_bytes > bytes)
-    }
-
-    /// How many sleeps this host is uploading.
-    pub fn host_uploads(&self) -> usize {
-        self.host.counts.lock().uploads.len()
-    }
-
     /// Whether a running guest may be saved because the lease is at risk. One such save may wait
     /// behind another, but on a slow link they must not pile up.
     pub fn admits_save_ahead(&self) -> bool {
@@ -220,18 +178,6 @@ impl CommitQueue {
 }
 
 impl QueuedCommit {
-    /// Asks for the priority of a flush for this sleep. Flushes would queue behind such sleeps, so they
-    /// are small even together, and there is none while much is waiting to be flushed.
-    pub fn promote(&mut self) -> bool {
-        let (mut host, bytes) = (self.queue.host.counts.lock(), self.bytes.unwrap_or(0));
-        if !self.is_promoted && host.urgent_bytes + host.promoted_bytes + bytes < LARGE_FLUSH_BYTES
-        {
-            host.promoted_bytes += bytes;
-            self.is_promoted = true;
-        }
-        self.is_promoted
-    }
-
     /// Notes that this sleep is now on its way to the bucket.
     pub fn begin_upload(&mut self, UploadPermit(deferred): UploadPermit, now: Instant) {
         self.upload = Some(self.queue.host.counts.lock().begin_upload(now));
@@ -253,8 +199,6 @@ impl Drop for QueuedCommit {
             host.uploads.remove(&upload);
         }
         host.bytes -= bytes;
-        host.urgent_bytes -= if self.is_sleep { 0 } else { bytes };
-        host.promoted_bytes -= if self.is_promoted { bytes } else { 0 };
         machine.commits -= 1;
         machine.with_pages -= usize::from(self.bytes.is_some());
         machine.sleeps -= usize::from(self.is_sleep);
@@ -265,6 +209,8 @@ impl Drop for QueuedCommit {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use roost_store::{Bucket, MemoryBackend};
     use roost_types::TokioTimeRuntime;
 
@@ -289,45 +235,6 @@ mod tests {
             drop(queued);
         };
         tokio::join!(sleep, give_up).0
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn one_entry_of_a_sleep_is_urgent_at_a_time_and_none_beside_a_large_flush() {
-        let env = Env::new(TokioTimeRuntime::seeded(0));
-        let bucket = Bucket::new(env.clone(), Arc::new(MemoryBackend::default()));
-        let (limiter, queue) = (bucket.limiter(), CommitQueue::new(HostCommits::default()));
-        let turn = || queue.urgent_turn(&env, limiter);
-        let _sleep = queue.push(Some(LARGE_FLUSH_BYTES), true);
-        let flush = queue.push(Some(LARGE_FLUSH_BYTES), false);
-        assert!(turn().await.is_none());
-        drop(flush);
-
-        let (first, began) = (turn().await, env.now());
-        assert!(first.is_some() && turn().await.is_none() && env.now() == began);
-        let upload = || limiter.admit(Work::Upload, 1 << 30);
-        let _running = [upload().await, upload().await];
-        let mut queued = Box::pin(upload());
-        assert!(futures::poll!(&mut queued).is_pending());
-        let mut second = Box::pin(turn());
-        assert!(futures::poll!(&mut second).is_pending());
-        drop(first);
-        let second = second.await;
-        assert!(second.is_some() && turn().await.is_none());
-        assert_eq!((env.now() - began).as_secs(), DISK_AHEAD_AT_AGE.as_secs());
-    }
-
-    #[test]
-    fn only_a_few_small_sleeps_are_promoted_and_none_beside_a_large_flush() {
-        let queue = CommitQueue::new(HostCommits::default());
-        let mut large = queue.push(Some(LARGE_FLUSH_BYTES), true);
-        let [mut a, mut b, mut c] =
-            [(); 3].map(|()| queue.push(Some(LARGE_FLUSH_BYTES / 5 * 2), true));
-        let flush = queue.push(Some(LARGE_FLUSH_BYTES), false);
-        assert!(!a.promote());
-        drop(flush);
-        assert!(!large.promote() && a.promote() && b.promote() && !c.promote());
-        drop(a);
-        assert!(c.promote());
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,12 +7,11 @@
 //! | `start_places` | how many Linux guests may be starting | CPU |
 //! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory |
 //! | `commit_queue` | when a machine may queue another save, and when a sleep is uploaded | memory |
-//! | `flush_budget` | when a write to a root disk must wait for a flush | the link to the bucket |
 //!
-//! Takeovers use up only the bucket, so the bucket's own limiter admits them.
+//! Takeovers use up only the bucket, so the bucket's own limiter admits them. Writes to
+//! root disks use up the link to it, and [`crate::uploads`] admits those.
 
 mod commit_queue;
-mod flush_budget;
 mod guest_memory;
 mod request;
 mod start_places;
@@ -20,7 +19,6 @@ mod wake_history;
 mod wake_queue;
 
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPermit};
-pub(crate) use flush_budget::{FlushBudget, FlushCharge};
 pub(crate) use guest_memory::{GuestMemory, PausedGuest};
 pub use request::{Access, Credential};
 pub(crate) use start_places::{StartPlaces, until_start_is_idle};

@@ -52,6 +52,8 @@ pub async fn run(local: Arc<LocalIncarnation>) {
             moves.truncate(round.div_duration_f64(limit.interval()).round() as usize);
             let local = &local;
             let make = |it: Move| async move {
+                let copying = it.even_if_awake.then(|| local.machines.copy_ahead(&it.name));
+                let _mover = futures::future::OptionFuture::from(copying).await;
                 hand_over(local, &it.name, &it.taker, it.even_if_awake).await;
             };
             limit.for_each(&local.env, moves, MOVES_AT_ONCE, make).await;

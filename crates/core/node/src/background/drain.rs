@@ -21,7 +21,10 @@ pub async fn drain_when_told(local: Arc<LocalIncarnation>) {
             let mut owned = local.machines.owned();
             owned.retain(|(name, ..)| local.ranking().takers(name).next().is_some());
             owned.sort_by_key(|(_, _, is_awake)| *is_awake);
-            let offer = async |(name, ..): (Name, _, _)| offer(&local, &name).await;
+            let offer = async |(name, ..): (Name, _, _)| {
+                let _mover = local.machines.copy_ahead(&name).await;
+                offer(&local, &name).await;
+            };
             RateLimit::new(DRAIN_PER_S, 1).for_each(&local.env, owned, DRAIN_AT_ONCE, offer).await;
         }
         local.env.sleep_coarsely(TICK).await;

@@ -186,6 +186,7 @@ impl Departure<'_> {
         if !local.lease.is_live() {
             return Stage::AwaitingLease;
         }
+        let _mover = self.copy_ahead(name).await;
         self.offer(name).await;
         if local.machines.has_state_of(name) && !local.machines.was_put_off(name, began) {
             let _turn = match local.machines.is_running(name) {
@@ -198,6 +199,20 @@ impl Departure<'_> {
             true => Stage::FinishingRequests,
             false if local.lease.is_live() => Stage::Overdue,
             false => Stage::AwaitingLease,
+        }
+    }
+
+    /// Lets the guest serve on while most of its memory is uploaded. Pages that change again make the
+    /// exit longer, and a host may be killed for that. So this is done only at first, only if another
+    /// host can go on serving the guest, and while the operator is content to wait.
+    async fn copy_ahead(&self, name: &Name) -> Option<Arc<()>> {
+        let until = self.since + HAND_OVER_FOR;
+        self.local.ranking().takers(name).next().filter(|_| self.local.env.now() < until)?;
+        tokio::select! {
+            biased;
+            () = self.stop.told.cancelled() => None,
+            () = self.local.env.sleep_until(until) => None,
+            mover = self.local.machines.copy_ahead(name) => mover,
         }
     }
 

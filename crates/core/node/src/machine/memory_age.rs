@@ -9,13 +9,14 @@ use parking_lot::Mutex;
 use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
-use crate::tuning::machine::flush_memory_after;
+use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, flush_memory_after};
 
 /// A guest's time is made of runs. Each begins with a wake or a resume, and ends with a capture.
 pub struct MemoryAge {
     /// How old saved memory may get before it is saved again.
     pub flush_after: Duration,
     runs: Mutex<Runs>,
+    /// Only the log writer waits for this.
     has_begun: Notify,
 }
 
@@ -25,15 +26,24 @@ struct Runs {
     saved: usize,
     /// When each of the others began.
     unsaved: VecDeque<Instant>,
-    /// How many runs each capture holds that may yet be committed, oldest first.
-    captures: Vec<usize>,
+    /// How many runs the capture holds whose last entry is on its way, if that is to be resumed.
+    committing: Option<usize>,
     is_running: bool,
+    /// When the last run ended.
+    stopped_at: Instant,
 }
 
 /// The runs that one capture holds.
 pub struct CapturedRuns {
     age: Arc<MemoryAge>,
     count: usize,
+}
+
+impl Runs {
+    /// When the guest ran on from the capture that holds so many runs.
+    fn left_behind_at(&self, count: usize) -> Option<Instant> {
+        self.unsaved.get(count.saturating_sub(self.saved)).copied()
+    }
 }
 
 impl MemoryAge {
@@ -47,22 +57,31 @@ impl MemoryAge {
         let mut runs = self.runs.lock();
         if !std::mem::replace(&mut runs.is_running, true) {
             runs.unsaved.push_back(now);
-            self.has_begun.notify_waiters();
+            self.has_begun.notify_one();
         }
     }
 
-    pub fn capture(self: &Arc<Self>) -> CapturedRuns {
-        let mut runs = self.runs.lock();
-        runs.is_running = false;
-        let count = runs.saved + runs.unsaved.len();
-        runs.captures.push(count);
-        CapturedRuns { age: self.clone(), count }
+    /// Completes when a run may have begun.
+    pub async fn run_begun(&self) {
+        self.has_begun.notified().await;
     }
 
-    /// When the guest first ran on from the oldest capture that is on its way to the bucket.
+    pub fn capture(self: &Arc<Self>, now: Instant) -> CapturedRuns {
+        let mut runs = self.runs.lock();
+        (runs.is_running, runs.stopped_at) = (false, now);
+        CapturedRuns { age: self.clone(), count: runs.saved + runs.unsaved.len() }
+    }
+
+    /// When the guest first ran on from the capture that may land at any moment.
     pub fn uncaptured_since(&self) -> Option<Instant> {
         let runs = self.runs.lock();
-        runs.unsaved.get(runs.captures.first()?.saturating_sub(runs.saved)).copied()
+        runs.left_behind_at(runs.committing?)
+    }
+
+    /// When the last capture that is in the bucket gets too old for a guest that is running.
+    pub fn expires_at(&self) -> Option<Instant> {
+        let runs = self.runs.lock();
+        Some(*runs.unsaved.front().filter(|_| runs.is_running)? + EXPIRE_MEMORY_AFTER)
     }
 
     /// When the guest first ran on from the last capture that is in the bucket.
@@ -73,14 +92,22 @@ impl MemoryAge {
 
 impl Drop for CapturedRuns {
     fn drop(&mut self) {
-        let captures = &mut self.age.runs.lock().captures;
-        if let Some(index) = captures.iter().position(|&count| count == self.count) {
-            captures.remove(index);
-        }
+        self.age.runs.lock().committing.take_if(|count| *count == self.count);
     }
 }
 
 impl CapturedRuns {
+    /// Says whether a crash may resume the capture, whose last entry is about to be sent. It may not if
+    /// the upload took so long that the guest's answers have left it too far behind.
+    pub fn begin_commit(&self, now: Instant) -> bool {
+        let mut runs = self.age.runs.lock();
+        let ran_until = if runs.is_running { now } else { runs.stopped_at };
+        let left_behind_at = runs.left_behind_at(self.count);
+        let is_recent = left_behind_at.is_none_or(|at| ran_until < at + EXPIRE_MEMORY_AFTER);
+        runs.committing = is_recent.then_some(self.count);
+        is_recent
+    }
+
     pub fn mark_durable(&self) {
         let mut runs = self.age.runs.lock();
         while runs.saved < self.count {

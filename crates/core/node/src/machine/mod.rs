@@ -11,6 +11,7 @@
 
 mod actor;
 mod context;
+mod copy_ahead;
 mod create;
 mod disks;
 mod dispatch;

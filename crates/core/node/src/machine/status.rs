@@ -1,8 +1,8 @@
 //! What a machine's actor shows to the rest of the host.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use roost_driver::Console;
@@ -10,10 +10,12 @@ use roost_fence::record::{Machine, Record};
 use roost_types::{Epoch, IncarnationId, Instant, LogName, Name};
 use tokio::sync::Notify;
 
+use super::copy_ahead::CopyAhead;
 use super::gate::RequestGate;
-use super::long_calls::{LongCalls, SaveProgress};
+use super::long_calls::LongCalls;
 use crate::admission::CommitQueue;
 use crate::calls::{Detail, Report, Transition};
+use crate::uploads::SaveProgress;
 
 /// A machine's last commit, for as long as this host owns it.
 pub(super) type LastCommit = Arc<Mutex<Option<Arc<Record>>>>;
@@ -21,7 +23,8 @@ pub(super) type LastCommit = Arc<Mutex<Option<Arc<Record>>>>;
 /// What an actor shows to the rest of the host.
 pub(super) struct MachineStatus {
     pub record: LastCommit,
-    /// Notified when a commit has changed the machine's settings or its service.
+    /// Notified when a commit has changed the machine's settings or its service, and when a move wants
+    /// its memory copied ahead.
     pub updated: Notify,
     /// Notified again and again while the host's lease is at risk.
     pub lease_is_at_risk: Notify,
@@ -40,6 +43,8 @@ pub(super) struct MachineStatus {
     pub is_frozen: AtomicBool,
     pub progress: SaveProgress,
     pub long_calls: LongCalls,
+    /// The copying that a move is waiting for, if one is.
+    pub copy_ahead: Mutex<Weak<CopyAhead>>,
     /// Each save holds a clone while the staging of its memory takes it past its deadline.
     pub long_syncs: Arc<()>,
     /// The owner holds a clone while a reboot, a restore or a delete would have to wait for a sync
@@ -75,6 +80,7 @@ impl MachineStatus {
             is_frozen: AtomicBool::new(false),
             progress,
             long_calls: LongCalls::default(),
+            copy_ahead: Mutex::default(),
             long_syncs: Arc::default(),
             last_syncs: Arc::default(),
             request_waits: Arc::default(),

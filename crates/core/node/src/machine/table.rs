@@ -16,21 +16,19 @@ use roost_types::{
 };
 
 use super::gate::RequestGate;
-use super::long_calls::SaveProgress;
 use super::mailbox::{self, Mailbox};
 use super::message::Message;
 use super::restorable::Checks;
 use super::spare_slots::OrphanCount;
 use super::status::MachineStatus;
-use crate::admission::{
-    CommitQueue, FlushBudget, GuestMemory, HostCommits, StartPlaces, WakeQueue,
-};
+use crate::admission::{CommitQueue, GuestMemory, HostCommits, StartPlaces, WakeQueue};
 use crate::calls::{Detail, Report, RouteError, Transition};
 use crate::host::Host;
 use crate::liveness::FailureDetector;
 use crate::replica::Replica;
 use crate::standing::Standing;
 use crate::tuning::admission::{MAX_SPARE_ACTORS, MEMORY_SAMPLE_INTERVAL};
+use crate::uploads::{SaveProgress, Uploads};
 
 /// The machines that this host owns, and what their actors share. They outlive its leases.
 pub(crate) struct Machines {
@@ -60,11 +58,11 @@ pub(crate) struct Machines {
     pub(super) linux_starts: StartPlaces,
     pub(super) guest_memory: GuestMemory,
     commits: HostCommits,
-    pub(super) flush_budget: FlushBudget,
     /// When this host's moves began to wait for their takers to fetch ahead.
     pub(super) fetching_ahead_since: Mutex<Option<Instant>>,
-    /// The progress of the volumes' commits, and through its siblings of every machine's.
-    pub(super) uploads: SaveProgress,
+    pub(super) uploads: Uploads,
+    /// Each move of a running machine holds a clone, from when its memory is copied ahead.
+    pub(super) movers: Arc<()>,
     /// Notified by [`Machines::report_awake_soon`].
     pub awake_changed: tokio::sync::Notify,
 }
@@ -153,9 +151,9 @@ impl Machines {
             inner: Mutex::default(),
             given_up: Mutex::default(),
             commits: HostCommits::default(),
-            flush_budget: FlushBudget::new(host.parts.bucket.limiter().clone()),
             fetching_ahead_since: Mutex::default(),
-            uploads: SaveProgress::default(),
+            uploads: Uploads::new(host.parts.env.clone(), host.parts.bucket.limiter().clone()),
+            movers: Arc::default(),
             awake_changed: Default::default(),
             wake_queue: WakeQueue::new(
                 host.config.starts_at_once,
@@ -544,7 +542,7 @@ impl Machines {
         }
         let status = Arc::new(MachineStatus::new(
             CommitQueue::new(self.commits.clone()),
-            self.uploads.sibling(),
+            SaveProgress::new(&self.uploads),
         ));
         let mailbox = Mailbox::default();
         inner

@@ -161,7 +161,12 @@ impl ActorContext {
     /// What this host's claim says of `machine`.
     fn claimed_state(&self, machine: &Machine, saved: Snapshot) -> State {
         let here = self.lease.incarnation();
-        let mut taken = Box::new(Machine { owner: Some(here.clone()), saved, ..machine.clone() });
+        let mut taken = Box::new(Machine {
+            owner: Some(here.clone()),
+            saved,
+            held: Vec::new(),
+            ..machine.clone()
+        });
         if machine.owner.is_none() {
             taken.begin_clock(&here.host, self.machines.host.parts.bucket.unix_time_ms());
         }

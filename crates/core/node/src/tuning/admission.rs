@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_types::PAGE_BYTES;
 use roost_types::tuning::{REQUEST_DEADLINE, fraction, is_shorter};
 
-use super::machine::{COMMIT_AT_PAGES, FLUSH_AFTER, MAX_TICK_INTERVAL, OVERDUE_AFTER};
+use super::machine::{COMMIT_AT_PAGES, FLUSH_AFTER};
 
 // The queue of wakes.
 
@@ -81,43 +81,6 @@ pub const YIELD_TO_WAKES_FOR: Duration = FLUSH_AFTER;
 /// While sleeps are being deferred, idle guests are left running once this much is waiting. It is a
 /// sixth of the 150 MB that a host may take.
 pub const MAX_DEFERRED_BYTES: usize = 24 << 20;
-
-// Flushes over a link that is full.
-
-/// A host's root disks may together hold what the whole link carries in this time.
-pub const FLUSH_BUDGET: Duration = fraction(FLUSH_AFTER, 1, 2);
-/// A disk may always hold this many pages (256 KiB).
-pub const UNBUDGETED_PAGES: usize = 64;
-/// A capture of this many pages may take long, on a link that has not been full lately.
-pub const UNMEASURED_CAPTURE_PAGES: usize = COMMIT_AT_PAGES;
-/// A checkpoint or a fork is staged in steps of [`FLUSH_BUDGET`], unless the guest's whole memory
-/// would take no more than this many. A write can wait that long, and still be flushed in time.
-pub const UNSTAGED_STEPS: usize = 3;
-/// Sleeps that follow one which has given way are staged, in steps that together take the link this long.
-pub const SLEEP_STEP_TIME: Duration = fraction(FLUSH_BUDGET, 1, 2);
-/// Over a link that is not full, a sleep gives way only once its packs have been landing for this long.
-pub const SLEEP_MOVES_FOR: Duration = Duration::from_secs(3);
-/// A step of a sleep has at least this many pages (1 MiB).
-pub const MIN_SLEEP_STEP_PAGES: usize = 256;
-/// The entry of a sleep needs a turn to have the priority of a flush, if it is larger than this.
-pub const SMALL_ENTRY_BYTES: usize = 512 << 10;
-/// None gets a turn while this much is waiting in the host's other commits. Small sleeps have the
-/// priority of a flush only while they and those commits come to less.
-pub const LARGE_FLUSH_BYTES: usize = 8 << 20;
-/// How often a write that waits looks for room.
-pub const FLUSH_BUDGET_INTERVAL: Duration = Duration::from_secs(1);
-/// A capture's root disk voids saved memory by going ahead, so it does that only if a write would
-/// otherwise get this old. The rest of the minute allows for a wrong estimate.
-pub const DISK_AHEAD_AT_AGE: Duration = fraction(FLUSH_AFTER, 2, 1);
-/// A sleep's root disk goes ahead of its memory if more is waiting than the link carries in this
-/// time. Sleeps may get only a tenth of the link.
-pub const SLEEP_BUDGET: Duration = fraction(FLUSH_AFTER, 1, 10);
-
-// Flushes get over a third of the link, which is enough to land the whole budget in time.
-const _: () = assert!(is_shorter(
-    FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL).saturating_add(fraction(FLUSH_BUDGET, 3, 1)),
-    OVERDUE_AFTER
-));
 
 // Actors.
 

@@ -12,9 +12,6 @@ pub const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
 /// owner on another host stops about 0.6 s sooner, to allow for the network and for clocks, and
 /// must still have time for a pack of 8 MiB at 1 MiB/s.
 pub const WAIT_AFTER_PROGRESS: Duration = Duration::from_millis(9400);
-/// While a save waits its turn for the link to the bucket, other machines' uploads count as its
-/// progress, for up to this long.
-pub const LONGEST_TURN_WAIT: Duration = Duration::from_secs(60);
 /// How long past its deadline a call waits for a last step that would go on without it.
 pub const LAST_STEP_GRACE: Duration = Duration::from_millis(400);
 /// A refusal waits its turn to be sent, and the wait may grow while the request is held. So a

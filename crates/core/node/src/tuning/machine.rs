@@ -127,12 +127,8 @@ pub const FLUSH_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 3);
 /// How old such a write may get before its machine stops answering. The rest of the promised age is
 /// slack for clocks that run at different rates.
 pub const OVERDUE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 11, 12);
-/// A commit begins early once this many pages of a disk are held in memory.
+/// A commit begins early once this many pages of a volume are held in memory.
 pub const COMMIT_AT_PAGES: usize = 64 * PAGES_PER_MIB as usize;
-/// A guest's writes to its root disk wait once this many of its pages are held in memory.
-pub const MAX_UNSAVED_PAGES: usize = 4 * COMMIT_AT_PAGES;
-/// A commit of this many pages may rightly take longer than a call is given.
-pub const LARGE_COMMIT_PAGES: usize = COMMIT_AT_PAGES / 8;
 /// A volume is stalled once one commit has taken this long, which is ten usual writes.
 pub const VOLUME_STALLED_AFTER: Duration = Duration::from_millis(500);
 /// A volume's commits are hurried for this long after a write has had to wait for one.
@@ -163,14 +159,12 @@ pub const CAPTURE_AT_ONCE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 2, 3);
 /// Once it is this old it expires, and a crash would boot the machine. The rest of the promised age
 /// is for the commit that says so.
 pub const EXPIRE_MEMORY_AFTER: Duration = fraction(PROMISED_DISK_AGE, 13, 15);
-/// A root disk waits for the memory until its oldest unflushed write is this old, or until this
-/// many of its pages are unflushed. It is then flushed alone.
+/// A root disk waits for the memory until its oldest unflushed write is this old. It is then flushed alone.
 pub const FLUSH_ALONE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
-pub const FLUSH_ALONE_AT_PAGES: usize = 2 * COMMIT_AT_PAGES;
-/// About the most memory in one entry, and so the most that a flush of the disk can be stuck behind.
+/// About the most memory that is copied from a running guest at a time, to be staged.
 pub const MEMORY_STEP_PAGES: usize = COMMIT_AT_PAGES;
 /// About the most memory in a flush that cannot wait for staging, as one that a client asks for.
-pub const MAX_URGENT_FLUSH_PAGES: usize = MAX_UNSAVED_PAGES;
+pub const MAX_URGENT_FLUSH_PAGES: usize = 4 * COMMIT_AT_PAGES;
 /// How much of one machine's memory is flushed in a second, in the long run.
 pub const FLUSHED_PAGES_PER_S: u32 = 16 * PAGES_PER_MIB as u32;
 /// What a machine has not used of that rate in this long, it may use at once.
@@ -191,7 +185,6 @@ const _: () = assert!(is_shorter(FLUSH_MEMORY_AFTER, CAPTURE_AT_ONCE_AFTER));
 const _: () = assert!(is_shorter(CAPTURE_AT_ONCE_AFTER, EXPIRE_MEMORY_AFTER));
 const _: () = assert!(is_shorter(EXPIRE_MEMORY_AFTER, OVERDUE_AFTER));
 const _: () = assert!(is_shorter(OVERDUE_AFTER, MAX_MEMORY_AGE));
-const _: () = assert!(FLUSH_ALONE_AT_PAGES < MAX_UNSAVED_PAGES);
 
 // A machine's record, which is written whole at every sleep.
 

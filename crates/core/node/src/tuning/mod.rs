@@ -9,3 +9,4 @@ pub(crate) mod machine;
 pub(crate) mod reconcile;
 pub(crate) mod routing;
 pub(crate) mod standing;
+pub(crate) mod uploads;

@@ -142,12 +142,6 @@ impl ConcurrencyLimit {
         if self.queue.is_empty() { Duration::ZERO } else { now - self.queued_since }
     }
 
-    /// How much weight ends in a second, if any work is running and some has ended.
-    pub fn weight_per_s(&self) -> Option<f64> {
-        let Throughput { weight, busy_s } = self.throughput;
-        (self.queue.admitted().count > 0 && busy_s > 0.0).then(|| weight / busy_s)
-    }
-
     /// Whether new work would wait too long to be of use.
     pub fn should_shed(&self, now: Instant) -> bool {
         if self.queue.is_empty() {

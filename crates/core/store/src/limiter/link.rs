@@ -51,9 +51,13 @@ impl Link {
         self.verdict == Verdict::Untried
     }
 
+    pub fn idle_latency(&self) -> Duration {
+        self.idle_latency.unwrap_or_default()
+    }
+
     /// The longest that a call should take beside uploads.
     pub fn tolerable_latency(&self) -> Duration {
-        let idle = self.idle_latency.unwrap_or_default();
+        let idle = self.idle_latency();
         idle + MAX_LEASE_DELAY.max(idle / 2)
     }
 
@@ -103,7 +107,7 @@ impl Link {
     pub fn record_upload(&mut self, bytes: u64, latency: Duration, was_alone: bool, now: Instant) {
         if latency <= self.tolerable_latency() {
             // An upload that is lighter than a test has only its share of the time.
-            let idle = self.idle_latency.unwrap_or_default();
+            let idle = self.idle_latency();
             let share = (bytes as f64 / NARROW_LINK_OBJECT_BYTES as f64).min(1.0);
             if latency <= idle + (self.tolerable_latency() - idle).mul_f64(share) {
                 self.quick_upload_at = Some(now);

@@ -37,9 +37,9 @@ use self::concurrency::{Baseline, ConcurrencyLimit};
 pub use self::queue::Class;
 use self::queue::Priority;
 use crate::tuning::{
-    FULL_LINK_LASTS, LINK_IS_FULL_AFTER, MAX_FAILURES, MAX_HEDGES, MAX_PREFETCH_BYTES,
-    MAX_REQUEST_WAIT, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES, OVERLOAD_LASTS, RATE_INTERVAL,
-    TAKEOVERS, TRANSFERS, WAKES,
+    LINK_IS_FULL_AFTER, MAX_FAILURES, MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT,
+    MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES, OVERLOAD_LASTS, RATE_INTERVAL, TAKEOVERS,
+    TRANSFERS, WAKES,
 };
 
 /// A kind of work that is admitted whole. Each has its own adaptive concurrency limit.
@@ -71,6 +71,21 @@ pub enum Speculative {
 #[error("more is waiting for the bucket than it can do in time")]
 pub struct Overloaded;
 
+/// The state of a host's link to the bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkState {
+    /// Whether it is full, or uploads have lately held up the lease.
+    pub is_narrow: bool,
+    /// Whether an upload is waiting for room on it.
+    pub is_queueing: bool,
+    /// Whether some have been for longer than a burst explains.
+    pub is_full: bool,
+    /// Whether the bucket has stopped answering.
+    pub is_silent: bool,
+    /// How long a small write takes while nothing is being uploaded.
+    pub idle_latency: Duration,
+}
+
 /// One host's limiter. Clones share it.
 #[derive(Clone)]
 pub struct Limiter(Arc<Shared>);
@@ -94,33 +109,9 @@ struct State {
     /// Until this time the bucket counts as overloaded, because work has been shed. In a long
     /// overload a host's queues are often empty for a moment, which means nothing.
     overloaded_until: Instant,
-    /// When the link was last full, and the most bytes a second that it has carried since.
-    last_full: Option<(Instant, f64)>,
 }
 
 impl State {
-    fn upload_limits(&self) -> [&ConcurrencyLimit; 2] {
-        [Work::Upload, Work::SmallUpload].map(|work| &self.work[work as usize])
-    }
-
-    fn upload_bytes_per_s(&self) -> Option<f64> {
-        let rates = self.upload_limits().into_iter().filter_map(ConcurrencyLimit::weight_per_s);
-        rates.reduce(|one, other| one + other)
-    }
-
-    fn is_link_full(&self, now: Instant) -> bool {
-        self.upload_limits().iter().any(|limit| limit.queued_for(now) >= LINK_IS_FULL_AFTER)
-            && self.calls.unanswered < MAX_FAILURES
-    }
-
-    fn note_upload_rate(&mut self, now: Instant) {
-        let Some(rate) = self.upload_bytes_per_s() else { return };
-        self.last_full = match self.is_link_full(now) {
-            true => Some((now, rate)),
-            false => self.last_full.map(|(at, before)| (at, before.max(rate))),
-        };
-    }
-
     fn has_headroom(&self, work: Work, now: Instant) -> bool {
         now >= self.overloaded_until && self.work[work as usize].has_headroom(now)
     }
@@ -151,7 +142,6 @@ impl Limiter {
             speculative_room: [MAX_HEDGES, MAX_PREFETCH_BYTES],
             baselines: Default::default(),
             overloaded_until: Instant::default(),
-            last_full: None,
         });
         Self(Arc::new(Shared { env, next_sequence: AtomicU64::new(0), state }))
     }
@@ -172,22 +162,22 @@ impl Limiter {
         now < state.overloaded_until || state.work[work as usize].is_queueing()
     }
 
-    /// How many bytes the link uploads in `time`, if it is full. An outage says nothing of that.
-    pub fn full_link_carries(&self, time: Duration) -> Option<u64> {
+    /// What the uploads and the lease's renewals have shown of the link to the bucket.
+    pub fn link_state(&self) -> LinkState {
         let (state, now) = self.lock();
-        let rate = state.upload_bytes_per_s().filter(|_| state.is_link_full(now))?;
-        Some((rate * time.as_secs_f64()) as u64)
-    }
-
-    /// The same, if it is full or has lately been. Its queue empties at the end of every burst, which
-    /// does not make it any wider.
-    pub fn lately_full_link_carries(&self, time: Duration) -> Option<u64> {
-        self.full_link_carries(time).or_else(|| {
-            let (state, now) = self.lock();
-            let (at, rate) = state.last_full?;
-            let is_known = now - at < FULL_LINK_LASTS && state.calls.unanswered < MAX_FAILURES;
-            is_known.then_some((rate * time.as_secs_f64()) as u64)
-        })
+        let limits = [Work::Upload, Work::SmallUpload].map(|work| &state.work[work as usize]);
+        let is_full = limits.iter().any(|limit| limit.queued_for(now) >= LINK_IS_FULL_AFTER);
+        LinkState {
+            is_narrow: is_full || limits[0].link().is_narrow(),
+            is_queueing: limits.iter().any(|limit| limit.is_queueing()),
+            is_full,
+            is_silent: state.calls.unanswered >= MAX_FAILURES,
+            idle_latency: limits
+                .iter()
+                .map(|it| it.link().idle_latency())
+                .max()
+                .unwrap_or_default(),
+        }
     }
 
     /// How large an object should be at most, while larger ones would hold up the lease.
@@ -355,7 +345,6 @@ impl Drop for Permit {
                 self.limiter.start_calls(state, now);
             }
             Purpose::Work { work, priority, started } => {
-                state.note_upload_rate(now);
                 state.work[work as usize].remove(priority, self.weight, started, now);
             }
             Purpose::Speculative(kind) => state.speculative_room[kind as usize] += self.weight,

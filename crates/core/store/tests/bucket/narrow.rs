@@ -267,10 +267,9 @@ async fn flushes_get_half_of_a_link_that_volume_writes_fill() {
         write(Class::Waiting, MIB).await;
     };
     let flush = async {
-        assert_eq!(bucket.limiter().full_link_carries(ms(1000)), None);
+        assert!(!bucket.limiter().link_state().is_full);
         env.sleep(ms(10_000)).await;
-        let bytes = bucket.limiter().full_link_carries(ms(1000)).unwrap() as usize;
-        assert!((7 * MIB..10 * MIB).contains(&bytes), "{bytes}");
+        assert!(bucket.limiter().link_state().is_full);
         env.timeout(ms(35_000), join_all((0..32).map(|_| write(Class::Flush, 4 * MIB)))).await
     };
     tokio::select! {
@@ -278,19 +277,4 @@ async fn flushes_get_half_of_a_link_that_volume_writes_fill() {
         _ = join_all((0..100).map(keep_writing)) => {}
         outcome = flush => assert!(outcome.is_ok()),
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_link_that_was_full_is_known_for_a_minute_after_its_queue_has_emptied() {
-    let (env, _, bucket) = Narrow::new(2 * MIB, 32 << 10).bucket();
-    let write = async |_| {
-        let body = vec![Bytes::from(vec![0; MIB])];
-        bucket.put("k", body, Condition::None, Class::Flush).await.unwrap();
-    };
-    join_all((0..40).map(write)).await;
-    env.sleep(ms(30_000)).await;
-    let carries = || bucket.limiter().lately_full_link_carries(ms(1000));
-    assert!(carries().is_some_and(|it| (MIB..4 * MIB).contains(&(it as usize))), "{:?}", carries());
-    env.sleep(ms(30_000)).await;
-    assert_eq!(carries(), None);
 }

@@ -44,24 +44,13 @@ async fn a_write_to_a_root_disk_is_answered_only_if_it_can_be_flushed_within_a_m
     client.create(&sleepless("vole")).await.unwrap();
     beside_busy_volumes(&lab, async {
         client.fill("vole", Disk, pages.clone(), 1).await;
-        until_within(MINUTE, "the write is in the bucket", async || {
-            let stored: u64 = lab.objects("machines/vole/").await.iter().map(|it| it.1).sum();
-            stored >= 48 << 20 && lab.total("roost_unsaved_bytes").await == 0.0
-        })
-        .await;
+        tokio::time::sleep(MINUTE).await;
         lab.cut_power(0).await;
     })
     .await;
     lab.replace_every_host().await;
     retried(async || lab.client(0).status("vole").await).await;
     lab.client(0).check("vole", Disk, pages.end - 16..pages.end, Some(1)).await;
-}
-
-/// What the bucket has of a machine, without the side packs whose entry has not landed.
-async fn committed_bytes(lab: &Lab, name: &str) -> u64 {
-    let objects = lab.objects(&format!("machines/{name}/")).await;
-    let last_entry = objects.iter().map(|it| it.0.as_str()).filter(|key| !key.contains('.')).max();
-    objects.iter().filter(|it| it.0.split('.').next() <= last_entry).map(|it| it.1).sum()
 }
 
 /// Each of these writes would fit in the budget alone.
@@ -77,8 +66,11 @@ async fn the_root_disks_of_a_host_share_one_budget() {
         let turn = turn.lock().await;
         client.fill(name, Disk, pages.clone(), seed).await;
         drop(turn);
-        let is_committed = async || committed_bytes(&lab, name).await >= 16 << 20;
-        until_within(MINUTE, "the write is committed", is_committed).await;
+        // A machine stops answering once a write that is not committed is 55 s old.
+        let minute_ends = tokio::time::Instant::now() + MINUTE;
+        tokio::time::sleep(Duration::from_secs(55)).await;
+        let read = client.check(name, Disk, 0..1, Some(seed));
+        tokio::time::timeout_at(minute_ends, read).await.expect("the write is committed");
     };
     beside_busy_volumes(&lab, async {
         join_all((1..).zip(names).map(write)).await;
@@ -120,7 +112,7 @@ async fn the_root_disk_of_a_machine_that_goes_to_sleep_does_not_wait_for_its_mem
 }
 
 #[tokio::test]
-async fn nor_does_it_wait_for_the_memory_of_any_other_save_though_the_link_was_idle() {
+async fn a_root_disk_does_not_wait_for_the_memory_of_any_save_though_the_link_was_idle() {
     let save = async |action| {
         let lab = Lab::start(1).await;
         let client = lab.client(0).with_timeout(TEST_TIMEOUT);
@@ -149,7 +141,7 @@ async fn nor_does_it_wait_for_the_memory_of_any_other_save_though_the_link_was_i
 }
 
 #[tokio::test]
-async fn nor_does_a_write_that_is_made_while_a_checkpoint_or_a_fork_is_uploaded() {
+async fn a_write_goes_ahead_of_a_checkpoint_or_a_fork_that_is_being_uploaded() {
     let save = async |action| {
         let lab = Lab::start(1).await;
         let client = lab.client(0).with_timeout(TEST_TIMEOUT);
@@ -214,7 +206,7 @@ async fn a_young_write_waits_for_a_checkpoint_and_voids_no_saved_memory() {
 }
 
 #[tokio::test]
-async fn but_it_goes_ahead_of_a_save_that_would_take_it_past_its_minute() {
+async fn an_old_write_goes_ahead_of_a_save_that_would_take_it_past_its_minute() {
     let lab = saved_over_a_narrow_link(160, 140).await;
     let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     let suspend = post("/v1/machines/vole/suspend");
@@ -229,10 +221,9 @@ async fn but_it_goes_ahead_of_a_save_that_would_take_it_past_its_minute() {
     lab.client(0).check("vole", Disk, 0..4, Some(3)).await;
 }
 
-/// The link would take 75 s for the sleep. The suspend is answered once the write has
-/// taken its place, and the memory that it did not save is saved by the next one.
+/// The link would take 75 s for the sleep. The write voids its memory, which the next suspend saves again.
 #[tokio::test]
-async fn a_long_sleep_gives_way_to_a_write_that_has_woken_its_machine() {
+async fn a_write_that_has_woken_a_machine_goes_ahead_of_its_long_sleep() {
     let wake = async |is_suspended_again| {
         let (lab, memory) = (Lab::start(1).await, 100..150 << 8);
         let client = lab.client(0).with_timeout(2 * TEST_TIMEOUT);
@@ -264,9 +255,8 @@ async fn a_long_sleep_gives_way_to_a_write_that_has_woken_its_machine() {
     join_all([false, true].map(wake)).await;
 }
 
-/// The sleep begins on an idle link, where saved memory is not voided on a guess.
 #[tokio::test]
-async fn and_to_an_earlier_write_once_the_link_has_turned_out_narrow() {
+async fn a_write_goes_ahead_of_its_own_long_sleep_whose_memory_is_still_resumed() {
     let lab = Lab::start(1).await;
     let client = lab.client(0).with_timeout(2 * TEST_TIMEOUT);
     client.create(&NewMachine { memory_mib: Some(160), ..sleepless("vole") }).await.unwrap();
@@ -288,10 +278,10 @@ async fn and_to_an_earlier_write_once_the_link_has_turned_out_narrow() {
     lab.client(0).check("vole", Memory, 100..116, Some(1)).await;
 }
 
-/// The link would take a minute for the sleep, so the first one gives way. A machine whose root disk
+/// The link would take a minute for the sleep, so writes pass it. A machine whose root disk
 /// is late stops answering, so the writes also show that they are flushed in time.
 #[tokio::test]
-async fn a_machine_whose_sleeps_keep_giving_way_falls_asleep_in_the_end() {
+async fn a_machine_whose_writes_keep_passing_its_sleeps_falls_asleep_in_the_end() {
     let (lab, memory) = (Lab::start(1).await, 100..120 << 8);
     let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     let idle = NewMachine { idle_timeout_ms: Some(1000), ..sleepless("vole") };
@@ -320,9 +310,9 @@ async fn a_machine_whose_sleeps_keep_giving_way_falls_asleep_in_the_end() {
     }
 }
 
-/// The flush has the sleep's own disk, so the sleep cannot give way to that.
+/// The flush has the sleep's own disk, and so does not save the write.
 #[tokio::test]
-async fn a_long_sleep_gives_way_though_a_flush_was_waiting_for_it_before_the_write() {
+async fn a_write_goes_ahead_of_a_long_sleep_and_of_a_flush_that_was_waiting_for_that() {
     let lab = Lab::start(1).await;
     let client = lab.client(0).with_timeout(2 * TEST_TIMEOUT);
     client.create(&NewMachine { memory_mib: Some(160), ..sleepless("vole") }).await.unwrap();
@@ -350,8 +340,7 @@ async fn a_long_sleep_gives_way_though_a_flush_was_waiting_for_it_before_the_wri
     lab.client(0).check("vole", Disk, 0..4, Some(2)).await;
 }
 
-/// An entry cannot give way, so a write would wait as long as it does. These sleeps have some 130 MiB
-/// of packs that go ahead of their entries.
+/// Sleeps that took equal shares would all land at the end, after some 190 MiB.
 #[tokio::test]
 async fn the_entry_of_a_sleep_does_not_wait_for_the_packs_of_other_sleeps() {
     let (lab, names) = (Lab::start(1).await, ["a", "b", "c", "d", "e", "f", "g", "h"]);

@@ -14,8 +14,8 @@ use roost_fence::record::{DeviceState, Snapshot};
 use roost_types::{Name, PAGE_BYTES, PAGES_PER_MIB, Settings, Shape};
 
 pub use self::loan::Loan;
-pub use self::retry::{CommitError, draft};
-pub use self::root::{FrozenDisk, RootDisk};
+pub use self::retry::{CommitError, Packed, pack};
+pub use self::root::{DiskPages, FrozenDisk, RootDisk};
 pub use self::volume::Volume;
 use crate::machine::table::Machines;
 use crate::tuning::machine::{MAX_INLINE_DEVICE_BYTES, VOLUME_STALLED_AFTER};
@@ -41,7 +41,7 @@ impl Spaces {
         let shape = saved.resume.as_ref().map_or(settings.shape(), |resume| resume.shape);
         let disk_pages = u64::from(shape.disk_mib) * PAGES_PER_MIB;
         let disk = open(&saved.disk, disk_pages);
-        let disk = RootDisk::new(machines.env.clone(), disk, &machines.flush_budget);
+        let disk = RootDisk::new(machines.env.clone(), disk, machines.uploads.account());
         Self {
             shape,
             memory: open(&saved.memory, u64::from(shape.memory_mib) * PAGES_PER_MIB),
@@ -145,11 +145,6 @@ impl Spaces {
     /// How many pages have been written to the root disk and the volume.
     pub fn written_disk_pages(&self) -> u64 {
         self.all().skip(2).map(Space::written_pages).sum()
-    }
-
-    /// How many pages of memory and root disk are not in the bucket yet.
-    pub fn unsaved_pages(&self) -> usize {
-        self.all().take(3).map(Space::unsaved_pages).sum()
     }
 
     pub fn rest(&self) {

@@ -1,14 +1,14 @@
 //! Packing pages, for as long as the bucket is merely away.
 
 use bytes::Bytes;
-use roost_chunks::{Draft, Frozen};
+use roost_chunks::{Draft, Frozen, Manifest, Staged};
 use roost_driver::DiskError;
 use roost_fence::log::{Fenced, Writer};
 use roost_store::Class;
 use roost_types::tuning::RETRY_INTERVAL;
 
-use crate::machine::long_calls::SaveProgress;
 use crate::machine::table::Machines;
+use crate::uploads::Upload;
 
 /// Why a commit will never succeed.
 #[derive(Debug, thiserror::Error)]
@@ -19,51 +19,46 @@ pub enum CommitError {
     Damaged(#[from] roost_chunks::DraftError),
     #[error(transparent)]
     Volume(#[from] DiskError),
-    #[error("its machine is being deleted")]
+    #[error("its machine is being deleted or rebooted")]
     Abandoned,
-    #[error("it has given way to its root disk")]
-    GaveWay,
 }
 
-/// Packs `spaces` for `writer`'s next entry, trying for as long as the bucket is merely away, unless
-/// `give_way` completes first.
-pub async fn draft(
+/// The pages of an entry that has yet to be written. Its side packs have landed.
+#[derive(Default)]
+pub struct Packed {
+    /// One for each space.
+    pub manifests: Vec<Manifest>,
+    pub body: Vec<Bytes>,
+    pub staged: Option<Staged>,
+}
+
+/// Packs `spaces` for `writer`'s next entry, trying for as long as the bucket is merely away.
+pub async fn pack(
     machines: &Machines,
     writer: &Writer,
     spaces: &[&Frozen],
     class: Class,
-    progress: &SaveProgress,
-    give_way: impl Future<Output = ()>,
-) -> Result<(Vec<roost_chunks::Added>, Vec<Bytes>, roost_chunks::Staged), CommitError> {
-    let mut give_way = std::pin::pin!(give_way);
+    upload: &Upload,
+) -> Result<Packed, CommitError> {
+    if spaces.is_empty() {
+        return Ok(Packed::default());
+    }
     loop {
         let (chunks, log) = (&machines.host.parts.chunks, writer.log().name().clone());
-        let (env, progress) = (machines.env.clone(), progress.clone());
         let mut draft = Draft::new(chunks, log, writer.last().next(), class)
             .keep_trying()
-            .observed_by(move |has_landed| progress.note_pack(has_landed, env.now()));
+            .observed_by(upload.observer());
         let adding = async {
-            let mut added = Vec::new();
+            let mut manifests = Vec::new();
             for frozen in spaces {
-                added.push(draft.add(frozen).await?);
+                manifests.push(draft.add(frozen).await?.manifest);
             }
-            draft.uploaded().await.map(|()| added)
+            draft.uploaded().await.map(|()| manifests)
         };
-        let added = tokio::select! {
-            biased;
-            added = adding => Some(added),
-            () = &mut give_way => None,
-        };
-        let Some(added) = added else {
-            // Its last packs are still on their way, and the next entry must not wait for them.
-            let delete_queue = machines.host.delete_queue.clone();
-            machines.env.spawn(async move { delete_queue.discard(draft.abandon().await) });
-            return Err(CommitError::GaveWay);
-        };
-        let error = match added {
-            Ok(added) => {
-                let (pack, staged) = draft.finish().await?;
-                return Ok((added, pack, staged));
+        let error = match adding.await {
+            Ok(manifests) => {
+                let (body, staged) = draft.finish().await?;
+                return Ok(Packed { manifests, body, staged: Some(staged) });
             }
             Err(error) => error,
         };

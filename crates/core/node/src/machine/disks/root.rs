@@ -1,153 +1,238 @@
 //! The root disk, and how much of it a crash would lose.
+//!
+//! Its pages are uploaded in steps, which need not end at any moment that the guest has seen. Only a
+//! [`FrozenDisk`] is ever saved as the machine's disk, so the steps never pass one that is waiting.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use roost_chunks::{Frozen, InUse, PageRun, Space};
+use roost_chunks::{Frozen, InUse, Manifest, PageRun, Space};
 use roost_driver::{Disk, DiskError};
-use roost_types::{Env, Instant};
-use tokio::sync::Notify;
+use roost_types::{Env, Instant, PAGE_BYTES};
 
-use crate::admission::{FlushBudget, FlushCharge};
-use crate::tuning::admission::FLUSH_BUDGET_INTERVAL;
-use crate::tuning::machine::{
-    COMMIT_AT_PAGES, FLUSH_AFTER, FLUSH_ALONE_AFTER, FLUSH_ALONE_AT_PAGES, MAX_UNSAVED_PAGES,
-    OVERDUE_AFTER,
-};
+use crate::tuning::machine::{FLUSH_AFTER, FLUSH_ALONE_AFTER, OVERDUE_AFTER};
+use crate::tuning::uploads::{MAX_BUDGET_PAGES, WRITE_PIECE_PAGES};
+use crate::uploads::DiskAccount;
 
 /// The root disk. Writes are acknowledged at once, and become durable with the next commit.
 pub struct RootDisk {
     env: Env,
     pub(super) space: Space,
+    pub account: DiskAccount,
     unflushed: Mutex<Unflushed>,
-    is_filling: Notify,
-    flushed: Notify,
+    /// Held by the write that is waiting for the host's budget. The disk's others queue for this.
+    waiting_write: tokio::sync::Mutex<()>,
     /// Counts the waivers of the budget, as its other references.
     waivers: Arc<()>,
 }
 
 /// What a crash would lose of a root disk.
+#[derive(Default)]
 struct Unflushed {
     writes: u64,
+    /// How many of those are in the machine's saved disk.
+    durable_writes: u64,
     /// No write older than this is missing from the bucket.
     since: Option<Instant>,
-    charge: FlushCharge,
+    /// Every [`FrozenDisk`] that may yet be committed, oldest first.
+    moments: Vec<Weak<Moment>>,
 }
 
 /// A root disk at one moment.
 #[derive(Clone)]
 pub struct FrozenDisk {
-    pub frozen: Frozen,
     disk: Arc<RootDisk>,
-    /// See [`RootDisk::writes`].
-    pub writes: u64,
+    moment: Arc<Moment>,
+}
+
+struct Moment {
+    /// How many writes the disk had taken.
+    writes: u64,
     at: Instant,
+    pages: Mutex<DiskPages>,
+}
+
+/// Where the pages of a [`FrozenDisk`] are.
+#[derive(Clone)]
+pub enum DiskPages {
+    /// Some have yet to be uploaded.
+    Frozen(Frozen),
+    Uploaded(Manifest),
+}
+
+impl Unflushed {
+    fn moments(&self) -> impl Iterator<Item = Arc<Moment>> {
+        self.moments.iter().filter_map(Weak::upgrade)
+    }
 }
 
 impl RootDisk {
-    pub(super) fn new(env: Env, space: Space, budget: &FlushBudget) -> Self {
-        Self {
-            env,
-            space,
-            unflushed: Mutex::new(Unflushed { writes: 0, since: None, charge: budget.charge() }),
-            is_filling: Notify::new(),
-            flushed: Notify::new(),
-            waivers: Arc::default(),
-        }
+    pub(super) fn new(env: Env, space: Space, account: DiskAccount) -> Self {
+        let (unflushed, waiting_write, waivers) = Default::default();
+        Self { env, space, account, unflushed, waiting_write, waivers }
     }
 
     pub fn freeze(self: &Arc<Self>) -> FrozenDisk {
+        self.freeze_locked(&mut self.unflushed.lock())
+    }
+
+    /// The same, if the caller has all the `known` moments that there are, so that it can commit this
+    /// one after them.
+    pub fn freeze_after(self: &Arc<Self>, known: usize) -> Option<FrozenDisk> {
+        let mut unflushed = self.unflushed.lock();
+        (unflushed.moments().count() == known).then(|| self.freeze_locked(&mut unflushed))
+    }
+
+    fn freeze_locked(self: &Arc<Self>, unflushed: &mut Unflushed) -> FrozenDisk {
+        let pages = Mutex::new(DiskPages::Frozen(self.space.freeze()));
+        let moment = Arc::new(Moment { writes: unflushed.writes, at: self.env.now(), pages });
+        unflushed.moments.retain(|moment| moment.strong_count() > 0);
+        unflushed.moments.push(Arc::downgrade(&moment));
+        FrozenDisk { disk: self.clone(), moment }
+    }
+
+    /// The next `pages` to upload: of the oldest moment that lacks any, or else of the disk as it is.
+    pub fn step(&self, pages: usize) -> Frozen {
         let unflushed = self.unflushed.lock();
-        let (writes, at) = (unflushed.writes, self.env.now());
-        FrozenDisk { frozen: self.space.freeze(), disk: self.clone(), writes, at }
+        let oldest = unflushed.moments().find_map(|moment| match self.pages_of(&moment) {
+            DiskPages::Frozen(frozen) => Some(frozen),
+            DiskPages::Uploaded(_) => None,
+        });
+        oldest.unwrap_or_else(|| self.space.freeze()).step(pages)
+    }
+
+    /// A moment that lacks no page is what the space has committed, until the next step.
+    fn pages_of(&self, moment: &Moment) -> DiskPages {
+        let mut pages = moment.pages.lock();
+        if let DiskPages::Frozen(frozen) = &*pages {
+            assert!(!frozen.is_overtaken(), "no step passes a moment that is still wanted");
+            if frozen.unsaved_pages() == 0 {
+                *pages = DiskPages::Uploaded(self.space.manifest());
+            }
+        }
+        pages.clone()
+    }
+
+    /// Every manifest whose packs must be kept, if the space is about to move to the `next` one.
+    pub fn manifests(&self, next: Option<&Manifest>) -> Vec<Manifest> {
+        let unflushed = self.unflushed.lock();
+        let uploaded = unflushed.moments().filter_map(|moment| match self.pages_of(&moment) {
+            DiskPages::Frozen(_) => None,
+            DiskPages::Uploaded(manifest) => Some(manifest),
+        });
+        uploaded.chain([next.cloned().unwrap_or_else(|| self.space.manifest())]).collect()
+    }
+
+    pub fn pages_to_upload(&self) -> usize {
+        self.space.pages_to_upload()
+    }
+
+    /// Gives the host's budget back what a step has uploaded.
+    pub fn note_uploaded(&self) {
+        let _no_write_meanwhile = self.unflushed.lock();
+        self.account.note_uploaded(self.pages_to_upload());
     }
 
     pub fn in_use(&self) -> InUse {
         self.space.in_use()
     }
 
-    /// How many writes it has taken.
-    pub fn writes(&self) -> u64 {
-        self.unflushed.lock().writes
-    }
-
     pub fn is_dirty(&self) -> bool {
         self.unflushed.lock().since.is_some()
     }
 
+    /// When the oldest write that is not in the machine's saved disk was made.
+    pub fn dirty_since(&self) -> Option<Instant> {
+        self.unflushed.lock().since
+    }
+
+    /// Whether a moment has been frozen that has such a write.
+    pub fn is_being_flushed(&self) -> bool {
+        let unflushed = self.unflushed.lock();
+        unflushed.moments().any(|moment| moment.writes > unflushed.durable_writes)
+    }
+
     pub fn needs_flush(&self, now: Instant) -> bool {
-        self.has_unflushed(now, FLUSH_AFTER, COMMIT_AT_PAGES)
+        self.has_write_as_old_as(FLUSH_AFTER, now)
     }
 
     /// Whether its flush can no longer wait for the guest's memory.
     pub fn needs_flush_at_once(&self, now: Instant) -> bool {
-        self.has_unflushed(now, FLUSH_ALONE_AFTER, FLUSH_ALONE_AT_PAGES)
+        self.has_write_as_old_as(FLUSH_ALONE_AFTER, now)
     }
 
-    fn has_unflushed(&self, now: Instant, age: Duration, pages: usize) -> bool {
-        let since = self.unflushed.lock().since;
-        let is_much = || self.space.unsaved_pages() >= pages || self.is_full();
-        since.is_some_and(|since| now - since >= age || is_much())
+    /// Whether an answer given now could be followed by a loss of more than was promised.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.has_write_as_old_as(OVERDUE_AFTER, now)
     }
 
-    /// Whether writes wait for a flush, because no more can be held or be flushed in time.
+    fn has_write_as_old_as(&self, age: Duration, now: Instant) -> bool {
+        self.dirty_since().is_some_and(|since| now - since >= age)
+    }
+
+    /// Whether a write is waiting for the host's budget.
     pub fn is_full(&self) -> bool {
-        self.space.unsaved_pages() >= MAX_UNSAVED_PAGES
-            || Arc::strong_count(&self.waivers) == 1 && self.unflushed.lock().charge.is_spent()
+        self.waiting_write.try_lock().is_err()
     }
 
-    /// Lets writes pass the host's budget while this is kept, for a guest that cannot be flushed.
+    /// While this is kept, writes pass the host's budget if only a flush could make room for them.
     pub fn waive_budget(&self) -> Arc<()> {
         self.waivers.clone()
     }
 
     /// Completes once the oldest write that is unflushed now is due to be flushed, if there is one.
     pub async fn flush_due(&self) {
-        let since = self.unflushed.lock().since;
-        match since {
+        match self.dirty_since() {
             Some(since) => self.env.sleep_until(since + FLUSH_AFTER).await,
             None => std::future::pending().await,
         }
     }
 
-    /// Whether an answer given now could be followed by a loss of more than was promised.
-    pub fn is_overdue(&self, now: Instant) -> bool {
-        self.unflushed.lock().since.is_some_and(|since| now - since >= OVERDUE_AFTER)
-    }
-
-    /// Completes when a guest has written enough for an early flush.
-    pub async fn filling(&self) {
-        self.is_filling.notified().await;
+    /// Waits until the host's budget has room for so many more `pages`.
+    async fn admit(&self, pages: usize) {
+        let held = self.pages_to_upload();
+        let is_waived = Arc::strong_count(&self.waivers) > 1
+            && !self.account.can_stage()
+            && held < MAX_BUDGET_PAGES;
+        if !is_waived && !self.account.try_admit(held, pages) {
+            let _first_of_this_disk = self.waiting_write.lock().await;
+            self.account.admit(|| self.pages_to_upload(), pages).await;
+        }
     }
 }
 
 impl FrozenDisk {
+    pub fn pages(&self) -> DiskPages {
+        self.disk.pages_of(&self.moment)
+    }
+
+    /// How many of its pages have yet to be uploaded.
     pub fn unsaved_pages(&self) -> usize {
-        self.disk.space.unsaved_pages()
+        match self.pages() {
+            DiskPages::Frozen(frozen) => frozen.unsaved_pages(),
+            DiskPages::Uploaded(_) => 0,
+        }
     }
 
-    /// Whether it has writes that an `earlier` moment of the same disk lacks.
-    pub fn is_newer_than(&self, earlier: &Self) -> bool {
-        Arc::ptr_eq(&self.disk, &earlier.disk) && self.writes > earlier.writes
+    /// Whether the machine's saved disk has all its writes.
+    pub fn is_durable(&self) -> bool {
+        self.moment.writes <= self.disk.unflushed.lock().durable_writes
     }
 
-    /// The age of the oldest write that is not in the bucket.
-    pub fn unflushed_for(&self) -> Duration {
-        let since = self.disk.unflushed.lock().since;
-        since.map_or(Duration::ZERO, |since| self.disk.env.now() - since)
+    /// Whether that disk has later writes too.
+    pub fn is_overtaken(&self) -> bool {
+        self.moment.writes < self.disk.unflushed.lock().durable_writes
     }
 
     /// Notes that this moment's contents are in the bucket.
     pub fn mark_durable(&self) {
-        let mut unflushed = self.disk.unflushed.lock();
-        unflushed.since = unflushed
-            .since
-            .filter(|_| unflushed.writes > self.writes)
-            .map(|since| since.max(self.at));
-        unflushed.charge.set(self.disk.space.unsaved_pages());
-        self.disk.flushed.notify_waiters();
+        let (mut unflushed, Moment { writes, at, .. }) =
+            (self.disk.unflushed.lock(), &*self.moment);
+        unflushed.durable_writes = unflushed.durable_writes.max(*writes);
+        unflushed.since =
+            unflushed.since.filter(|_| unflushed.writes > *writes).map(|since| since.max(*at));
     }
 }
 
@@ -162,23 +247,15 @@ impl Disk for RootDisk {
     }
 
     async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
-        loop {
-            let flushed = self.flushed.notified();
-            let is_full = self.is_full();
-            if is_full || self.space.unsaved_pages() >= COMMIT_AT_PAGES {
-                self.is_filling.notify_one();
-            }
-            if !is_full {
-                break;
-            }
-            // The flushes of other disks make room too.
-            let _ = self.env.timeout(FLUSH_BUDGET_INTERVAL, flushed).await;
+        let firsts = (first..).step_by(WRITE_PIECE_PAGES);
+        for (first, piece) in firsts.zip(data.chunks(WRITE_PIECE_PAGES * PAGE_BYTES)) {
+            self.admit(piece.len() / PAGE_BYTES).await;
+            let mut unflushed = self.unflushed.lock();
+            unflushed.writes += 1;
+            unflushed.since.get_or_insert(self.env.now());
+            self.space.write(first, piece);
+            self.account.note_written(self.pages_to_upload());
         }
-        let mut unflushed = self.unflushed.lock();
-        unflushed.writes += 1;
-        unflushed.since.get_or_insert(self.env.now());
-        self.space.write(first, data);
-        unflushed.charge.set(self.space.unsaved_pages());
         Ok(())
     }
 

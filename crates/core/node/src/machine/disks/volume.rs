@@ -15,10 +15,10 @@ use roost_types::{Env, Epoch, Instant, PAGES_PER_MIB, Safeguard, Task};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::retry::{CommitError, draft};
-use crate::machine::long_calls::SaveProgress;
+use super::retry::{CommitError, Packed, pack};
 use crate::machine::table::Machines;
-use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR, LARGE_COMMIT_PAGES};
+use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR};
+use crate::uploads::SaveProgress;
 
 /// An attached volume. Whatever is written while one commit is under way goes into the next.
 pub struct Volume {
@@ -72,7 +72,7 @@ impl Volume {
                 committing_since: None,
                 is_sealed: false,
             }),
-            uploads: machines.uploads.sibling(),
+            uploads: SaveProgress::new(&machines.uploads),
             wanted: Notify::new(),
             committed: Notify::new(),
             failed: CancellationToken::new(),
@@ -183,20 +183,18 @@ impl Volume {
         };
         let class = Class::Waiting;
         let mut record = writer.last().volume().expect("a volume's writer holds a volume").clone();
-        let (mut pack, mut staged) = (Vec::new(), None);
-        if let Some(frozen) = &frozen {
-            if frozen.unsaved_pages() >= LARGE_COMMIT_PAGES {
-                self.uploads.begin_large_commit(self.env.now());
-            }
-            let (added, bytes, chunks) =
-                draft(machines, writer, &[frozen], class, &self.uploads, std::future::pending())
-                    .await?;
+        // A volume takes no turn. Nothing has to pass its entries, and a commit cannot be cut in two.
+        let spaces = Vec::from_iter(&frozen);
+        let upload = self.uploads.begin_upload(None, &spaces);
+        let Packed { manifests, body, staged } =
+            pack(machines, writer, &spaces, class, &upload).await?;
+        if let [data] = &manifests[..] {
             assert!(writes > record.writes, "a volume's count of writes must rise with its data");
-            (record.data, record.writes) = (added[0].manifest.clone(), writes);
-            (pack, staged) = (bytes, Some(chunks));
+            (record.data, record.writes) = (data.clone(), writes);
         }
-        let dropped = writer.append(pack, epoch, State::Volume(Box::new(record)), class).await?;
-        self.uploads.end_commit(true, self.env.now());
+        let bytes = body.iter().map(bytes::Bytes::len).sum();
+        let dropped = writer.append(body, epoch, State::Volume(Box::new(record)), class).await?;
+        upload.landed(bytes);
         staged.into_iter().for_each(roost_chunks::Staged::committed);
         machines.host.delete_queue.discard_dropped(dropped, writer.last(), &self.tenure);
         metrics::counter!("roost_commits_total", "of" => "volume").increment(1);

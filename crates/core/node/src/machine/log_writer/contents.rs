@@ -1,12 +1,14 @@
 //! The pages that an entry of a machine's log saves.
 
-use roost_chunks::{Added, Frozen, Manifest};
+use std::sync::Arc;
+
+use roost_chunks::{Frozen, Manifest};
+use roost_driver::DiskError;
 use roost_fence::record::{Resume, Snapshot};
 use roost_types::Platform;
 
-use crate::machine::disks::{FrozenDisk, Spaces};
+use crate::machine::disks::{FrozenDisk, Spaces, Volume};
 use crate::machine::memory_age::CapturedRuns;
-use crate::tuning::machine::LARGE_COMMIT_PAGES;
 
 /// The pages that an entry saves.
 pub enum Contents {
@@ -28,11 +30,6 @@ pub struct Capture {
     pub(super) runs: CapturedRuns,
     /// Whether this is the first capture since the guest booted.
     pub(super) is_first: bool,
-    /// Whether a later root disk that differs from its own has been committed. Its memory could then
-    /// never be resumed, so none of its pages are saved.
-    pub(super) is_void: bool,
-    /// Whether it is a sleep whose memory is being staged, so that its entry is only the last step.
-    pub(super) is_stepped: bool,
     /// Whether the guest ends or is frozen with this capture. The machine is asleep or paused once
     /// that is committed.
     pub is_sleep: bool,
@@ -62,23 +59,56 @@ impl Capture {
             spaces: spaces.clone(),
             runs,
             is_first,
-            is_void: false,
-            is_stepped: false,
             is_sleep: false,
             keeps_running: false,
             drops_timeout: false,
         })
     }
+
+    /// What is left to pack of its memory and devices, unless `saved` has both as they are. A sleep is
+    /// packed even if it has no new page, to save its working set. So is the first capture after a
+    /// boot, which must replace the old memory, and one whose pages have all been staged already.
+    pub(super) fn rest_of_memory(&self, saved: &Snapshot) -> Option<[Frozen; 2]> {
+        let spaces = [&self.memory, &self.devices];
+        assert!(!spaces.iter().any(|it| it.is_overtaken()), "no memory passes a capture");
+        let has_staged = saved.staged != Manifest::default();
+        let has_pages = spaces.iter().any(|it| it.unsaved_pages() > 0);
+        (self.is_sleep || self.is_first || has_staged || has_pages)
+            .then(|| spaces.map(|it| it.step(usize::MAX)))
+    }
+
+    /// All that it holds, once its memory and devices are in `saved` and its root disk in `disk`.
+    pub(super) fn snapshot(&self, saved: &Snapshot, disk: Manifest) -> Snapshot {
+        let (resume, platform) = (Some(self.resume.clone()), self.platform);
+        Snapshot { disk, resume, platform, staged: Manifest::default(), ..saved.clone() }
+    }
 }
 
 impl Contents {
-    /// How many pages of its spaces are not in the bucket just now.
+    /// How many of its pages have yet to be uploaded.
     pub(super) fn unsaved_pages(&self) -> usize {
+        let devices = if let Self::All(all) = self { all.devices.unsaved_pages() } else { 0 };
+        devices + self.memory_pages() + self.disk_pages()
+    }
+
+    /// Whether the rest of it can go in an entry of so many `pages`.
+    pub(super) fn fits(&self, pages: usize, can_stage_disk: bool) -> bool {
+        self.memory_pages() + if can_stage_disk { self.disk_pages() } else { 0 } <= pages
+    }
+
+    fn memory_pages(&self) -> usize {
+        self.memory().map_or(0, Frozen::unsaved_pages)
+    }
+
+    fn disk_pages(&self) -> usize {
+        self.disk().map_or(0, FrozenDisk::unsaved_pages)
+    }
+
+    pub(super) fn memory(&self) -> Option<&Frozen> {
         match self {
-            Self::None => 0,
-            Self::Disk(disk) => disk.unsaved_pages(),
-            Self::Staged(memory) => memory.unsaved_pages(),
-            Self::All(capture) => capture.spaces.unsaved_pages(),
+            Self::Staged(memory) => Some(memory),
+            Self::All(capture) => Some(&capture.memory),
+            Self::None | Self::Disk(_) => None,
         }
     }
 
@@ -90,48 +120,13 @@ impl Contents {
         }
     }
 
-    /// Whether it is a sleep whose memory may keep the link busy for long.
-    pub(super) fn is_large_sleep(&self) -> bool {
-        matches!(self, Self::All(all)
-            if all.is_sleep && !all.is_void && all.memory.unsaved_pages() >= LARGE_COMMIT_PAGES)
-    }
-
-    /// The spaces to pack. A sleep is packed even if it has no new page, to save its working set.
-    /// So is the first capture after a boot, which must replace the old memory, and one whose pages
-    /// have all been staged in `saved` already.
-    pub(super) fn to_pack(&self, saved: &Snapshot) -> Vec<&Frozen> {
-        let has_staged = saved.staged != Manifest::default();
-        match self {
-            Self::Staged(memory) => vec![memory],
-            Self::All(all) if all.is_void => Vec::new(),
-            Self::Disk(disk) if disk.unsaved_pages() > 0 => vec![&disk.frozen],
-            Self::All(all)
-                if all.is_sleep || all.is_first || has_staged || all.spaces.unsaved_pages() > 0 =>
-            {
-                vec![&all.memory, &all.devices, &all.disk.frozen]
-            }
-            _ => Vec::new(),
-        }
-    }
-
-    pub(super) fn apply(&self, saved: &mut Snapshot, added: Vec<Added>) {
-        let mut added = added.into_iter();
-        if let Self::All(capture) = self
-            && !capture.is_void
-        {
-            (saved.resume, saved.platform) = (Some(capture.resume.clone()), capture.platform);
-            saved.staged = Manifest::default();
-            for (manifest, added) in
-                [&mut saved.memory, &mut saved.devices, &mut saved.disk].into_iter().zip(added)
-            {
-                *manifest = added.manifest;
-            }
-        } else if let Self::Staged(_) = self {
-            saved.staged = added.next().expect("staged pages are always packed").manifest;
-        } else if let Some(disk) = added.next() {
-            saved.disk = disk.manifest;
-            saved.resume.take_if(|_| disk.changed);
-        }
+    /// The volume of a capture, and the count of writes that it has seen, until those are durable.
+    pub(super) fn awaited_volume(&self) -> Result<Option<(Arc<Volume>, u64)>, DiskError> {
+        let Self::All(capture) = self else { return Ok(None) };
+        let Some(volume) = &capture.spaces.volume else { return Ok(None) };
+        let writes = capture.resume.volume_writes;
+        let durable = futures::FutureExt::now_or_never(volume.until_durable(writes));
+        Ok(durable.transpose()?.is_none().then(|| (volume.clone(), writes)))
     }
 
     pub(super) fn label(&self) -> &'static str {
@@ -148,7 +143,6 @@ impl Contents {
         match self {
             Self::None | Self::Staged(_) => {}
             Self::Disk(disk) => disk.mark_durable(),
-            Self::All(capture) if capture.is_void => {}
             Self::All(capture) => {
                 capture.disk.mark_durable();
                 capture.runs.mark_durable();

@@ -46,9 +46,16 @@ impl Edit {
         matches!(self, Self::RollBack(_) | Self::ForgetMemory | Self::Reclaim(_))
     }
 
+    /// Whether the guest's spaces are opened afresh after it, from the saved state.
+    pub(super) fn ends_run(&self) -> bool {
+        matches!(self, Self::RollBack(_) | Self::ForgetMemory)
+    }
+
+    /// A checkpoint or a fork of the present takes `moment`, which the saved state may have left behind.
     pub(super) fn apply(
         &self,
         machine: &mut Machine,
+        moment: &Snapshot,
         writer: &Writer,
         now_unix_ms: u64,
     ) -> Result<Detail, Error> {
@@ -59,7 +66,7 @@ impl Edit {
             Self::Checkpoint(id) => {
                 if checkpoint(machine, id).is_err() {
                     check_room_for_checkpoint(machine)?;
-                    let snapshot = machine.saved.usable();
+                    let snapshot = moment.usable();
                     let made =
                         Checkpoint::new(id.clone(), now_unix_ms, writer.last().epoch, snapshot);
                     machine.checkpoints.push(made);
@@ -70,7 +77,7 @@ impl Edit {
                 checkpoint(machine, id)?;
                 machine.checkpoints.retain(|kept| kept.id != *id);
             }
-            Self::Share(id) => return Self::share(machine, id.as_deref(), writer),
+            Self::Share(id) => return Self::share(machine, moment, id.as_deref(), writer),
             Self::ForkCleanup(step) => Self::clean_up(machine, step),
             Self::Timeout(at) => Arc::make_mut(&mut machine.profile).timeout_unix_ms = *at,
             Self::StayAsleep { drops_timeout: true } => {
@@ -111,9 +118,14 @@ impl Edit {
         }
     }
 
-    fn share(machine: &mut Machine, id: Option<&str>, writer: &Writer) -> Result<Detail, Error> {
+    fn share(
+        machine: &mut Machine,
+        moment: &Snapshot,
+        id: Option<&str>,
+        writer: &Writer,
+    ) -> Result<Detail, Error> {
         let (mut snapshot, share) =
-            share_for(machine, id, writer.log().name(), writer.last().next())?;
+            share_for(machine, moment, id, writer.log().name(), writer.last().next())?;
         // Its disk has all that was written before it was asked for. So a fork owes no sync, and
         // is not woken for one when it is forked in its turn.
         if let Some(resume) = &mut snapshot.resume {
@@ -132,17 +144,18 @@ impl Edit {
     }
 }
 
-/// What a fork of the checkpoint `id`, or of the saved state, starts from. With it comes the open
+/// What a fork of the checkpoint `id`, or else of `moment`, starts from. With it comes the open
 /// share that keeps those packs, or else a new one for the entry at `position`.
 fn share_for(
     machine: &Machine,
+    moment: &Snapshot,
     id: Option<&str>,
     log: &LogName,
     position: Position,
 ) -> Result<(Snapshot, Share), Error> {
     let snapshot = match id {
         Some(id) => &checkpoint(machine, id)?.snapshot,
-        None => &machine.saved,
+        None => moment,
     };
     // A fork has no volume, so memory that was saved with one is of no use to it.
     let has_volume = machine.settings.volume.is_some();
@@ -161,7 +174,7 @@ fn share_for(
 
 /// Refuses a fork of the checkpoint `id`, or of the saved state, if the record rules that out.
 pub fn check_share(machine: &Machine, id: Option<&str>, name: &Name) -> Result<(), Error> {
-    share_for(machine, id, &LogName::machine(name), Position::default()).map(drop)
+    share_for(machine, &machine.saved, id, &LogName::machine(name), Position::default()).map(drop)
 }
 
 pub fn checkpoint<'a>(machine: &'a Machine, id: &str) -> Result<&'a Checkpoint, Error> {

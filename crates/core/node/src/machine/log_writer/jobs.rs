@@ -2,43 +2,113 @@
 //! one that can stand in for it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
+use roost_fence::record::Snapshot;
+use roost_types::{Instant, PAGE_BYTES};
 use tokio::sync::mpsc;
 
-use super::{Contents, Edit, Job};
-use crate::admission::{CommitQueue, UploadPermit};
+use super::{Contents, Edit, Run};
+use crate::admission::{CommitQueue, QueuedCommit, UploadPermit};
+use crate::calls::Report;
 use crate::machine::disks::FrozenDisk;
+use crate::machine::message::Reply;
 use crate::machine::table::Machines;
+
+/// A commit that has been asked for. It may take several entries.
+pub(super) struct Job {
+    pub contents: Contents,
+    pub edit: Edit,
+    pub reply: Option<Reply<Report>>,
+    /// Whether a caller is waiting for it, though not for its reply.
+    pub is_awaited: bool,
+    pub is_cancelled: Arc<AtomicBool>,
+    pub queued: QueuedCommit,
+    pub queued_at: Instant,
+    /// The capture just before it, if it is to keep that. The record holds the disk's packs meanwhile.
+    pub moment: Option<(Snapshot, FrozenDisk)>,
+    /// The id of the checkpoint that this job drops, if it drops one.
+    pub dropped: Option<Arc<str>>,
+}
+
+/// What the actor sends to the log writer.
+pub(super) enum Order {
+    Commit(Box<Job>),
+    Follow(Run),
+}
 
 /// The writer's end of the queue.
 pub(super) struct Jobs {
-    arriving: mpsc::UnboundedReceiver<Box<Job>>,
+    arriving: mpsc::UnboundedReceiver<Order>,
     /// Jobs that have been looked at and not yet taken. They come before those still arriving.
     waiting: VecDeque<Box<Job>>,
-    /// The size of a step of staging, if the last large sleep has given way.
-    pub step_pages: Option<usize>,
+    /// A run that has been announced, and that the writer has yet to follow.
+    next_run: Option<Run>,
 }
 
 impl Jobs {
-    pub fn new(arriving: mpsc::UnboundedReceiver<Box<Job>>) -> Self {
-        Self { arriving, waiting: VecDeque::new(), step_pages: None }
+    pub fn new(arriving: mpsc::UnboundedReceiver<Order>) -> Self {
+        Self { arriving, waiting: VecDeque::new(), next_run: None }
     }
 
-    /// The next job, once it may be written.
-    pub async fn next(&mut self, machines: &Machines, commits: &CommitQueue) -> Option<Box<Job>> {
-        let mut job = self.receive().await?;
+    /// Waits for an order. This can be cut short. The task is dropped with the actor's end.
+    pub async fn await_order(&mut self) {
+        match self.arriving.recv().await {
+            Some(order) => self.file(order),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Looks at all the orders that have arrived, and returns the new run if one has been announced.
+    pub fn take_orders(&mut self) -> Option<Run> {
+        while let Ok(order) = self.arriving.try_recv() {
+            self.file(order);
+        }
+        self.next_run.take()
+    }
+
+    fn file(&mut self, order: Order) {
+        match order {
+            Order::Commit(job) => self.push(job),
+            Order::Follow(run) => self.next_run = Some(run),
+        }
+    }
+
+    pub fn push(&mut self, job: Box<Job>) {
+        self.waiting.push_back(job);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Job> {
+        self.waiting.iter().map(|job| &**job)
+    }
+
+    /// Whether a caller is waiting for one of them, and so for the job that is under way.
+    pub fn is_any_awaited(&self) -> bool {
+        self.iter().any(|job| job.reply.is_some() || job.is_awaited)
+    }
+
+    /// Takes the first job, which there must be, once it may be written.
+    pub async fn next(&mut self, machines: &Machines, commits: &CommitQueue) -> Box<Job> {
+        let mut job = self.receive().await;
         if job.is_sleep() {
-            let permit = Box::pin(self.defer(&mut job, machines, commits)).await?;
+            let permit = Box::pin(self.defer(&mut job, machines, commits)).await;
             job.queued.begin_upload(permit, machines.env.now());
         }
         self.merge_forks(&mut job);
-        Some(job)
+        job
     }
 
-    async fn receive(&mut self) -> Option<Box<Job>> {
-        match self.waiting.pop_front() {
-            Some(job) => Some(job),
-            None => self.arriving.recv().await,
+    async fn receive(&mut self) -> Box<Job> {
+        loop {
+            match self.waiting.pop_front() {
+                Some(job) => return job,
+                None => self.await_order().await,
+            }
         }
     }
 
@@ -50,16 +120,17 @@ impl Jobs {
         sleep: &mut Box<Job>,
         machines: &Machines,
         commits: &CommitQueue,
-    ) -> Option<UploadPermit> {
+    ) -> UploadPermit {
         let (env, limiter) = (&machines.env, machines.host.parts.bucket.limiter());
         let mut admitted = std::pin::pin!(commits.admit_upload(env, limiter));
         loop {
             let Contents::All(capture) = &sleep.contents else { unreachable!("it is a sleep") };
             let mut later = tokio::select! {
                 biased;
-                later = self.receive() => later?,
-                permit = &mut admitted => return Some(permit),
+                later = self.receive() => later,
+                permit = &mut admitted => return permit,
                 () = capture.spaces.disk.flush_due() => break,
+                () = capture.spaces.disk.account.until_asked() => break,
                 () = capture.runs.commit_due(env) => break,
             };
             if !later.is_sleep() {
@@ -72,30 +143,34 @@ impl Jobs {
             *sleep = later;
             metrics::counter!("roost_sleeps_replaced_total").increment(1);
         }
-        Some(UploadPermit::default())
+        UploadPermit::default()
     }
 
-    /// The root disk of the first waiting job that has newer writes than a sleep's `disk`, unless
-    /// a job before that one needs the sleep to be saved.
-    pub fn disk_newer_than(&mut self, disk: &FrozenDisk) -> Option<FrozenDisk> {
-        self.waiting.extend(std::iter::from_fn(|| self.arriving.try_recv().ok()));
-        for job in &self.waiting {
+    /// The oldest root disk that is not saved yet, of the job that is `under_way` or a later one, if it
+    /// may be saved before the jobs ahead of it end. Unless the record `can_hold` their disks, none
+    /// passes a job that keeps its own.
+    pub fn disk_to_go_ahead<'a>(
+        &'a self,
+        under_way: Option<&'a Job>,
+        can_hold: bool,
+    ) -> Option<&'a FrozenDisk> {
+        for job in under_way.into_iter().chain(self.iter()) {
             match job.contents.disk() {
-                Some(later) if later.is_newer_than(disk) => return Some(later.clone()),
-                _ if job.needs_saved_state() => return None,
+                Some(disk) if !disk.is_durable() => return Some(disk),
+                _ if job.is_barrier() || job.keeps_its_moment() && !can_hold => return None,
                 _ => {}
             }
         }
         None
     }
 
-    /// Voids the waiting sleeps whose root disks are older than one that has been `committed`.
-    pub fn void_sleeps_before(&mut self, committed: &FrozenDisk) {
-        for job in &mut self.waiting {
-            if let Contents::All(capture) = &mut job.contents {
-                capture.is_void |= capture.is_sleep && committed.is_newer_than(&capture.disk);
-            }
-        }
+    /// Gives a capture that has just been committed to the jobs that were queued to keep it.
+    pub fn pass_on(&mut self, snapshot: &Snapshot, disk: &FrozenDisk) {
+        let followers = self.waiting.iter_mut();
+        followers
+            .take_while(|job| matches!(job.contents, Contents::None) && !job.is_barrier())
+            .filter(|job| job.keeps_its_moment())
+            .for_each(|job| job.moment = Some((snapshot.clone(), disk.clone())));
     }
 
     /// Forks of the present that are waiting in a row all take the last one's moment, which came
@@ -104,7 +179,6 @@ impl Jobs {
         let (Contents::All(capture), Edit::Share(None)) = (&mut job.contents, &job.edit) else {
             return;
         };
-        self.waiting.extend(std::iter::from_fn(|| self.arriving.try_recv().ok()));
         let is_fork = |later: &&mut Box<Job>| matches!(later.edit, Edit::Share(None));
         for later in self.waiting.iter_mut().take_while(is_fork) {
             if let Contents::All(mut newer) = std::mem::replace(&mut later.contents, Contents::None)
@@ -117,12 +191,32 @@ impl Jobs {
 }
 
 impl Job {
-    /// Whether it keeps or passes on the state of its moment, so that no later disk may go first.
-    fn needs_saved_state(&self) -> bool {
-        matches!(self.contents, Contents::All(_)) && !self.is_sleep()
-            || self.edit.begins_epoch()
-            || matches!(self.edit, Edit::Checkpoint(_) | Edit::Share(None))
-            || matches!(self.edit, Edit::Release | Edit::Delete)
+    /// A job that nobody waits for, and that cannot be cancelled.
+    pub fn new(contents: Contents, edit: Edit, commits: &CommitQueue, now: Instant) -> Box<Self> {
+        let has_pages = !matches!(contents, Contents::None);
+        let bytes = has_pages.then(|| contents.unsaved_pages() * PAGE_BYTES);
+        let is_sleep = matches!(&contents, Contents::All(capture) if capture.is_sleep);
+        Box::new(Self {
+            queued: commits.push(bytes, is_sleep),
+            queued_at: now,
+            contents,
+            edit,
+            reply: None,
+            is_awaited: false,
+            is_cancelled: Arc::default(),
+            moment: None,
+            dropped: None,
+        })
+    }
+
+    /// Whether it makes a checkpoint or a fork of the present.
+    fn keeps_its_moment(&self) -> bool {
+        matches!(self.edit, Edit::Checkpoint(_) | Edit::Share(None))
+    }
+
+    /// Whether it ends the epoch, so that nothing may pass it.
+    fn is_barrier(&self) -> bool {
+        self.edit.begins_epoch() || matches!(self.edit, Edit::Release | Edit::Delete)
     }
 
     /// Whether it only saves a guest that has ended. A caller who waits for that queues another

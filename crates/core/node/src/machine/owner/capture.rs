@@ -142,8 +142,8 @@ impl Owner<'_> {
         };
         let gate = gate.clone();
         let captured = async {
-            let staged = self.stage_for_link(&gate, by).await?;
-            let room = self.make_room(&gate, SyncFor::Save, staged.by).await?;
+            let way = self.make_way_for_disk(&gate, by).await?;
+            let room = self.make_room(&gate, SyncFor::Save, way.by).await?;
             let synced = self.sync_for_call(&gate, call, room.by).await?;
             self.mark_if_busy().await;
             let pause = self.begin_pause(&gate, synced.by).await?;
@@ -226,7 +226,8 @@ impl Owner<'_> {
                 let (volume_writes, shape) = (self.spaces.volume_writes(), self.spaces.shape);
                 let resume = Resume::new(devices, volume_writes, shape);
                 let is_first = std::mem::take(has_new_memory);
-                let (runs, platform) = (self.ownership.memory_age.capture(), gate.guest.platform());
+                let runs = self.ownership.memory_age.capture(self.context.machines.env.now());
+                let platform = gate.guest.platform();
                 let capture = Capture::new(&self.spaces, runs, resume, platform, is_first);
                 Ok((capture, pause))
             }

@@ -6,8 +6,8 @@
 //! live migration. The root disk never waits long for that, and goes alone if it must.
 //!
 //! A crash must not resume memory that is over a minute old. So a guest that staging does not catch
-//! up with is captured whole, and if that cannot be done either, its saved memory *expires*. If no
-//! commit lands in time, the machine stops answering, as it does for a late root disk.
+//! up with is captured whole, and if that cannot be done either, the log writer has its saved memory
+//! *expire*. If no commit lands in time, the machine stops answering, as it does for a late root disk.
 
 use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
@@ -24,7 +24,6 @@ use crate::calls::{Priority, Report};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::message::{Message, Reply};
-use crate::tuning::admission::FLUSH_BUDGET;
 use crate::tuning::machine::{
     BUSY_GUEST_INTERVAL, FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, MAX_TICK_INTERVAL,
     MAX_URGENT_FLUSH_PAGES, MEMORY_STEP_PAGES, VOLUME_STALLED_AFTER,
@@ -33,8 +32,7 @@ use crate::tuning::machine::{
 impl Owner<'_> {
     /// Takes the next step of a periodic flush, if one is due.
     pub(super) async fn flush_if_due(&mut self) -> Step {
-        // This comes first, or steps of staging could keep it waiting for ever.
-        self.expire_memory_if_due();
+        self.copy_ahead_of_move().await?;
         // This is asked only once, so that no step is queued without the save having had its turn.
         let mut is_uploading = self.context.status.commits.has_urgent_pages();
         if !is_uploading && let Some(save) = self.take_ready_save() {
@@ -47,7 +45,8 @@ impl Owner<'_> {
         self.flush_step(is_uploading).await?;
         let (now, is_resumable) = (self.context.machines.env.now(), self.has_resumable_memory());
         if let Guest::Running { tick_at, flushes, .. } = &mut self.guest
-            && (flushes.is_uploading() || is_resumable && flushes.is_old(now))
+            && is_resumable
+            && flushes.is_old(now)
         {
             *tick_at = (*tick_at).min(now + MAX_TICK_INTERVAL / 32);
         }
@@ -69,22 +68,16 @@ impl Owner<'_> {
         let (now, is_resumable) = (self.context.machines.env.now(), self.has_resumable_memory());
         let (gate, disk) = (self.gate_if_memory_can_be_flushed(now), self.spaces.disk.clone());
         let Guest::Running { tick_at, flushes, .. } = &mut self.guest else { return Continue(()) };
-        if !is_uploading {
-            flushes.note_uploaded(now);
-        }
         let is_volume_quiet = flushes.is_volume_quiet(now, self.spaces.volume_writes());
         let is_urgent = is_resumable && flushes.is_urgent(now);
         let gate = gate.filter(|_| is_volume_quiet && (is_urgent || !flushes.is_resting(now)));
-        // Memory would use up the share of a full link that the root disks need.
-        let limiter = self.context.machines.host.parts.bucket.limiter();
-        let gate = gate.filter(|_| !self.context.status.commits.outlast(FLUSH_BUDGET, limiter));
         if !(disk.needs_flush(now) || gate.is_some() && flushes.is_due(now)) {
             return Continue(());
         }
         // If the bucket delays one step, the next may be overdue as soon as that one lands.
         *tick_at = (*tick_at).min(now + MAX_TICK_INTERVAL / 32);
         if is_uploading {
-            if disk.needs_flush_at_once(now) && self.log_writer.lacks_disk_behind_sleep(&disk) {
+            if disk.needs_flush_at_once(now) {
                 self.flush_disk();
             }
             return Continue(());
@@ -126,20 +119,6 @@ impl Owner<'_> {
     pub(super) fn begin_run(&self) {
         if self.flushes_memory() {
             self.ownership.memory_age.begin_run(self.context.machines.env.now());
-        }
-    }
-
-    /// Gives up saved memory that could not be replaced in time. Without a live lease the guest
-    /// answers nothing, so that memory falls no further behind its answers.
-    pub(super) fn expire_memory_if_due(&self) {
-        let now = self.context.machines.env.now();
-        if matches!(&self.guest, Guest::Running { flushes, .. } if flushes.has_expired(now))
-            && self.has_resumable_memory()
-            && self.context.lease.is_live()
-            && !self.context.status.commits.has_urgent_pages()
-        {
-            let disk = Contents::Disk(self.spaces.disk.freeze());
-            self.log_writer.submit(disk, Edit::ExpireMemory, None);
         }
     }
 
@@ -203,20 +182,13 @@ impl Owner<'_> {
                 self.mark_if_busy().await;
                 self.capture_between_requests(gate, sync_began, by).await
             }
-            Ok(false) => Ok(Contents::Staged(memory.freeze_step(max_pages))),
+            Ok(false) => Ok(Contents::Staged(memory.freeze().step(max_pages))),
             Err(why) => Err(why),
         };
         let pages = match &outcome {
             Ok(Contents::Staged(step)) => step.unsaved_pages(),
             _ => memory.unsaved_pages(),
         };
-        // No entry overtakes another, so memory that this one would let get too old expires first.
-        if outcome.is_ok()
-            && pages > self.flushes().pages_in_time(env.now())
-            && self.has_resumable_memory()
-        {
-            self.log_writer.submit(Contents::None, Edit::ExpireMemory, None);
-        }
         let flushes = self.flushes();
         match &outcome {
             Ok(Contents::Staged(_)) => flushes.note_staged(env.now(), pages, memory.pages()),
@@ -280,27 +252,24 @@ impl Owner<'_> {
         }
     }
 
+    /// Queues the root disk alone, unless an earlier moment of it has yet to land.
     pub(super) fn flush_disk(&self) {
-        if !self.context.status.commits.has_urgent_pages()
-            || self.log_writer.lacks_disk_behind_sleep(&self.spaces.disk)
-        {
+        if self.spaces.disk.is_dirty() && !self.spaces.disk.is_being_flushed() {
             self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
         }
     }
 
-    /// Waits for the guest to do `work`, for which it may first need room on its root disk.
+    /// Waits for the guest to do `work`, and meanwhile flushes its root disk whenever that is due.
     pub(super) async fn while_flushing<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = std::pin::pin!(work);
         loop {
             tokio::select! {
                 biased;
                 done = &mut work => return done,
-                () = self.spaces.disk.filling() => {}
                 () = self.context.machines.env.sleep(BUSY_GUEST_INTERVAL) => {}
             }
-            self.expire_memory_if_due();
             // A host that is leaving may be killed while it waits, and should then lose least.
-            if self.context.machines.is_leaving() && self.spaces.disk.is_dirty() {
+            if self.context.machines.is_leaving() {
                 self.flush_disk();
             } else {
                 self.flush_disk_if_due();

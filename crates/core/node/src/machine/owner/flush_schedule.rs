@@ -5,8 +5,8 @@ use std::time::Duration;
 use roost_types::Instant;
 
 use crate::tuning::machine::{
-    CAPTURE_AT_ONCE_AFTER, EXPIRE_MEMORY_AFTER, FLUSH_BURST, FLUSHED_PAGES_PER_S,
-    LARGE_COMMIT_PAGES, MAX_TICK_INTERVAL, OUTRUN_REST, OVERDUE_AFTER, VOLUME_QUIET_FOR,
+    CAPTURE_AT_ONCE_AFTER, FLUSH_BURST, FLUSHED_PAGES_PER_S, MAX_TICK_INTERVAL, OUTRUN_REST,
+    VOLUME_QUIET_FOR,
 };
 
 pub(super) struct FlushSchedule {
@@ -26,10 +26,6 @@ pub(super) struct FlushSchedule {
     retry_at: Instant,
     /// Whether even an urgent flush has found too much memory, since the last capture.
     has_too_much: bool,
-    /// When the large entry that is on its way to the bucket was queued, and its pages.
-    upload: Option<(Instant, usize)>,
-    /// How long the last large entry took for each page.
-    page_time: Duration,
 }
 
 impl FlushSchedule {
@@ -43,8 +39,6 @@ impl FlushSchedule {
             volume: (volume_writes, now),
             retry_at: now,
             has_too_much: false,
-            upload: None,
-            page_time: Duration::from_secs(1) / FLUSHED_PAGES_PER_S,
         }
     }
 
@@ -61,29 +55,6 @@ impl FlushSchedule {
     /// Whether to try for a whole capture now, whatever the rate limit says.
     pub fn is_urgent(&self, now: Instant) -> bool {
         self.is_old(now) && now >= self.retry_at && !self.has_too_much
-    }
-
-    pub fn has_expired(&self, now: Instant) -> bool {
-        now >= self.saved_at + EXPIRE_MEMORY_AFTER
-    }
-
-    /// How many pages could be uploaded before the saved memory is overdue, with time to spare.
-    pub fn pages_in_time(&self, now: Instant) -> usize {
-        let time_left = OVERDUE_AFTER.saturating_sub(now - self.saved_at);
-        let pages = time_left.as_nanos() * 3 / 4 / self.page_time.as_nanos().max(1);
-        (pages as usize).max(LARGE_COMMIT_PAGES)
-    }
-
-    /// Whether a large entry is being timed.
-    pub fn is_uploading(&self) -> bool {
-        self.upload.is_some()
-    }
-
-    /// Notes that no entry is waiting for the bucket any more.
-    pub fn note_uploaded(&mut self, now: Instant) {
-        if let Some((began, pages)) = self.upload.take() {
-            self.page_time = (now - began) / pages as u32;
-        }
     }
 
     pub fn note_too_much(&mut self) {
@@ -131,9 +102,6 @@ impl FlushSchedule {
     fn spend(&mut self, now: Instant, pages: usize) {
         let cost = Duration::from_secs(pages as u64) / FLUSHED_PAGES_PER_S;
         self.refilled_at = self.refilled_at.max(now) + cost;
-        if pages >= LARGE_COMMIT_PAGES {
-            self.upload = Some((now, pages));
-        }
     }
 }
 
@@ -153,18 +121,6 @@ mod tests {
             }
         }
         staged
-    }
-
-    #[test]
-    fn a_slow_upload_leaves_room_for_fewer_pages_before_the_saved_memory_is_overdue() {
-        let at = |seconds| Instant::default() + Duration::from_secs(seconds);
-        let room_after_a_step_of = |seconds: u64| {
-            let mut schedule = FlushSchedule::new(at(0), 0, FLUSH_MEMORY_AFTER);
-            schedule.note_staged(at(40 - seconds), MEMORY_STEP_PAGES, u64::MAX);
-            schedule.note_uploaded(at(40));
-            schedule.pages_in_time(at(40)) / MEMORY_STEP_PAGES
-        };
-        assert_eq!([1, 10].map(room_after_a_step_of), [11, 1]);
     }
 
     #[test]

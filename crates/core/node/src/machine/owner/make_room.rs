@@ -3,6 +3,9 @@
 //! A capture copies all that the guest has changed into the host's own memory, where it stays until
 //! it is uploaded. If that would not fit, the kernel would kill a guest. So the pages are first
 //! staged, as many at a time as do fit, while the guest runs on.
+//!
+//! So are those of a large checkpoint or fork, while the fleet's format does not let a root disk pass
+//! one. The disk is flushed between the steps.
 
 use std::sync::Arc;
 
@@ -14,7 +17,6 @@ use super::capture::Uncaptured;
 use super::sync::SyncFor;
 use crate::calls::Priority;
 use crate::machine::gate::RequestGate;
-use crate::machine::log_writer::{Contents, Edit};
 use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, MEMORY_STEP_PAGES, SYNC_CHECK_INTERVAL};
 
 /// Keep it until the guest has been captured.
@@ -33,10 +35,38 @@ impl Owner<'_> {
         purpose: SyncFor,
         by: Instant,
     ) -> Result<Room, Uncaptured> {
+        let why = "its host has no memory for a copy of it, and is waiting for the bucket";
+        self.stage_until(|| self.pages_that_fit(), why, gate, purpose, by).await
+    }
+
+    /// Returns once a checkpoint or a fork would not hold a root disk up for long.
+    pub(super) async fn make_way_for_disk(
+        &self,
+        gate: &RequestGate,
+        by: Instant,
+    ) -> Result<Room, Uncaptured> {
+        let uploads = &self.context.machines.uploads;
+        // Staging keeps other commands out, and one of them may be meant to put this timeout off.
+        let is_needed = !uploads.can_stage_disks() && !self.timer.deletes();
+        let most = || is_needed.then(|| 2 * uploads.trusted_pages());
+        let why = "the bucket has not taken the first part of its memory in time";
+        self.stage_until(most, why, gate, SyncFor::Save, by).await
+    }
+
+    /// Stages the guest's changes until it has no more than the `most` that a capture may copy. If the
+    /// save must be refused meanwhile, its caller is told `why`.
+    async fn stage_until(
+        &self,
+        most: impl Fn() -> Option<usize>,
+        why: &str,
+        gate: &RequestGate,
+        purpose: SyncFor,
+        by: Instant,
+    ) -> Result<Room, Uncaptured> {
         let (mut room, memory) = (Room { by, _long_sync: None }, &self.spaces.memory);
         let mut pages_left = 2 * memory.pages() as usize;
         let staging = async {
-            while let Some(pages) = self.pages_that_fit().filter(|_| pages_left > 0) {
+            while let Some(pages) = most().filter(|_| pages_left > 0) {
                 pages_left = pages_left.saturating_sub(pages);
                 let unsaved = memory.unsaved_pages();
                 match gate.guest.copy_ahead(pages.saturating_sub(unsaved)).await {
@@ -45,9 +75,8 @@ impl Owner<'_> {
                     Ok(true) | Err(_) => break,
                 }
                 if !self.context.status.commits.has_urgent_pages() {
-                    self.log_writer.submit(Contents::Staged(memory.freeze()), Edit::None, None);
+                    self.log_writer.stage(memory.freeze(), purpose != SyncFor::Idleness);
                 }
-                let why = "its host has no memory for a copy of it, and is waiting for the bucket";
                 self.await_upload(&mut room, purpose, why).await?;
             }
             Ok(())
@@ -58,14 +87,14 @@ impl Owner<'_> {
 
     /// How many pages a capture may copy, unless the guest's whole memory would fit. Half of what
     /// is available is left for the other guests.
-    pub(super) fn pages_that_fit(&self) -> Option<usize> {
+    fn pages_that_fit(&self) -> Option<usize> {
         let available = self.context.machines.host.parts.driver.memory()?.available_bytes;
         let pages = (available as usize / PAGE_BYTES / 2).max(MEMORY_STEP_PAGES);
         ((pages as u64) < self.spaces.memory.pages()).then_some(pages)
     }
 
     /// Waits for a step of staging to land. If the save must be refused, its caller is told `why`.
-    pub(super) async fn await_upload(
+    async fn await_upload(
         &self,
         room: &mut Room,
         purpose: SyncFor,

@@ -1,6 +1,7 @@
 //! A machine's life on its owner. The owner selects one event at a time, and handles it.
 
 mod capture;
+mod copy_ahead;
 mod execute;
 mod fence_volume;
 mod finish_requests;
@@ -9,7 +10,6 @@ mod flush_schedule;
 mod keep_running;
 mod last_sync;
 mod make_room;
-mod narrow_link;
 mod offer;
 mod owed_sync;
 mod pause;
@@ -162,6 +162,7 @@ impl<'a> Owner<'a> {
             saved_ahead_at: Instant::default(),
             context,
         };
+        owner.log_writer.follow(owner.spaces.disk.clone(), owner.ownership.memory_age.clone());
         volume.into_iter().for_each(|volume| owner.attach(volume));
         owner
     }
@@ -203,7 +204,7 @@ impl<'a> Owner<'a> {
 
     async fn next_event(&mut self, follows_message: bool) -> Event {
         let (has_failed_start, wake_at) = (self.has_failed_start, self.wake_at);
-        let Self { context, guest, spaces, timer, log_writer, unfenced, .. } = self;
+        let Self { context, guest, timer, log_writer, unfenced, .. } = self;
         let env = &context.machines.env;
         let running = async {
             let (gate, tick_at) = match &*guest {
@@ -224,7 +225,6 @@ impl<'a> Owner<'a> {
                 biased;
                 () = gate.guest.exited() => Event::Crashed,
                 () = context.status.lease_is_at_risk.notified() => Event::LeaseAtRisk,
-                () = spaces.disk.filling() => Event::Tick,
                 () = async {}, if is_late => Event::Tick,
                 () = env.sleep_until(*tick_at) => Event::Tick,
             }

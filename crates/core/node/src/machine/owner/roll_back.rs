@@ -103,6 +103,7 @@ impl Owner<'_> {
         };
         self.guest = Guest::Gone(saved.resume.clone());
         self.ownership = ownership(self.context, &record);
+        self.log_writer.follow(self.spaces.disk.clone(), self.ownership.memory_age.clone());
         self.timer = Timer::new(&self.context.machines, &machine_of(&record).profile);
         Ok(report)
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use roost_types::Instant;
 
 use crate::machine::disks::Spaces;
-use crate::machine::long_calls::SaveProgress;
 use crate::tuning::machine::SYNC_STEP_PAGES;
+use crate::uploads::SaveProgress;
 
 pub(super) struct SyncProgress<'a> {
     spaces: &'a Spaces,

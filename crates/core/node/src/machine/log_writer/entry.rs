@@ -1,0 +1,258 @@
+//! Writing one entry of a machine's log. `steps` decides which.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use roost_chunks::{Frozen, Manifest, PackId};
+use roost_fence::record::{Machine, Snapshot, State};
+use roost_store::Class;
+use roost_types::Error;
+
+use super::{Capture, Contents, Edit, Job, WriterTask};
+use crate::calls::Detail;
+use crate::machine::disks::{self, CommitError, DiskPages, FrozenDisk, Packed};
+use crate::tuning::machine::MARK_TIMEOUT;
+use crate::uploads::{Turn, TurnClass, Upload};
+
+/// An entry that has its pages, and is about to be written.
+struct Entry {
+    machine: Machine,
+    packed: Packed,
+    /// What the root disk's space moves to, if it has pages in this entry.
+    disk: Option<Manifest>,
+    class: Class,
+    upload: Upload,
+    /// It is kept until the entry has landed.
+    _turn: Option<Turn>,
+}
+
+/// What goes into an entry.
+#[derive(Default)]
+struct Pages<'a> {
+    memory: Vec<&'a Frozen>,
+    disk: Option<&'a Frozen>,
+}
+
+/// The right to upload an entry's pages. One that has next to none needs no turn.
+pub(super) struct Grant {
+    pub turn: Option<Turn>,
+    /// How many pages the entry may have.
+    pub pages: usize,
+    pub class: Class,
+}
+
+impl WriterTask {
+    /// Uploads a step of `memory`, which changes nothing that a crash would resume.
+    pub(super) async fn stage_memory(
+        &mut self,
+        memory: &Frozen,
+        grant: Grant,
+    ) -> Result<(), CommitError> {
+        let step = memory.step(grant.pages);
+        let mut entry = self.pack(Pages { memory: vec![&step], disk: None }, grant).await?;
+        entry.machine.saved.staged = entry.packed.manifests[0].clone();
+        self.append(entry, &Edit::None, "staging").await
+    }
+
+    /// Uploads a step of the root disk. The machine's saved disk stays as it is, and so does the
+    /// memory that goes with it.
+    pub(super) async fn stage_disk(&mut self, grant: Grant) -> Result<(), CommitError> {
+        let step = self.run().disk.step(grant.pages);
+        let entry = self.pack(Pages { memory: Vec::new(), disk: Some(&step) }, grant).await?;
+        self.append(entry, &Edit::None, "staging").await
+    }
+
+    /// Saves a root disk alone, ahead of the job that it belongs to.
+    pub(super) async fn flush_ahead(
+        &mut self,
+        disk: &FrozenDisk,
+        grant: Grant,
+    ) -> Result<(), CommitError> {
+        let (mut entry, manifest) = self.pack_with_disk(Vec::new(), disk, grant).await?;
+        entry.machine.saved.set_disk(manifest);
+        self.append(entry, &Edit::None, "flush").await?;
+        disk.mark_durable();
+        Ok(())
+    }
+
+    /// Keeps a crash from resuming the saved memory.
+    pub(super) async fn expire_memory(&mut self, grant: Grant) -> Result<(), CommitError> {
+        let mut entry = self.pack(Pages::default(), grant).await?;
+        entry.machine.saved.resume = None;
+        self.append(entry, &Edit::None, "record").await
+    }
+
+    /// Writes a job's last entry, which has its edit. Its pages are saved even if the edit is refused.
+    pub(super) async fn finish(
+        &mut self,
+        job: &Job,
+        grant: Grant,
+    ) -> Result<Result<Detail, Error>, CommitError> {
+        let (mut entry, captured) = match &job.contents {
+            Contents::None => (self.pack(Pages::default(), grant).await?, None),
+            Contents::Staged(memory) => {
+                return self.stage_memory(memory, grant).await.map(|()| Ok(Detail::None));
+            }
+            Contents::Disk(disk) => {
+                let (mut entry, manifest) = self.pack_with_disk(Vec::new(), disk, grant).await?;
+                if !disk.is_overtaken() {
+                    entry.machine.saved.set_disk(manifest);
+                }
+                (entry, None)
+            }
+            Contents::All(capture) => {
+                let (entry, snapshot) = self.pack_capture(capture, grant).await?;
+                (entry, Some(snapshot))
+            }
+        };
+        let moment = captured.as_ref().or(job.moment.as_ref().map(|(snapshot, _)| snapshot));
+        let moment = moment.unwrap_or(&entry.machine.saved).clone();
+        let now_unix_ms = self.machines.host.parts.bucket.unix_time_ms();
+        let detail = job.edit.apply(&mut entry.machine, &moment, &self.writer, now_unix_ms);
+        let edit = if detail.is_ok() { &job.edit } else { &Edit::None };
+        self.append(entry, edit, job.contents.label()).await?;
+        job.contents.mark_durable();
+        if let (Some(snapshot), Some(disk)) = (captured, job.contents.disk()) {
+            self.jobs.pass_on(&snapshot, disk);
+        }
+        Ok(detail)
+    }
+
+    /// Packs the rest of a capture, and returns all that it holds. That becomes the machine's saved
+    /// state too, but is not to be resumed if the guest has since left it behind.
+    async fn pack_capture(
+        &self,
+        capture: &Capture,
+        grant: Grant,
+    ) -> Result<(Entry, Snapshot), CommitError> {
+        let rest = capture.rest_of_memory(&self.machine().saved);
+        let memory = rest.iter().flatten().collect();
+        let (mut entry, disk) = self.pack_with_disk(memory, &capture.disk, grant).await?;
+        let saved = &mut entry.machine.saved;
+        if rest.is_some() {
+            saved.memory = entry.packed.manifests[0].clone();
+            saved.devices = entry.packed.manifests[1].clone();
+        }
+        let snapshot = capture.snapshot(saved, disk);
+        let later_disk = std::mem::replace(saved, snapshot.clone()).disk;
+        if capture.disk.is_overtaken() {
+            saved.set_disk(later_disk);
+        }
+        if !capture.runs.begin_commit(self.machines.env.now()) {
+            saved.resume = None;
+        }
+        if capture.is_sleep {
+            entry.machine.keeps_running = capture.keeps_running;
+            if capture.drops_timeout {
+                Arc::make_mut(&mut entry.machine.profile).timeout_unix_ms = None;
+            }
+        }
+        Ok((entry, snapshot))
+    }
+
+    /// Packs `memory` and the rest of `disk`, and returns that disk's manifest too.
+    async fn pack_with_disk(
+        &self,
+        memory: Vec<&Frozen>,
+        disk: &FrozenDisk,
+        grant: Grant,
+    ) -> Result<(Entry, Manifest), CommitError> {
+        match disk.pages() {
+            DiskPages::Uploaded(manifest) => {
+                Ok((self.pack(Pages { memory, disk: None }, grant).await?, manifest))
+            }
+            DiskPages::Frozen(frozen) => {
+                let rest = frozen.step(usize::MAX);
+                let entry = self.pack(Pages { memory, disk: Some(&rest) }, grant).await?;
+                let manifest = entry.disk.clone().expect("the disk was packed");
+                Ok((entry, manifest))
+            }
+        }
+    }
+
+    /// Takes the log's next position for these pages, and uploads those that overflow the entry.
+    async fn pack(&self, pages: Pages<'_>, grant: Grant) -> Result<Entry, CommitError> {
+        let Grant { turn, class, .. } = grant;
+        let turn_class = turn.as_ref().map(|turn| turn.class);
+        assert!(
+            pages.memory.is_empty() || turn_class != Some(TurnClass::Disk),
+            "no memory takes a root disk's turn"
+        );
+        // The state of a guest's devices is not cut into steps, and nor is a disk that cannot be staged.
+        let stepped_disk = pages.disk.filter(|_| self.can_hold);
+        let stepped = pages.memory.first().copied().into_iter().chain(stepped_disk);
+        assert!(
+            stepped.map(Frozen::unsaved_pages).sum::<usize>() <= grant.pages,
+            "an entry has no more pages than its turn allows"
+        );
+
+        let spaces: Vec<&Frozen> = pages.memory.into_iter().chain(pages.disk).collect();
+        let upload = self.status.progress.begin_upload(turn_class, &spaces);
+        let packing = disks::pack(&self.machines, &self.writer, &spaces, class, &upload);
+        // The write of the entry itself must never be abandoned, because its outcome decides at which
+        // position the tombstone goes.
+        let packed = tokio::select! {
+            biased;
+            () = self.deleting.cancelled() => return Err(CommitError::Abandoned),
+            packed = packing => packed?,
+        };
+        let disk = pages.disk.and(packed.manifests.last()).cloned();
+        Ok(Entry { machine: self.machine().clone(), packed, disk, class, upload, _turn: turn })
+    }
+
+    /// Writes an entry whose record has had `edit`, unless it would change nothing.
+    async fn append(
+        &mut self,
+        entry: Entry,
+        edit: &Edit,
+        label: &'static str,
+    ) -> Result<(), CommitError> {
+        let Entry { mut machine, packed, disk, class, upload, _turn } = entry;
+        let run = self.run.as_ref().filter(|_| !edit.ends_run());
+        let manifests = run.map(|run| run.disk.manifests(disk.as_ref())).unwrap_or_default();
+        machine.held = match self.can_hold {
+            true => self.packs_to_hold(&machine.saved.disk, &manifests),
+            false => Vec::new(),
+        };
+        let (last, is_new_epoch) = (self.writer.last(), edit.begins_epoch());
+        if packed.staged.is_some() || is_new_epoch || machine != *self.machine() {
+            let epoch = if is_new_epoch { last.epoch.next() } else { last.epoch };
+            let bytes = packed.body.iter().map(bytes::Bytes::len).sum();
+            let state = State::Machine(machine.into());
+            let dropped = self.writer.append(packed.body, epoch, state, class).await?;
+            packed.staged.into_iter().for_each(roost_chunks::Staged::committed);
+            upload.landed(bytes);
+            let last = self.writer.last();
+            self.machines.host.delete_queue.discard_dropped(dropped, last, &self.tenure);
+            self.publish(last, is_new_epoch);
+            if matches!(edit, Edit::Service(_)) {
+                self.status.updated.notify_one();
+            }
+            metrics::counter!("roost_commits_total", "of" => label).increment(1);
+            // The next sleep drops this entry, and must still be one write.
+            if matches!(edit, Edit::KeepRunning { .. }) {
+                let marking = self.writer.mark_progress_early();
+                let _ = self.machines.env.timeout(MARK_TIMEOUT, marking).await;
+            }
+        }
+        if disk.is_some() {
+            self.run().disk.note_uploaded();
+        }
+        self.run.take_if(|_| edit.ends_run());
+        Ok(())
+    }
+
+    /// The packs that `others` need, and `saved` does not. A disk that was passed before the fleet's
+    /// format could hold it has lost some, and no job wants it.
+    fn packs_to_hold(&self, saved: &Manifest, others: &[Manifest]) -> Vec<PackId> {
+        let others = others.iter().filter(|other| *other != saved);
+        let mut packs: BTreeSet<_> = others.flat_map(Manifest::packs).collect();
+        if !packs.is_empty() {
+            saved.packs().for_each(|pack| _ = packs.remove(&pack));
+            let kept: BTreeSet<_> = self.machine().needed_packs().collect();
+            let (log, position) = (self.writer.log().name(), self.writer.last().next());
+            packs.retain(|it| kept.contains(it) || it.log == *log && it.position == position);
+        }
+        packs.into_iter().collect()
+    }
+}

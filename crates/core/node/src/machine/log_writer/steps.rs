@@ -1,0 +1,269 @@
+//! Which entry of a machine's log is written next.
+//!
+//! Jobs end in the order in which they were queued, but a large one takes many entries, each in a turn
+//! of its own. Between them go the *errands*, which cannot wait for it:
+//!
+//! - A root disk whose oldest write is due is saved alone, ahead of its job.
+//! - A root disk that holds too much of the host's budget is staged.
+//! - Saved memory that has grown too old expires.
+//!
+//! The job whose capture a later disk has passed still makes its checkpoint or its fork from its own
+//! moment. The record holds that moment's disk meanwhile.
+
+use std::future::pending;
+
+use roost_store::Class;
+use roost_types::tuning::SHORT_PAUSE;
+use roost_types::{Error, Instant};
+
+use super::entry::Grant;
+use super::{Contents, Edit, Job, WriterTask};
+use crate::calls::Detail;
+use crate::machine::disks::{CommitError, FrozenDisk};
+use crate::tuning::machine::FLUSH_ALONE_AFTER;
+use crate::tuning::uploads::{FREE_PAGES, HANDICAP_PER_PAGE};
+use crate::uploads::{Activity, Turn, TurnClass};
+
+pub(super) enum Errand {
+    Flush(FrozenDisk),
+    ExpireMemory,
+    StageDisk,
+}
+
+/// What the next entry of a job or an errand asks of the link.
+struct Need {
+    class: TurnClass,
+    pages: usize,
+    rank: Instant,
+    is_awaited: bool,
+}
+
+/// A position in the queue for turns, which is kept while other entries are written.
+#[derive(Default)]
+struct Place(Option<Turn>);
+
+impl Place {
+    /// How many pages an entry may have, if it may be written now. Otherwise this queues for that.
+    fn pages_for(&mut self, need: &Need, task: &WriterTask) -> Option<usize> {
+        self.0.take_if(|turn| turn.class != need.class || need.pages <= FREE_PAGES);
+        if need.pages <= FREE_PAGES {
+            return Some(FREE_PAGES);
+        }
+        let ask = || task.machines.uploads.turn(need.class, need.pages, need.rank);
+        self.0.get_or_insert_with(ask).step_pages()
+    }
+
+    fn grant(&mut self, need: &Need, pages: usize) -> Grant {
+        let class = match (&self.0, need.class) {
+            (Some(turn), _) => turn.call_class(need.is_awaited),
+            (None, _) if need.is_awaited => Class::Waiting,
+            (None, TurnClass::Disk) => Class::Flush,
+            // No entry is background work, since all the machine's later ones wait behind it.
+            (None, _) => Class::Suspend,
+        };
+        Grant { turn: self.0.take(), pages, class }
+    }
+
+    async fn granted(&mut self) {
+        match &mut self.0 {
+            Some(turn) if !turn.has_come() => turn.granted().await,
+            _ => pending().await,
+        }
+    }
+}
+
+impl WriterTask {
+    /// Writes all the entries of a job, and the errands that fall due meanwhile.
+    pub(super) async fn save(&mut self, job: &Job) -> Result<Result<Detail, Error>, CommitError> {
+        let (mut own_place, mut errands_place) = (Place::default(), Place::default());
+        let mut has_staged_disk = false;
+        loop {
+            self.take_orders();
+            if self.is_cancelled(job) {
+                return Err(CommitError::Abandoned);
+            }
+            // The memory is tied to the volume by its count of writes. If those writes were lost,
+            // later ones could reach the same count with other contents.
+            let volume = job.contents.awaited_volume()?;
+            let need = self.need_of(job);
+            let own = volume.is_none().then(|| own_place.pages_for(&need, self)).flatten();
+            if let Some(pages) = own.filter(|&pages| job.contents.fits(pages, self.can_hold)) {
+                drop(errands_place);
+                return Box::pin(self.finish(job, own_place.grant(&need, pages))).await;
+            }
+
+            // A job alternates with the staging of its disk, but waits for any other errand.
+            let errand = self.errand(Some(job));
+            let may_go = matches!(errand, None | Some(Errand::StageDisk));
+            let own = own.filter(|_| may_go);
+            if !(own.is_some() && has_staged_disk)
+                && self.try_errand(errand, &mut errands_place).await?
+            {
+                has_staged_disk = may_go;
+            } else if let Some(pages) = own {
+                has_staged_disk = false;
+                Box::pin(self.step(job, own_place.grant(&need, pages))).await?;
+            } else {
+                self.status.progress.begin(match &volume {
+                    Some((volume, _)) => Activity::AwaitingVolume(volume.uploads.clone()),
+                    None => Activity::AwaitingTurn,
+                });
+                let volume_landed = async {
+                    let Some((volume, writes)) = &volume else { return pending().await };
+                    drop(volume.until_durable(*writes).await);
+                };
+                tokio::select! {
+                    biased;
+                    () = own_place.granted() => {}
+                    () = errands_place.granted() => {}
+                    () = volume_landed => {}
+                    () = self.until_news() => {}
+                }
+            }
+        }
+    }
+
+    /// Runs errands until a job has been queued.
+    pub(super) async fn await_job(&mut self) -> Result<(), CommitError> {
+        let mut place = Place::default();
+        loop {
+            self.take_orders();
+            let errand = self.errand(None);
+            if !self.jobs.is_empty() {
+                return Ok(());
+            }
+            if !Box::pin(self.try_errand(errand, &mut place)).await? {
+                tokio::select! {
+                    biased;
+                    () = place.granted() => {}
+                    () = self.until_news() => {}
+                }
+            }
+        }
+    }
+
+    fn need_of(&self, job: &Job) -> Need {
+        let pages = job.contents.unsaved_pages();
+        let is_awaited = job.reply.is_some() || job.is_awaited || self.jobs.is_any_awaited();
+        let class = match job.contents {
+            Contents::Disk(_) => return self.need_of_disk(pages, job.reply.is_some()),
+            _ if is_awaited => TurnClass::AwaitedMemory,
+            _ => TurnClass::Memory,
+        };
+        let handicap = HANDICAP_PER_PAGE * u32::try_from(pages).unwrap_or(u32::MAX);
+        Need { class, pages, rank: job.queued_at + handicap, is_awaited }
+    }
+
+    /// The disk with the oldest write goes first.
+    fn need_of_disk(&self, pages: usize, is_awaited: bool) -> Need {
+        let rank = self.run().disk.dirty_since().unwrap_or_else(|| self.machines.env.now());
+        Need { class: TurnClass::Disk, pages, rank, is_awaited }
+    }
+
+    /// Writes an entry of a job that is not its last.
+    async fn step(&mut self, job: &Job, grant: Grant) -> Result<(), CommitError> {
+        match job.contents.memory().filter(|memory| memory.unsaved_pages() > 0) {
+            Some(memory) => self.stage_memory(memory, grant).await,
+            None => self.stage_disk(grant).await,
+        }
+    }
+
+    /// The most pressing errand, while `job` is under way.
+    fn errand(&mut self, job: Option<&Job>) -> Option<Errand> {
+        let run = self.run.as_ref().filter(|_| !self.must_roll_back)?;
+        let (now, can_stage) = (self.machines.env.now(), self.can_hold);
+        let is_asked = run.disk.account.is_asked();
+        // A disk that cannot be staged can make room only by being saved.
+        let must_make_room = is_asked && !can_stage;
+        if (run.disk.needs_flush_at_once(now) || must_make_room)
+            && let Some(disk) = self.jobs.disk_to_go_ahead(job, can_stage)
+        {
+            return Some(Errand::Flush(disk.clone()));
+        }
+        if self.memory_expires_at().is_some_and(|at| now >= at) && self.machines.lease().is_live() {
+            return Some(Errand::ExpireMemory);
+        }
+        if must_make_room {
+            self.queue_flush_for_room(job);
+        }
+        (is_asked && can_stage).then_some(Errand::StageDisk)
+    }
+
+    /// The writes of a guest that is resuming are not saved. If it fails to start, its memory can then
+    /// be resumed again.
+    fn queue_flush_for_room(&mut self, job: Option<&Job>) {
+        let has_memory = self.machine().saved.resume.is_some() || job.is_some();
+        let may_be_resuming = has_memory && self.status.gate.lock().is_none();
+        let known = job.into_iter().chain(self.jobs.iter()).filter_map(|it| it.contents.disk());
+        if !may_be_resuming
+            && !self.run().disk.is_being_flushed()
+            && let Some(disk) = self.run().disk.freeze_after(known.count())
+        {
+            let (commits, now) = (&self.status.commits, self.machines.env.now());
+            self.jobs.push(Job::new(Contents::Disk(disk), Edit::None, commits, now));
+        }
+    }
+
+    /// When memory that a crash would resume gets too old. Without a live lease the guest answers
+    /// nothing, so it then falls no further behind the answers.
+    fn memory_expires_at(&self) -> Option<Instant> {
+        self.run.as_ref()?.memory_age.expires_at().filter(|_| self.machine().saved.resume.is_some())
+    }
+
+    /// Writes one entry for the `errand` if it has its turn, and says whether it did.
+    async fn try_errand(
+        &mut self,
+        errand: Option<Errand>,
+        place: &mut Place,
+    ) -> Result<bool, CommitError> {
+        let Some(errand) = errand else {
+            *place = Place::default();
+            return Ok(false);
+        };
+        let unsaved_pages = match &errand {
+            Errand::Flush(disk) => disk.unsaved_pages(),
+            Errand::ExpireMemory => 0,
+            Errand::StageDisk => self.run().disk.pages_to_upload(),
+        };
+        let need = self.need_of_disk(unsaved_pages, false);
+        let Some(pages) = place.pages_for(&need, self) else { return Ok(false) };
+        let grant = place.grant(&need, pages);
+        let _counted = self.status.commits.count_upload(self.machines.env.now());
+        let fits = unsaved_pages <= pages || !self.can_hold;
+        match errand {
+            Errand::Flush(disk) if fits => Box::pin(self.flush_ahead(&disk, grant)).await?,
+            Errand::Flush(_) | Errand::StageDisk => Box::pin(self.stage_disk(grant)).await?,
+            Errand::ExpireMemory => Box::pin(self.expire_memory(grant)).await?,
+        }
+        Ok(true)
+    }
+
+    /// Waits for something that may call for an errand, or change what a job needs.
+    async fn until_news(&mut self) {
+        let (env, memory_expires_at) = (&self.machines.env, self.memory_expires_at());
+        let (now, run) = (env.now(), self.run.as_ref().filter(|_| !self.must_roll_back));
+        let of_the_run = async {
+            let Some(run) = run else { return pending().await };
+            let disk_due_at = run.disk.dirty_since().map(|since| since + FLUSH_ALONE_AFTER);
+            // What is called for and cannot be done yet is looked at again and again.
+            let is_put_off = run.disk.account.is_asked() && !self.can_hold;
+            let times =
+                [disk_due_at.filter(|at| now < *at), memory_expires_at, is_put_off.then_some(now)];
+            let timer = async {
+                let Some(at) = times.into_iter().flatten().min() else { return pending().await };
+                env.sleep_until(at.max(now + SHORT_PAUSE)).await;
+            };
+            tokio::select! {
+                biased;
+                () = run.disk.account.asked() => {}
+                () = run.memory_age.run_begun() => {}
+                () = timer => {}
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.jobs.await_order() => {}
+            () = of_the_run => {}
+        }
+    }
+}

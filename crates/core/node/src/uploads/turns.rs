@@ -1,0 +1,134 @@
+//! Whose pages are uploaded next, and how many. There is no I/O here.
+//!
+//! Each class has a queue of its own, and steps as large as what that class has landed in the last
+//! second. So a step takes about a second, whatever share of the link its class is getting.
+
+use std::collections::BTreeMap;
+
+use roost_types::Instant;
+use tokio::sync::oneshot;
+
+use super::Conditions;
+use super::landed::Landed;
+use crate::tuning::uploads::{
+    BUDGET_TIME, MAX_STEP_PAGES, MIN_STEP_PAGES, STEP_TIME, USUAL_STEP_PAGES,
+};
+
+/// A position in the queue, with a number that tells those of one instant apart.
+pub(super) type Ticket = (Instant, u64);
+
+/// The turns of one class.
+#[derive(Default)]
+pub(super) struct Turns {
+    pub landed: Landed,
+    /// How many pages each wants. It is told how many a step may have.
+    waiting: BTreeMap<Ticket, (usize, oneshot::Sender<usize>)>,
+    /// How many pages each has in flight, and since when.
+    granted: BTreeMap<Ticket, (usize, Instant)>,
+    pages_in_flight: usize,
+}
+
+impl Turns {
+    pub fn ask(&mut self, ticket: Ticket, pages: usize) -> oneshot::Receiver<usize> {
+        let (sender, receiver) = oneshot::channel();
+        self.waiting.insert(ticket, (pages, sender));
+        receiver
+    }
+
+    /// Forgets a turn that has ended, or is no longer wanted.
+    pub fn end(&mut self, ticket: Ticket) {
+        self.waiting.remove(&ticket);
+        self.pages_in_flight -= self.granted.remove(&ticket).map_or(0, |(pages, _)| pages);
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// How many pages a step may have.
+    pub fn step_pages(&self, conditions: &Conditions) -> usize {
+        let least = if conditions.link.is_narrow { MIN_STEP_PAGES } else { USUAL_STEP_PAGES };
+        let landed = self.landed.pages_within(conditions.stretch(STEP_TIME), conditions.now);
+        landed.clamp(least, MAX_STEP_PAGES)
+    }
+
+    /// Grants every turn that has room. Two steps may be in flight, so that one is packed while the
+    /// other is sent, unless the link is full anyway.
+    pub fn grant(&mut self, conditions: &Conditions) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let step = self.step_pages(conditions);
+        let limit = if conditions.link.is_full { step } else { 2 * step };
+        while let Some(first) = self.waiting.first_entry()
+            && self.pages_in_flight + first.get().0.min(step) <= limit
+        {
+            let (ticket, (wanted, sender)) = first.remove_entry();
+            self.granted.insert(ticket, (wanted.min(step), conditions.now));
+            self.pages_in_flight += wanted.min(step);
+            assert!(self.pages_in_flight <= 2 * step, "a class has two steps in flight at most");
+            let _ = sender.send(step);
+        }
+    }
+
+    /// Stops counting the steps that are late though the link has room. They have been lost, or the
+    /// bucket is failing them. If they were only slow, the next ones queue, and this stops.
+    pub fn write_off_lost(&mut self, conditions: &Conditions) {
+        let is_late = |since: Instant| conditions.now - since > conditions.stretch(BUDGET_TIME);
+        if !conditions.link.is_queueing {
+            let lost = self.granted.extract_if(.., |_, (_, since)| is_late(*since));
+            self.pages_in_flight -= lost.map(|(_, (pages, _))| pages).sum::<usize>();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_store::LinkState;
+    use roost_types::PAGE_BYTES;
+
+    use super::super::tests::{FULL, at};
+    use super::*;
+
+    const MIB: usize = MIN_STEP_PAGES;
+
+    /// Asks for turns of these sizes in this order, and returns the steps that are granted at once.
+    fn granted(turns: &mut Turns, conditions: &Conditions, wanted: &[usize]) -> Vec<usize> {
+        let ask = |(number, pages): (u64, &usize)| turns.ask((conditions.now, number), *pages);
+        let asked: Vec<_> = (0..).zip(wanted).map(ask).collect();
+        turns.grant(conditions);
+        asked.into_iter().filter_map(|mut turn| turn.try_recv().ok()).collect()
+    }
+
+    #[test]
+    fn a_small_save_waits_until_it_fits_whole_and_is_not_passed() {
+        let wanted = [100 * MIB, 5 * MIB, 5 * MIB, MIB];
+        let idle = at(0, LinkState::default());
+        assert_eq!(granted(&mut Turns::default(), &idle, &wanted), [8 * MIB; 2]);
+    }
+
+    #[test]
+    fn a_full_link_carries_one_step_of_a_class_at_a_time() {
+        assert_eq!(granted(&mut Turns::default(), &at(0, FULL), &[6 * MIB; 40]), [MIB]);
+    }
+
+    #[test]
+    fn steps_grow_with_what_has_landed_and_shrink_when_that_stops() {
+        let mut turns = Turns::default();
+        turns.landed.record(40 * MIB * PAGE_BYTES, at(1, FULL).now);
+        assert_eq!([2, 3].map(|second| turns.step_pages(&at(second, FULL))), [40 * MIB, MIB]);
+    }
+
+    #[test]
+    fn a_late_step_keeps_its_room_only_while_uploads_queue_for_the_link() {
+        let mut turns = Turns::default();
+        assert_eq!(granted(&mut turns, &at(0, FULL), &[MIB]).len(), 1);
+        let mut next = turns.ask((at(1, FULL).now, 0), MIB);
+        for (link, is_granted) in [(FULL, false), (LinkState { is_queueing: false, ..FULL }, true)]
+        {
+            turns.write_off_lost(&at(9, link));
+            turns.grant(&at(9, link));
+            assert_eq!(next.try_recv().is_ok(), is_granted);
+        }
+    }
+}

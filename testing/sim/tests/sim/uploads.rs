@@ -1,0 +1,270 @@
+//! Root disks that are staged, or that go ahead of a capture: what a crash, a checkpoint and a fork
+//! then get, and that every write is flushed within a minute whatever else fills the link.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use roost_fence::record::Machine;
+use roost_sim::{Ask, Failure, NarrowLink, Queue, Reply, Setup, Work, World, name};
+use roost_types::{FleetFormat, LogName, Name, Settings};
+
+use crate::script::*;
+
+/// The narrowest link over which flushes are promised to be a minute apart.
+fn the_floor(queue: Queue) -> NarrowLink {
+    NarrowLink::new(2 << 10, queue)
+}
+
+fn one_host() -> Setup {
+    Setup { bucket_ms: 20, cache_pages: 1 << 18, ..hosts(1) }
+}
+
+async fn create_large(world: &World, text: &str, idle_timeout_ms: u64) -> Name {
+    let settings =
+        Settings { memory_mib: 256, disk_mib: 128, idle_timeout_ms, ..Settings::default() };
+    world.call(Ask::Create { settings, is_named: true }.of(&name(text))).await.expect("it is free");
+    name(text)
+}
+
+async fn patiently(world: &World, ask: Ask, machine: &Name) -> Result<Reply, Failure> {
+    let entrance = world.entrance().expect("a host is up");
+    world.call_within(seconds(900), &entrance, ask.of(machine)).await
+}
+
+async fn work(world: &World, machine: &Name, work: Work) {
+    patiently(world, Ask::Request(work), machine).await.expect("the request is served");
+}
+
+fn record(world: &World, machine: &Name) -> Machine {
+    let tail = world.oracle().tail(&LogName::machine(machine)).cloned();
+    tail.and_then(|tail| tail.machine().cloned()).expect("it lives")
+}
+
+/// Reads a machine back under the oracle's eyes, and says whether its memory was resumed for that.
+async fn is_resumed(world: &World, machine: &Name) -> bool {
+    let boots = world.oracle().counted("boots");
+    while world.call(Ask::Request(Work::ReadAll).of(machine)).await.is_err() {
+        world.pass_ms(500).await;
+    }
+    world.oracle().counted("boots") == boots
+}
+
+fn replace_the_host(world: &World) {
+    world.kill(&world.hosts()[0]);
+    world.add_host();
+}
+
+/// A machine that has saved memory, and has since had every page of a large write staged.
+async fn with_staged_disk(world: &World) -> Name {
+    let machine = create_large(world, "m", 0).await;
+    work(world, &machine, Work::Count).await;
+    world.call(Ask::Suspend.of(&machine)).await.expect("all is well");
+    let before = record(world, &machine).saved;
+    work(world, &machine, Work::FillDisk(3)).await;
+    // Together they hold over half of the budget, so the fuller disk is staged.
+    work(world, &create_large(world, "neighbour", 0).await, Work::FillDisk(2)).await;
+    world.pass_ms(1000).await;
+    let staged = record(world, &machine);
+    assert!(!staged.held.is_empty() && before.resume.is_some() && staged.saved == before);
+    machine
+}
+
+#[test]
+fn a_crash_drops_a_staged_disk_and_resumes_the_memory_that_was_saved_before_it() {
+    scenario_times(2, one_host(), async |world| {
+        let machine = with_staged_disk(world).await;
+        replace_the_host(world);
+        assert!(is_resumed(world, &machine).await);
+        assert_eq!(record(world, &machine).held, []);
+        world.settle(true).await;
+    });
+}
+
+#[test]
+fn the_flush_of_a_staged_disk_voids_saved_memory_though_it_uploads_no_page() {
+    scenario_times(2, one_host(), async |world| {
+        let machine = with_staged_disk(world).await;
+        let held = record(world, &machine).held;
+        world.call(Ask::Flush.of(&machine)).await.expect("all is well");
+        let flushed = record(world, &machine);
+        assert!(flushed.saved.disk.packs().all(|pack| held.contains(&pack)), "it uploaded pages");
+        assert_eq!((flushed.saved.resume, flushed.held), (None, Vec::new()));
+        replace_the_host(world);
+        assert!(!is_resumed(world, &machine).await);
+    });
+}
+
+/// Runs `script`, and demands meanwhile that no write to these machines' disks gets a minute old.
+async fn within_the_minute<T>(
+    world: &World,
+    machines: &[Name],
+    script: impl Future<Output = T>,
+) -> T {
+    let watch = async {
+        loop {
+            world.pass_ms(500).await;
+            for machine in machines {
+                let since = world.oracle().unflushed_since(machine);
+                let age = since.map_or(Duration::ZERO, |since| world.now() - since);
+                assert!(age < seconds(55), "a write to {machine} is {age:?} old");
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = script => outcome,
+        never = watch => never,
+    }
+}
+
+/// Asks for a `save` of a running machine that takes 80 s. The machine writes to its disk meanwhile,
+/// and must be served promptly throughout.
+async fn save_under_writes(world: &World, save: Ask) -> (Name, Reply) {
+    let machine = create_large(world, "m", 0).await;
+    work(world, &machine, Work::FillMemory(160)).await;
+    work(world, &machine, Work::Disk).await;
+    let _narrow = world.narrow_link(&world.hosts()[0], the_floor(Queue::InTurns));
+    let writes = async {
+        loop {
+            world.pass_ms(3000).await;
+            let began = world.now();
+            work(world, &machine, Work::Disk).await;
+            assert!(world.now() - began < seconds(1), "the machine stopped answering");
+        }
+    };
+    let saved = async {
+        tokio::select! {
+            biased;
+            outcome = patiently(world, save, &machine) => outcome.expect("the save goes through"),
+            never = writes => never,
+        }
+    };
+    let reply = within_the_minute(world, std::slice::from_ref(&machine), saved).await;
+    (machine, reply)
+}
+
+#[test]
+fn a_checkpoint_keeps_its_own_disk_and_memory_though_later_disks_went_ahead_of_it() {
+    for flushes_memory in [false, true] {
+        scenario_times(1, Setup { flushes_memory, ..one_host() }, async |world| {
+            let (machine, _) = save_under_writes(world, Ask::Checkpoint).await;
+            let Machine { saved, checkpoints, .. } = record(world, &machine);
+            assert!(saved.resume.is_none() && saved.disk != checkpoints[0].snapshot.disk);
+            let restore = Ask::Restore(checkpoints[0].id.clone());
+            patiently(world, restore, &machine).await.expect("it is whole");
+            assert!(is_resumed(world, &machine).await);
+        });
+    }
+}
+
+#[test]
+fn a_fork_gets_its_own_disk_and_memory_though_later_disks_went_ahead_of_it() {
+    scenario_times(1, one_host(), async |world| {
+        let child = name("child");
+        save_under_writes(world, Ask::Fork { child: child.clone(), checkpoint: None }).await;
+        world.pass_ms(40_000).await;
+        assert!(is_resumed(world, &child).await);
+    });
+}
+
+#[test]
+fn a_guest_goes_on_answering_while_a_capture_that_it_has_left_behind_is_uploaded() {
+    scenario_times(1, Setup { flushes_memory: true, ..one_host() }, async |world| {
+        let machine = create_large(world, "m", 0).await;
+        world.call(Ask::Checkpoint.of(&machine)).await.expect("all is well");
+        work(world, &machine, Work::FillMemory(160)).await;
+        let _narrow = world.narrow_link(&world.hosts()[0], the_floor(Queue::InTurns));
+        let requests = async {
+            loop {
+                world.pass_ms(1000).await;
+                let began = world.now();
+                work(world, &machine, Work::Count).await;
+                assert!(world.now() - began < seconds(2), "the machine stopped answering");
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = patiently(world, Ask::Checkpoint, &machine) => drop(outcome.expect("it moves")),
+            never = requests => never,
+        }
+        let Machine { saved, checkpoints, .. } = record(world, &machine);
+        assert!(saved.resume.is_none() && checkpoints[1].snapshot.resume.is_some());
+    });
+}
+
+/// Five machines write, sleep, flush and are checkpointed at random for three minutes, beside one that
+/// writes to its volume. They may ask for far more than the link carries.
+async fn fill_the_link_at_random(world: &World, queue: Queue, saves: &[Ask]) {
+    let mut machines = Vec::new();
+    for number in 0..5 {
+        machines.push(create_large(world, &format!("m{number}"), number % 2 * 2000).await);
+    }
+    let with_volume = create_with_volume(world).await;
+    let narrow = world.narrow_link(&world.hosts()[0], the_floor(queue));
+    let (until, written_mib) = (world.now() + seconds(180), Cell::new(0));
+    let mib = |most| world.chance.within(1..most) as u32;
+    let write = async |machine| {
+        while world.now() < until {
+            let (work, disk_mib) = match (world.chance.within(0..4), mib(12)) {
+                (0, _) => (Work::FillMemory(mib(48)), 0),
+                (1, mib) => (Work::FillDisk(mib), mib),
+                _ => (Work::Disk, 0),
+            };
+            if patiently(world, Ask::Request(work), machine).await.is_ok() {
+                written_mib.set(written_mib.get() + disk_mib);
+            }
+            world.pass_ms(world.chance.within(100..12_000)).await;
+        }
+    };
+    let save = async |machine| {
+        while world.now() < until {
+            world.pass_ms(world.chance.within(1000..40_000)).await;
+            let save = saves[world.chance.within(0..saves.len() as u64) as usize].clone();
+            drop(patiently(world, save, machine).await);
+        }
+    };
+    let write_volume = async {
+        while world.now() < until {
+            drop(patiently(world, Ask::Request(Work::VolumeBulk), &with_volume).await);
+            world.pass_ms(3000).await;
+        }
+        world.pass_ms(60_000).await;
+        drop(narrow);
+    };
+    let (writes, saves) = (machines.iter().map(write), machines.iter().map(save));
+    let load = async { futures::join!(join_all(writes), join_all(saves), write_volume) };
+    within_the_minute(world, &machines, load).await;
+    assert!(written_mib.get() > 30, "only {} MiB were let in", written_mib.get());
+    replace_the_host(world);
+    for machine in &machines {
+        is_resumed(world, machine).await;
+    }
+}
+
+#[test]
+fn every_write_is_flushed_in_a_minute_under_a_random_mix_of_saves_that_fills_the_link() {
+    for (queue, flushes_memory) in [(Queue::InTurns, false), (Queue::LargeInOrder, true)] {
+        scenario_times(3, Setup { flushes_memory, ..one_host() }, async |world| {
+            fill_the_link_at_random(world, queue, &[Ask::Suspend, Ask::Checkpoint, Ask::Flush])
+                .await;
+        });
+    }
+}
+
+#[test]
+fn a_fleet_of_format_5_flushes_in_a_minute_under_a_random_mix_of_sleeps_that_fills_the_link() {
+    scenario_times(3, Setup { max_format: Some(FleetFormat(5)), ..one_host() }, async |world| {
+        fill_the_link_at_random(world, Queue::InTurns, &[Ask::Suspend, Ask::Flush]).await;
+    });
+}
+
+#[test]
+fn a_fleet_of_format_5_flushes_in_a_minute_during_a_long_checkpoint_of_a_running_guest() {
+    scenario_times(1, Setup { max_format: Some(FleetFormat(5)), ..one_host() }, async |world| {
+        let (machine, _) = save_under_writes(world, Ask::Checkpoint).await;
+        let restore = Ask::Restore(record(world, &machine).checkpoints[0].id.clone());
+        patiently(world, restore, &machine).await.expect("it is whole");
+        assert!(is_resumed(world, &machine).await);
+    });
+}
