@@ -1,6 +1,6 @@
 # H35. A save whose entry kept failing was not answered for over a minute
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a reviewer of the changed tests.
 
@@ -52,16 +52,9 @@ their neighbours' entries, which hold up to 8 MiB and do not count as a neighbou
 A save whose entry has failed twice gets 502 if it then waits over 9 s for the link, where it might have got 200. The commit itself goes on.
 A delete or a restore gives up on a volume whose entry keeps failing a minute after its last pack, as it does on a host with no other uploads. By reading, neighbours could put that off by another minute.
 
-## What is left
+## The cause was removed
 
-A write that the bucket never answers counts as waiting its turn until it has timed out twice, or three times if it is a side pack. Beside a neighbour's uploads, such a suspend was
-answered after 33 s and 34 s. Until then the host sees what it would if the write were in a queue on a narrow link, and an entry of 7 MiB has over 10 s for its first attempt alone.
-To count no neighbour's packs would keep the promise, and would refuse saves that only wait their turn. That was not tried.
-`testing/blackbox/known-bugs/H35-save-whose-pack-vanishes.py` shows it.
+A write that the bucket never answered still counted as waiting its turn until it had timed out, and the 502 came after 34 s. Waiting for a turn is now a fact that the scheduler knows
+([the decision](../decisions/uploads.md)). A save that has its turn moves only by its own uploads, unless packs are queueing for a full link, where a lost one cannot be told from a slow one until it times out.
 
-## Known issue
-
-If the bucket never answers the writes of one large save, but takes other machines' uploads from the same host, that
-save's 502 is late. It came after 34 s, and can take about 70 s. Nothing is lost.
-
-Shown by `testing/blackbox/known-bugs/H35-save-whose-pack-vanishes.py`.
+`a_save_whose_packs_vanish_is_refused_in_time_beside_a_neighbours_uploads` failed before.

@@ -1,6 +1,6 @@
 # L26. While volume writes filled the link to the bucket, no periodic flush and no suspend landed
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the core, on `6a99c521`.
 
@@ -106,22 +106,9 @@ A tester then found this:
 
 So samples took memory from guests whose host had not crashed, and an ordinary shaper defeated them. The old bug needs a narrow link, a burst and a crash together. They were removed, with their tests.
 
-## What is left
+## The cause was removed
 
-The budget knows only a link that is full, or has been in the last minute. A write that was answered before that, because the link was idle or was
-wider then, can be more than it carries in the next minute. So can the first 256 KiB of each of very many disks, and a disk can
-wait behind its machine's memory: see [L45](L45-root-disk-waits-behind-a-checkpoint.md). The machine stops answering in time, but a crash loses the write.
-`testing/blackbox/known-bugs/L26-write-beyond-an-idle-links-minute.py` shows it with 80 MiB at 1 MiB/s.
+What was left was that an unknown link counted as infinite: 80 MiB were answered at once on an idle link of 1 MiB/s, and lost 62 s later. Root disks now hold only what has lately
+landed, and are staged to show more ([the decision](../decisions/uploads.md)). `flush-minute` states the least link, since no system can land an answered write over a link that has just collapsed.
 
-No budget closes this, since a link can narrow or fail just after any answer. Only a root disk whose every write waits for the
-bucket would, and that is a volume. A fixed budget for an untried link would narrow it, and would slow every burst on a wide one.
-It has not been tried.
-
-## Known issue
-
-Writes to a root disk are slowed only once the link to the bucket is full. If a machine has by then written more than
-the link carries in a minute, it stops answering, and a crash can lose writes that are over 60 s old. So it can if the
-link narrows after a write.
-
-Shown by `testing/blackbox/known-bugs/L26-link-narrows-after-a-write.py`,
-`testing/blackbox/known-bugs/L26-write-beyond-an-idle-links-minute.py`.
+`a_large_write_is_flushed_in_a_minute_over_a_narrow_link_that_was_idle` and `a_large_write_is_flushed_in_a_minute_though_the_link_then_narrows` failed before.

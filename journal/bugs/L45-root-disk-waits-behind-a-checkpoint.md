@@ -1,6 +1,6 @@
 # L45. A checkpoint or a fork kept a root disk's earlier writes waiting behind its memory
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the core, on `f9b1cd6e`.
 
@@ -202,33 +202,9 @@ Holding those back too, and deleting their packs when they give way, is the next
 
 It was dropped because it still lost writes, and it changed the path of every sleep of over 1 MiB. A test in virtual time was begun and did not pass: 6 of its 60 writes failed, for a reason that was not found.
 
-## What is left
+## The cause was removed
 
-A write still waits for all of a capture that was not staged and cannot give way. If that takes a minute, the machine stops answering in time, but a crash loses the write. That can be:
+Six ways were left for a write to wait behind memory, such as a checkpoint of a long sleep, or forty small sleeps. All came from a capture that took its position in the log before it had
+the link. Every save now goes in steps, and a disk goes between them ([the decision](../decisions/uploads.md)). The mechanisms above were deleted.
 
-- a sleep for which a checkpoint or a fork is waiting, as `testing/blackbox/known-bugs/L45-write-waits-behind-a-checkpoint-of-a-long-sleep.py` shows;
-- the entry of a sleep that has under 8 MiB, or no other pack, if it queues behind other sleeps. Two or three large ones suffice, once the 8 MiB for small sleeps
-  are taken, or if it began before the link was known to be full. Of three probes with 4 MiB behind two large sleeps, two lost a write. Of forty probes with 6 MiB on 2 MiB/s, 18 to 20 lost a write, as
-  `testing/blackbox/known-bugs/L45-write-waits-behind-many-small-sleeps.py` shows. The attempt above did not close this;
-- a sleep on a host that is leaving or resigning, which has no time to upload the memory twice, or a sleep that has begun again because the guest wrote what its disk already had;
-- a checkpoint or a fork of a guest that changes its memory faster than the link carries it, or whose timeout kills;
-- a flush of a Linux guest, which has up to 256 MiB, or a step of its staging, which has 64 MiB;
-- on a link that has been idle, the first 64 MiB of a checkpoint or a fork. If the machine has saved memory, earlier writes wait for these too.
-
-A checkpoint or a fork cannot give way as a sleep does, since its memory is wanted whatever is written later. The two complete fixes for these have not been tried:
-a capture that is committed without becoming the machine's saved state, or making every write wait for the upload.
-
-## Known issue
-
-A write to a root disk cannot overtake a capture of its machine's memory once that is being uploaded. Checkpoints and
-forks upload in steps, unless the guest changes its memory faster than the link carries it or has a timeout that kills,
-but a Linux guest's flushes do not. A sleep gives way to the write, unless a checkpoint or a fork is waiting for it or
-its host is leaving, or its last write to the bucket queues behind other sleeps. A sleep of under 8 MiB never gives way,
-and only 8 MiB of those at a time go ahead of other sleeps. Two large sleeps suffice to hold up the rest: on 2 MiB/s,
-two of three sleeps of 4 MiB lost a write behind them. Of forty small sleeps, about half did. An attempt to let those
-give way still lost 4 or 5, and was not kept. On a link that has been idle, earlier writes can wait too: for a first
-step of 64 MiB, or for a whole flush. If that takes a minute, a machine that runs or is woken meanwhile stops answering,
-and a crash can lose writes that are over 60 s old.
-
-Shown by `testing/blackbox/known-bugs/L45-write-waits-behind-a-checkpoint-of-a-long-sleep.py`,
-`testing/blackbox/known-bugs/L45-write-waits-behind-many-small-sleeps.py`.
+`a_write_is_flushed_in_a_minute_during_a_checkpoint_of_a_long_sleep` and `writes_are_flushed_in_a_minute_during_many_small_sleeps` failed before. The first needs format 6.

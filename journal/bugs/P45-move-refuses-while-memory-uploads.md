@@ -1,6 +1,6 @@
 # P45. A drain or a SIGTERM refuses requests while a machine's unsaved memory is uploaded
 
-**State:** open
+**State:** fixed
 
 **Found by:** a tester of the core, on `7ef4810f`.
 
@@ -34,16 +34,11 @@ Each case ran once, with a SIGTERM, a link of 8 MiB/s, and five requests a secon
 It cured only the first case, and every exit took longer. Pages that change again are uploaded twice. A host is killed at the end of its time to stop, which is 120 s in the guide's unit, so a longer exit
 risks memory that is saved now. That is worse than a retryable refusal, and the change was not kept.
 
-Staging only for a drain, which has no time limit, has not been tried.
+## Fix
+
+Memory is now copied ahead of every move ([the decision](../decisions/uploads.md)). It is done in the owner's ticks, so it keeps no command out. A SIGTERM allows it 30 s, which bounds how much longer an exit can get, and a drain has no limit.
+A guest that changes its memory faster than the link carries it must still be stopped, and its requests get retryable refusals. `drain` says so.
 
 ## Test
 
-`testing/blackbox/known-bugs/P45-drain-refuses-while-memory-uploads.py` is expected to fail.
-
-## Known issue
-
-A drain or a SIGTERM stops a guest while its unsaved memory is uploaded. If that takes over about 8 s, its requests get
-a retryable 503 meanwhile. Uploading it while the guest serves was tried and not kept: it helped only some cases, and
-made a SIGTERM up to 41 s longer.
-
-Shown by `testing/blackbox/known-bugs/P45-drain-refuses-while-memory-uploads.py`.
+`a_sigterm_refuses_no_request_while_much_memory_is_uploaded` failed before.
