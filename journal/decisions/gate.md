@@ -14,7 +14,7 @@ These are samples on four cores, beside other work. The last column is an estima
 
 | Work | Sample | CPU in use | The whole |
 | --- | --- | --- | --- |
-| Building the tests, with the dependencies built | 428 s | 3.8 cores | 1,650 s of CPU |
+| Building the tests, with the dependencies built and no debug information | 428 s | 3.8 cores | 1,650 s of CPU |
 | End-to-end tests with probes | 29 of 355, at 8.5 s each | 0.14 cores for each test | 3,000 s of tests |
 | Linux tests | 8 of 141, at 18 s each | about 0.5 cores for each test | 2,500 s of tests |
 | Other tests | 98 of 1,370, in 18 s | 2.9 cores | 1,000 s of cores |
