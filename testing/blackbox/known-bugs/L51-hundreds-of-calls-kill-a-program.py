@@ -2,13 +2,13 @@
 """The agent's buffers leave a guest's programs their memory. This is what L51's fix leaves: each call has a least cost.
 
 As many calls as a host lets through are made at once: 128 uploads, and 256 calls with input that a command does not read. Each has 1 MiB.
-A program that holds 140 MiB of the 165 that commands may have is killed. With CONTROL=1 there are a 32nd as many.
+A program that holds nearly all that commands may have is killed. With CONTROL=1 there are no calls.
 """
 from rig import *
 import base64
 
 AGENT, CONTROL = {"Host": "localhost", "E2b-Sandbox-Id": "m", "X-Access-Token": TOKEN}, os.environ.get("CONTROL")
-HELD_MIB, UPLOADS = 140, 4 if CONTROL else 128
+UPLOADS = 0 if CONTROL else 128
 
 
 def envelope(message):
@@ -29,6 +29,8 @@ with Fleet(linux=True) as fleet:
     fleet.start(1)
     given(fleet.insist("POST", "/v1/machines", {"name": "m", "image": "base", "idle_timeout_ms": 600_000}).status == 201, "no machine")
     given(until(lambda: fleet.sh("m", "true").returncode == 0, 120), "it did not boot")
+    # Init kills at eleven twelfths of the limit, and Python needs some memory of its own.
+    HELD_MIB = (int(fleet.sh("m", "cat /sys/fs/cgroup/machine/commands/memory.max").stdout) * 11 // 12 >> 20) - 8
     program = "import os, time; held = b'x' * (%d << 20); print(os.getpid(), file=open('pid', 'w'), flush=True); time.sleep(999)" % HELD_MIB
     given(fleet.cli("exec", "m", "--detach", "--", "python3", "-c", program).returncode == 0, "the program did not start")
     given(until(lambda: fleet.sh("m", "test -s pid").returncode == 0, 60), "the program did not get its memory")
