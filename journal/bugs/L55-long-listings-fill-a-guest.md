@@ -17,12 +17,9 @@ The agent kept every entry of a listing in memory, and then all of its JSON besi
 
 ## Fix
 
-Each entry is turned into JSON at once. That is kept compressed, in pieces of 64 KiB (`crates/guest/agent/src/files/packed.rs`), and each piece is
-expanded only when the client is ready for it. The answer has the same bytes as before, and still states its length. A file would have taken even
-less memory, but then a full disk could not have been listed.
-
-A listing still takes some memory, and only the host's limits bound how many there are. That is part of what is left of
-[L51](L51-uploads-and-input-fill-a-guest.md).
+Each entry is turned into JSON at once. That is kept compressed, in pieces of 16 KiB (`crates/guest/agent/src/files/packed.rs`), and each piece is
+expanded only when the client is ready for it. The answer has the same bytes as before, and still states its length. The pieces move to the root disk
+only if [the agent's memory](../decisions/agent-memory.md) has no room for them, since a full disk must still be listed.
 
 ## Tests
 
@@ -30,5 +27,5 @@ A listing still takes some memory, and only the host's limits bound how many the
 
 ## Cost
 
-A listing of over 64 KiB, which is some 200 entries, is compressed and expanded. Under emulation, one of 10,000 entries took 1.0 to 1.2 s,
+A listing of over 16 KiB, which is some 50 entries, is compressed and expanded. Under emulation, one of 10,000 entries took 1.0 to 1.2 s,
 and 0.9 to 1.4 s before. It takes a new image.

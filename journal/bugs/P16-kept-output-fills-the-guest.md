@@ -1,10 +1,8 @@
 # P16. Kept output filled a guest's memory, and every new command was killed
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the clients.
-
-**Attacked:** by reading
 
 ## How it showed
 
@@ -17,27 +15,18 @@ shares the agent's memory, so init took it for the largest process and killed it
 
 ## Fix
 
-Kept output may take a quarter of the guest's memory. Past that, the commands that keep the most lose their oldest output, and
-a client that attaches is told how much. To hold those commands back instead would stop a detached job for good. Output that an
-attached or expected client has yet to take is never dropped. Init passes over a process that has not reached its `exec`.
+Output that does not fit in the agent's memory [waits on the root disk](../decisions/agent-memory.md), so every command keeps its last 1 MiB.
+Init passes over a process that has not reached its `exec`.
 
-What is left: the guides promise the last 1 MiB of each command's output, and past the limit less is kept. No guest of 256 MiB can
-keep that in memory for 256 commands. To keep it on the root disk, or to refuse a command for which there is no room, has not been tried.
+The first fix let kept output take a quarter of the guest's memory, and dropped the oldest past that. About 55 commands reached it in 256 MiB.
 
 ## Tests
 
-- `all_logs_together_keep_to_the_limit_and_only_unwanted_output_of_the_largest_goes`, in `roost-agent`
-- `known_bug_each_command_keeps_its_last_mib_however_many_there_are`, in `roost-agent`
+- `each_command_keeps_its_last_mib_however_many_there_are`, in `roost-agent`, which was the expected failure
+- `with_neither_room_nor_a_disk_a_client_misses_nothing_and_a_tail_is_kept`, in `roost-agent`
 - `a_process_that_still_runs_this_program_is_not_blamed_for_its_memory`, in `roost-init`
 
 ## Cost
 
-In a machine of 256 MiB, less than 1 MiB is kept for each command once more than about 55 have written that much. Each client
-that is attached and does not read can still make the agent keep 1 MiB beyond the limit. Images must be made again.
-
-## Known issue
-
-A client that attaches again gets less than the last 1 MiB of a command's output once the output that is kept for all
-commands fills a quarter of the guest's memory: about 55 such commands in 256 MiB. It is told how much is missing.
-
-Shown by `known_bug_each_command_keeps_its_last_mib_however_many_there_are`.
+It needs a new image. A command may take 1.3 MiB of the root disk. If that is full, and other commands have the agent's memory, a detached command keeps only
+its last 12 KiB, and a client that attaches is told how much is missing.

@@ -50,7 +50,7 @@ never got the lines of all but the last 2 s of the stall, and nothing said so. W
 The agent took silence for confirmation. A stalled host sends no doubt, and its reset was dated when it arrived.
 
 A stalled host's TCP is stalled too, so the agent can see it. For 2 s after any output it now looks five times a second at what the host has acknowledged
-(`crates/guest/agent/src/commands/reset.rs`). If the host is 1 s behind, or the agent itself has not run for so long, that is a stall. A reset, a doubt or a close during
+(`crates/guest/agent/src/guessing/reset.rs`). If the host is 1 s behind, or the agent itself has not run for so long, that is a stall. A reset, a doubt or a close during
 a stall, or within 2 s of its end, dates from its beginning. A stall that the stream outlives is forgotten.
 
 The tests are in `roost-agent`:

@@ -1,10 +1,8 @@
 # P48. After another client had attached and left, `roost exec` lost output in a move
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the clients, on `6fecece0`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -17,29 +15,17 @@ A command had one record for all its clients. When one said that it was leaving,
 
 ## Fix
 
-The `exec` that started the command has a record of its own: what it has acknowledged, and until when it is expected back (`crates/guest/agent/src/commands/output_log.rs`).
-[W59](W59-viewer-ends-the-input.md) says how the agent knows it. Among the other clients, one's leaving covers only a stream that ends within 2 s.
+[Every `roost exec` has a name](../decisions/named-clients.md), and a command keeps a record for each. The first fix gave one only to the `exec` that had started the command.
 
 ## Tests
 
 In `roost-agent`:
 
+- `output_is_kept_for_a_viewer_that_is_behind_another`, which was the expected failure
 - `output_is_kept_for_the_starter_whatever_a_viewer_has_said`
-- `output_is_kept_for_a_viewer_though_another_has_left_earlier`
+- `output_is_kept_for_a_viewer_though_another_has_left`
+- `a_successor_takes_the_place_of_the_client_that_it_names_and_of_no_other`
 
 ## Cost
 
-It needs a new image. After an `exec` that was killed, a command that writes over 1 MiB waits out the 30 s for it, even if an `--attach` is reading. With `--offset` it does not.
-
-## What is left
-
-Clients of `--attach` still share one record, since an acknowledgement does not say whose it is, and to add that would change a message. So the slower of two can fail when its stream breaks, and so can one
-whose stream breaks just as another leaves. It is told. `known_bug_output_is_kept_for_a_viewer_that_is_behind_another` shows the first.
-
-## Known issue
-
-Two clients of `roost exec --attach` on one command share one count of the output that has arrived. The slower can fail
-when its stream breaks, and is told that its output is not kept. The `exec` that started the command has a count of its
-own.
-
-Shown by `known_bug_output_is_kept_for_a_viewer_that_is_behind_another`.
+It needs a new image and a new `roost`. After any `exec` that was killed, a command that writes over 1 MiB waits out the 30 s for it, even if another is reading.

@@ -1,6 +1,6 @@
 # W3. Attaching again skipped output, or found no command after `--detach`
 
-**State:** partly fixed
+**State:** assumed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -20,7 +20,7 @@ The agent took output for delivered once it was in a socket.
 `exec` acknowledges what it has written, and its advice names its exact offset. `--detach` asks for no output. An
 attachment that begins after output which nobody is known to have says so, in a line on standard error.
 
-E2B's SDKs acknowledge nothing, so the agent judges (`crates/guest/agent/src/commands/output_log.rs`). The host now resets the
+E2B's SDKs acknowledge nothing, so the agent judges (`crates/guest/agent/src/guessing`). The host now resets the
 agent's connections when it cuts them. Output and an exit code that were sent in the 2 s before a reset are sent again. So
 is all of a stream beyond 32 KiB, which can wait in hosts for as long as the client does not read.
 
@@ -31,7 +31,7 @@ The last three sections say what was done later for a client that loses its netw
 - `linux::interruptions::the_advice_after_a_suspend_skips_and_repeats_nothing`
 - `linux::interruptions::a_detached_command_keeps_its_output_and_a_gap_in_that_is_told`
 - `linux::interruptions::a_client_that_acknowledges_nothing_is_sent_again_what_a_suspend_cut_off`
-- `commands::output_log::tests`, in `roost-agent`
+- `commands::output_log::guessing_tests`, in `roost-agent`
 
 ## Cost
 
@@ -68,7 +68,7 @@ client's socket is looked at 20 times a second. A client whose acknowledgement t
 ## What is left, and why it cannot be fixed
 
 An SDK that disconnects loses what of a stream's first 32 KiB had reached its computer, or a proxy, and had not been given to its program.
-`testing/blackbox/known-bugs/W03-sdk-that-leaves-loses-output-on-its-way.py` shows it.
+That is now [an assumption](../decisions/guessing-output.md).
 
 Take two programs that are each sent two lines in one packet, and then disconnect and attach again. One has taken both lines from its SDK, and the other
 only the first. Both SDKs have read the packet, so the same bytes have crossed the network at the same times, and E2B's `Connect` has no field for an offset.
@@ -83,10 +83,10 @@ with resets. `roost exec` acknowledges what it has written, and loses nothing.
 **Found by:** reading, when [P17](P17-steady-output-comes-again.md) was fixed. That fix caused it for steady output.
 
 A client behind a proxy loses its network, and its sandbox is paused or moved before the proxy notices. When it attaches again, it misses what the proxy took
-from the host meanwhile, except for the last 2 s. `testing/blackbox/known-bugs/W03-pause-loses-what-a-proxy-held.py` shows it: 30 lines were missing
+from the host meanwhile, except for the last 2 s. A script showed it: 30 lines were missing
 after about 8 s without a network. With no proxy nothing is.
 
-It is the case above, with a pause in place of the disconnect. The script has a second client behind the same proxy, which keeps its network and reads every line. The
+It is the case above, with a pause in place of the disconnect. The script had a second client behind the same proxy, which keeps its network and reads every line. The
 proxy reads and acknowledges both streams alike, so the hosts see the same for both. The first client must get those lines again, and the second must not.
 
 So one can only choose which of the two gets a wrong answer. Before P17's fix it was the second: after every pause, with no fault at all, each client got up to 75 s of
@@ -101,5 +101,5 @@ computer, or a proxy, and was still unread. One that loses its network behind a 
 likewise misses what the proxy took, but for the last 2 s. No fix is possible, since the hosts see the same as when it
 was read, and programs that disconnect or pause on purpose must not get everything again.
 
-Shown by `testing/blackbox/known-bugs/W03-pause-loses-what-a-proxy-held.py`,
-`testing/blackbox/known-bugs/W03-sdk-that-leaves-loses-output-on-its-way.py`.
+`roost exec` gives its offset, and gets each byte once:
+`linux::silent_clients::output_that_a_client_left_unread_is_given_exactly_to_one_that_names_its_offset`.

@@ -6,9 +6,14 @@
 //! | [`protocol`] | the messages and their framing, which Roost's command line uses too |
 //! | `server` | takes connections, and sorts their requests |
 //! | `commands` | starts processes and terminals, and keeps their output for whoever attaches |
-//! | `connection` | hears from the host whether output has arrived |
 //! | `files` | reads, writes, lists and watches |
-//! | `intake` | limits how much of uploads and input is on its way |
+//! | `messages` | reads a call's message, and decodes input as it comes |
+//! | `spool` | keeps data in memory while there is room, and on the root disk otherwise |
+//! | `connection`, `window` | limit how much of each connection's data is in the guest |
+//! | `guessing` | guesses what E2B's SDKs have read of a command's output; it is frozen |
+//!
+//! Init keeps some memory from the commands for the agent, which lives within that whatever its
+//! clients send or leave unread: data is either in a spool or within a window.
 //!
 //! It checks no token: the host does, and the agent takes connections from nobody else. It has
 //! no timer while nobody is attached, so an idle guest changes no memory on its account.
@@ -16,10 +21,13 @@
 mod commands;
 mod connection;
 mod files;
-mod intake;
+mod guessing;
+mod messages;
 pub mod protocol;
 mod server;
+mod spool;
 mod tuning;
+mod window;
 
 use std::os::fd::{AsFd, OwnedFd};
 
@@ -27,7 +35,7 @@ use tokio::io::unix::AsyncFd;
 
 pub use self::files::staging::Staged;
 pub use crate::tuning::MAX_RUNNING;
-use crate::tuning::{MAX_FILE_THREADS, RECEIVE_BUFFER_BYTES};
+use crate::tuning::{MAX_FILE_THREADS, SPOOL_THREADS};
 
 /// The first argument with which a guest's init starts the agent.
 const ARGUMENT: &str = "guest-agent";
@@ -53,20 +61,20 @@ fn run() -> std::io::Result<std::convert::Infallible> {
     // Init owns the port, so that it stays taken while there is no agent.
     let listener = std::net::TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     listener.set_nonblocking(true)?;
-    // Connections inherit this. Otherwise a few could grow to all the memory that the guest has for TCP.
-    rustix::net::sockopt::set_socket_recv_buffer_size(&listener, RECEIVE_BUFFER_BYTES)?;
+    window::make_narrow(&listener)?;
+    let reserve_bytes = roost_init::cgroups::agent_reserve_bytes(memory_bytes()) as usize;
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    runtime
-        .enable_all()
-        .max_blocking_threads(MAX_FILE_THREADS)
-        .build()?
-        .block_on(async { Ok(server::serve(tokio::net::TcpListener::from_std(listener)?).await) })
+    runtime.enable_all().max_blocking_threads(MAX_FILE_THREADS + SPOOL_THREADS).build()?.block_on(
+        async {
+            Ok(server::serve(tokio::net::TcpListener::from_std(listener)?, reserve_bytes).await)
+        },
+    )
 }
 
 /// How much memory the guest has.
-fn memory_bytes() -> usize {
+fn memory_bytes() -> u64 {
     let memory = rustix::system::sysinfo();
-    memory.totalram as usize * memory.mem_unit as usize
+    memory.totalram * u64::from(memory.mem_unit)
 }
 
 #[allow(unsafe_code)]

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full, Limited, StreamBody};
+use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -23,42 +23,54 @@ use roost_types::Pairs;
 use roost_types::tuning::SHORT_PAUSE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
-use crate::commands::{Backlog, Commands, Pending};
+use crate::commands::Commands;
 use crate::connection::{Connection, Socket};
 use crate::files::copies::Copies;
 use crate::files::watch::{self, Watchers};
 use crate::files::{self, transfer};
-use crate::intake::Intake;
+use crate::guessing::Reports;
+use crate::messages::{Messages, malformed};
 use crate::protocol::filesystem::{PLACE_HEADER, Transfer, Watched, exactly};
 use crate::protocol::process::{Event, EventMessage, Select, SendInput, StreamInput};
 use crate::protocol::{
-    BASE64, Code, ENVIRONMENT_HEADER, Empty, Envelopes, MAX_MESSAGE_BYTES, RpcError, STREAM_TYPE,
-    envelope, last_envelope, parse,
+    BASE64, Code, ENVIRONMENT_HEADER, Empty, Envelopes, RpcError, STREAM_TYPE, envelope,
+    last_envelope, parse,
 };
-use crate::tuning::KEEPALIVE_S;
+use crate::spool::Room;
+use crate::tuning::{
+    KEEPALIVE_S, KEPT_PARTS, RESERVE_PARTS, TRANSIT_PARTS, WIDE_CONNECTION_BYTES, WIDE_PARTS,
+    max_transfers,
+};
+use crate::window::{Places, Window, pace};
 use roost_init::accounts::{Accounts, User};
 
 pub type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
 
 const JSON_TYPE: &str = "application/json";
+const STREAM_INPUT: &str = "/process.Process/StreamInput";
 
-#[derive(Default)]
 struct Agent {
-    intake: Arc<Intake>,
+    places: Places,
+    /// It has a permit for each transfer that may begin.
+    transfers: Arc<Semaphore>,
+    /// The room for what is on its way through the agent.
+    transit: Room,
+    messages: Messages,
     commands: Commands,
-    backlog: Backlog,
     watchers: Watchers,
     copies: Copies,
 }
 
-/// Answers the host, and hangs up on anyone else.
-pub async fn serve(listener: TcpListener) -> Infallible {
-    let agent = Arc::new(Agent::default());
+/// Answers the host within about `reserve_bytes` of memory, and hangs up on anyone else.
+pub async fn serve(listener: TcpListener, reserve_bytes: usize) -> Infallible {
+    // Any other directory may have been removed, or be kept in memory.
+    let agent = Arc::new(Agent::new(reserve_bytes, "/".as_ref()));
     loop {
-        let Ok((mut stream, peer)) = listener.accept().await else {
+        let Ok((stream, peer)) = listener.accept().await else {
             tokio::time::sleep(SHORT_PAUSE).await;
             continue;
         };
@@ -68,60 +80,92 @@ pub async fn serve(listener: TcpListener) -> Infallible {
             continue;
         }
         drop(stream.set_nodelay(true));
-        let agent = agent.clone();
-        tokio::spawn(async move {
-            let connection = Connection::default();
-            let service = service_fn(async |request| {
-                Ok::<_, Infallible>(agent.answer(request, &connection).await)
-            });
-            let http = hyper::server::conn::http1::Builder::new();
-            let descriptor = stream.as_raw_fd();
-            let socket = TokioIo::new(Socket(&mut stream, &connection, &agent.intake));
-            tokio::select! {
-                biased;
-                never = connection.reset.watch(|| connection.progress(descriptor)) => match never {},
-                _ = http.serve_connection(socket, service).without_shutdown() => {}
-            }
-            // A socket that the other end has only closed still has a peer.
-            if stream.peer_addr().is_err() {
-                connection.reset.set();
-            }
-            connection.reset.close();
-        });
+        tokio::spawn(agent.clone().converse(stream));
     }
 }
 
 impl Agent {
+    /// What does not fit in memory is kept in `directory`.
+    fn new(reserve_bytes: usize, directory: &Path) -> Self {
+        let bytes = |parts| reserve_bytes / RESERVE_PARTS * parts;
+        let [kept, transit] = [KEPT_PARTS, TRANSIT_PARTS].map(|it| Room::new(bytes(it), directory));
+        Self {
+            places: Places::new((bytes(WIDE_PARTS) / WIDE_CONNECTION_BYTES).max(1)),
+            transfers: Semaphore::new(max_transfers(reserve_bytes)).into(),
+            messages: Messages::new(transit.clone()),
+            transit,
+            commands: Commands::new(kept.clone()),
+            watchers: Watchers::new(kept),
+            copies: Copies::default(),
+        }
+    }
+
+    async fn converse(self: Arc<Self>, stream: TcpStream) {
+        let connection = Connection::new(Reports::default(), self.places.window());
+        let service = service_fn(async |request| {
+            Ok::<_, Infallible>(self.answer(request, &connection).await)
+        });
+        let (http, reset) = (hyper::server::conn::http1::Builder::new(), &connection.reports.reset);
+        let socket = TokioIo::new(Socket(&stream, &connection));
+        tokio::select! {
+            biased;
+            never = reset.watch(|| connection.progress(&stream)) => match never {},
+            never = connection.window.tend(&stream) => match never {},
+            _ = http.serve_connection(socket, service).without_shutdown() => {}
+        }
+        // A socket that the other end has only closed still has a peer.
+        if stream.peer_addr().is_err() {
+            reset.set();
+        }
+        reset.close();
+    }
+
     async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> Answer {
         let (head, body) = request.into_parts();
+        let transfer =
+            is_transfer(head.uri.path()).then(|| self.transfers.clone().try_acquire_owned());
+        let Ok(transfer) = transfer.transpose() else {
+            let why = "the machine has as many transfers under way as its memory allows";
+            return last(refusal(&head, Code::ResourceExhausted.because(why)));
+        };
+        let answer = match self.dispatch(&head, body, connection).await {
+            Ok(answer) => answer,
+            Err(error) if head.uri.path() == STREAM_INPUT => last(refusal(&head, error)),
+            Err(error) => refusal(&head, error),
+        };
+        answer.map(|body| {
+            // This keeps the permit until the answer has ended.
+            let keep = move |error| (&transfer, error).1;
+            body.map_err(keep).boxed_unsync()
+        })
+    }
+
+    async fn dispatch(
+        &self,
+        head: &Parts,
+        body: Incoming,
+        connection: &Connection,
+    ) -> Result<Answer, RpcError> {
         let place = head
             .headers
             .get(PLACE_HEADER)
             .and_then(|it| serde_urlencoded::from_bytes(it.as_bytes()).ok());
-        let outcome = match (&head.method, head.uri.path().rsplit_once('/')) {
+        let (headers, window) = (&head.headers, &connection.window);
+        // Each kind of call is boxed, so that a connection holds the state of its own kind alone.
+        match (&head.method, head.uri.path().rsplit_once('/')) {
             (&Method::GET, Some(("", "health"))) => Ok(with_status(204, Answer::default())),
             (&Method::GET | &Method::POST, Some(("", "files"))) => {
-                let moving = move_file(&head, body, &self.intake);
-                self.copies.in_turn(place, self.intake.count(moving)).await
+                self.copies.in_turn(place, Box::pin(self.move_file(head, body, window))).await
             }
             (&Method::POST, Some(("/process.Process", call))) => {
-                self.on_process(call, &head.headers, body, connection).await
+                Box::pin(self.on_process(call, headers, body, connection)).await
             }
             (&Method::POST, Some(("/filesystem.Filesystem", call))) => {
-                self.copies.in_turn(place, self.on_filesystem(call, &head.headers, body)).await
+                let calling = Box::pin(self.on_filesystem(call, headers, body, window));
+                self.copies.in_turn(place, calling).await
             }
             _ => Err(no_call(head.uri.path())),
-        };
-        // hyper closes the connection on an unread body, so the host must not put it to another call.
-        let is_last = outcome.is_err() && head.uri.path() == "/process.Process/StreamInput";
-        let mut answer = outcome.unwrap_or_else(|error| match head.headers.get(CONTENT_TYPE) {
-            Some(kind) if kind == STREAM_TYPE => whole(STREAM_TYPE, last_envelope(Some(error))),
-            _ => with_status(error.code.status(), json(&error)),
-        });
-        if is_last {
-            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        answer
     }
 
     async fn on_process(
@@ -131,27 +175,27 @@ impl Agent {
         body: Incoming,
         connection: &Connection,
     ) -> Result<Answer, RpcError> {
-        let (commands, reset) = (&self.commands, &connection.reset);
+        let (commands, reports) = (&self.commands, &connection.reports);
         let idle = || EventMessage { event: Event::Keepalive(Empty {}) };
         Ok(match call {
             "Start" => {
-                let start = only(body).await?;
+                let start = self.only(body).await?;
                 let events =
-                    commands.start(start, &user(headers)?, &environment(headers), reset)?;
-                connection.begin_stream(headers, streamed(headers, events, idle))
+                    commands.start(start, &user(headers)?, &environment(headers), connection)?;
+                reports.begin_stream(headers, streamed(headers, events, idle))
             }
             "Connect" => {
-                let events = commands.attach(only(body).await?, reset)?;
-                connection.begin_stream(headers, streamed(headers, events, idle))
+                let events = commands.attach(self.only(body).await?, connection).await?;
+                reports.begin_stream(headers, streamed(headers, events, idle))
             }
-            "Acknowledge" => json(&commands.acknowledge(unary(body).await?)?),
-            "List" => unary::<Empty>(body).await.map(|_| json(&commands.list()))?,
-            "Update" => json(&commands.resize(unary(body).await?)?),
-            "SendSignal" => json(&commands.signal(unary(body).await?)?),
-            "SendInput" => json(&self.intake.count(self.send_input(body)).await?),
-            "CloseStdin" => json(&commands.close_input(unary(body).await?).await?),
+            "Acknowledge" => json(&commands.acknowledge(self.unary(body).await?)?),
+            "List" => self.unary::<Empty>(body).await.map(|_| json(&commands.list()))?,
+            "Update" => json(&commands.resize(self.unary(body).await?)?),
+            "SendSignal" => json(&commands.signal(self.unary(body).await?)?),
+            "SendInput" => json(&self.send_input(body).await?),
+            "CloseStdin" => json(&commands.close_input(self.unary(body).await?).await?),
             "StreamInput" => {
-                self.intake.count(self.stream_input(Envelopes::new(body))).await?;
+                self.stream_input(Envelopes::new(body)).await?;
                 whole(STREAM_TYPE, [envelope(&Empty {}), last_envelope(None)].concat().into())
             }
             _ => return Err(no_call(call)),
@@ -159,23 +203,20 @@ impl Agent {
     }
 
     async fn send_input(&self, body: Incoming) -> Result<Empty, RpcError> {
-        let stated_bytes = http_body::Body::size_hint(&body).lower() as usize;
-        let pieces = body.into_data_stream().map_err(|error| Code::InvalidArgument.because(error));
         let (SendInput { process, place, .. }, bytes) =
-            self.backlog.receive(stated_bytes, pieces).await?;
-        self.commands.feed(Pending { process, place, bytes }).await
+            self.messages.receive_input(pieces_of(body)).await?;
+        self.commands.feed(&process, place, &bytes).await
     }
 
     async fn stream_input(&self, mut messages: Envelopes<Incoming>) -> Result<(), RpcError> {
         let mut which = None;
-        while let Some((length, pieces)) = messages.next_in_pieces().await? {
-            let (message, bytes) = self.backlog.receive(length, pieces).await?;
+        while let Some(pieces) = messages.next_in_pieces().await.map_err(malformed)? {
+            let (message, bytes) = self.messages.receive_input(pieces).await?;
             match message {
                 StreamInput::Start(Select { process, .. }) => which = Some(process),
                 StreamInput::Data { .. } => {
                     let unnamed = || Code::InvalidArgument.because("the stream names no command");
-                    let process = which.clone().ok_or_else(unnamed)?;
-                    self.commands.feed(Pending { process, place: None, bytes }).await?;
+                    self.commands.feed(which.as_ref().ok_or_else(unnamed)?, None, &bytes).await?;
                 }
                 StreamInput::Keepalive(_) => {}
             }
@@ -188,53 +229,106 @@ impl Agent {
         call: &str,
         headers: &HeaderMap,
         body: Incoming,
+        window: &Window,
     ) -> Result<Answer, RpcError> {
         let user = user(headers)?;
         Ok(match call {
-            "Stat" => on_disk(files::stat, user, body).await?,
-            "MakeDir" => on_disk(files::make_directory, user, body).await?,
-            "Move" => on_disk(files::rename, user, body).await?,
+            "Stat" => self.on_disk(files::stat, user, body).await?,
+            "MakeDir" => self.on_disk(files::make_directory, user, body).await?,
+            "Move" => self.on_disk(files::rename, user, body).await?,
             "ListDir" => {
-                let at = unary(body).await?;
-                let listing = files::in_thread_pool(move || files::list(&user, at)).await?;
-                in_pieces(JSON_TYPE, listing.length(), self.intake.pace(listing.into_pieces()))
+                let (at, room) = (self.unary(body).await?, self.transit.clone());
+                let listing = files::in_thread_pool(move || files::list(&user, at, &room)).await?;
+                // Its pieces have one size, so only the connection's buffers can be widened for them.
+                window.piece_bytes(listing.length());
+                in_pieces(JSON_TYPE, listing.length(), listing.into_pieces())
             }
-            "Remove" => on_disk(files::remove, user, body).await?,
+            "Remove" => self.on_disk(files::remove, user, body).await?,
             // Roost's own. That it has come this far is the answer.
-            "ConfirmCopy" => unary::<Empty>(body).await.map(|it| json(&it))?,
+            "ConfirmCopy" => self.unary::<Empty>(body).await.map(|it| json(&it))?,
             "WatchDir" => {
-                let changes = watch::follow(&self.watchers, &user, only(body).await?).await?;
+                let changes = watch::follow(&self.watchers, &user, self.only(body).await?).await?;
                 streamed(headers, changes, || Watched::Keepalive(Empty {}))
             }
-            "CreateWatcher" => json(&self.watchers.create(&user, unary(body).await?).await?),
-            "GetWatcherEvents" => json(&self.watchers.poll(&unary(body).await?)?),
-            "RemoveWatcher" => json(&self.watchers.remove(&unary(body).await?)?),
+            "CreateWatcher" => json(&self.watchers.create(&user, self.unary(body).await?).await?),
+            "GetWatcherEvents" => {
+                let changes = self.watchers.poll(&self.unary(body).await?).await?;
+                let (length, pieces) = changes.into_answer(window.clone());
+                in_pieces(JSON_TYPE, length, pieces)
+            }
+            "RemoveWatcher" => json(&self.watchers.remove(&self.unary(body).await?)?),
             _ => return Err(no_call(call)),
         })
     }
-}
 
-async fn on_disk<Q: DeserializeOwned + Send + 'static, A: Serialize + 'static>(
-    call: fn(&User, Q) -> Result<A, RpcError>,
-    user: User,
-    body: Incoming,
-) -> Result<Answer, RpcError> {
-    let question = unary(body).await?;
-    files::in_thread_pool(move || Ok(json(&call(&user, question)?))).await
-}
-
-async fn move_file(head: &Parts, body: Incoming, intake: &Arc<Intake>) -> Result<Answer, RpcError> {
-    let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
-    let Transfer { path, raw, username, mode } =
-        query.map_err(|error| Code::InvalidArgument.because(error))?;
-    let user = user_named(username.as_deref())?;
-    let path = path.as_deref().map(|path| exactly(path, &raw));
-    if head.method == Method::POST {
-        let written = transfer::upload(&user, path, mode, &head.headers, body.into_data_stream());
-        return Ok(json(&written.await?));
+    async fn on_disk<Q: DeserializeOwned + Send + 'static, A: Serialize + 'static>(
+        &self,
+        call: fn(&User, Q) -> Result<A, RpcError>,
+        user: User,
+        body: Incoming,
+    ) -> Result<Answer, RpcError> {
+        let question = self.unary(body).await?;
+        files::in_thread_pool(move || Ok(json(&call(&user, question)?))).await
     }
-    let (length, pieces) = transfer::download(&user, path, intake.clone()).await?;
-    Ok(in_pieces("application/octet-stream", length, intake.pace(pieces)))
+
+    async fn move_file(
+        &self,
+        head: &Parts,
+        body: Incoming,
+        window: &Window,
+    ) -> Result<Answer, RpcError> {
+        let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
+        let Transfer { path, raw, username, mode } =
+            query.map_err(|error| Code::InvalidArgument.because(error))?;
+        let (user, window) = (user_named(username.as_deref())?, window.clone());
+        let path = path.as_deref().map(|path| exactly(path, &raw));
+        if head.method == Method::POST {
+            let body = body.into_data_stream();
+            return Ok(json(
+                &transfer::upload(&user, path, mode, &head.headers, body, window).await?,
+            ));
+        }
+        let (length, pieces) = transfer::download(&user, path, &self.transit, window).await?;
+        Ok(in_pieces("application/octet-stream", length, pieces))
+    }
+
+    /// The message of a call that is no stream.
+    async fn unary<T: DeserializeOwned>(&self, body: Incoming) -> Result<T, RpcError> {
+        self.messages.receive(pieces_of(body)).await
+    }
+
+    /// The one message of a call that is answered with a stream. The body is read to its end: only then
+    /// is it noticed when the client goes away.
+    async fn only<T: DeserializeOwned>(&self, body: Incoming) -> Result<T, RpcError> {
+        let (mut messages, mut all) = (Envelopes::new(body), Vec::new());
+        while all.len() < 2
+            && let Some(pieces) = messages.next_in_pieces().await.map_err(malformed)?
+        {
+            all.push(self.messages.receive(pieces).await?);
+        }
+        let one = all.pop().filter(|_| all.is_empty());
+        one.ok_or_else(|| Code::InvalidArgument.because("the call takes one message"))
+    }
+}
+
+/// Whether a call may last for as long as its client or a command likes, and any number may be made.
+/// The others are never refused for their number, since they are what ends those.
+fn is_transfer(path: &str) -> bool {
+    ["/files", "/process.Process/SendInput", STREAM_INPUT, "/filesystem.Filesystem/ListDir"]
+        .contains(&path)
+}
+
+fn refusal(head: &Parts, error: RpcError) -> Answer {
+    match head.headers.get(CONTENT_TYPE) {
+        Some(kind) if kind == STREAM_TYPE => whole(STREAM_TYPE, last_envelope(Some(error))),
+        _ => with_status(error.code.status(), json(&error)),
+    }
+}
+
+/// hyper closes the connection on an unread body, so the host must not put it to another call.
+fn last(mut answer: Answer) -> Answer {
+    answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    answer
 }
 
 fn no_call(call: &str) -> RpcError {
@@ -260,20 +354,8 @@ fn environment(headers: &HeaderMap) -> Pairs {
     json.and_then(|json| parse(&json).ok()).unwrap_or_default()
 }
 
-/// The message of a call that is no stream.
-async fn unary<T: DeserializeOwned>(body: Incoming) -> Result<T, RpcError> {
-    let body = Limited::new(body, MAX_MESSAGE_BYTES).collect().await;
-    parse(&body.map_err(|error| Code::InvalidArgument.because(error))?.to_bytes())
-}
-
-/// The one message of a call that is answered with a stream. The body is read to its end: only then
-/// is it noticed when the client goes away.
-async fn only<T: DeserializeOwned>(body: Incoming) -> Result<T, RpcError> {
-    let mut messages = Envelopes::new(body);
-    match (messages.next().await?, messages.next::<Empty>().await?) {
-        (Some(message), None) => Ok(message),
-        _ => Err(Code::InvalidArgument.because("the call takes one message")),
-    }
+fn pieces_of(body: Incoming) -> impl Stream<Item = Result<Bytes, RpcError>> {
+    body.into_data_stream().map_err(|error| Code::InvalidArgument.because(error))
 }
 
 /// Sends `messages` until they end, fail, or outlast the client's timeout; and `idle` in silences.
@@ -301,7 +383,7 @@ fn streamed<T: Serialize + 'static>(
             Err(_) => (envelope(&idle()), Some(messages)),
         })
     });
-    typed(STREAM_TYPE, StreamBody::new(envelopes.map(|bytes| Ok(Frame::data(bytes)))))
+    typed(STREAM_TYPE, StreamBody::new(pace(envelopes.map(Ok)).map_ok(Frame::data)))
 }
 
 fn json(message: &impl Serialize) -> Answer {
@@ -317,7 +399,7 @@ fn in_pieces(
     length: u64,
     pieces: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
 ) -> Answer {
-    let mut answer = typed(content_type, StreamBody::new(pieces.map_ok(Frame::data)));
+    let mut answer = typed(content_type, StreamBody::new(pace(pieces).map_ok(Frame::data)));
     answer.headers_mut().insert(CONTENT_LENGTH, length.into());
     answer
 }
@@ -337,28 +419,4 @@ fn with_status(status: u16, mut answer: Answer) -> Answer {
 }
 
 #[cfg(test)]
-mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_stream_of_input_that_is_refused_ends_its_connection_and_says_so() {
-        let (agent, connection) = (Agent::default(), Connection::default());
-        let (mut host, socket) = tokio::io::duplex(1 << 20);
-        let service = service_fn(async |request| {
-            Ok::<_, Infallible>(agent.answer(request, &connection).await)
-        });
-        let serving = hyper::server::conn::http1::Builder::new()
-            .serve_connection(TokioIo::new(socket), service);
-        let start = envelope(&serde_json::json!({"start": {"process": {"pid": 1}}}));
-        let data = envelope(&serde_json::json!({"data": {"input": {"stdin": "eA=="}}}));
-        let head = b"POST /process.Process/StreamInput HTTP/1.1\r\nContent-Length: 9999\r\n\r\n";
-        host.write_all(&[&head[..], &start, &data].concat()).await.unwrap();
-        let ended = tokio::time::timeout(Duration::from_millis(1), serving).await;
-        assert!(ended.is_ok(), "the rest of the stream is still read");
-        let mut answer = String::new();
-        host.read_to_string(&mut answer).await.unwrap();
-        assert!(answer.contains("not_found") && answer.contains("connection: close"), "{answer}");
-    }
-}
+mod tests;

@@ -7,17 +7,52 @@ use std::time::Duration;
 
 /// How often a silent stream says that it is alive, unless its client asks otherwise.
 pub const KEEPALIVE_S: u32 = 50;
-/// The size of each connection's receive buffer, which the kernel doubles.
-pub const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
-/// The pieces of bodies that are on their way may take one part in this many of the guest's memory.
-pub const INTAKE_SHARE: usize = 32;
-/// How many times the size of a read a call may hold. An upload has two batches of pieces, hyper and
-/// the parser of forms have four more, and each may be in a buffer of twice its size.
-pub const PIECES_PER_CALL: usize = 2 * (2 * PIECES_AHEAD + 4);
-/// The least and the most that a read is limited to. hyper doubles a buffer that a read has filled, and
-/// a connection keeps that buffer, so each is just under a power of two.
-pub const MIN_READ_BYTES: usize = 8000;
-pub const MAX_READ_BYTES: usize = 65_000;
+/// The largest message that carries no input. Linux starts no command with even half as much.
+pub const MAX_CALL_BYTES: usize = 4 << 20;
+/// The most that a message of input may have besides.
+pub const MAX_BESIDE_INPUT_BYTES: usize = 16 << 10;
+
+// Memory.
+
+/// The unit in which spools keep data, and the size of a narrow connection's buffers and pieces.
+pub const PAGE_BYTES: usize = 4 << 10;
+/// The same, for a wide connection.
+pub const WIDE_PIECE_BYTES: usize = 64 << 10;
+/// The most that a wide connection holds: a doubled buffer, a piece beyond that, and the next piece.
+pub const WIDE_CONNECTION_BYTES: usize = 4 * WIDE_PIECE_BYTES;
+/// A wide connection that has moved no more than pages for this long becomes narrow. By then the host
+/// has closed one that is idle.
+pub const WIDE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most that is read from a connection at a time. hyper doubles a buffer of 8 KiB that a read has
+/// filled, and the connection keeps it.
+pub const MAX_READ_BYTES: usize = 8000;
+/// The agent's reserve is divided into this many parts.
+pub const RESERVE_PARTS: usize = 12;
+/// The parts for the output and the changes that are kept for clients.
+pub const KEPT_PARTS: usize = 2;
+/// The parts for the messages, input and listings that are on their way.
+pub const TRANSIT_PARTS: usize = 1;
+/// The parts for wide connections.
+pub const WIDE_PARTS: usize = 2;
+
+/// What the agent's code and threads take.
+pub const IDLE_BYTES: usize = 4 << 20;
+/// What a transfer takes, in the agent and in the kernel, however narrow its connection is.
+pub const TRANSFER_BYTES: usize = 40 << 10;
+/// Even the smallest guest takes this many transfers at once.
+pub const MIN_TRANSFERS: usize = 32;
+
+/// How many uploads, downloads, listings and calls with input may be under way. They get the rest of the
+/// reserve, and in a burst as much again from the commands' page cache, which init keeps about that large.
+pub const fn max_transfers(reserve_bytes: usize) -> usize {
+    let fixed = reserve_bytes / RESERVE_PARTS * (KEPT_PARTS + TRANSIT_PARTS + WIDE_PARTS);
+    let count =
+        (2 * reserve_bytes - fixed).saturating_sub(IDLE_BYTES + reserve_bytes / 8) / TRANSFER_BYTES;
+    if count > MIN_TRANSFERS { count } else { MIN_TRANSFERS }
+}
+
+// A guest of 256 MiB has 218, and takes as many uploads and calls with input as a host lets through.
+const _: () = assert!(max_transfers((218 << 20) / 16) >= 128 + MAX_RUNNING);
 
 // Commands.
 
@@ -27,22 +62,26 @@ pub const MAX_RUNNING: usize = 256;
 pub const MAX_ENDED: usize = 16;
 /// How much of a command's output is read at a time.
 pub const PIPE_READ_BYTES: usize = 32 << 10;
+/// How much of its input is written at a time.
+pub const PIPE_WRITE_BYTES: usize = 32 << 10;
 /// How much of a command's output is kept, and how much more is read from each of its pipes after
 /// it has exited.
 pub const MAX_OUTPUT_BYTES: usize = 1 << 20;
-/// The output that is kept for all commands may take one part in this many of the guest's memory.
-pub const OUTPUT_SHARE: usize = 4;
-/// The input that all commands have yet to read may take one part in this many of the guest's memory.
-pub const INPUT_SHARE: usize = 32;
-/// How much of each message of input may be in memory besides, so that typing never needs the disk.
-pub const SMALL_INPUT_BYTES: usize = 16 << 10;
-/// In how many pieces a command's output is kept. Only output that changes its channel every few
-/// bytes has so many.
-pub const MAX_OUTPUT_PIECES: usize = MAX_OUTPUT_BYTES / 16;
-/// Writes to one channel are joined into pieces of up to this size.
-pub const SHARED_PIECE_BYTES: usize = 4 << 10;
+/// In how many pages it is kept. Only output that changes its channel every few bytes fills them.
+pub const MAX_OUTPUT_PAGES: usize = MAX_OUTPUT_BYTES / PAGE_BYTES * 5 / 4;
+/// How many of its full pages a command may keep in memory whatever others keep, so that a short
+/// output never needs the disk.
+pub const OWN_OUTPUT_PAGES: usize = 3;
+/// How many clients that are not attached a command remembers.
+pub const MAX_ABSENT_CLIENTS: usize = 64;
 /// How long a command waits for a client that acknowledges output, once its stream has broken.
 pub const RETURN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a command's pipes are read after it has exited. What it has left in the background may
+/// hold them open for ever.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+
+// Guessing what a silent client has read. These are frozen with their module.
+
 /// How long output may take to reach a client's computer, if there is room for it there.
 pub const DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// A host that acknowledges nothing for this long is stalled, or the guest is. After a shorter stall
@@ -56,33 +95,32 @@ pub const CONFIRMATION_GRAIN: Duration = Duration::from_millis(50);
 pub const UNNOTICED_TIME: Duration = Duration::from_secs(75);
 /// How much output there is room for at a client's computer, even if the client reads none.
 pub const CLIENT_BUFFER_BYTES: usize = 32 << 10;
-/// How long a command's pipes are read after it has exited. What it has left in the background may
-/// hold them open for ever.
-pub const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 
 // Files.
 
 /// The most threads that work on files.
 pub const MAX_FILE_THREADS: usize = 8;
-/// The most entries in a listing, which is put together in memory.
+/// How many more there are, so that spools get on while those all wait for a volume.
+pub const SPOOL_THREADS: usize = 2;
+/// The most entries in a listing.
 pub const MAX_LISTED: usize = 50_000;
+/// A listing sorts names in memory, so only one at a time may hold more than this many.
+pub const FEW_NAMES: usize = 1000;
 /// How many of the latest copies the agent remembers the progress of.
 pub const MAX_COPIES: usize = 1024;
-/// The most of a file that is sent at a time.
-pub const PIECE_BYTES: usize = (2 * MAX_READ_BYTES).next_power_of_two();
-/// How many pieces of a download or a listing may wait for its client.
-pub const UNSENT_PIECES: usize = 2;
 /// A listing is compressed in pieces of about this size.
-pub const LISTING_PIECE_BYTES: usize = 64 << 10;
-/// The most that is read into memory of a file that does not know its length.
-pub const MAX_UNMEASURED_BYTES: u64 = 64 * PIECE_BYTES as u64;
-/// How many pieces of a transfer may wait between the disk and the network.
-pub const PIECES_AHEAD: usize = 4;
+pub const LISTING_PIECE_BYTES: usize = 16 << 10;
+/// A file of up to this size is read whole before its download is answered.
+pub const SMALL_FILE_BYTES: u64 = 128 << 10;
+/// The most that is read of a file that does not know its length.
+pub const MAX_UNMEASURED_BYTES: u64 = 8 << 20;
+/// How long an upload waits to fill a piece before it writes what it has.
+pub const GATHER_TIMEOUT: Duration = Duration::from_millis(100);
+/// How much of a compressed upload is freed at a time, as it is expanded.
+pub const FREED_AT_ONCE_BYTES: u64 = 1 << 20;
 /// Clients that poll may vanish without a word, so past this many the oldest watcher is dropped.
 pub const MAX_POLLED_WATCHERS: usize = 64;
 /// How many changes a watcher keeps for a client that has not read them.
 pub const MAX_UNREAD_CHANGES: usize = 16_384;
-/// The unread changes of all watchers may take one part in this many of the guest's memory.
-pub const CHANGES_SHARE: usize = 16;
-/// What an allocation counts for besides its bytes.
-pub const ALLOCATION_OVERHEAD_BYTES: usize = 32;
+/// How much those may take.
+pub const MAX_UNREAD_BYTES: u64 = 16 << 20;

@@ -24,7 +24,8 @@ use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::tuning::{
-    BYTES_PER_TASK, FULL_COMMANDS, MAX_OPEN_FILES, OVERCOUNTED_BYTES, RESERVE_SHARE,
+    AGENT_SHARE, BYTES_PER_TASK, FULL_COMMANDS, KERNEL_SHARE, MAX_AGENT_BYTES, MAX_OPEN_FILES,
+    OVERCOUNTED_BYTES,
 };
 
 pub(crate) const MACHINE: &str = "/sys/fs/cgroup/machine";
@@ -50,15 +51,20 @@ const FOR_AGENT: ProcessLimits =
 /// Programs that call `select` cannot use more descriptors. The others may raise their limit.
 const FOR_COMMAND: ProcessLimits = ProcessLimits { oom_score_adj: "0", open_files: 1024 };
 
+/// How much of a guest's memory its commands must leave to the agent.
+pub fn agent_reserve_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / AGENT_SHARE).min(MAX_AGENT_BYTES)
+}
+
 /// Makes the cgroups, and returns how many bytes of memory the commands may use.
 pub(crate) fn set_up() -> anyhow::Result<u64> {
     let memory = fs::read_to_string("/proc/meminfo")?;
     let bytes = |name| field(&memory, name).map(|kib| kib << 10).context(name);
-    let reserve = bytes("MemTotal:")? / RESERVE_SHARE;
-    let available = bytes("MemAvailable:")?;
+    let (total, available) = (bytes("MemTotal:")?, bytes("MemAvailable:")?);
     // A very small guest must still be able to run a command.
-    let for_machine = available.saturating_sub(OVERCOUNTED_BYTES + reserve).max(available / 2);
-    let for_commands = for_machine.saturating_sub(reserve);
+    let for_machine =
+        available.saturating_sub(OVERCOUNTED_BYTES + total / KERNEL_SHARE).max(available / 2);
+    let for_commands = for_machine.saturating_sub(agent_reserve_bytes(total));
     let tasks = for_commands / BYTES_PER_TASK * FULL_COMMANDS;
 
     for cgroup in [MACHINE, AGENT, COMMANDS] {

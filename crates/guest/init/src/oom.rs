@@ -14,8 +14,8 @@ use rustix::process::Pid;
 
 use crate::cgroups::{COMMANDS, MACHINE, command_cgroups, field};
 use crate::tuning::{
-    CACHE_SHARE, EXIT_TIMEOUT, MAX_CACHE_BYTES, OOM_CHECK_INTERVAL, PINNED_BYTES_PER_FILE,
-    USUAL_DESCRIPTORS,
+    AGENT_BYTES_PER_COMMAND, CACHE_SHARE, EXIT_TIMEOUT, MAX_CACHE_BYTES, OOM_CHECK_INTERVAL,
+    PINNED_BYTES_PER_FILE, USUAL_DESCRIPTORS,
 };
 use crate::{report, sys};
 
@@ -59,7 +59,10 @@ fn available_bytes() -> Option<u64> {
         let room = memory_number(cgroup, "max")? + page_cache + slab;
         Some(room.saturating_sub(memory_number(cgroup, "current")?))
     };
-    [MACHINE, COMMANDS].into_iter().filter_map(available).min()
+    let own = available(COMMANDS)?;
+    // The agent may outgrow its reserve. The commands answer only for what it holds on their account.
+    let theirs = command_cgroups().count() as u64 * AGENT_BYTES_PER_COMMAND;
+    Some(available(MACHINE).map_or(own, |left| left.clamp(own.saturating_sub(theirs), own)))
 }
 
 /// Kills the largest processes of the command that uses the most memory, until `bytes` are free.

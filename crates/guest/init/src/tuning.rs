@@ -42,8 +42,12 @@ pub const SPINS_PER_CLOCK_READ: usize = 10_000;
 
 // The cgroups.
 
-/// The kernel and the agent each keep one part in this many of the memory.
-pub const RESERVE_SHARE: u64 = 64;
+/// The kernel keeps one part in this many of the memory.
+pub const KERNEL_SHARE: u64 = 64;
+/// The agent keeps one part in this many, and divides that among its buffers.
+pub const AGENT_SHARE: u64 = 16;
+/// It has no use for more than this.
+pub const MAX_AGENT_BYTES: u64 = 64 << 20;
 /// At boot the kernel counts this much as available that it cannot give: init's and the agent's
 /// code, which is locked in memory later, and caches of its own that stay in use.
 pub const OVERCOUNTED_BYTES: u64 = 18 << 20;
@@ -65,6 +69,9 @@ const _: () = assert!(FULL_COMMANDS > 1);
 pub const CACHE_SHARE: u64 = 12;
 /// Caches of this size are enough in any guest to hold the code that is running.
 pub const MAX_CACHE_BYTES: u64 = 64 << 20;
+/// The most that the agent holds for one command: its cgroup, its pipes, its newest output and its
+/// client's connection.
+pub const AGENT_BYTES_PER_COMMAND: u64 = 256 << 10;
 /// The pause after each check. Commands that only read or write large files reach their limit all
 /// the time.
 pub const OOM_CHECK_INTERVAL: Duration = Duration::from_millis(50);

@@ -2,23 +2,24 @@
 //! did not get, and is refused if the machine has gone back to before an earlier piece.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
-use super::backlog::Kept;
 use super::spawn::Pipe;
+use crate::messages::cannot_keep;
 use crate::protocol::process::Place;
 use crate::protocol::{Code, RpcError};
+use crate::spool::Spool;
+use crate::tuning::PIPE_WRITE_BYTES;
 
 pub struct Inlet {
     /// Locked for a whole write, so that two clients' bytes are not mixed.
     pipe: tokio::sync::Mutex<Option<Pipe>>,
     /// How many of each client's bytes the kernel has taken.
     taken: Mutex<BTreeMap<u64, u64>>,
-    /// Whether the pipe was closed by a client that had not started the command.
-    is_cut_off: Arc<AtomicBool>,
+    /// Whether the pipe was closed though the client that started the command had not asked for that.
+    is_cut_off: AtomicBool,
 }
 
 pub fn closed() -> RpcError {
@@ -27,14 +28,14 @@ pub fn closed() -> RpcError {
 
 impl Inlet {
     pub fn new(pipe: Option<Pipe>) -> Self {
-        Self { pipe: pipe.into(), taken: Mutex::default(), is_cut_off: Arc::default() }
+        Self { pipe: pipe.into(), taken: Mutex::default(), is_cut_off: false.into() }
     }
 
     /// Refuses a place that has a gap before it, and gives how many bytes after it were taken.
-    pub fn check(&self, place: Option<Place>) -> Result<usize, RpcError> {
+    pub fn check(&self, place: Option<Place>) -> Result<u64, RpcError> {
         let Some(Place { client, offset }) = place else { return Ok(0) };
         let taken = self.taken.lock().get(&client).copied().unwrap_or(0);
-        taken.checked_sub(offset).map(|beyond| beyond as usize).ok_or_else(|| {
+        taken.checked_sub(offset).ok_or_else(|| {
             Code::DataLoss.because(format!(
                 "the machine has gone back to saved state, in which the command has only {taken} \
                  of the {offset} bytes of input that it was given"
@@ -43,7 +44,7 @@ impl Inlet {
     }
 
     /// This is cancel-safe: what has been taken is counted.
-    pub async fn write(&self, bytes: &Kept, place: Option<Place>) -> Result<(), RpcError> {
+    pub async fn write(&self, bytes: &Spool, place: Option<Place>) -> Result<(), RpcError> {
         let pipe = self.pipe.lock().await;
         let mut offset = self.check(place)?;
         let pipe = pipe.as_ref().ok_or_else(|| match place {
@@ -52,39 +53,26 @@ impl Inlet {
             }
             _ => closed(),
         })?;
-        let mut rest = bytes.piece(offset).await?;
-        while !rest.is_empty() {
+        // A command may exit as soon as it has the last byte, so nothing is awaited after that.
+        while offset < bytes.length() {
+            // A piece is not held while the pipe is full, since many commands may not be reading.
+            pipe.writable().await;
+            let piece = bytes.read(offset, PIPE_WRITE_BYTES).await.map_err(cannot_keep)?;
             let length =
-                pipe.write(&rest).await.map_err(|error| RpcError::of("its stdin", error))?;
+                pipe.try_write(&piece).map_err(|error| RpcError::of("its stdin", error))?;
             if let Some(place) = place {
                 *self.taken.lock().entry(place.client).or_default() += length as u64;
             }
-            offset += length;
-            rest = match length < rest.len() {
-                true => rest.slice(length..),
-                false => bytes.piece(offset).await?,
-            };
+            offset += length as u64;
         }
         Ok(())
     }
 
-    pub async fn close(&self, place: Option<Place>) -> Result<(), RpcError> {
-        let mut pipe = self.pipe.lock().await;
-        self.check(place)?;
-        *pipe = None;
-        Ok(())
-    }
-
-    /// Gives a way to ask later whether it has been cut off.
-    pub fn watch_cut_off(&self) -> impl Fn() -> bool + use<> {
-        let is_cut_off = self.is_cut_off.clone();
-        move || is_cut_off.load(Ordering::Relaxed)
-    }
-
-    /// Closes it for a client that did not start the command. Whoever has input left is told so.
-    pub async fn cut_off(&self) {
+    /// Returns whether it was open. If it `is_cut_off`, whoever has input left is told so.
+    pub async fn close(&self, is_cut_off: bool) -> bool {
         let was_open = self.pipe.lock().await.take().is_some();
-        self.is_cut_off.fetch_or(was_open, Ordering::Relaxed);
+        self.is_cut_off.fetch_or(was_open && is_cut_off, Ordering::Relaxed);
+        was_open
     }
 }
 
@@ -99,8 +87,10 @@ mod tests {
         Some(Place { client, offset: offset as u64 })
     }
 
-    fn kept(bytes: &[u8]) -> Kept {
-        Kept::Memory(bytes.to_vec().into(), None)
+    fn kept(bytes: &[u8]) -> Spool {
+        let spool = crate::spool::Room::default().spool();
+        spool.push(bytes);
+        spool
     }
 
     #[tokio::test]
@@ -122,8 +112,9 @@ mod tests {
         inlet.write(&kept(b"another's"), at(2, 0)).await.unwrap();
         let gap = at(1, long.len() + 1);
         assert_eq!(inlet.write(&kept(b"late"), gap).await.unwrap_err().code, Code::DataLoss);
-        assert_eq!(inlet.close(gap).await.unwrap_err().code, Code::DataLoss);
-        inlet.close(at(1, long.len())).await.unwrap();
+        assert_eq!(inlet.check(gap).unwrap_err().code, Code::DataLoss);
+        inlet.check(at(1, long.len())).unwrap();
+        inlet.close(false).await;
         assert_eq!(inlet.write(&kept(b"more"), at(2, 9)).await.unwrap_err().code, Code::DataLoss);
         assert!(command.join().unwrap().unwrap() == [&long[..], b"another's"].concat());
     }

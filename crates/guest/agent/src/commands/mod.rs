@@ -1,11 +1,10 @@
 //! Commands and terminals. A command belongs to the agent, not to the client that started it: it
 //! runs on when that client leaves, and sleeps and wakes with the machine.
 
-mod backlog;
-mod budget;
+mod clients;
 mod input;
 mod output_log;
-mod reset;
+mod pages;
 mod spawn;
 
 use std::collections::VecDeque;
@@ -13,10 +12,10 @@ use std::fs::File;
 use std::io;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 
 use futures::future::join_all;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_init::AGENT_AWAKE_LOCK;
 use roost_types::Pairs;
@@ -26,69 +25,73 @@ use tokio::process::Child;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::backlog::{Backlog, Pending};
-use self::budget::Budget;
+use self::clients::{Arrival, Clients, Name, Predecessor};
 use self::input::Inlet;
-use self::output_log::{Channel, Heard, OutputLog, Reader};
-pub use self::reset::{Progress, Reset};
+use self::output_log::{OutputLog, Reader};
+use self::pages::Channel;
 use self::spawn::{Pipe, spawn};
+use crate::connection::Connection;
+use crate::guessing::Heard;
 use crate::protocol::process::{
-    Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Listed, Output, Reading, Resize,
+    Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Listed, Place, Reading, Resize,
     Running, Select, SendSignal, Signal, Start, Which,
 };
-use crate::protocol::{Blob, Code, Empty, RpcError};
-use crate::tuning::{DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING, PIPE_READ_BYTES};
+use crate::protocol::{Code, Empty, RpcError};
+use crate::spool::{Room, Spool};
+use crate::tuning::{DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING};
 use roost_init::accounts::User;
 
-#[derive(Default)]
+#[cfg_attr(test, derive(Default))]
 pub struct Commands {
     /// The commands that the agent knows of, oldest first.
     known: Mutex<VecDeque<Arc<Command>>>,
-    budget: Budget,
+    room: Room,
 }
 
 struct Command {
     listed: Listed,
     output_log: OutputLog,
-    budget: Budget,
     /// Where the agent's own remarks go among the output.
     remarks: Channel,
     input: Inlet,
-    /// Starts the task that closes the input for another client, once its starter has gone.
-    late_close: Once,
     terminal: Mutex<Option<Pipe>>,
     exited: CancellationToken,
 }
 
 impl Commands {
+    /// Their output is kept in `room`.
+    pub fn new(room: Room) -> Self {
+        Self { known: Mutex::default(), room }
+    }
+
     /// Starts a command, and gives its events.
     pub fn start(
         &self,
         start: Start,
         user: &User,
         environment: &Pairs,
-        reset: &Reset,
+        connection: &Connection,
     ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
         self.make_room()?;
         let wish = start.process.envs.get(KEEP_AWAKE).or(environment.get(KEEP_AWAKE));
         let awake = wish.is_some_and(|wish| wish == "1").then(stay_awake).transpose()?;
         let (child, pipes) = spawn(&start, user, environment)?;
         let pid = child.id().expect("it has not been waited for");
+        let which = start.tag.clone().map_or(Which::Pid(pid), Which::Tag);
         let command = Arc::new(Command {
             listed: Listed { config: start.process, pid, tag: start.tag },
-            output_log: self.budget.open_log(),
-            budget: self.budget.clone(),
-            remarks: if start.pty.is_some() { Output::Pty } else { Output::Stderr },
+            output_log: OutputLog::new(&self.room),
+            remarks: if start.pty.is_some() { Channel::Pty } else { Channel::Stderr },
             input: Inlet::new(pipes.input),
-            late_close: Once::new(),
             terminal: pipes.terminal.into(),
             exited: CancellationToken::new(),
         });
-        let reader = command.output_log.read(None, start.reading, reset)?;
-        if start.reading == Reading::Acknowledged && command.listed.tag.is_some() {
-            reader.mark_as_starters();
+        let mut reader = command.output_log.read(None, start.reading, connection)?;
+        if start.reading == Reading::Acknowledged {
+            let name = Name::of(start.client, &which);
+            reader.serve(Arrival { name, is_starter: true, has_input: true, replaces: None });
         }
-        let events = command.events(reader, start.reading);
+        let events = command.events(reader, 0, start.reading);
         self.known.lock().push_back(command.clone());
         tokio::spawn(async move {
             command.attend(child, pipes.outputs).await;
@@ -100,9 +103,8 @@ impl Commands {
     fn make_room(&self) -> Result<(), RpcError> {
         let mut commands = self.known.lock();
         // A command counts as running for as long as its client is to be waited for.
-        let is_over = |log: &OutputLog| log.has_ended() && !log.is_awaited();
         let mut ended: Vec<_> =
-            commands.iter().filter(|command| is_over(&command.output_log)).cloned().collect();
+            commands.iter().filter(|command| command.output_log.is_over()).cloned().collect();
         if commands.len() - ended.len() >= MAX_RUNNING {
             let why = format!("a machine may run {MAX_RUNNING} commands at once");
             return Err(Code::ResourceExhausted.because(why));
@@ -127,35 +129,38 @@ impl Commands {
     }
 
     /// Gives the events of a command that runs, or whose end the client may have missed.
-    pub fn attach(
+    pub async fn attach(
         &self,
-        Attach { process, offset, checksum, input, reading }: Attach,
-        reset: &Reset,
+        attach: Attach,
+        connection: &Connection,
     ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
+        let Attach { process, offset, input, reading, has_input, .. } = attach;
         let command = self.find(&process, |c| offset.is_some() || !c.output_log.is_told())?;
         command.input.check(input)?;
-        let reader = command.output_log.read(offset, reading, reset)?;
-        if checksum.is_some_and(|checksum| checksum != reader.checksum) {
+        let mut reader = command.output_log.read(offset, reading, connection)?;
+        let checksum = reader.checksum().await?;
+        if attach.checksum.is_some_and(|expected| expected != checksum) {
             let why = "the machine has gone back to saved state, and the output differs this time";
             return Err(Code::DataLoss.because(why));
         }
         if reading == Reading::Acknowledged {
-            if is_starter(&process) {
-                reader.mark_as_starters();
-            } else if offset.is_some() && input.is_none() {
-                // This is how a new `roost exec` carries on for one that a suspend has ended.
-                command.output_log.give_up_on_starter();
-            }
+            // Only a client that has been attached already says where its input is.
+            let is_successor = offset.is_some() && input.is_none();
+            let named = attach.replaces.map(|it| Predecessor::Named(Name::Own(it)));
+            reader.serve(Arrival {
+                name: Name::of(attach.client, &process),
+                is_starter: matches!(process, Which::Tag(_)),
+                has_input,
+                replaces: named.or(is_successor.then_some(Predecessor::Starter)),
+            });
         }
-        Ok(command.events(reader, reading))
+        Ok(command.events(reader, checksum, reading))
     }
 
     pub fn acknowledge(&self, message: Acknowledge) -> Result<Empty, RpcError> {
-        let command = self.find(&message.process, |_| true)?;
-        if is_starter(&message.process) {
-            command.output_log.acknowledge_for_starter(message.offset, message.is_leaving);
-        }
-        command.output_log.acknowledge(message.offset, message.is_leaving);
+        let Acknowledge { process, offset, is_leaving, client } = message;
+        let command = self.find(&process, |_| true)?;
+        command.output_log.acknowledge(Name::of(client, &process), offset, is_leaving);
         Ok(Empty {})
     }
 
@@ -188,10 +193,15 @@ impl Commands {
     /// Returns once the kernel has taken all of the input.
     pub async fn feed(
         &self,
-        Pending { process, place, bytes }: Pending,
+        process: &Which,
+        place: Option<Place>,
+        bytes: &Spool,
     ) -> Result<Empty, RpcError> {
-        let command = self.running(&process)?;
-        let written = command.exited.run_until_cancelled(command.input.write(&bytes, place));
+        let command = self.running(process)?;
+        if let Some(Place { client, .. }) = place {
+            command.output_log.with_clients(|all| all.note_input(all.writer(client, process)));
+        }
+        let written = command.exited.run_until_cancelled(command.input.write(bytes, place));
         written.await.ok_or_else(input::closed)??;
         Ok(Empty {})
     }
@@ -201,23 +211,13 @@ impl Commands {
         if command.terminal.lock().is_some() {
             return Err(Code::FailedPrecondition.because("a terminal's input ends with Ctrl-D"));
         }
-        if is_starter(&process) {
-            return command.input.close(place).await.map(|()| Empty {});
-        }
         command.input.check(place)?;
-        // `roost exec --attach` sends the end of its own input unasked, and the starter may have more.
-        if place.is_some() && command.output_log.has_starter() {
-            command.output_log.note_closer(place.is_some_and(|place| place.offset > 0));
-            let own = command.clone();
-            let close = async move {
-                if own.exited.run_until_cancelled(own.output_log.outlast_starter()).await.is_some()
-                {
-                    own.input.cut_off().await;
-                }
-            };
-            command.late_close.call_once(|| drop(tokio::spawn(close)));
-        } else {
-            command.input.cut_off().await;
+        // `roost exec` ends only its own input. An SDK gives no place, and means the command's.
+        let is_last = |Place { client, .. }| {
+            command.output_log.with_clients(|all| all.end_input(all.writer(client, &process)))
+        };
+        if place.is_none_or(is_last) {
+            command.close_input().await;
         }
         Ok(Empty {})
     }
@@ -252,81 +252,80 @@ impl Command {
             status
         };
         let copying = outputs.into_iter().map(|(channel, pipe)| self.copy(channel, pipe));
-        let (status, _) = tokio::join!(waiting, join_all(copying));
+        let (status, ..) = tokio::join!(waiting, join_all(copying), self.close_input_when_over());
         self.output_log.finish(end_of(status));
         *self.terminal.lock() = None;
-        drop(self.input.close(None).await);
+        self.input.close(false).await;
+        self.output_log.retire().await;
     }
 
+    async fn close_input_when_over(&self) {
+        if self.exited.run_until_cancelled(self.output_log.until_input_is_over()).await.is_some() {
+            self.close_input().await;
+        }
+    }
+
+    async fn close_input(&self) {
+        let is_cut_off = !self.output_log.with_clients(|all| all.has_starter_ended_input());
+        if self.input.close(is_cut_off).await {
+            self.output_log.with_clients(Clients::note_input_closed);
+        }
+    }
+
+    /// `checksum` is that of the output before the reader's.
     fn events(
         &self,
         reader: Reader,
+        checksum: u32,
         reading: Reading,
     ) -> impl Stream<Item = Result<EventMessage, RpcError>> + use<> {
-        let Reader { began_at: offset, checksum, dropped, .. } = reader;
+        let Reader { offset, dropped, .. } = reader;
         let start =
             Event::Start { pid: self.listed.pid, offset, checksum: Some(checksum), dropped };
         // E2B's SDKs would take no notice of `dropped`.
         let remark = (dropped > 0 && reading == Reading::Silent).then(|| {
             let text = format!("roost: {dropped} bytes of earlier output are no longer kept\r\n");
-            Event::Data((self.remarks)(Blob(text.into())))
+            Event::Data(self.remarks.carrying(text.into()))
         });
-        let (is_starters, is_cut_off) = (reader.is_starters(), self.input.watch_cut_off());
         let rest =
             stream::unfold((reading != Reading::Detached).then_some(reader), async |reader| {
                 let mut reader = reader?;
                 let event = reader.next().await;
-                let reader = (!matches!(event, Event::End(_))).then_some(reader);
+                let reader = matches!(event, Ok(Event::Data(_))).then_some(reader);
                 Some((event, reader))
             });
-        stream::iter([start]).chain(stream::iter(remark)).chain(rest).map(
-            move |event| match event {
-                // The starter had not ended its input, so this success may be for want of the rest.
-                Event::End(End { exit_code: 0, .. }) if is_starters && is_cut_off() => {
-                    Err(Code::DataLoss.because(
-                        "the command has exited with 0, but another client had closed its input",
-                    ))
-                }
-                event => Ok(EventMessage { event }),
-            },
-        )
+        let first = stream::iter([start].into_iter().chain(remark)).map(Ok);
+        first.chain(rest).map_ok(|event| EventMessage { event })
     }
 
     async fn copy(&self, channel: Channel, pipe: Pipe) {
-        let mut buffer = vec![0; PIPE_READ_BYTES];
         let mut enough = std::pin::pin!(async {
             self.exited.cancelled().await;
             tokio::time::sleep(DRAIN_TIMEOUT).await;
         });
         let mut late_bytes = 0;
         while late_bytes < MAX_OUTPUT_BYTES {
-            let length = tokio::select! {
+            let bytes = tokio::select! {
                 biased;
-                length = pipe.read(&mut buffer) => length,
+                bytes = pipe.read() => bytes,
                 () = &mut enough => break,
             };
-            if length == 0 {
+            if bytes.is_empty() {
                 return;
             }
-            late_bytes += if self.exited.is_cancelled() { length } else { 0 };
-            self.budget.charge(length);
-            self.output_log.write(channel, &buffer[..length]).await;
+            late_bytes += if self.exited.is_cancelled() { bytes.len() } else { 0 };
+            self.output_log.write(channel, bytes).await;
         }
         // Whatever holds the pipe now would die of SIGPIPE if nobody read it.
-        tokio::spawn(async move { while pipe.read(&mut buffer).await > 0 {} });
+        tokio::spawn(async move { while !pipe.read().await.is_empty() {} });
     }
-}
-
-/// The `roost exec` that started a command names it by its tag, and every other by its process id.
-fn is_starter(which: &Which) -> bool {
-    matches!(which, Which::Tag(_))
 }
 
 /// Keeps the machine awake until the task is dropped. Init asks whether anyone does by taking the
 /// lock itself for a moment, so it may have to be waited for.
 fn stay_awake() -> Result<AbortOnDropHandle<()>, RpcError> {
     let file =
-        File::open(AGENT_AWAKE_LOCK).map_err(|error| RpcError::of(AGENT_AWAKE_LOCK, error))?;
+        File::open(AGENT_AWAKE_LOCK).map_err(|error| RpcError::own(AGENT_AWAKE_LOCK, error))?;
     // The host may ask as soon as the command's start has been answered, before the task has run.
     let _ = file.try_lock_shared();
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {

@@ -3,361 +3,138 @@
 //! A client that is attached misses nothing: the command waits for it. With nobody attached the
 //! command runs on, and its oldest output is dropped.
 //!
-//! Output that has been sent may never arrive. A client that acknowledges says what has. For any
-//! other the log has to judge, and where it is in doubt it sends output again.
+//! Output that has been sent may never arrive. A client that acknowledges says what has, and is one of
+//! the [`Clients`]. For any other there is only a [`Guess`].
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem::discriminant;
-use std::sync::{Arc, Weak};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use super::Reset;
-use crate::protocol::process::{
-    ACKNOWLEDGE_BYTES, End, Event, Output, PIECE_OVERHEAD_BYTES, Reading, extend_checksum,
-};
-use crate::protocol::{Blob, Code, RpcError};
-use crate::tuning::{
-    CLIENT_BUFFER_BYTES, DELIVERY_TIME, MAX_OUTPUT_BYTES, MAX_OUTPUT_PIECES, RETURN_TIMEOUT,
-    SHARED_PIECE_BYTES, UNNOTICED_TIME,
-};
+use super::clients::{Arrival, Clients, Name};
+use super::pages::{Channel, Excerpt, Pages, RUN_HEAD_BYTES};
+use crate::connection::Connection;
+use crate::guessing::{Guess, Heard, Reset};
+use crate::protocol::process::{ACKNOWLEDGE_BYTES, End, Event, PIECE_OVERHEAD_BYTES, Reading};
+use crate::protocol::{Code, RpcError};
+use crate::spool::Room;
+use crate::tuning::{MAX_OUTPUT_BYTES, MAX_OUTPUT_PAGES, PAGE_BYTES, PIPE_READ_BYTES};
+use crate::window::Window;
 
 // Otherwise a command and its client would each wait for the other.
 const _: () = assert!(2 * ACKNOWLEDGE_BYTES <= MAX_OUTPUT_BYTES);
-const _: () = assert!(2 * ACKNOWLEDGE_BYTES <= MAX_OUTPUT_PIECES * PIECE_OVERHEAD_BYTES);
-
-/// Where a command wrote.
-pub type Channel = fn(Blob) -> Output;
+const _: () = assert!(2 * ACKNOWLEDGE_BYTES <= MAX_OUTPUT_PAGES * PAGE_BYTES);
+const _: () = assert!(RUN_HEAD_BYTES <= PIECE_OVERHEAD_BYTES);
 
 #[derive(Clone)]
 pub struct OutputLog(Arc<watch::Sender<State>>);
 
-/// Finds a log for as long as its command or a reader keeps it.
-pub struct WeakLog(Weak<watch::Sender<State>>);
-
-impl WeakLog {
-    pub fn upgrade(&self) -> Option<OutputLog> {
-        self.0.upgrade().map(OutputLog)
-    }
-}
-
-/// Offsets count the bytes of all channels together.
-#[derive(Default)]
 struct State {
-    pieces: VecDeque<Piece>,
-    kept_bytes: usize,
-    written: u64,
-    /// The checksum of all that was written.
-    checksum: u32,
-    /// How much some client is known to have.
-    received: u64,
+    pages: Pages,
     /// Each reader's offset, by its number.
-    readers: BTreeMap<u64, (u64, Reading)>,
+    readers: BTreeMap<u64, u64>,
     next_reader: u64,
-    /// What the newest reader was sent.
-    sent: Option<Sent>,
-    /// Until when a client that acknowledges is expected back.
-    expected_until: Option<Instant>,
-    /// When a client last said that it was leaving.
-    left_at: Option<Instant>,
-    starter: Option<Starter>,
-    /// The readers of which one is a client's that has asked to end the input after the starter.
-    closers: BTreeSet<u64>,
-    /// Whether that client had given the command some input, and so did not only look.
-    has_closer_fed: bool,
-    end: Option<End>,
-    ended_at: Option<Instant>,
-}
-
-/// The `roost exec` that started the command. What other clients have, or say, does not hold for it.
-#[derive(Default)]
-struct Starter {
-    /// The numbers of its readers. A stream that has broken may outlast the next one's start.
-    readers: BTreeSet<u64>,
-    received: u64,
-    /// Until when it is expected back, if it has no reader.
-    expected_until: Option<Instant>,
-}
-
-/// Whether a client has heard a command's end, as far as can be told.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Heard {
-    /// It was not sent, or its connection was reset meanwhile.
-    No,
-    /// It was sent behind so much output that it may sit in a host for as long as that is not read.
-    Perhaps,
-    /// It was sent just now, and a reset may yet cast doubt on it.
-    Probably,
-    Yes,
-}
-
-struct Piece {
-    offset: u64,
-    /// The checksum of all before it.
-    checksum: u32,
-    channel: Channel,
-    bytes: Vec<u8>,
-}
-
-impl Piece {
-    fn end(&self) -> u64 {
-        self.offset + self.bytes.len() as u64
-    }
-}
-
-struct Sent {
-    reader: u64,
-    reading: Reading,
-    reset: Reset,
-    offset: u64,
-    bytes: usize,
-    has_end: bool,
-    /// When the last of it was sent.
-    at: Instant,
-    /// When each recent piece was sent, and where it ended, if a silent client had room for it.
-    recent: VecDeque<(Instant, u64)>,
+    clients: Clients,
+    guess: Guess,
+    end: Option<(End, Instant)>,
 }
 
 impl State {
-    fn oldest(&self) -> u64 {
-        self.pieces.front().map_or(self.written, |piece| piece.offset)
-    }
-
-    fn piece_at(&self, offset: u64) -> Option<&Piece> {
-        self.pieces.get(self.pieces.partition_point(|piece| piece.end() <= offset))
-    }
-
-    fn checksum_at(&self, offset: u64) -> Option<u32> {
-        (self.oldest()..=self.written).contains(&offset).then(|| match self.piece_at(offset) {
-            Some(it) => extend_checksum(it.checksum, &it.bytes[..(offset - it.offset) as usize]),
-            None => self.checksum,
-        })
+    /// Where the output begins that is kept though nobody needs it.
+    fn kept_from(&self) -> u64 {
+        let by_bytes = self.pages.written().saturating_sub(MAX_OUTPUT_BYTES as u64);
+        by_bytes.max(self.pages.start_of_last(MAX_OUTPUT_PAGES))
     }
 
     fn is_overfull(&self) -> bool {
-        self.kept_bytes > MAX_OUTPUT_BYTES || self.pieces.len() > MAX_OUTPUT_PIECES
-    }
-
-    /// Short writes to one channel share a piece, so that their number does not limit what is kept.
-    fn append(&mut self, channel: Channel, bytes: &[u8]) {
-        let kind = |channel: Channel| discriminant(&channel(Blob(Vec::new())));
-        let (offset, checksum) = (self.written, self.checksum);
-        match self.pieces.back_mut().filter(|last| kind(last.channel) == kind(channel)) {
-            Some(last) if last.bytes.len() + bytes.len() <= SHARED_PIECE_BYTES => {
-                last.bytes.extend(bytes);
-            }
-            _ => self.pieces.push_back(Piece { offset, checksum, channel, bytes: bytes.into() }),
-        }
-        self.written += bytes.len() as u64;
-        self.checksum = extend_checksum(checksum, bytes);
-        self.kept_bytes += bytes.len();
-    }
-
-    fn memory_bytes(&self) -> usize {
-        self.kept_bytes + self.pieces.len() * PIECE_OVERHEAD_BYTES
-    }
-
-    fn starter_expected_until(&self) -> Option<Instant> {
-        self.starter.as_ref()?.expected_until
-    }
-
-    fn is_close_due(&self) -> bool {
-        self.starter.is_none() && self.closers.iter().any(|it| self.readers.contains_key(it))
+        self.pages.oldest() < self.kept_from()
     }
 
     fn trim(&mut self) {
-        self.trim_while(Self::is_overfull);
+        let needed = self.readers.values().copied().chain(self.clients.needed());
+        self.pages.drop_before(needed.fold(self.kept_from(), u64::min));
     }
 
-    fn trim_while(&mut self, is_too_large: impl Fn(&Self) -> bool) {
-        self.expected_until.take_if(|until| *until <= Instant::now());
-        self.starter.take_if(|it| it.expected_until.is_some_and(|until| until <= Instant::now()));
-        let needed = self.readers.values().map(|&(offset, reading)| match reading {
-            Reading::Acknowledged => offset.min(self.received),
-            _ => offset,
-        });
-        let needed = needed.chain(self.expected_until.map(|_| self.received));
-        let needed = needed.chain(self.starter.as_ref().map(|it| it.received)).min();
-        while is_too_large(self)
-            && let Some(piece) =
-                self.pieces.pop_front_if(|piece| needed.is_none_or(|it| piece.end() <= it))
-        {
-            self.kept_bytes -= piece.bytes.len();
-        }
-    }
-
-    /// What was sent, unless it may still be on its way, or was when its connection was reset.
-    fn unharmed(&self) -> Option<&Sent> {
-        self.sent.as_ref().filter(|sent| match sent.reset.get() {
-            Some(reset) => reset >= sent.at + DELIVERY_TIME,
-            None if sent.has_end || !self.readers.contains_key(&sent.reader) => true,
-            None => sent.at.elapsed() >= DELIVERY_TIME,
-        })
-    }
-
-    /// Judges what a silent client has. Much output may sit in hosts for as long as it is not read.
-    fn settle(&mut self) {
-        let is_sure = |sent: &&Sent| {
-            sent.reading == Reading::Silent && sent.bytes <= CLIENT_BUFFER_BYTES && !sent.has_end
-        };
-        let offset = self.unharmed().filter(is_sure).map_or(0, |sent| sent.offset);
-        self.received = self.received.max(offset);
-        // A steady command never leaves such a pause, so its output is judged by its age.
-        let Some(sent) = &mut self.sent else { return };
-        // A client that comes back before any reset may have lost its network unseen, behind a proxy.
-        let (until, margin) = match sent.reset.get() {
-            Some(reset) => (reset, DELIVERY_TIME),
-            None => (Instant::now(), UNNOTICED_TIME),
-        };
-        while let Some((_, end)) = sent.recent.pop_front_if(|it| it.0 + margin <= until) {
-            self.received = self.received.max(end);
-        }
-    }
-
-    fn take(&mut self, reader: u64) -> Option<Event> {
-        let offset = self.readers.get(&reader)?.0;
-        let (event, length) = match self.piece_at(offset) {
-            Some(piece) => {
-                let unread = piece.bytes[(offset - piece.offset) as usize..].to_vec();
-                let length = unread.len();
-                (Event::Data((piece.channel)(Blob(unread))), length)
-            }
-            None => (Event::End(self.end.clone()?), 0),
-        };
-        self.settle();
-        let offset = offset + length as u64;
-        self.readers.get_mut(&reader)?.0 = offset;
-        if let Some(sent) = self.sent.as_mut().filter(|sent| sent.reader == reader) {
-            sent.reset.note_output();
-            (sent.offset, sent.at) = (offset, Instant::now());
-            sent.has_end = matches!(event, Event::End(_));
-            sent.bytes = sent.bytes.saturating_add(length + PIECE_OVERHEAD_BYTES);
-            if sent.reading == Reading::Silent && sent.bytes <= CLIENT_BUFFER_BYTES && length > 0 {
-                sent.recent.push_back((sent.at, offset));
+    /// For want of a disk, drops the oldest pages until the rest fit in memory, and says whether they
+    /// do. It cannot wait for acknowledgements, since a client sends one only after much more than that.
+    fn shed(&mut self) -> bool {
+        let needed = self.readers.values().copied().chain(self.clients.needed_by_absent()).min();
+        while !self.pages.spool.fits() {
+            match self.pages.end_of_first().filter(|end| needed.is_none_or(|it| *end <= it)) {
+                Some(end) => self.pages.drop_before(end),
+                None => return false,
             }
         }
-        Some(event)
+        true
     }
 }
 
 impl OutputLog {
-    pub fn new() -> Self {
-        Self(Arc::default())
+    pub fn new(room: &Room) -> Self {
+        let (readers, next_reader, clients, guess, end) = Default::default();
+        let state = State { pages: Pages::new(room), readers, next_reader, clients, guess, end };
+        Self(Arc::new(watch::Sender::new(state)))
     }
 
-    pub fn downgrade(&self) -> WeakLog {
-        WeakLog(Arc::downgrade(&self.0))
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut outcome = None;
+        self.0.send_modify(|state| {
+            outcome = Some(change(state));
+            state.trim();
+        });
+        outcome.expect("the change is made at once")
     }
 
-    /// About how much memory it takes.
-    pub fn memory_bytes(&self) -> usize {
-        self.0.borrow().memory_bytes()
-    }
-
-    /// Drops the oldest output beyond `bytes` of memory, unless a client is waited for to take it.
-    pub fn shrink_to(&self, bytes: usize) {
-        if self.memory_bytes() > bytes {
-            self.0.send_modify(|state| {
-                state.trim_while(|state| state.memory_bytes() > bytes);
-                state.pieces.shrink_to_fit();
+    /// Returns once `holds`, which is asked at each change and when a client is no longer expected back.
+    async fn until(&self, holds: impl Fn(&mut State) -> bool) {
+        let mut changes = self.0.subscribe();
+        loop {
+            let (mut is_met, mut lapse) = (false, None);
+            changes.mark_unchanged();
+            self.0.send_if_modified(|state| {
+                lapse = state.clients.next_lapse();
+                state.trim();
+                is_met = holds(state);
+                false
             });
+            match lapse {
+                _ if is_met => return,
+                Some(lapse) => drop(timeout_at(lapse, changes.changed()).await),
+                None => drop(changes.changed().await),
+            }
         }
     }
 
     /// Returns once there is room for more.
-    pub async fn write(&self, channel: Channel, bytes: &[u8]) {
-        self.0.send_modify(|state| {
-            state.append(channel, bytes);
-            state.trim();
+    pub async fn write(&self, channel: Channel, bytes: Vec<u8>) {
+        let spool = self.change(move |state| {
+            state.pages.append(channel, &bytes);
+            state.pages.spool.clone()
         });
-        let mut changes = self.0.subscribe();
-        while changes.borrow_and_update().is_overfull() {
-            self.await_change(&mut changes).await;
+        if spool.settle().await.is_err() {
+            self.until(State::shed).await;
         }
-    }
-
-    /// Returns at a change, which may be that a client is no longer expected back.
-    async fn await_change(&self, changes: &mut watch::Receiver<State>) {
-        let until = {
-            let state = changes.borrow();
-            state.expected_until.into_iter().chain(state.starter_expected_until()).min()
-        };
-        match until {
-            None => drop(changes.changed().await),
-            Some(until) if timeout_at(until, changes.changed()).await.is_ok() => {}
-            Some(_) => self.0.send_modify(State::trim),
-        }
-    }
-
-    /// Notes that another `roost exec` has ended its input. That holds for as long as its stream
-    /// lasts, since it says so again with each new one.
-    pub fn note_closer(&self, has_fed: bool) {
-        self.0.send_modify(|state| {
-            state.has_closer_fed |= has_fed;
-            let starters = state.starter.as_ref().map(|it| &it.readers);
-            let others = state.readers.iter().filter(|(number, (_, reading))| {
-                *reading == Reading::Acknowledged && !starters.is_some_and(|it| it.contains(number))
-            });
-            state.closers = others.map(|(number, _)| *number).collect();
-        });
-    }
-
-    /// Returns once such a client is attached, and the `roost exec` that started the command is
-    /// neither attached nor expected back.
-    pub async fn outlast_starter(&self) {
-        let mut changes = self.0.subscribe();
-        while !changes.borrow_and_update().is_close_due() {
-            self.await_change(&mut changes).await;
-        }
-    }
-
-    pub fn has_starter(&self) -> bool {
-        self.0.borrow().starter.is_some()
-    }
-
-    /// Stops waiting for that `roost exec`, unless it is attached. Its successor ends the input,
-    /// unless another client has both fed and ended that.
-    pub fn give_up_on_starter(&self) {
-        self.0.send_modify(|state| {
-            if state.starter.take_if(|it| it.readers.is_empty()).is_some() && !state.has_closer_fed
-            {
-                state.closers.clear();
-            }
-            state.trim();
-        });
-    }
-
-    /// Notes that an acknowledgement is from that `roost exec`.
-    pub fn acknowledge_for_starter(&self, offset: u64, is_leaving: bool) {
-        self.0.send_modify(|state| {
-            state.starter.take_if(|_| is_leaving);
-            if let Some(starter) = &mut state.starter {
-                starter.received = starter.received.max(offset.min(state.written));
-            }
-            state.trim();
-        });
+        self.until(|state| !state.is_overfull()).await;
     }
 
     pub fn finish(&self, end: End) {
-        self.0.send_modify(|state| (state.end, state.ended_at) = (Some(end), Some(Instant::now())));
+        self.change(|state| state.end = Some((end, Instant::now())));
     }
 
-    pub fn has_ended(&self) -> bool {
-        self.0.borrow().end.is_some()
+    /// Gives its memory up if other commands may want it.
+    pub async fn retire(&self) {
+        let spool = self.0.borrow().pages.spool.clone();
+        spool.retire().await;
     }
 
     pub fn ended_at(&self) -> Option<Instant> {
-        self.0.borrow().ended_at
+        self.0.borrow().end.as_ref().map(|(_, at)| *at)
     }
 
     pub fn heard(&self) -> Heard {
-        match self.0.borrow().unharmed().filter(|sent| sent.has_end) {
-            None => Heard::No,
-            Some(sent) if sent.bytes > CLIENT_BUFFER_BYTES => Heard::Perhaps,
-            Some(sent) if sent.at.elapsed() < DELIVERY_TIME => Heard::Probably,
-            Some(_) => Heard::Yes,
-        }
+        self.0.borrow().guess.heard()
     }
 
     /// Whether the end is taken to have reached a client, and so is not given to another.
@@ -365,23 +142,25 @@ impl OutputLog {
         matches!(self.heard(), Heard::Probably | Heard::Yes)
     }
 
-    /// Whether a client that acknowledges has yet to hear the end, and is attached or expected back.
-    pub fn is_awaited(&self) -> bool {
+    /// Whether the command has ended, and no client that acknowledges is waiting to hear so.
+    pub fn is_over(&self) -> bool {
         let state = self.0.borrow();
-        let is_attached = state.readers.values().any(|it| it.1 == Reading::Acknowledged);
-        let until = state.expected_until.max(state.starter_expected_until());
-        let is_expected = until.is_some_and(|until| until > Instant::now());
-        is_attached || (is_expected && !state.unharmed().is_some_and(|sent| sent.has_end))
+        state.end.is_some() && !state.clients.await_end()
     }
 
-    pub fn acknowledge(&self, offset: u64, is_leaving: bool) {
-        self.0.send_modify(|state| {
-            state.received = state.received.max(offset.min(state.written));
-            if is_leaving {
-                (state.expected_until, state.sent) = (None, None);
-                state.left_at = Some(Instant::now());
-            }
-            state.trim();
+    pub fn with_clients<T>(&self, change: impl FnOnce(&mut Clients) -> T) -> T {
+        self.change(|state| change(&mut state.clients))
+    }
+
+    pub async fn until_input_is_over(&self) {
+        self.until(|state| state.clients.is_input_over()).await;
+    }
+
+    pub fn acknowledge(&self, name: Name, offset: u64, is_leaving: bool) {
+        self.change(|state| {
+            let offset = offset.min(state.pages.written());
+            state.clients.acknowledge(name, offset, is_leaving);
+            state.guess.note_acknowledged(offset, is_leaving);
         });
     }
 
@@ -390,33 +169,34 @@ impl OutputLog {
         &self,
         offset: Option<u64>,
         reading: Reading,
-        reset: &Reset,
+        connection: &Connection,
     ) -> Result<Reader, RpcError> {
-        let mut reader = None;
-        self.0.send_modify(|state| {
-            state.settle();
-            let wanted = offset.unwrap_or(state.received);
-            let offset = offset.unwrap_or(wanted.max(state.oldest()));
-            let Some(checksum) = state.checksum_at(offset) else { return };
+        self.change(|state| {
+            let received = state.guess.received();
+            let wanted = offset.unwrap_or(received);
+            let offset = offset.unwrap_or(wanted.max(state.pages.oldest()));
+            if offset > state.pages.written() {
+                return Err(
+                    Code::DataLoss.because("the machine has gone back to before that output")
+                );
+            }
+            if offset < state.pages.oldest() {
+                return Err(Code::DataLoss.because("that part of the command's output is not kept"));
+            }
             state.next_reader += 1;
-            let (number, reset, at) = (state.next_reader, reset.clone(), Instant::now());
-            state.readers.insert(number, (offset, reading));
-            state.sent = Some(Sent {
-                reader: number,
-                reading,
+            let (number, reset) = (state.next_reader, connection.reports.reset.clone());
+            state.readers.insert(number, offset);
+            state.guess.note_reader(number, reading, reset.clone(), offset);
+            Ok(Reader {
+                output_log: self.clone(),
+                number,
+                name: None,
                 reset,
+                window: connection.window.clone(),
+                excerpt: Excerpt::default(),
                 offset,
-                bytes: 0,
-                has_end: false,
-                at,
-                recent: VecDeque::new(),
-            });
-            let (output_log, dropped) = (self.clone(), offset - wanted);
-            reader = Some(Reader { output_log, number, began_at: offset, checksum, dropped });
-        });
-        reader.ok_or_else(|| match offset > Some(self.0.borrow().written) {
-            true => Code::DataLoss.because("the machine has gone back to before that output"),
-            false => Code::DataLoss.because("that part of the command's output is not kept"),
+                dropped: offset - wanted,
+            })
         })
     }
 }
@@ -425,71 +205,89 @@ impl OutputLog {
 pub struct Reader {
     output_log: OutputLog,
     number: u64,
-    /// Its first offset.
-    pub began_at: u64,
-    /// The checksum of all before that.
-    pub checksum: u32,
-    /// How much before that it should have read too.
+    name: Option<Name>,
+    reset: Reset,
+    window: Window,
+    /// What has been fetched of the output that comes next.
+    excerpt: Excerpt,
+    pub offset: u64,
+    /// How much before its first offset it should have read too.
     pub dropped: u64,
 }
 
 impl Reader {
-    /// Notes that it reads for the `roost exec` that started the command.
-    pub fn mark_as_starters(&self) {
-        self.output_log.0.send_modify(|state| {
-            let new = || Starter { received: self.began_at, ..Starter::default() };
-            let starter = state.starter.get_or_insert_with(new);
-            starter.readers.insert(self.number);
-            starter.expected_until = None;
-        });
+    /// Notes that it reads for a client that acknowledges.
+    pub fn serve(&mut self, arrival: Arrival) {
+        self.output_log.with_clients(|clients| clients.arrive(arrival, self.offset));
+        self.name = Some(arrival.name);
     }
 
-    pub fn is_starters(&self) -> bool {
-        let state = self.output_log.0.borrow();
-        state.starter.as_ref().is_some_and(|it| it.readers.contains(&self.number))
+    /// The checksum of all before its offset.
+    pub async fn checksum(&self) -> Result<u32, RpcError> {
+        Ok(self.fetch(PAGE_BYTES).await?.start.checksum)
+    }
+
+    async fn fetch(&self, most: usize) -> Result<Excerpt, RpcError> {
+        let reading = self.output_log.0.borrow().pages.read(self.offset, most);
+        reading.await.map_err(unreadable)
     }
 
     /// More output, or else the end. This is cancel-safe.
-    pub async fn next(&mut self) -> Event {
-        let mut changes = self.output_log.0.subscribe();
-        loop {
-            let mut event = None;
-            self.output_log.0.send_if_modified(|state| {
-                event = state.take(self.number);
-                state.trim();
-                event.is_some()
-            });
-            match event {
-                Some(event) => return event,
-                None => changes.changed().await.expect("the reader holds the sender"),
+    pub async fn next(&mut self) -> Result<Event, RpcError> {
+        let (mut changes, offset) = (self.output_log.0.subscribe(), self.offset);
+        let (channel, bytes) = match self.excerpt.take() {
+            Some(run) => run,
+            None => {
+                let has_news =
+                    |state: &State| state.pages.written() > offset || state.end.is_some();
+                let written = changes.wait_for(has_news).await.map(|state| state.pages.written());
+                let unread = written.expect("the reader holds the sender") - offset;
+                if unread == 0 {
+                    return self.end();
+                }
+                let most = self.window.piece_bytes(unread.min(PIPE_READ_BYTES as u64));
+                self.excerpt = self.fetch(most).await?;
+                self.excerpt.take().ok_or_else(|| unreadable(io::ErrorKind::InvalidData.into()))?
             }
-        }
+        };
+        self.offset += bytes.len() as u64;
+        self.output_log.change(|state| {
+            state.readers.insert(self.number, self.offset);
+            state.guess.note_sent(self.number, Some(bytes.len()));
+        });
+        Ok(Event::Data(channel.carrying(bytes)))
     }
+
+    fn end(&self) -> Result<Event, RpcError> {
+        self.output_log.change(|state| {
+            state.guess.note_sent(self.number, None);
+            let is_cut_off = self.name.is_some_and(|it| state.clients.note_end(it, &self.reset));
+            match state.end.clone().expect("the command has ended").0 {
+                // This success may be for want of the rest.
+                End { exit_code: 0, .. } if is_cut_off => Err(Code::DataLoss.because(
+                    "the command has exited with 0, but another client had closed its input",
+                )),
+                end => Ok(Event::End(end)),
+            }
+        })
+    }
+}
+
+fn unreadable(error: io::Error) -> RpcError {
+    Code::DataLoss.because(format!("cannot read the command's output from the root disk: {error}"))
 }
 
 impl Drop for Reader {
     fn drop(&mut self) {
-        self.output_log.0.send_modify(|state| {
-            let until = Some(Instant::now() + RETURN_TIMEOUT);
-            // A client that has said it is leaving has taken `sent` away. A stream that ends much
-            // later is another client's.
-            let has_left = state.sent.is_none()
-                && state.left_at.is_some_and(|at| at.elapsed() < DELIVERY_TIME);
-            if let Some((_, Reading::Acknowledged)) = state.readers.remove(&self.number)
-                && !has_left
-            {
-                state.expected_until = until;
-            }
-            if let Some(starter) = &mut state.starter
-                && starter.readers.remove(&self.number)
-                && starter.readers.is_empty()
-            {
-                starter.expected_until = until;
-            }
-            state.trim();
+        self.output_log.change(|state| {
+            state.readers.remove(&self.number);
+            state.guess.note_gone(self.number);
+            self.name.into_iter().for_each(|name| state.clients.depart(name));
         });
     }
 }
 
+#[cfg(test)]
+mod guessing_tests;
 #[cfg(test)]
 mod tests;

@@ -5,18 +5,22 @@ use std::os::fd::OwnedFd;
 use std::process::Stdio;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use roost_types::Pairs;
+use rustix::buffer::spare_capacity;
 use rustix::process::{Gid, Uid};
 use rustix::pty::{self, OpenptFlags};
-use rustix::termios::{Winsize, tcsetwinsize};
+use rustix::termios::{InputModes, OptionalActions, Winsize, tcgetattr, tcsetattr, tcsetwinsize};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::process::{Child, Command};
+use tokio::task::unconstrained;
 
-use super::output_log::Channel;
+use super::pages::Channel;
 use crate::files::links::follow;
-use crate::protocol::process::{Output, Size, Start};
+use crate::protocol::process::{Size, Start};
 use crate::protocol::{Code, RpcError};
+use crate::tuning::PIPE_READ_BYTES;
 use roost_init::accounts::User;
 
 /// The agent's end of a pipe or a terminal.
@@ -30,24 +34,31 @@ impl Pipe {
         Ok(Self(Arc::new(crate::pollable(fd)?)))
     }
 
-    /// 0 at the end. A terminal tells of its end by an error.
-    pub async fn read(&self, buffer: &mut [u8]) -> usize {
-        let read = |fd: &OwnedFd| Ok(rustix::io::read(fd, &mut *buffer)?);
-        self.0.async_io(Interest::READABLE, read).await.unwrap_or(0)
+    /// Nothing at the end. A terminal tells of its end by an error. It holds no buffer while it waits.
+    pub async fn read(&self) -> Vec<u8> {
+        let read = |fd: &OwnedFd| {
+            let mut bytes = Vec::with_capacity(PIPE_READ_BYTES);
+            rustix::io::read(fd, spare_capacity(&mut bytes))?;
+            Ok(bytes)
+        };
+        self.0.async_io(Interest::READABLE, read).await.unwrap_or_default()
     }
 
-    /// Writes some of `bytes`, and says how many.
-    pub async fn write(&self, bytes: &[u8]) -> io::Result<usize> {
-        loop {
-            let mut ready = self.0.writable().await?;
-            // A full terminal that nobody holds any more would otherwise be tried for ever.
-            if ready.ready().is_write_closed() {
-                return Err(io::ErrorKind::BrokenPipe.into());
-            }
-            if let Ok(written) = ready.try_io(|fd| Ok(rustix::io::write(fd, bytes)?)) {
-                return written;
-            }
+    /// Returns once [`Self::try_write`] is worth calling.
+    pub async fn writable(&self) {
+        drop(self.0.writable().await);
+    }
+
+    /// Writes as many of `bytes` as there is room for, which may be none, and says how many.
+    pub fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
+        let Some(mut ready) = unconstrained(self.0.writable()).now_or_never().transpose()? else {
+            return Ok(0);
+        };
+        // A full terminal that nobody holds any more would otherwise be tried for ever.
+        if ready.ready().is_write_closed() {
+            return Err(io::ErrorKind::BrokenPipe.into());
         }
+        ready.try_io(|fd| Ok(rustix::io::write(fd, bytes)?)).unwrap_or(Ok(0))
     }
 
     pub fn resize(&self, Size { cols, rows }: Size) -> io::Result<()> {
@@ -77,15 +88,17 @@ pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, 
     command.args(&program.args).current_dir(reached).env_clear();
     command.envs(user.environment()).envs(environment).envs(&program.envs);
     roost_init::cgroups::confine(command.as_std_mut())
-        .map_err(|error| RpcError::of("cannot make a command's cgroup", error))?;
+        .map_err(|error| RpcError::own("cannot make a command's cgroup", error))?;
     become_on_exec(&mut command, user, start.pty.is_some());
     let pipes = match start.pty {
         Some(terminal) => on_terminal(&mut command, terminal.size, user),
         None => on_pipes(&mut command, start.stdin.unwrap_or(true), user),
     };
-    let pipes = pipes.map_err(|error| RpcError::of("cannot make a command's pipes", error))?;
-    let cannot =
-        |error| Code::InvalidArgument.because(format!("cannot run {}: {error}", program.cmd));
+    let pipes = pipes.map_err(|error| RpcError::own("cannot make a command's pipes", error))?;
+    let cannot = |error| match RpcError::own(format!("cannot run {}", program.cmd), error) {
+        short @ RpcError { code: Code::ResourceExhausted, .. } => short,
+        other => RpcError { code: Code::InvalidArgument, ..other },
+    };
     Ok((command.spawn().map_err(cannot)?, pipes))
 }
 
@@ -93,8 +106,8 @@ fn on_pipes(command: &mut Command, has_input: bool, user: &User) -> io::Result<P
     let mut pipes = Pipes::default();
     let ((stdout, its_stdout), (stderr, its_stderr)) = (io::pipe()?, io::pipe()?);
     command.stdin(Stdio::null()).stdout(its_stdout).stderr(its_stderr);
-    pipes.outputs.push((Output::Stdout, Pipe::new(stdout)?));
-    pipes.outputs.push((Output::Stderr, Pipe::new(stderr)?));
+    pipes.outputs.push((Channel::Stdout, Pipe::new(stdout)?));
+    pipes.outputs.push((Channel::Stderr, Pipe::new(stderr)?));
     if has_input {
         let (its_stdin, stdin) = io::pipe()?;
         // The user must own it to open /dev/stdin.
@@ -111,10 +124,14 @@ fn on_terminal(command: &mut Command, size: Size, user: &User) -> io::Result<Pip
     pty::unlockpt(&ours)?;
     let its = pty::ioctl_tiocgptpeer(&ours, flags)?;
     std::os::unix::fs::fchown(&its, Some(user.uid), None)?;
+    // Commands have a locale of UTF-8, and without this Backspace would erase one byte of a character.
+    let mut modes = tcgetattr(&its)?;
+    modes.input_modes |= InputModes::IUTF8;
+    tcsetattr(&its, OptionalActions::Now, &modes)?;
     command.stdin(its.try_clone()?).stdout(its.try_clone()?).stderr(its);
     let ours = Pipe::new(ours)?;
     ours.resize(size)?;
-    let outputs = vec![(Output::Pty as Channel, ours.clone())];
+    let outputs = vec![(Channel::Pty, ours.clone())];
     Ok(Pipes { input: Some(ours.clone()), terminal: Some(ours), outputs })
 }
 

@@ -1,8 +1,14 @@
 use futures::FutureExt;
+use futures::stream::BoxStream;
+use serde_json::{Value, json};
+use tokio::task::unconstrained;
 
 use super::*;
-use crate::protocol::process::Place;
-use crate::tuning::{CLIENT_BUFFER_BYTES, DELIVERY_TIME, RETURN_TIMEOUT};
+use crate::protocol::Blob;
+use crate::protocol::process::Output;
+use crate::tuning::{
+    CLIENT_BUFFER_BYTES, DELIVERY_TIME, MAX_ABSENT_CLIENTS, PIPE_READ_BYTES, RETURN_TIMEOUT,
+};
 
 /// Adds a command that has no process.
 fn add(commands: &Commands, pid: u32) -> Arc<Command> {
@@ -13,11 +19,9 @@ fn add_with_input(commands: &Commands, pid: u32, input: Option<Pipe>) -> Arc<Com
     let config = serde_json::from_str(r#"{"cmd": "true"}"#).unwrap();
     let command = Arc::new(Command {
         listed: Listed { config, pid, tag: Some(pid.to_string()) },
-        output_log: OutputLog::new(),
-        budget: commands.budget.clone(),
-        remarks: Output::Stderr,
+        output_log: OutputLog::new(&commands.room),
+        remarks: Channel::Stderr,
         input: Inlet::new(input),
-        late_close: Once::new(),
         terminal: None.into(),
         exited: CancellationToken::new(),
     });
@@ -31,10 +35,16 @@ async fn a_command_that_has_ended_is_kept_while_its_client_is_expected_back() {
     let count = || commands.known.lock().len();
     let end = |pid, hears| {
         let log = add(&commands, pid).output_log.clone();
-        let mut reader = log.read(None, Reading::Acknowledged, &Reset::default()).unwrap();
+        let mut reader = log.read(None, Reading::Acknowledged, &Connection::default()).unwrap();
+        reader.serve(Arrival {
+            name: Name::ByTag,
+            is_starter: true,
+            has_input: true,
+            replaces: None,
+        });
         log.finish(end_of(Ok(ExitStatus::default())));
         if hears {
-            reader.next().now_or_never().unwrap();
+            unconstrained(reader.next()).now_or_never().unwrap().unwrap();
         }
     };
     (0..30).for_each(|pid| end(pid, false));
@@ -52,30 +62,31 @@ async fn a_command_that_has_ended_is_kept_while_its_client_is_expected_back() {
 /// Ends a command that writes so many bytes. If it `is_sent`, a silent client is sent everything.
 async fn end_after(command: &Command, bytes: usize, is_sent: bool) {
     let log = &command.output_log;
-    let mut reader = log.read(None, Reading::Silent, &Reset::default()).unwrap();
-    log.write(Output::Stdout, &vec![0; bytes]).await;
+    let mut reader = log.read(None, Reading::Silent, &Connection::default()).unwrap();
+    log.write(Channel::Stdout, vec![0; bytes]).await;
     log.finish(end_of(Ok(ExitStatus::default())));
-    while is_sent && !matches!(reader.next().await, Event::End(_)) {}
+    while is_sent && !matches!(reader.next().await, Ok(Event::End(_))) {}
     tokio::time::sleep(DELIVERY_TIME / 100).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_end_that_was_sent_behind_much_output_is_sent_again() {
     let commands = Commands::default();
-    let attach = |pid: u32| {
+    let attach = async |pid: u32| {
         let message = serde_json::from_value(serde_json::json!({"process": {"pid": pid}}));
-        commands.attach(message.unwrap(), &Reset::default())
+        commands.attach(message.unwrap(), &Connection::default()).await
     };
     end_after(&add(&commands, 1), 10, true).await;
     end_after(&add(&commands, 2), 2 * CLIENT_BUFFER_BYTES, true).await;
     tokio::time::sleep(10 * DELIVERY_TIME).await;
-    assert!(attach(1).is_err());
-    let events: Vec<_> = attach(2).unwrap().map(|it| it.unwrap().event).collect().await;
-    assert!(matches!(
-        &events[..],
-        [Event::Start { offset: 0, .. }, Event::Data(Output::Stdout(Blob(bytes))), Event::End(_)]
-            if bytes.len() == 2 * CLIENT_BUFFER_BYTES
-    ));
+    assert!(attach(1).await.is_err());
+    let events: Vec<_> = attach(2).await.unwrap().map(|it| it.unwrap().event).collect().await;
+    let [Event::Start { offset: 0, .. }, data @ .., Event::End(_)] = &events[..] else { panic!() };
+    let length = |event: &Event| match event {
+        Event::Data(Output::Stdout(Blob(bytes))) => bytes.len(),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(data.iter().map(length).sum::<usize>(), 2 * CLIENT_BUFFER_BYTES);
 }
 
 #[tokio::test(start_paused = true)]
@@ -118,179 +129,292 @@ async fn the_commands_whose_ends_are_likeliest_to_be_wanted_are_kept() {
 struct Shared {
     commands: Commands,
     command: Arc<Command>,
+    /// Whether the clients give their names, which those of an earlier release do not.
+    are_named: bool,
     _input: io::PipeReader,
 }
 
-fn starter() -> Which {
-    Which::Tag("1".into())
+/// The clients. Only the first names the command by its tag.
+const STARTER: u64 = 0;
+const VIEWER: u64 = 1;
+const OTHER: u64 = 2;
+
+type Events = BoxStream<'static, Result<EventMessage, RpcError>>;
+
+fn which(client: u64) -> Which {
+    if client == STARTER { Which::Tag("1".into()) } else { Which::Pid(1) }
 }
 
-const VIEWER: Which = Which::Pid(1);
-
 impl Shared {
-    fn new() -> Self {
+    fn new(are_named: bool) -> Self {
         let (commands, (_input, ours)) = (Commands::default(), io::pipe().unwrap());
         let command = add_with_input(&commands, 1, Some(Pipe::new(ours).unwrap()));
-        Self { commands, command, _input }
+        let own = command.clone();
+        tokio::spawn(async move { own.close_input_when_over().await });
+        Self { commands, command, are_named, _input }
     }
 
-    fn attach(
-        &self,
-        process: Which,
-        offset: Option<u64>,
-    ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
-        let reading = Reading::Acknowledged;
-        let attach = Attach { process, offset, checksum: None, input: None, reading };
-        self.commands.attach(attach, &Reset::default())
+    fn of_both_kinds() -> [Self; 2] {
+        [false, true].map(Self::new)
     }
 
-    fn acknowledge(&self, process: Which, offset: u64, is_leaving: bool) {
-        self.commands.acknowledge(Acknowledge { process, offset, is_leaving }).unwrap();
+    fn name(&self, client: u64) -> Option<u64> {
+        self.are_named.then_some(client)
+    }
+
+    /// Attaches, with more fields in the message.
+    fn attach_with(&self, client: u64, mut message: Value) -> Result<Events, RpcError> {
+        message["process"] = json!(which(client));
+        message["reading"] = json!(Reading::Acknowledged);
+        message["client"] = json!(self.name(client));
+        let (attach, connection) =
+            (serde_json::from_value(message).unwrap(), Connection::default());
+        let attaching = unconstrained(self.commands.attach(attach, &connection));
+        attaching.now_or_never().unwrap().map(StreamExt::boxed)
+    }
+
+    /// The starter always has input.
+    fn attach(&self, client: u64) -> Events {
+        self.attach_with(client, json!({"has_input": client == STARTER})).unwrap()
+    }
+
+    fn attach_to_feed(&self, client: u64) -> Events {
+        self.attach_with(client, json!({"has_input": true})).unwrap()
+    }
+
+    /// Attaches as after a broken stream.
+    fn come_back(&self, client: u64) -> Result<Events, RpcError> {
+        self.attach_with(client, json!({"offset": 0, "input": Place { client, offset: 0 }}))
+    }
+
+    fn acknowledge(&self, client: u64, offset: u64, is_leaving: bool) {
+        let (process, client) = (which(client), self.name(client));
+        self.commands.acknowledge(Acknowledge { process, offset, is_leaving, client }).unwrap();
     }
 
     /// Writes more than is kept, and says whether the command could go on.
     fn flood(&self) -> bool {
-        let write = || self.command.output_log.write(Output::Stdout, &[0; PIPE_READ_BYTES]);
-        (0..2 * MAX_OUTPUT_BYTES / PIPE_READ_BYTES).all(|_| write().now_or_never().is_some())
+        let write = || self.command.output_log.write(Channel::Stdout, vec![0; PIPE_READ_BYTES]);
+        let mut writes = 0..2 * MAX_OUTPUT_BYTES / PIPE_READ_BYTES;
+        writes.all(|_| unconstrained(write()).now_or_never().is_some())
     }
 
-    async fn close(&self, process: Which) {
-        let place = Some(Place { client: 1, offset: 0 });
+    async fn feed(&self, client: u64, bytes: &[u8]) -> Result<Empty, RpcError> {
+        let (input, place) = (Room::default().spool(), Some(Place { client, offset: 0 }));
+        input.push(bytes);
+        self.commands.feed(&which(client), place, &input).await
+    }
+
+    async fn close(&self, client: u64) {
+        let (process, place) = (which(client), Some(Place { client, offset: 0 }));
         self.commands.close_input(Select { process, place }).await.unwrap();
     }
 
     /// How the first input of another client would be refused, a moment from now.
     async fn refusal(&self) -> Option<Code> {
         tokio::time::sleep(SHORT_PAUSE).await;
-        let (nothing, place) = (Vec::new().into(), Some(Place { client: 2, offset: 0 }));
-        let written = self.command.input.write(&backlog::Kept::Memory(nothing, None), place).await;
-        written.err().map(|error| error.code)
+        let (nothing, place) = (Room::default().spool(), Some(Place { client: 9, offset: 0 }));
+        self.command.input.write(&nothing, place).await.err().map(|error| error.code)
+    }
+
+    /// Has the command succeed, and says which of the streams tell so.
+    async fn succeed<const N: usize>(&self, streams: [Events; N]) -> Vec<bool> {
+        self.command.output_log.finish(end_of(Ok(ExitStatus::default())));
+        join_all(streams.map(|it| it.all(async |event| event.is_ok()))).await
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_viewer_ends_the_input_only_once_the_starter_has_gone_and_that_is_told() {
-    let shared = Shared::new();
-    let first = shared.attach(starter(), None).unwrap();
-    let _viewer = shared.attach(VIEWER, None).unwrap();
-    shared.close(VIEWER).await;
-    tokio::time::sleep(2 * RETURN_TIMEOUT).await;
-    drop(first);
-    assert_eq!(shared.refusal().await, None);
-    let second = shared.attach(starter(), Some(0)).unwrap();
-    tokio::time::sleep(2 * RETURN_TIMEOUT).await;
-    assert_eq!(shared.refusal().await, None);
-    drop(second);
-    tokio::time::sleep(RETURN_TIMEOUT).await;
-    assert_eq!(shared.refusal().await, Some(Code::DataLoss));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_viewer_that_has_gone_ends_the_input_only_if_it_comes_back_and_asks_again() {
-    let shared = Shared::new();
-    let [first, viewer] = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
-    shared.close(VIEWER).await;
-    drop((viewer, first));
-    let _another = shared.attach(VIEWER, None).unwrap();
-    tokio::time::sleep(2 * RETURN_TIMEOUT).await;
-    assert_eq!(shared.refusal().await, None);
-    let [first, _viewer] = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
-    shared.close(VIEWER).await;
-    drop(first);
-    tokio::time::sleep(RETURN_TIMEOUT).await;
-    assert_eq!(shared.refusal().await, Some(Code::DataLoss));
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_input_stays_open_for_the_starters_successor_whatever_a_viewer_asked_before() {
-    for viewer_stays in [false, true] {
-        let shared = Shared::new();
-        let [first, viewer] = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
+    for shared in Shared::of_both_kinds() {
+        let [first, _viewer] = [STARTER, VIEWER].map(|client| shared.attach(client));
         shared.close(VIEWER).await;
-        let _viewer = viewer_stays.then_some(viewer);
-        drop(first);
-        let _successor = shared.attach(VIEWER, Some(0)).unwrap();
         tokio::time::sleep(2 * RETURN_TIMEOUT).await;
-        assert_eq!(shared.refusal().await, None, "{viewer_stays}");
+        drop(first);
+        assert_eq!(shared.refusal().await, None);
+        let second = shared.come_back(STARTER).unwrap();
+        tokio::time::sleep(2 * RETURN_TIMEOUT).await;
+        assert_eq!(shared.refusal().await, None);
+        drop(second);
+        tokio::time::sleep(RETURN_TIMEOUT).await;
+        assert_eq!(shared.refusal().await, Some(Code::DataLoss));
+        assert_eq!(shared.succeed([shared.come_back(STARTER).unwrap()]).await, [false]);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn but_it_ends_for_a_client_that_has_fed_the_command_and_is_still_there() {
-    let shared = Shared::new();
-    let [first, _feeder] = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
-    drop(first);
-    let place = |offset| Some(Place { client: 1, offset });
-    let line = backlog::Kept::Memory(b"line".to_vec().into(), None);
-    shared.command.input.write(&line, place(0)).await.unwrap();
-    shared.commands.close_input(Select { process: VIEWER, place: place(4) }).await.unwrap();
-    let _successor = shared.attach(VIEWER, Some(0)).unwrap();
-    assert_eq!(shared.refusal().await, Some(Code::DataLoss));
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_input_ends_at_once_for_the_starter_or_if_that_has_left_or_is_replaced() {
-    let [own, left, replaced] = [(); 3].map(|()| Shared::new());
-    let _attached = [&own, &left].map(|it| it.attach(starter(), None).unwrap());
-    own.close(starter()).await;
-    assert_eq!(own.refusal().await, Some(Code::FailedPrecondition));
-    left.acknowledge(starter(), 0, true);
-    drop(replaced.attach(starter(), None).unwrap());
-    let _next = replaced.attach(VIEWER, Some(0)).unwrap();
-    for shared in [&left, &replaced] {
+async fn a_viewer_that_has_gone_ends_the_input_only_if_it_comes_back_and_asks_again() {
+    for shared in Shared::of_both_kinds() {
+        let [first, viewer] = [STARTER, VIEWER].map(|client| shared.attach(client));
         shared.close(VIEWER).await;
+        drop((viewer, first));
+        let _another = shared.attach(OTHER);
+        tokio::time::sleep(2 * RETURN_TIMEOUT).await;
+        assert_eq!(shared.refusal().await, None);
+        let [first, _viewer] = [STARTER, VIEWER].map(|client| shared.come_back(client).unwrap());
+        shared.close(VIEWER).await;
+        drop(first);
+        tokio::time::sleep(RETURN_TIMEOUT).await;
         assert_eq!(shared.refusal().await, Some(Code::DataLoss));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_starter_is_told_of_no_success_if_an_sdk_has_closed_the_input_before_it() {
-    for is_starter_first in [false, true] {
-        let shared = Shared::new();
-        let streams = [starter(), VIEWER].map(|which| shared.attach(which, None).unwrap());
-        if is_starter_first {
-            shared.close(starter()).await;
+async fn the_input_stays_open_for_the_starters_successor_whatever_a_viewer_asked_before() {
+    let (advised, piped) =
+        (json!({"offset": 0, "replaces": STARTER}), json!({"offset": 0, "has_input": true}));
+    let unnamed = json!({"offset": 0});
+    for (are_named, message) in [(true, advised), (true, piped), (false, unnamed)] {
+        for viewer_stays in [false, true] {
+            let shared = Shared::new(are_named);
+            let [first, viewer] = [STARTER, VIEWER].map(|client| shared.attach(client));
+            shared.close(VIEWER).await;
+            let _viewer = viewer_stays.then_some(viewer);
+            drop(first);
+            let _successor = shared.attach_with(OTHER, message.clone()).unwrap();
+            tokio::time::sleep(2 * RETURN_TIMEOUT).await;
+            assert_eq!(shared.refusal().await, None, "{message}, {viewer_stays}");
         }
-        shared.commands.close_input(Select { process: VIEWER, place: None }).await.unwrap();
-        shared.command.output_log.finish(end_of(Ok(ExitStatus::default())));
-        let succeeded = join_all(streams.map(|it| it.all(async |event| event.is_ok()))).await;
-        assert_eq!(succeeded, [is_starter_first, true]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_input_ends_for_a_client_that_has_fed_the_command_though_another_replaces_the_starter()
+{
+    for shared in Shared::of_both_kinds() {
+        let [first, _feeder] = [STARTER, VIEWER].map(|client| shared.attach(client));
+        drop(first);
+        shared.feed(VIEWER, b"line").await.unwrap();
+        let place = Some(Place { client: VIEWER, offset: 4 });
+        shared.commands.close_input(Select { process: which(VIEWER), place }).await.unwrap();
+        let _successor = shared.attach_with(OTHER, json!({"offset": 0})).unwrap();
+        assert_eq!(shared.refusal().await, Some(Code::DataLoss));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_input_ends_at_once_for_the_starter_or_if_that_has_left_or_is_replaced() {
+    for are_named in [false, true] {
+        let [own, left, replaced] = [are_named; 3].map(Shared::new);
+        let _attached = [&own, &left].map(|it| it.attach(STARTER));
+        own.close(STARTER).await;
+        assert_eq!(own.refusal().await, Some(Code::FailedPrecondition));
+        left.acknowledge(STARTER, 0, true);
+        drop(replaced.attach(STARTER));
+        let _next = replaced.attach_with(VIEWER, json!({"offset": 0})).unwrap();
+        for shared in [&left, &replaced] {
+            shared.close(VIEWER).await;
+            assert_eq!(shared.refusal().await, Some(Code::DataLoss));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_input_ends_with_its_last_writer_whichever_that_is() {
+    for order in [[STARTER, VIEWER, OTHER], [OTHER, VIEWER, STARTER]] {
+        let shared = Shared::new(true);
+        let streams = [shared.attach(STARTER), shared.attach_to_feed(VIEWER), shared.attach(OTHER)];
+        // A client that types becomes a writer with its first byte.
+        shared.feed(OTHER, b"typed").await.unwrap();
+        for client in order {
+            assert_eq!(shared.refusal().await, None);
+            shared.close(client).await;
+        }
+        assert!(shared.refusal().await.is_some());
+        assert_eq!(shared.succeed(streams).await, [true; 3]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_is_killed_holds_the_input_open_only_while_it_is_expected_back() {
+    let shared = Shared::new(true);
+    drop((shared.attach(STARTER), shared.attach_to_feed(VIEWER)));
+    shared.close(STARTER).await;
+    assert_eq!(shared.refusal().await, None);
+    tokio::time::sleep(RETURN_TIMEOUT).await;
+    assert!(shared.refusal().await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_writer_is_told_of_a_success_if_an_sdk_has_closed_the_input_before_it() {
+    for (are_named, writer) in [(false, STARTER), (true, STARTER), (true, OTHER)] {
+        for is_writer_first in [false, true] {
+            let shared = Shared::new(are_named);
+            let [first, viewer] = [shared.attach_to_feed(writer), shared.attach(VIEWER)];
+            if is_writer_first {
+                shared.close(writer).await;
+            }
+            let by_sdk = Select { process: Which::Pid(1), place: None };
+            shared.commands.close_input(by_sdk).await.unwrap();
+            let streams = [first, viewer, shared.attach_to_feed(7)];
+            assert_eq!(shared.succeed(streams).await, [is_writer_first, true, true]);
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn output_is_kept_for_the_starter_whatever_a_viewer_has_said() {
-    let shared = Shared::new();
-    let first = shared.attach(starter(), None).unwrap();
-    drop(shared.attach(VIEWER, Some(0)).unwrap());
-    assert!(!shared.flood());
-    shared.acknowledge(VIEWER, u64::MAX, true);
-    drop(first);
-    assert!(!shared.flood());
-    drop(shared.attach(starter(), Some(0)).unwrap());
-    let began = tokio::time::Instant::now();
-    shared.command.output_log.write(Output::Stdout, b".").await;
-    assert_eq!(began.elapsed(), RETURN_TIMEOUT);
+    for shared in Shared::of_both_kinds() {
+        let first = shared.attach(STARTER);
+        drop(shared.attach_with(VIEWER, json!({"offset": 0})));
+        assert!(!shared.flood());
+        shared.acknowledge(VIEWER, u64::MAX, true);
+        drop(first);
+        assert!(!shared.flood());
+        drop(shared.come_back(STARTER).unwrap());
+        let began = tokio::time::Instant::now();
+        shared.command.output_log.write(Channel::Stdout, b".".into()).await;
+        assert_eq!(began.elapsed(), RETURN_TIMEOUT);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn output_is_kept_for_a_viewer_though_another_has_left_earlier() {
-    let shared = Shared::new();
-    let first = shared.attach(VIEWER, None).unwrap();
-    drop(shared.attach(VIEWER, None).unwrap());
-    shared.acknowledge(VIEWER, 0, true);
-    tokio::time::sleep(DELIVERY_TIME).await;
-    drop(first);
-    assert!(!shared.flood());
+async fn output_is_kept_for_a_viewer_though_another_has_left() {
+    for pause in [std::time::Duration::ZERO, DELIVERY_TIME] {
+        let shared = Shared::new(true);
+        let first = shared.attach(VIEWER);
+        drop(shared.attach(OTHER));
+        shared.acknowledge(OTHER, 0, true);
+        tokio::time::sleep(pause).await;
+        drop(first);
+        assert!(!shared.flood());
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is not kept")]
-async fn known_bug_output_is_kept_for_a_viewer_that_is_behind_another() {
-    let shared = Shared::new();
-    let slow = shared.attach(VIEWER, None).unwrap();
+async fn output_is_kept_for_a_viewer_that_is_behind_another() {
+    let shared = Shared::new(true);
+    let slow = shared.attach(VIEWER);
+    drop(shared.attach(OTHER));
     shared.flood();
-    shared.acknowledge(VIEWER, u64::MAX, false);
+    shared.acknowledge(OTHER, u64::MAX, false);
     drop(slow);
-    drop(shared.attach(VIEWER, Some(0)).unwrap());
+    drop(shared.come_back(VIEWER).unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_takes_the_place_of_the_client_that_it_names_and_of_no_other() {
+    let shared = Shared::new(true);
+    drop((shared.attach(STARTER), shared.attach(VIEWER)));
+    for (replaces, is_free) in [(VIEWER, false), (STARTER, true)] {
+        let offset = shared.command.output_log.read(None, Reading::Silent, &Connection::default());
+        let message = json!({"offset": offset.unwrap().offset, "replaces": replaces});
+        drop(shared.attach_with(OTHER, message).unwrap());
+        shared.acknowledge(OTHER, 0, true);
+        assert_eq!(shared.flood(), is_free);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_forgets_the_clients_that_have_been_away_longest_but_not_its_starter() {
+    for (first, is_kept) in [(STARTER, true), (VIEWER, false)] {
+        let shared = Shared::new(true);
+        drop(shared.attach(first));
+        for client in OTHER..OTHER + MAX_ABSENT_CLIENTS as u64 {
+            tokio::time::sleep(SHORT_PAUSE).await;
+            drop(shared.attach(client));
+            shared.acknowledge(client, 0, true);
+        }
+        assert_eq!(shared.flood(), !is_kept);
+    }
 }

@@ -20,18 +20,28 @@ use std::path::Path;
 use std::rc::Rc;
 use std::{fs, io};
 
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Semaphore;
+
 use self::entry::describe;
 use self::links::follow;
 use self::packed::Packed;
 use crate::protocol::filesystem::{At, Entry, Found, Kind, Move, exactly};
 use crate::protocol::{Code, Empty, RpcError};
-use crate::tuning::MAX_LISTED;
+use crate::spool::Room;
+use crate::tuning::{FEW_NAMES, MAX_FILE_THREADS, MAX_LISTED};
 use roost_init::accounts::{Accounts, User};
 
 /// Does `work` on another thread. A disk may wait for the bucket, and commands should not.
 pub async fn in_thread_pool<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
 ) -> Result<T, RpcError> {
+    static THREADS: Semaphore = Semaphore::const_new(MAX_FILE_THREADS);
+    let thread = THREADS.acquire().await;
+    let work = move || {
+        let _thread = thread;
+        work()
+    };
     tokio::task::spawn_blocking(work).await.map_err(|error| Code::Internal.because(error))?
 }
 
@@ -75,7 +85,8 @@ fn make_directories(user: &User, path: &Path) -> Result<(), RpcError> {
         match fs::create_dir(path) {
             Ok(()) => std::os::unix::fs::chown(path, Some(user.uid), Some(user.gid)),
             Err(_) if path.is_dir() => Ok(()),
-            Err(_) if follow(user, path).exists() => Err(io::ErrorKind::NotADirectory.into()),
+            // It may be a link that leads nowhere. To the SDKs, `already_exists` means a directory.
+            Err(_) if path.symlink_metadata().is_ok() => Err(io::ErrorKind::NotADirectory.into()),
             Err(error) => Err(error),
         }
         .map_err(at(path))?;
@@ -108,14 +119,14 @@ pub fn remove(user: &User, At { path, raw, .. }: At) -> Result<Empty, RpcError> 
 }
 
 /// Gives a [`crate::protocol::filesystem::Listing`] in JSON.
-pub fn list(user: &User, At { path, raw, depth, .. }: At) -> Result<Packed, RpcError> {
-    let (accounts, mut json, mut count) = (Accounts::read(), Packed::default(), 0);
-    json.push(br#"{"entries":["#);
-    let path = user.resolve(exactly(&path, &raw));
-    let mut unseen = children(user, &path, 1).map_err(at(&path))?;
-    while let Some(Child { directory, name, level }) = unseen.pop() {
+pub fn list(user: &User, At { path, raw, depth, .. }: At, room: &Room) -> Result<Packed, RpcError> {
+    let (accounts, mut json, mut count) = (Accounts::read(), Packed::new(room), 0);
+    json.push(br#"{"entries":["#)?;
+    let (path, mut unseen) = (user.resolve(exactly(&path, &raw)), Unseen::default());
+    unseen.add(user, &path, 1).map_err(at(&path))?;
+    while let Some(Child { directory, name, level }) = unseen.children.pop() {
         let path = directory.join(&*name);
-        if count + unseen.len() >= MAX_LISTED {
+        if count + unseen.children.len() >= MAX_LISTED {
             let why = format!("a listing may have {MAX_LISTED} entries");
             return Err(Code::InvalidArgument.because(why));
         }
@@ -126,32 +137,47 @@ pub fn list(user: &User, At { path, raw, depth, .. }: At) -> Result<Packed, RpcE
         };
         if level < depth && matches!(entry, Entry { kind: Kind::Directory, is_symlink: false, .. })
         {
-            unseen.extend(children(user, &path, level + 1).unwrap_or_default());
+            drop(unseen.add(user, &path, level + 1));
         }
         if count > 0 {
-            json.push(b",");
+            json.push(b",")?;
         }
-        json.push(&serde_json::to_vec(&entry).expect("an entry is plain data"));
+        json.push(&serde_json::to_vec(&entry).expect("an entry is plain data"))?;
         count += 1;
     }
-    json.push(b"]}");
+    json.push(b"]}")?;
     Ok(json)
 }
 
-/// What has yet to be listed. A whole path for each would take several times the memory.
+/// What has yet to be listed, the last first.
+#[derive(Default)]
+struct Unseen {
+    children: Vec<Child>,
+    turn: Option<MutexGuard<'static, ()>>,
+}
+
+/// A whole path for each would take several times the memory.
 struct Child {
     directory: Rc<Path>,
     name: Box<OsStr>,
     level: u32,
 }
 
-/// What a directory holds, each with `level`, the last name first.
-fn children(user: &User, directory: &Path, level: u32) -> io::Result<Vec<Child>> {
-    let children = fs::read_dir(follow(user, directory))?.take(MAX_LISTED + 1);
-    let directory = Rc::<Path>::from(directory);
-    let mut children = children
-        .map(|it| Ok(Child { directory: directory.clone(), name: it?.file_name().into(), level }))
-        .collect::<io::Result<Vec<_>>>()?;
-    children.sort_unstable_by(|a, b| b.name.cmp(&a.name));
-    Ok(children)
+impl Unseen {
+    /// Adds what a directory holds, each with `level`.
+    fn add(&mut self, user: &User, directory: &Path, level: u32) -> io::Result<()> {
+        static MANY_NAMES: Mutex<()> = Mutex::new(());
+        let (before, shared) = (self.children.len(), Rc::<Path>::from(directory));
+        let mut entries = fs::read_dir(follow(user, directory))?.take(MAX_LISTED + 1 - before);
+        let added = entries.try_for_each(|entry| {
+            if self.children.len() >= FEW_NAMES && self.turn.is_none() {
+                self.turn = Some(MANY_NAMES.lock());
+            }
+            let name = entry?.file_name().into();
+            self.children.push(Child { directory: shared.clone(), name, level });
+            Ok(())
+        });
+        self.children[before..].sort_unstable_by(|a, b| b.name.cmp(&a.name));
+        added
+    }
 }

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use rustix::fs::{
-    AtFlags, CWD, FallocateFlags, OFlags, PROC_SUPER_MAGIC, XattrFlags, fallocate, fgetxattr,
+    AtFlags, CWD, FallocateFlags, Mode, OFlags, PROC_SUPER_MAGIC, XattrFlags, fallocate, fgetxattr,
     flistxattr, fremovexattr, fsetxattr, linkat, statfs,
 };
 use rustix::io::Errno;
@@ -19,6 +19,7 @@ use rustix::io::Errno;
 use super::entry::MAX_ATTRIBUTE_BYTES;
 use super::links::MAX_LINKS;
 use super::overwrites::Overwrites;
+use crate::spool::unnamed_file;
 
 /// A file needs a name before it can be renamed over another. It has one like this for a moment.
 pub const TEMPORARY_PREFIX: &str = ".roost-upload-";
@@ -29,20 +30,29 @@ pub struct Staged {
     pub file: File,
     /// The path to replace, which is not a symbolic link, unless it is in /proc.
     target: PathBuf,
+    /// The file that was there, which is open neither for reading nor for writing.
     old: Option<File>,
     /// Whether `file` can take the target's place.
     is_beside: bool,
 }
 
 impl Staged {
-    /// `old` is the file at `path`, open for writing, if there is one.
+    /// Opens the file that is to be replaced, for writing if it can. A program that is running cannot be
+    /// written, but another can take its name.
+    pub fn open_old(path: &Path, flags: OFlags) -> io::Result<File> {
+        let open = |access: OFlags| {
+            rustix::fs::open(path, access | flags | OFlags::CLOEXEC, Mode::empty())
+        };
+        match open(OFlags::WRONLY) {
+            Err(Errno::TXTBSY) => Ok(open(OFlags::RDONLY)?.into()),
+            opened => Ok(opened?.into()),
+        }
+    }
+
+    /// `old` is the file at `path`, if there is one, from [`Self::open_old`].
     pub fn new(path: &Path, old: Option<File>) -> io::Result<Self> {
         let target = follow_links(std::path::absolute(path)?, Path::to_owned)?;
-        let unnamed = |directory: &Path| {
-            let flags = OFlags::TMPFILE.bits().cast_signed();
-            File::options().read(true).write(true).custom_flags(flags).open(directory)
-        };
-        let beside = unnamed(directory_of(&target))
+        let beside = unnamed_file(directory_of(&target))
             .and_then(|file| old.iter().try_for_each(|old| inherit(&file, old)).map(|()| file));
         let must_copy = |error: &io::Error| match error.kind() {
             // Such filesystems as /proc have no files without names.
@@ -52,17 +62,31 @@ impl Staged {
             _ => false,
         };
         let (file, is_beside) = match beside {
-            Err(error) if must_copy(&error) => (unnamed(&std::env::temp_dir())?, false),
+            Err(error) if must_copy(&error) => (unnamed_file(&std::env::temp_dir())?, false),
             file => (file?, true),
         };
+        // A program could not be started while it was open for writing.
+        let old = old.map(|old| reopen(&old, OFlags::PATH)).transpose()?;
         Ok(Self { file, target, old, is_beside })
+    }
+
+    /// Another file with no name, on the same filesystem as its own.
+    pub(super) fn another_file(&self) -> io::Result<File> {
+        match self.is_beside {
+            true => unnamed_file(directory_of(&self.target)),
+            false => unnamed_file(&std::env::temp_dir()),
+        }
     }
 
     /// Puts the contents in place, durably. `describe` gives a file its owner, mode and metadata.
     pub fn commit(self, describe: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
         // It has no name at all if it was replaced or removed meanwhile.
         let has_other_names = match &self.old {
-            Some(old) => old.metadata()?.nlink() > 1,
+            // A program that is running keeps its other names, as it would after `mv`.
+            Some(old) => {
+                old.metadata()?.nlink() > 1
+                    && reopen(old, OFlags::WRONLY).err() != Some(Errno::TXTBSY)
+            }
             None => false,
         };
         if self.is_beside && !has_other_names {
@@ -79,7 +103,7 @@ impl Staged {
     }
 
     fn take_name(&self) -> io::Result<()> {
-        let own = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+        let own = path_of(&self.file);
         let link = |path: &Path| linkat(CWD, &own, CWD, path, AtFlags::SYMLINK_FOLLOW);
         match link(&self.target) {
             Err(Errno::EXIST) => {}
@@ -107,7 +131,10 @@ impl Staged {
 
     /// For a file that must keep its inode. Only a crash during this copy can tear it.
     fn copy_in_place(mut self, describe: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
-        let mut old = self.old.map_or_else(|| File::create_new(&self.target), Ok)?;
+        let mut old = match &self.old {
+            Some(old) => reopen(old, OFlags::WRONLY)?,
+            None => File::create_new(&self.target)?,
+        };
         let length = self.file.metadata()?.len();
         let overwrites = Overwrites::of(&old)?;
         let turn = overwrites.begin();
@@ -130,6 +157,14 @@ impl Staged {
             synced => synced,
         }
     }
+}
+
+fn path_of(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+fn reopen(file: &File, flags: OFlags) -> rustix::io::Result<File> {
+    Ok(rustix::fs::open(path_of(file), flags | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
 fn directory_of(path: &Path) -> &Path {

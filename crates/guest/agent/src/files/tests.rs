@@ -4,42 +4,44 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, symlink};
-use std::sync::Arc;
+use std::process::Stdio;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use roost_init::accounts::User;
-use rustix::fs::{CWD, FileType, Mode};
+use rustix::fs::{CWD, FileType, Mode, OFlags};
 use tempfile::TempDir;
 
 use super::staging::Staged;
 use super::transfer::{download, upload};
-use super::watch::{Watchers, follow};
-use crate::intake::Intake;
-use crate::protocol::filesystem::{At, Listing, Watched};
+use crate::protocol::filesystem::{At, Listing};
 use crate::protocol::{Code, RpcError};
-use crate::tuning::{MAX_FILE_THREADS, MAX_UNREAD_CHANGES, PIECE_BYTES};
+use crate::spool::Room;
+use crate::tuning::{MAX_FILE_THREADS, PAGE_BYTES, SMALL_FILE_BYTES, WIDE_PIECE_BYTES};
+use crate::window::{Places, Window};
 
-struct Home(TempDir);
+const PIECE_BYTES: usize = SMALL_FILE_BYTES as usize;
+
+pub struct Home(TempDir);
 
 impl Home {
     /// It has `file`, which holds "old contents".
-    fn new() -> Self {
+    pub fn new() -> Self {
         let home = Self(tempfile::tempdir().unwrap());
         fs::write(home.path("file"), "old contents").unwrap();
         home
     }
 
-    fn user(&self) -> User {
+    pub fn user(&self) -> User {
         let (home, own) = (self.0.path().to_owned(), self.0.path().metadata().unwrap());
         let (name, shell, groups) = Default::default();
         User { name, uid: own.uid(), gid: own.gid(), groups, home, shell }
     }
 
-    fn path(&self, name: &str) -> std::path::PathBuf {
+    pub fn path(&self, name: &str) -> std::path::PathBuf {
         self.0.path().join(name)
     }
 
@@ -61,12 +63,19 @@ impl Home {
         headers: HeaderMap,
         body: Bytes,
     ) -> Result<(), RpcError> {
-        upload(&self.user(), path.map(AsRef::as_ref), None, &headers, stream::iter([Ok(body)]))
-            .await
-            .map(drop)
+        upload(
+            &self.user(),
+            path.map(AsRef::as_ref),
+            None,
+            &headers,
+            stream::iter([Ok(body)]),
+            Window::default(),
+        )
+        .await
+        .map(drop)
     }
 
-    async fn write(&self, path: &str) -> Result<(), RpcError> {
+    pub async fn write(&self, path: &str) -> Result<(), RpcError> {
         self.send(Some(path), HeaderMap::new(), "new".into()).await
     }
 
@@ -100,9 +109,14 @@ fn uploads_that_wait_for_their_bodies_leave_the_threads_to_other_calls() {
     fs::write(home.path("source"), &contents).unwrap();
     let copy = async |number: usize| {
         let (user, name) = (home.user(), number.to_string());
-        let (_, pieces) = download(&user, Some("source".as_ref()), Arc::default()).await.unwrap();
+        let (_, pieces) =
+            download(&user, Some("source".as_ref()), &Room::default(), Window::default())
+                .await
+                .unwrap();
         let pieces = pieces.map_err(|error| panic!("{error}")).boxed();
-        upload(&user, Some(name.as_ref()), None, &HeaderMap::new(), pieces).await.unwrap();
+        upload(&user, Some(name.as_ref()), None, &HeaderMap::new(), pieces, Window::default())
+            .await
+            .unwrap();
         assert!(home.read(&name) == contents);
     };
     let copies = futures::future::join_all((0..2 * MAX_FILE_THREADS).map(copy));
@@ -120,7 +134,9 @@ async fn a_compressed_upload_may_come_in_any_pieces() {
     encoder.write_all(contents.as_bytes()).unwrap();
     let pieces = stream::iter(encoder.finish().unwrap()).map(|byte| Ok(vec![byte].into()));
     let headers = HeaderMap::from_iter([(CONTENT_ENCODING, "gzip".parse().unwrap())]);
-    upload(&home.user(), Some("file".as_ref()), None, &headers, pieces).await.unwrap();
+    upload(&home.user(), Some("file".as_ref()), None, &headers, pieces, Window::default())
+        .await
+        .unwrap();
     assert!(home.read("file") == contents);
 }
 
@@ -194,8 +210,12 @@ fn two_uploads_that_overwrite_one_file_take_turns() {
 async fn a_download_gives_one_version_of_a_file_or_fails() {
     let (home, contents) = (Home::new(), |byte| Bytes::from(vec![byte; 3 * PIECE_BYTES]));
     home.send(Some("file"), HeaderMap::new(), contents(1)).await.unwrap();
-    let begin =
-        async || download(&home.user(), Some("file".as_ref()), Arc::default()).await.unwrap().1;
+    let begin = async || {
+        download(&home.user(), Some("file".as_ref()), &Room::default(), Window::default())
+            .await
+            .unwrap()
+            .1
+    };
     let pieces = begin().await;
     home.send(Some("file"), HeaderMap::new(), contents(2)).await.unwrap();
     assert!(pieces.try_collect::<Vec<_>>().await.unwrap().concat() == contents(1));
@@ -209,33 +229,68 @@ async fn a_download_gives_one_version_of_a_file_or_fails() {
 
 #[tokio::test]
 async fn downloads_that_are_not_read_hold_little_and_go_on_when_they_are() {
-    let (home, intake) = (Home::new(), Arc::new(Intake::new(8 << 20)));
-    let contents = Vec::from_iter((0..3 * PIECE_BYTES + 1).map(|n| (n % 251) as u8));
-    fs::write(home.path("file"), &contents).unwrap();
-    let mut unread = Vec::new();
-    for _ in 0..100 {
-        let begun = download(&home.user(), Some("file".as_ref()), intake.clone()).await;
-        let mut pieces = intake.pace(begun.unwrap().1).map(Result::unwrap).boxed();
-        let held = [pieces.next().await.unwrap(), pieces.next().await.unwrap()];
-        unread.push((held, pieces));
+    let (home, room, places) = (Home::new(), Room::new(0, &std::env::temp_dir()), Places::new(4));
+    for length in [PIECE_BYTES - 1, 3 * PIECE_BYTES + 1] {
+        let contents = Vec::from_iter((0..length).map(|n| (n % 251) as u8));
+        fs::write(home.path("file"), &contents).unwrap();
+        let mut unread = Vec::new();
+        for _ in 0..100 {
+            let begun = download(&home.user(), Some("file".as_ref()), &room, places.window()).await;
+            let mut pieces = begun.unwrap().1.map(Result::unwrap).boxed();
+            unread.push((pieces.next().await.unwrap(), pieces));
+        }
+        let held_bytes: usize = unread.iter().map(|it| it.0.len()).sum();
+        assert_eq!(held_bytes, 4 * WIDE_PIECE_BYTES + 96 * PAGE_BYTES);
+        let (first, pieces) = unread.pop().unwrap();
+        assert!(stream::iter([first]).chain(pieces).collect::<Vec<_>>().await.concat() == contents);
     }
-    let held_bytes: usize = unread.iter().flat_map(|it| &it.0).map(Bytes::len).sum();
-    assert!(held_bytes < 10 << 20, "{held_bytes}");
-    let (held, mut pieces) = unread.pop().unwrap();
-    let mut read = held.concat();
-    drop(held);
-    while let Some(piece) = pieces.next().await {
-        read.extend(piece);
-    }
-    assert!(read == contents);
-    drop(unread);
-    assert_eq!(intake.piece_bytes(), PIECE_BYTES);
+}
 
-    let mut ready = intake.pace(stream::repeat_with(|| Ok("piece".into()))).boxed();
-    let held = [ready.next().await, ready.next().await];
-    assert!(ready.next().now_or_never().is_none());
-    drop(held);
-    ready.next().await.unwrap().unwrap();
+#[tokio::test]
+async fn a_file_is_downloaded_with_neither_room_nor_a_disk_and_so_is_one_in_proc() {
+    let (home, room) = (Home::new(), Room::new(0, "/dev/missing".as_ref()));
+    fs::write(home.path("file"), vec![7; PIECE_BYTES]).unwrap();
+    for path in [home.path("file"), "/proc/version".into()] {
+        let begun = download(&home.user(), Some(&path), &room, Window::default()).await;
+        let (length, pieces) = begun.unwrap();
+        let got = pieces.try_collect::<Vec<_>>().await.unwrap().concat();
+        assert!(got == fs::read(path).unwrap() && got.len() as u64 == length);
+    }
+}
+
+#[tokio::test]
+async fn an_upload_replaces_a_program_that_is_running() {
+    let home = Home::new();
+    // A copy that this process wrote could still be open in another test's child.
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("/bin/sh").arg(home.path("server")).status().unwrap().success());
+    fs::hard_link(home.path("server"), home.path("other")).unwrap();
+    let start = |name| tokio::process::Command::new(home.path(name)).stdin(Stdio::piped()).spawn();
+    let old = Staged::open_old(&home.path("server"), OFlags::empty()).unwrap();
+    let _under_way = Staged::new(&home.path("server"), Some(old)).unwrap();
+    let mut server = start("server").expect("an upload that is under way kept it from starting");
+    home.write("server").await.unwrap();
+    assert_eq!(home.read("server"), "new");
+    assert!(server.wait().await.unwrap().success());
+    assert!(fs::read(home.path("other")).unwrap() == fs::read("/bin/sh").unwrap());
+}
+
+/// The SDKs choose their exception and their advice by the code.
+#[tokio::test]
+async fn a_mistake_in_a_call_is_not_blamed_on_the_disk_or_taken_for_success() {
+    let home = Home::new();
+    symlink("missing", home.path("dangling")).unwrap();
+    symlink("loop", home.path("loop")).unwrap();
+    for path in ["dangling", "dangling/below"] {
+        let made = super::make_directory(&home.user(), At { path: path.into(), ..At::default() });
+        assert_eq!(made.unwrap_err().code, Code::InvalidArgument);
+    }
+    assert_eq!(home.write("loop").await.unwrap_err().code, Code::InvalidArgument);
+    let long = ("x-metadata-key".parse().unwrap(), "x".repeat(70_000).parse().unwrap());
+    for header in [long, (CONTENT_ENCODING, "gzip".parse().unwrap())] {
+        let sent = home.send(Some("file"), HeaderMap::from_iter([header]), "\x1f".into()).await;
+        assert_eq!(sent.unwrap_err().code, Code::InvalidArgument);
+    }
 }
 
 #[tokio::test]
@@ -249,9 +304,10 @@ async fn a_long_listing_takes_a_fraction_of_its_length_and_arrives_whole() {
             names.push(name);
         }
     }
-    let packed = super::list(&home.user(), At { depth: 2, ..At::default() }).unwrap();
+    let room = Room::new(1 << 20, "/dev/missing".as_ref());
+    let packed = super::list(&home.user(), At { depth: 2, ..At::default() }, &room).unwrap();
     let length = packed.length() as usize;
-    assert!(packed.kept_bytes() < length / 4, "{} of {length}", packed.kept_bytes());
+    assert!(room.used_bytes() < length / 4, "{} of {length}", room.used_bytes());
     let json = packed.into_pieces().try_collect::<Vec<_>>().await.unwrap().concat();
     assert_eq!(json.len(), length);
     let listing: Listing = serde_json::from_slice(&json).unwrap();
@@ -277,112 +333,6 @@ async fn an_upload_to_a_descriptor_reaches_the_file_that_is_open() {
     assert_eq!(io::read_to_string(open).unwrap(), "new");
 }
 
-#[tokio::test]
-async fn a_watcher_sees_an_upload_as_changes_of_that_file_alone() {
-    let (home, watchers) = (Home::new(), Watchers::default());
-    let watch = serde_json::from_str(r#"{"path": "."}"#).unwrap();
-    let watcher = watchers.create(&home.user(), watch).await.unwrap();
-    for (name, first) in [("new", "CREATE"), ("file", "WRITE")] {
-        home.write(name).await.unwrap();
-        let events = watchers.poll(&watcher).unwrap().events;
-        let seen = Vec::from_iter(events.iter().map(|it| format!("{} {}", it.name, it.kind)));
-        assert_eq!(seen, [first, "CHMOD", "WRITE"].map(|kind| format!("{name} EVENT_TYPE_{kind}")));
-    }
-}
-
-#[tokio::test]
-async fn a_watcher_tells_when_its_own_directory_is_removed_or_renamed() {
-    for kind in ["REMOVE", "RENAME"] {
-        let (home, watchers) = (Home::new(), Watchers::default());
-        fs::create_dir_all(home.path("top/sub")).unwrap();
-        let watch = serde_json::from_str(r#"{"path": "top", "recursive": true}"#).unwrap();
-        let watcher = watchers.create(&home.user(), watch).await.unwrap();
-        fs::remove_dir(home.path("top/sub")).unwrap();
-        match kind {
-            "REMOVE" => fs::remove_dir(home.path("top")).unwrap(),
-            _ => fs::rename(home.path("top"), home.path("other")).unwrap(),
-        }
-        let events = watchers.poll(&watcher).unwrap().events;
-        let seen = Vec::from_iter(events.iter().map(|it| format!("{} {}", it.name, it.kind)));
-        assert_eq!(seen, ["sub EVENT_TYPE_REMOVE".to_owned(), format!(". EVENT_TYPE_{kind}")]);
-    }
-}
-
-#[tokio::test]
-async fn a_watcher_tells_when_it_cannot_follow_a_directory_whose_parent_was_renamed() {
-    for fate in ["renamed", "replaced", "removed"] {
-        let (home, watchers) = (Home::new(), Watchers::default());
-        fs::create_dir_all(home.path("app/src")).unwrap();
-        let watch = serde_json::from_str(r#"{"path": "app/src", "recursive": true}"#).unwrap();
-        let watcher = watchers.create(&home.user(), watch).await.unwrap();
-        fs::rename(home.path("app"), home.path("other")).unwrap();
-        fs::create_dir(home.path("other/src/new")).unwrap();
-        let mut expected = vec!["new EVENT_TYPE_CREATE", ". EVENT_TYPE_RENAME"];
-        match fate {
-            "replaced" => fs::create_dir_all(home.path("app/src/new/stranger")).unwrap(),
-            "removed" => {
-                fs::remove_dir(home.path("other/src/new")).unwrap();
-                fs::remove_dir(home.path("other/src")).unwrap();
-                expected.splice(1.., ["new EVENT_TYPE_REMOVE", ". EVENT_TYPE_REMOVE"]);
-            }
-            _ => {}
-        }
-        let events = watchers.poll(&watcher).unwrap().events;
-        let seen = Vec::from_iter(events.iter().map(|it| format!("{} {}", it.name, it.kind)));
-        assert_eq!(seen, expected, "{fate}");
-    }
-}
-
-#[tokio::test]
-async fn a_watcher_follows_two_directories_that_are_exchanged_and_none_that_has_left() {
-    let (home, watchers) = (Home::new(), Watchers::default());
-    for name in ["top/live/sub", "top/next/sub", "outside/sub"] {
-        fs::create_dir_all(home.path(name)).unwrap();
-    }
-    let watch = serde_json::from_str(r#"{"path": "top", "recursive": true}"#).unwrap();
-    let watcher = watchers.create(&home.user(), watch).await.unwrap();
-    for (new, other) in [("a", "top/next"), ("b", "outside")] {
-        let (from, to) = (home.path(other), home.path("top/live"));
-        rustix::fs::renameat_with(CWD, from, CWD, to, rustix::fs::RenameFlags::EXCHANGE).unwrap();
-        watchers.poll(&watcher).unwrap();
-        let wanted = ["live", "live/sub", "next", "next/sub"].map(|it| format!("{it}/{new}"));
-        wanted.iter().for_each(|it| fs::create_dir(home.path("top").join(it)).unwrap());
-        fs::create_dir(home.path("outside/sub").join(format!("unwatched-{new}"))).unwrap();
-        let events = watchers.poll(&watcher).unwrap().events;
-        assert_eq!(Vec::from_iter(events.into_iter().map(|it| it.name)), wanted);
-    }
-}
-
-#[tokio::test]
-async fn a_watcher_follows_no_directory_that_has_left_a_link_in_its_place() {
-    let (home, watchers) = (Home::new(), Watchers::default());
-    fs::create_dir_all(home.path("top/moved/sub")).unwrap();
-    let watch = serde_json::from_str(r#"{"path": "top", "recursive": true}"#).unwrap();
-    let watcher = watchers.create(&home.user(), watch).await.unwrap();
-    fs::rename(home.path("top/moved"), home.path("outside")).unwrap();
-    symlink("../outside", home.path("top/moved")).unwrap();
-    watchers.poll(&watcher).unwrap();
-    fs::create_dir(home.path("outside/sub/new")).unwrap();
-    assert!(watchers.poll(&watcher).unwrap().events.is_empty());
-}
-
-#[tokio::test]
-async fn a_stream_that_has_waited_takes_room_from_a_newer_watcher_that_nobody_polls() {
-    let (home, watchers) = (Home::new(), Watchers::with_room(4096));
-    let watch = |path| {
-        fs::create_dir(home.path(path)).unwrap();
-        serde_json::from_value(serde_json::json!({ "path": path })).unwrap()
-    };
-    let mut stream = Box::pin(follow(&watchers, &home.user(), watch("quiet")).await.unwrap());
-    assert!(matches!(stream.next().await, Some(Ok(Watched::Start(_)))));
-    assert!(stream.next().now_or_never().is_none());
-    let watcher = watchers.create(&home.user(), watch("busy")).await.unwrap();
-    (100..300).for_each(|name| fs::create_dir(home.path(&format!("busy/{name}"))).unwrap());
-    watchers.take_in(&watcher);
-    fs::create_dir(home.path("quiet/a-longer-name")).unwrap();
-    assert!(matches!(stream.next().await, Some(Ok(Watched::Filesystem(_)))));
-}
-
 #[test]
 fn an_upload_succeeds_where_there_is_nothing_to_sync() {
     let path = "/proc/thread-self/comm";
@@ -391,22 +341,6 @@ fn an_upload_succeeds_where_there_is_nothing_to_sync() {
     staged.file.write_all(b"new").unwrap();
     staged.commit(|_| Ok(())).unwrap();
     assert_eq!(fs::read_to_string(path).unwrap(), "new\n");
-}
-
-#[tokio::test]
-async fn a_watcher_tells_of_a_gap_before_any_change_that_follows_it() {
-    let (home, watchers) = (Home::new(), Watchers::default());
-    let watch = serde_json::from_str(r#"{"path": "."}"#).unwrap();
-    let watcher = watchers.create(&home.user(), watch).await.unwrap();
-    for _ in 0..=MAX_UNREAD_CHANGES / 2 {
-        fs::hard_link(home.path("file"), home.path("link")).unwrap();
-        fs::remove_file(home.path("link")).unwrap();
-    }
-    watchers.poll(&watcher).unwrap();
-    fs::create_dir(home.path("later")).unwrap();
-    assert_eq!(watchers.poll(&watcher).err().map(|it| it.code), Some(Code::DataLoss));
-    fs::create_dir(home.path("last")).unwrap();
-    assert_eq!(watchers.poll(&watcher).unwrap().events[0].name, "last");
 }
 
 #[tokio::test]

@@ -2,29 +2,34 @@
 
 use std::fmt::Display;
 use std::fs::{File, Permissions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::io::{self, Read, Seek, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use bytes::Bytes;
-use flate2::write::MultiGzDecoder;
+use flate2::read::MultiGzDecoder;
 use futures::{Stream, StreamExt, TryStreamExt};
 use http::HeaderMap;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use roost_types::Pairs;
-use rustix::fs::OFlags;
-use tokio::sync::mpsc;
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
+use rustix::io::Errno;
+use tokio::time::timeout;
 
 use super::entry::{name_of, set_metadata};
 use super::links::follow;
 use super::overwrites::Overwrites;
 use super::staging::{Staged, follow_links};
 use super::{at, form, in_thread_pool, make_directories};
-use crate::intake::Intake;
+use crate::messages::cannot_keep;
 use crate::protocol::filesystem::Written;
 use crate::protocol::{Code, RpcError};
-use crate::tuning::{MAX_UNMEASURED_BYTES, PIECES_AHEAD};
+use crate::spool::{Room, Spool};
+use crate::tuning::{
+    FREED_AT_ONCE_BYTES, GATHER_TIMEOUT, MAX_READ_BYTES, MAX_UNMEASURED_BYTES, SMALL_FILE_BYTES,
+    WIDE_PIECE_BYTES,
+};
+use crate::window::Window;
 use roost_init::accounts::User;
 
 const METADATA_HEADER_PREFIX: &str = "x-metadata-";
@@ -34,62 +39,74 @@ fn bad(why: impl Display) -> RpcError {
 }
 
 /// Opens nothing but a plain file: a pipe or a device could hold a thread for ever.
-fn open(path: &Path, options: &mut std::fs::OpenOptions) -> Result<File, RpcError> {
-    let flags = (OFlags::NONBLOCK | OFlags::NOCTTY).bits().cast_signed();
-    let file = options.custom_flags(flags).open(path).map_err(at(path))?;
+fn open(path: &Path, open: fn(&Path, OFlags) -> io::Result<File>) -> Result<File, RpcError> {
+    let file = open(path, OFlags::NONBLOCK | OFlags::NOCTTY).map_err(at(path))?;
     match file.metadata().map_err(at(path))?.is_file() {
         true => Ok(file),
         false => Err(bad(format!("{} is a directory or a special file", path.display()))),
     }
 }
 
+fn for_reading(path: &Path, flags: OFlags) -> io::Result<File> {
+    Ok(rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+/// Reads the beginning of a file into `first`, and gives the file's length. Files in /proc and /sys do not
+/// know theirs, and a small file may be rewritten at any moment, so those are read whole.
+fn measure(mut file: &File, path: &Path, first: &Spool) -> Result<u64, RpcError> {
+    let stated_bytes = move || file.metadata().map(|it| it.len()).map_err(at(path));
+    let (mut stated, mut piece) = (stated_bytes()?, Vec::new());
+    while stated <= SMALL_FILE_BYTES {
+        piece.resize(WIDE_PIECE_BYTES, 0);
+        let read = file.read(&mut piece).map_err(at(path))?;
+        if read == 0 {
+            return Ok(first.length());
+        }
+        first.push(&piece[..read]);
+        if first.length() > MAX_UNMEASURED_BYTES {
+            return Err(bad(format!("{} is long, and does not say how long", path.display())));
+        }
+        stated = stated_bytes()?;
+        match first.settle_here() {
+            // A full disk must still be read.
+            Err(_) if stated >= first.length() => break,
+            settled => settled.map_err(cannot_keep)?,
+        }
+    }
+    Ok(stated.max(first.length()))
+}
+
 /// A file's length and its bytes. They break off if an upload overwrites the file in place.
 pub async fn download(
     user: &User,
     path: Option<&Path>,
-    intake: Arc<Intake>,
+    room: &Room,
+    window: Window,
 ) -> Result<(u64, impl Stream<Item = io::Result<Bytes>> + use<>), RpcError> {
     let path = user.resolve(path.ok_or_else(|| bad("the query has no path"))?);
-    let (user, first_bytes) = (user.clone(), intake.piece_bytes());
-    let (first, rest_bytes, file, overwrites, count) = in_thread_pool(move || {
-        let file = open(&follow(&user, &path), File::options().read(true))?;
+    let (user, first) = (user.clone(), room.spool());
+    let (first, length, file, overwrites, count) = in_thread_pool(move || {
+        let file = open(&follow(&user, &path), for_reading)?;
         let overwrites = Overwrites::of(&file).map_err(at(&path))?;
         let _turn = overwrites.hold_back();
-        // Files in /proc and /sys do not know their lengths, so what is small is measured by
-        // reading.
-        let mut first = Vec::new();
-        (&file).take(first_bytes as u64).read_to_end(&mut first).map_err(at(&path))?;
-        let rest_bytes = match file.metadata().map_err(at(&path))?.len() {
-            _ if first.len() < first_bytes => 0,
-            0 => {
-                let mut rest = (&file).take(MAX_UNMEASURED_BYTES);
-                rest.read_to_end(&mut first).map_err(at(&path))?;
-                if rest.limit() == 0 {
-                    return Err(bad(format!(
-                        "{} is long, and does not say how long",
-                        path.display()
-                    )));
-                }
-                0
-            }
-            length => length.saturating_sub(first_bytes as u64),
-        };
-        Ok((first, rest_bytes, file, overwrites.clone(), overwrites.count()))
+        let length = measure(&file, &path, &first)?;
+        Ok((first, length, file, overwrites.clone(), overwrites.count()))
     })
     .await?;
-    let rest = futures::stream::try_unfold(file.take(rest_bytes), move |mut file| {
-        let most = file.limit().min(intake.piece_bytes() as u64) as usize;
+    let (offset, own) = (first.length(), window.clone());
+    let rest = futures::stream::try_unfold((file, offset), move |(file, offset)| {
+        let most = own.piece_bytes(length - offset);
         async move {
             if most == 0 {
                 return Ok(None);
             }
             let read = move || {
                 let mut piece = vec![0; most];
-                let length = file.read(&mut piece)?;
-                piece.truncate(length);
-                Ok((length > 0).then(|| (Bytes::from(piece), file)))
+                file.read_exact_at(&mut piece, offset)
+                    .map_err(|it| RpcError::of("the file", it))?;
+                Ok(Some((Bytes::from(piece), (file, offset + most as u64))))
             };
-            tokio::task::spawn_blocking(read).await?
+            in_thread_pool(read).await.map_err(io::Error::other)
         }
     });
     // Holding the upload back instead would let a client that does not read block it for ever.
@@ -97,7 +114,7 @@ pub async fn download(
         true => piece,
         false => Err(io::Error::other("an upload has overwritten the file")),
     });
-    Ok((first.len() as u64 + rest_bytes, futures::stream::iter([Ok(first.into())]).chain(rest)))
+    Ok((length, first.into_pieces(offset, window).chain(rest)))
 }
 
 /// Writes the one file that `body` is, or each file of the form that it is. A file changes only once
@@ -108,6 +125,7 @@ pub async fn upload(
     mode: Option<u32>,
     headers: &HeaderMap,
     body: impl Stream<Item = hyper::Result<Bytes>> + Send + Unpin + 'static,
+    window: Window,
 ) -> Result<Vec<Written>, RpcError> {
     let pair = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
         Some((
@@ -121,7 +139,7 @@ pub async fn upload(
         Some(b"gzip") => true,
         Some(_) => return Err(bad("an upload may be compressed only with gzip")),
     };
-    let upload = Upload { user: user.clone(), metadata, mode, is_gzip };
+    let upload = Upload { user: user.clone(), metadata, mode, is_gzip, window };
     let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let Ok(boundary) = multer::parse_boundary(content_type.unwrap_or_default()) else {
         let path = path.ok_or_else(|| bad("the query has no path"))?;
@@ -152,49 +170,28 @@ struct Upload {
     metadata: Pairs,
     mode: Option<u32>,
     is_gzip: bool,
+    window: Window,
 }
 
 impl Upload {
     async fn save(
         self,
         path: PathBuf,
-        mut pieces: impl Stream<Item = Result<Bytes, RpcError>> + Unpin,
+        pieces: impl Stream<Item = Result<Bytes, RpcError>> + Unpin,
     ) -> Result<Written, RpcError> {
-        let (sender, receiver) = mpsc::channel(PIECES_AHEAD);
-        // In a task of its own, a write that has all its pieces ends though its client hangs up.
-        let writing = tokio::spawn(self.write(path, receiver));
-        // The body is read to its end even if the write fails, so that the client hears why.
-        let reading = async move {
-            while let Some(piece) = pieces.try_next().await? {
-                drop(sender.send(Some(piece)).await);
-            }
-            drop(sender.send(None).await);
-            Ok(())
-        };
-        let (written, read) = tokio::join!(writing, reading);
-        read.and(written.map_err(|error| Code::Internal.because(error))?)
-    }
-
-    /// The pieces end with None. If they only stop, the upload has broken off.
-    ///
-    /// No thread is kept while they are awaited, since they may be waiting for a call that needs one.
-    async fn write(
-        self,
-        path: PathBuf,
-        mut pieces: mpsc::Receiver<Option<Bytes>>,
-    ) -> Result<Written, RpcError> {
-        let mut draft = in_thread_pool(move || Draft::open(self, path)).await?;
-        loop {
-            let mut batch = Vec::new();
-            if pieces.recv_many(&mut batch, PIECES_AHEAD).await == 0 {
-                // Freeing what was written may have to wait for the disk.
-                return in_thread_pool(move || Err(draft.abandon())).await;
-            }
-            if batch.last() == Some(&None) {
-                return in_thread_pool(move || draft.append(batch)?.commit()).await;
-            }
-            draft = in_thread_pool(move || draft.append(batch)).await?;
+        let (window, mut pieces) = (self.window.clone(), pieces.fuse());
+        // No thread is kept while the pieces are awaited, since they may be waiting for a call that needs one.
+        let mut draft = in_thread_pool(move || Draft::open(self, path)).await.map(Parked::new);
+        // The body is read to its end even if a write fails, so that the client hears why.
+        while let Some(piece) = gather(&mut pieces, &window).await? {
+            let Ok(parked) = draft else { continue };
+            let append = move || parked.take().append(&piece).map(Parked::new);
+            draft = in_thread_pool(append).await;
         }
+        let parked = draft?;
+        // In a task of its own, a write that has all its pieces ends though its client hangs up.
+        let committing = tokio::spawn(in_thread_pool(move || parked.take().commit()));
+        committing.await.map_err(|error| Code::Internal.because(error))?
     }
 
     fn describe(&self, file: &File) -> io::Result<()> {
@@ -206,7 +203,67 @@ impl Upload {
         if let Some(mode) = self.mode {
             file.set_permissions(Permissions::from_mode(mode & 0o777))?;
         }
-        set_metadata(file, &self.metadata)
+        // A file has one block for its attributes, and the kernel says that a full one is a full disk.
+        set_metadata(file, &self.metadata).map_err(|error| match Errno::from_io_error(&error) {
+            Some(Errno::NOSPC) if has_free_space(file) => too_much_metadata(),
+            Some(Errno::TOOBIG | Errno::RANGE | Errno::OPNOTSUPP) => too_much_metadata(),
+            _ => error,
+        })
+    }
+}
+
+fn has_free_space(file: &File) -> bool {
+    rustix::fs::fstatvfs(file).is_ok_and(|disk| disk.f_bavail > 0)
+}
+
+fn too_much_metadata() -> io::Error {
+    let why = "it has no room for that metadata; a file on a disk has about 4,000 bytes for it";
+    io::Error::new(io::ErrorKind::InvalidInput, why)
+}
+
+/// As many of `pieces` as are worth one write, unless they have ended.
+async fn gather(
+    pieces: &mut (impl Stream<Item = Result<Bytes, RpcError>> + Unpin),
+    window: &Window,
+) -> Result<Option<Vec<u8>>, RpcError> {
+    let Some(mut gathered) = pieces.try_next().await?.map(|first| first.to_vec()) else {
+        return Ok(None);
+    };
+    let more = async {
+        while window.is_wide()
+            && gathered.len() + MAX_READ_BYTES <= WIDE_PIECE_BYTES
+            && let Some(piece) = pieces.try_next().await?
+        {
+            gathered.reserve_exact(WIDE_PIECE_BYTES - gathered.len());
+            gathered.extend_from_slice(&piece);
+        }
+        Ok(())
+    };
+    timeout(GATHER_TIMEOUT, more).await.unwrap_or(Ok(())).map(|()| Some(gathered))
+}
+
+/// A draft between two writes. If its upload breaks off it is dropped on another thread, since freeing
+/// what was written may have to wait for the disk.
+struct Parked(Option<Box<Draft>>);
+
+impl Parked {
+    fn new(draft: Draft) -> Self {
+        Self(Some(draft.into()))
+    }
+
+    fn take(mut self) -> Draft {
+        *self.0.take().expect("it is taken only here")
+    }
+}
+
+impl Drop for Parked {
+    fn drop(&mut self) {
+        if let Some(draft) = self.0.take() {
+            tokio::spawn(in_thread_pool(move || {
+                drop(draft);
+                Ok(())
+            }));
+        }
     }
 }
 
@@ -215,14 +272,14 @@ struct Draft {
     upload: Upload,
     path: PathBuf,
     staged: Staged,
-    /// It writes to the staged file.
-    decoder: Option<MultiGzDecoder<File>>,
+    /// A compressed upload waits here until it is whole, since a decoder takes much memory.
+    compressed: Option<File>,
 }
 
 impl Draft {
     fn open(upload: Upload, path: PathBuf) -> Result<Self, RpcError> {
         make_directories(&upload.user, path.parent().unwrap_or(&path))?;
-        let old = match open(&follow(&upload.user, &path), File::options().write(true)) {
+        let old = match open(&follow(&upload.user, &path), Staged::open_old) {
             Err(error) if error.code == Code::NotFound => None,
             old => Some(old?),
         };
@@ -233,32 +290,51 @@ impl Draft {
             target = reach(directory).join(name);
         }
         let staged = Staged::new(&target, old).map_err(at(&path))?;
-        let decoder = upload.is_gzip.then(|| staged.file.try_clone().map(MultiGzDecoder::new));
-        let decoder = decoder.transpose().map_err(at(&path))?;
-        Ok(Self { upload, path, staged, decoder })
+        let compressed = upload.is_gzip.then(|| staged.another_file());
+        let compressed = compressed.transpose().map_err(at(&path))?;
+        Ok(Self { upload, path, staged, compressed })
     }
 
-    fn append(mut self, pieces: Vec<Option<Bytes>>) -> Result<Self, RpcError> {
-        for piece in pieces.into_iter().flatten() {
-            let written = match &mut self.decoder {
-                Some(decoder) => decoder.write_all(&piece),
-                None => self.staged.file.write_all(&piece),
-            };
-            written.map_err(at(&self.path))?;
-        }
+    fn append(self, piece: &[u8]) -> Result<Self, RpcError> {
+        let mut file = self.compressed.as_ref().unwrap_or(&self.staged.file);
+        file.write_all(piece).map_err(at(&self.path))?;
         Ok(self)
     }
 
     fn commit(self) -> Result<Written, RpcError> {
-        let Self { upload, path, staged, decoder } = self;
-        decoder.map(MultiGzDecoder::finish).transpose().map_err(at(&path))?;
+        let Self { upload, path, staged, compressed } = self;
+        if let Some(compressed) = compressed {
+            expand(&compressed, &staged.file).map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => {
+                    bad(format!("{}: its gzip ends early", path.display()))
+                }
+                _ => at(&path)(error),
+            })?;
+        }
         // On a volume this is what makes an answered upload an acknowledged write.
         staged.commit(|file| upload.describe(file)).map_err(at(&path))?;
         let (name, metadata) = (name_of(&path), upload.metadata);
         Ok(Written { name, kind: "file", path: path.display().to_string(), metadata })
     }
+}
 
-    fn abandon(self) -> RpcError {
-        at(&self.path)(io::ErrorKind::UnexpectedEof)
+/// Frees what it has read as it goes, so that the disk needs no room for both.
+fn expand(mut compressed: &File, mut plain: &File) -> io::Result<()> {
+    compressed.rewind()?;
+    let (mut decoder, mut piece) = (MultiGzDecoder::new(compressed), vec![0; WIDE_PIECE_BYTES]);
+    let mut freed = 0;
+    while let length @ 1.. = decoder.read(&mut piece)? {
+        plain.write_all(&piece[..length])?;
+        let read = compressed.stream_position()?;
+        if read - freed >= FREED_AT_ONCE_BYTES {
+            let _ = fallocate(
+                compressed,
+                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+                0,
+                read,
+            );
+            freed = read;
+        }
     }
+    Ok(())
 }

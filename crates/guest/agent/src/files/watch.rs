@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsStr;
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
@@ -9,18 +10,20 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::io::Errno;
 use tokio::io::unix::AsyncFd;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::entry::describe;
 use super::staging::TEMPORARY_PREFIX;
-use super::unread::{Room, Unread};
+use super::unread::{Changes, Unread};
 use super::{at, in_thread_pool, links};
-use crate::protocol::filesystem::{Change, Changes, Watch, Watched, Watcher};
+use crate::protocol::filesystem::{Change, Watch, Watched, Watcher};
 use crate::protocol::{Code, Empty, RpcError};
+use crate::spool::Room;
 use crate::tuning::MAX_POLLED_WATCHERS;
 use roost_init::accounts::{Accounts, User};
 
@@ -65,7 +68,12 @@ impl DirectoryWatch {
         })
         .await?;
         let inotify =
-            inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).map_err(at(&root))?;
+            inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).map_err(|error| {
+                RpcError::own(
+                    "cannot make another watcher (see fs.inotify.max_user_instances)",
+                    error,
+                )
+            })?;
         let inotify = crate::pollable(inotify).map_err(at(&root))?;
         let this = Arc::new(Self {
             inotify,
@@ -74,7 +82,7 @@ impl DirectoryWatch {
             identity,
             watch,
             seen: Mutex::default(),
-            unread: room.open_queue(),
+            unread: Unread::new(room),
         });
         in_thread_pool(move || {
             this.add(&mut this.seen.lock(), &this.root, false)?;
@@ -91,10 +99,21 @@ impl DirectoryWatch {
         let mut unseen = vec![top.to_owned()];
         while let Some(directory) = unseen.pop() {
             let number = match inotify::add_watch(&self.inotify, &directory, wanted) {
-                Err(rustix::io::Errno::NOENT) if directory != self.root => continue,
+                // It has been removed or replaced meanwhile, and its parent's watch tells of that.
+                Err(Errno::NOENT | Errno::NOTDIR) if directory != self.root => continue,
+                Err(Errno::NOSPC) => {
+                    return Err(Code::FailedPrecondition.because(format!(
+                        "cannot watch {}: the machine watches as many directories as \
+                         fs.inotify.max_user_watches allows; watch fewer, or raise that",
+                        directory.display()
+                    )));
+                }
                 number => number.map_err(at(&directory))?,
             };
-            let children = self.watch.recursive.then(|| directory.read_dir().ok()).flatten();
+            let children = match self.watch.recursive.then(|| directory.read_dir()).transpose() {
+                Err(error) if [NotFound, NotADirectory].contains(&error.kind()) => None,
+                children => children.map_err(at(&directory))?,
+            };
             for child in children.into_iter().flatten().flatten() {
                 if is_new {
                     self.note(&child.path(), CREATE);
@@ -109,27 +128,37 @@ impl DirectoryWatch {
     }
 
     fn note(&self, path: &Path, kind: &'static str) {
-        if self.unread.has_gap() {
+        if !self.unread.takes_more() {
             return;
         }
         let name = path.strip_prefix(&self.root).unwrap_or(path).display().to_string();
         let name = if name.is_empty() { ".".to_owned() } else { name };
         let entry =
             self.watch.include_entry.then(|| describe(&self.user, path, &Accounts::read()).ok());
-        self.unread.push(Change { name, kind, entry: entry.flatten().map(Box::new) });
+        self.unread.push(&Change { name, kind: kind.into(), entry: entry.flatten().map(Box::new) });
     }
 
-    /// Takes in all that the kernel has to tell.
+    /// Takes in all that the kernel has to tell. That may wait for the disk.
+    async fn take_in(self: &Arc<Self>) -> Result<(), RpcError> {
+        let own = self.clone();
+        in_thread_pool(move || {
+            own.read_events();
+            Ok(())
+        })
+        .await
+    }
+
     fn read_events(&self) {
         let seen = &mut *self.seen.lock();
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
         let is_in_place = || identity_of(&self.root) == self.identity;
-        let mut is_adrift = false;
+        let (mut is_adrift, mut has_overflowed) = (false, false);
         while let Ok(event) = events.next() {
             let flags = event.events();
             if flags.contains(ReadFlags::QUEUE_OVERFLOW) {
                 self.unread.note_gap();
+                has_overflowed = true;
             }
             if flags.contains(ReadFlags::IGNORED) {
                 seen.directories.remove(&event.wd());
@@ -165,7 +194,7 @@ impl DirectoryWatch {
                 if kind == CREATE && flags.contains(ReadFlags::ISDIR) && self.watch.recursive {
                     is_adrift |= !is_in_place();
                     if !is_adrift {
-                        self.add(seen, &path, true).unwrap_or_else(|_| self.unread.note_gap());
+                        self.add(seen, &path, true).unwrap_or_else(|why| self.fail(seen, why));
                         is_adrift = !is_in_place();
                     }
                 }
@@ -179,11 +208,37 @@ impl DirectoryWatch {
         if is_adrift && !seen.directories.is_empty() {
             self.end(seen, RENAME);
         }
+        if has_overflowed && !seen.directories.is_empty() {
+            self.begin_again(seen).unwrap_or_else(|why| self.fail(seen, why));
+        }
+    }
+
+    /// The kernel has dropped events, so directories may have come and gone unseen.
+    fn begin_again(&self, seen: &mut Seen) -> Result<(), RpcError> {
+        if identity_of(&self.root) != self.identity {
+            return Err(at(&self.root)(NotFound));
+        }
+        let before = std::mem::take(&mut seen.directories);
+        let added = self.add(seen, &self.root, false);
+        for number in before.into_keys().filter(|it| !seen.directories.contains_key(it)) {
+            let _ = inotify::remove_watch(&self.inotify, number);
+        }
+        added
+    }
+
+    /// It would miss changes from now on, so it says so at every call, and frees its watches.
+    fn fail(&self, seen: &mut Seen, why: RpcError) {
+        self.unread.fail(why.code.because(format!("the watcher has stopped: {why}")));
+        self.stop(seen);
     }
 
     /// Tells what has become of the root, and watches no more.
     fn end(&self, seen: &mut Seen, kind: &'static str) {
         self.note(&self.root, kind);
+        self.stop(seen);
+    }
+
+    fn stop(&self, seen: &mut Seen) {
         for number in std::mem::take(&mut seen.directories).into_keys() {
             let _ = inotify::remove_watch(&self.inotify, number);
         }
@@ -234,25 +289,21 @@ pub async fn follow(
     watch: Watch,
 ) -> Result<impl Stream<Item = Result<Watched, RpcError>> + use<>, RpcError> {
     let directory = DirectoryWatch::open(&watchers.room, user, watch).await?;
-    let changes = stream::try_unfold(directory, async |directory| {
+    let batches = stream::try_unfold(directory, async |directory| {
         loop {
-            match directory.unread.take(1)?.pop() {
-                Some(change) => {
-                    return Ok(Some((Watched::Filesystem(change), directory)));
-                }
-                None => {
-                    directory.wait_for_events().await?;
-                    // Its client has been waiting all this time, so it was not left behind.
-                    directory.unread.renew();
-                    directory.read_events();
-                }
+            let changes = directory.unread.take()?;
+            if !changes.is_empty() {
+                return Ok(Some((changes.one_by_one(), directory)));
             }
+            directory.wait_for_events().await?;
+            directory.take_in().await?;
         }
     });
+    let changes = batches.try_flatten().map_ok(Watched::Filesystem);
     Ok(stream::iter([Ok(Watched::Start(Empty {}))]).chain(changes))
 }
 
-#[derive(Default)]
+#[cfg_attr(test, derive(Default))]
 pub struct Watchers {
     /// The watchers that are polled, oldest first.
     polled: Mutex<VecDeque<Polled>>,
@@ -266,17 +317,20 @@ struct Polled {
 }
 
 impl Watchers {
+    /// Their unread changes are kept in `room`.
+    pub fn new(room: Room) -> Self {
+        Self { polled: Mutex::default(), room }
+    }
+
     pub async fn create(&self, user: &User, watch: Watch) -> Result<Watcher, RpcError> {
         // A count would give the same id again after the machine has gone back to saved state.
         let id = std::fs::read_to_string("/proc/sys/kernel/random/uuid")
-            .map_err(|error| RpcError::of("an id for the watcher", error))?;
+            .map_err(|error| RpcError::own("an id for the watcher", error))?;
         let id = id.trim().to_owned();
         let directory = DirectoryWatch::open(&self.room, user, watch).await?;
         let own = directory.clone();
         let task = tokio::spawn(async move {
-            while own.wait_for_events().await.is_ok() {
-                own.read_events();
-            }
+            while own.wait_for_events().await.is_ok() && own.take_in().await.is_ok() {}
         });
         let mut watchers = self.polled.lock();
         if watchers.len() >= MAX_POLLED_WATCHERS {
@@ -290,11 +344,13 @@ impl Watchers {
         Ok(Watcher { watcher_id: id })
     }
 
-    pub fn poll(&self, watcher: &Watcher) -> Result<Changes, RpcError> {
-        let watchers = self.polled.lock();
-        let directory = &watchers[place(&watchers, watcher)?].directory;
-        directory.read_events();
-        Ok(Changes { events: directory.unread.take(usize::MAX)? })
+    pub async fn poll(&self, watcher: &Watcher) -> Result<Changes, RpcError> {
+        let directory = {
+            let watchers = self.polled.lock();
+            watchers[place(&watchers, watcher)?].directory.clone()
+        };
+        directory.take_in().await?;
+        directory.unread.take()
     }
 
     pub fn remove(&self, watcher: &Watcher) -> Result<Empty, RpcError> {
@@ -311,14 +367,4 @@ fn place(watchers: &VecDeque<Polled>, Watcher { watcher_id }: &Watcher) -> Resul
 }
 
 #[cfg(test)]
-impl Watchers {
-    pub fn with_room(max_bytes: usize) -> Self {
-        Self { polled: Mutex::default(), room: Room::new(max_bytes) }
-    }
-
-    /// Does now what the watcher's task would do soon.
-    pub fn take_in(&self, watcher: &Watcher) {
-        let watchers = self.polled.lock();
-        watchers[place(&watchers, watcher).unwrap()].directory.read_events();
-    }
-}
+mod tests;

@@ -159,21 +159,15 @@ pub struct Watcher {
     pub watcher_id: String,
 }
 
-/// The answer to `GetWatcherEvents`.
-#[derive(Debug, Serialize)]
-pub struct Changes {
-    /// What happened since the last.
-    pub events: Vec<Change>,
-}
-
-/// Something that happened in a watched directory.
-#[derive(Debug, Serialize)]
+/// Something that happened in a watched directory. The answer to `GetWatcherEvents` has a list of them,
+/// named `events`.
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Change {
     /// A path from the directory.
     pub name: String,
     /// Such as `EVENT_TYPE_CREATE`.
     #[serde(rename = "type")]
-    pub kind: &'static str,
+    pub kind: String,
     /// What is there now, if that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub entry: Option<Box<Entry>>,

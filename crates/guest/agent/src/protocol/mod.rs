@@ -13,6 +13,7 @@ use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use bytes::{Buf, Bytes, BytesMut};
 use futures::{Stream, stream};
 use http_body_util::BodyExt;
+use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -70,8 +71,11 @@ pub enum Code {
     AlreadyExists,
     /// The process is in no state for that.
     FailedPrecondition,
-    /// A bound was reached, or the disk is full.
+    /// A bound was reached that time may lift. The SDKs advise trying again later.
     ResourceExhausted,
+    /// The disk is full. No code of Connect's means that to the SDKs, so only its status tells.
+    #[serde(rename = "internal", skip_deserializing)]
+    StorageFull,
     /// The time that the client gave has run out.
     DeadlineExceeded,
     /// There is no such call.
@@ -98,11 +102,12 @@ impl Code {
             Self::PermissionDenied => 403,
             Self::NotFound => 404,
             Self::AlreadyExists => 409,
+            Self::ResourceExhausted => 429,
             Self::DataLoss | Self::Internal => 500,
             Self::Unimplemented => 501,
             Self::Unavailable => 503,
             Self::DeadlineExceeded => 504,
-            Self::ResourceExhausted => 507,
+            Self::StorageFull => 507,
         }
     }
 }
@@ -112,16 +117,29 @@ impl RpcError {
     pub fn of(what: impl Display, error: impl Into<io::Error>) -> Self {
         use io::ErrorKind::*;
         let error = error.into();
-        let code = match error.kind() {
-            NotFound => Code::NotFound,
-            AlreadyExists => Code::AlreadyExists,
-            PermissionDenied | ReadOnlyFilesystem => Code::PermissionDenied,
-            StorageFull | QuotaExceeded | OutOfMemory => Code::ResourceExhausted,
-            InvalidInput | InvalidFilename | IsADirectory | NotADirectory => Code::InvalidArgument,
-            BrokenPipe | DirectoryNotEmpty | CrossesDevices => Code::FailedPrecondition,
+        let code = match (error.kind(), Errno::from_io_error(&error)) {
+            (NotFound, _) | (_, Some(Errno::SRCH)) => Code::NotFound,
+            (AlreadyExists, _) => Code::AlreadyExists,
+            (PermissionDenied | ReadOnlyFilesystem, _) => Code::PermissionDenied,
+            (StorageFull | QuotaExceeded, _) => Code::StorageFull,
+            (OutOfMemory | WouldBlock, _) | (_, Some(Errno::MFILE | Errno::NFILE)) => {
+                Code::ResourceExhausted
+            }
+            (InvalidInput | InvalidFilename | IsADirectory | NotADirectory | FileTooLarge, _)
+            | (_, Some(Errno::LOOP)) => Code::InvalidArgument,
+            (BrokenPipe | DirectoryNotEmpty | CrossesDevices, _) => Code::FailedPrecondition,
             _ => Code::Internal,
         };
         code.because(format!("{what}: {error}"))
+    }
+
+    /// The same, for something of the agent's own. A client would take such a code as `not_found` to
+    /// be about the command or the file that it has named.
+    pub fn own(what: impl Display, error: impl Into<io::Error>) -> Self {
+        match Self::of(what, error) {
+            short @ Self { code: Code::StorageFull | Code::ResourceExhausted, .. } => short,
+            other => Self { code: Code::Internal, ..other },
+        }
     }
 }
 
@@ -214,11 +232,11 @@ impl<B: http_body::Body<Data = Bytes, Error: Display> + Unpin> Envelopes<B> {
         }
     }
 
-    /// The length of the next message and its bytes as they come, unless the stream has ended. They
+    /// The bytes of the next message as they come, unless the stream has ended. They
     /// must all be read before the next call.
     pub(crate) async fn next_in_pieces(
         &mut self,
-    ) -> Result<Option<(usize, impl Stream<Item = Result<Bytes, RpcError>>)>, RpcError> {
+    ) -> Result<Option<impl Stream<Item = Result<Bytes, RpcError>>>, RpcError> {
         while self.unread.len() < HEAD_BYTES && self.read_more().await? {}
         let Some((0, length)) = self.head()? else {
             return self.next::<Empty>().await.map(|_| None);
@@ -235,7 +253,7 @@ impl<B: http_body::Body<Data = Bytes, Error: Display> + Unpin> Envelopes<B> {
             let left = left - piece.len();
             Ok(Some((piece.freeze(), (this, left))))
         });
-        Ok(Some((length, pieces)))
+        Ok(Some(pieces))
     }
 
     /// Returns false at the end of the body.
@@ -304,6 +322,24 @@ mod tests {
             bytes.splice(place..=place, junk);
             drop(read(&bytes, piece));
         }
+    }
+
+    /// The SDKs make `resource_exhausted` a rate limit, `not_found` a missing file or process, and the
+    /// status 507 a full disk.
+    #[test]
+    fn the_kernels_errors_get_the_codes_that_the_sdks_give_right_advice_for() {
+        let told =
+            |error: RpcError| (serde_json::to_value(error.code).unwrap(), error.code.status());
+        for (errno, code, status) in [
+            (Errno::NOSPC, "internal", 507),
+            (Errno::NOMEM, "resource_exhausted", 429),
+            (Errno::MFILE, "resource_exhausted", 429),
+            (Errno::SRCH, "not_found", 404),
+        ] {
+            assert_eq!(told(RpcError::of("it", errno)), (code.into(), status));
+        }
+        assert_eq!(RpcError::own("it", Errno::NOENT).code, Code::Internal);
+        assert_eq!(parse::<Code>(br#""internal""#), Ok(Code::Internal));
     }
 
     #[test]

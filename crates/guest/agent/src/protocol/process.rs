@@ -68,6 +68,8 @@ pub struct Start {
     /// Roost's own: how the client takes the output.
     #[serde(default)]
     pub reading: Reading,
+    /// Roost's own: the number that a client which acknowledges has chosen, as in its [`Place`].
+    pub client: Option<u64>,
 }
 
 /// How a client takes a command's output.
@@ -118,6 +120,13 @@ pub struct Attach {
     /// Roost's own: how the client takes the output.
     #[serde(default)]
     pub reading: Reading,
+    /// Roost's own: as in [`Start`].
+    pub client: Option<u64>,
+    /// Roost's own: whether the command's input must stay open until this client has ended its own.
+    #[serde(default)]
+    pub has_input: bool,
+    /// Roost's own: the client that this one carries on for.
+    pub replaces: Option<u64>,
 }
 
 /// `Acknowledge`, which is Roost's own: says how much output has reached its destination.
@@ -129,6 +138,8 @@ pub struct Acknowledge {
     pub offset: u64,
     /// Whether the client is going for good, so that the command need not wait for it.
     pub is_leaving: bool,
+    /// As in [`Start`].
+    pub client: Option<u64>,
 }
 
 /// `CloseStdin`, and the beginning of `StreamInput`.

@@ -1,24 +1,35 @@
-use std::time::Duration;
-
 use futures::FutureExt;
-use parking_lot::Mutex;
+use proptest::prelude::*;
+use tokio::task::unconstrained;
 
 use super::*;
-use crate::commands::Progress;
+use crate::protocol::Blob;
+use crate::protocol::process::{Output, extend_checksum};
+use crate::tuning::{OWN_OUTPUT_PAGES, RETURN_TIMEOUT};
 
-static BLOCK: [u8; 300 << 10] = [7; _];
+pub static BLOCK: [u8; 300 << 10] = [7; _];
 
-fn write(output_log: &OutputLog, bytes: &[u8]) -> bool {
-    output_log.write(Output::Stdout, bytes).now_or_never().is_some()
+pub fn write(output_log: &OutputLog, bytes: &[u8]) -> bool {
+    unconstrained(output_log.write(Channel::Stdout, bytes.into())).now_or_never().is_some()
 }
 
-fn read(output_log: &OutputLog, offset: Option<u64>) -> Result<Reader, RpcError> {
-    output_log.read(offset, Reading::Silent, &Reset::default())
+const CLIENT: Name = Name::Own(1);
+
+fn attach(output_log: &OutputLog, offset: Option<u64>) -> Result<Reader, RpcError> {
+    let mut reader = output_log.read(offset, Reading::Acknowledged, &Connection::default())?;
+    reader.serve(Arrival { name: CLIENT, is_starter: false, has_input: false, replaces: None });
+    Ok(reader)
 }
 
-fn drain(reader: &mut Reader) -> Vec<u8> {
+pub fn read(output_log: &OutputLog, offset: Option<u64>) -> Result<Reader, RpcError> {
+    output_log.read(offset, Reading::Silent, &Connection::default())
+}
+
+pub fn drain(reader: &mut Reader) -> Vec<u8> {
     let mut all = Vec::new();
-    while let Some(Event::Data(Output::Stdout(Blob(bytes)))) = reader.next().now_or_never() {
+    while let Some(Ok(Event::Data(Output::Stdout(Blob(bytes))))) =
+        unconstrained(reader.next()).now_or_never()
+    {
         all.extend(bytes);
     }
     all
@@ -26,7 +37,7 @@ fn drain(reader: &mut Reader) -> Vec<u8> {
 
 #[test]
 fn a_client_that_comes_back_gets_what_it_missed_or_what_it_asks_for() {
-    let output_log = OutputLog::new();
+    let output_log = OutputLog::new(&Room::default());
     write(&output_log, b"seen ");
     assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"seen ");
     write(&output_log, b"missed");
@@ -37,252 +48,125 @@ fn a_client_that_comes_back_gets_what_it_missed_or_what_it_asks_for() {
 
 #[test]
 fn a_whole_mib_is_kept_however_short_its_writes() {
-    let dots = OutputLog::new();
+    let dots = OutputLog::new(&Room::default());
     assert!((0..MAX_OUTPUT_BYTES).all(|_| write(&dots, b".")));
     assert_eq!(drain(&mut read(&dots, Some(0)).unwrap()).len(), MAX_OUTPUT_BYTES);
 
-    let lines = OutputLog::new();
-    let channels: [Channel; 2] = [Output::Stdout, Output::Stderr];
+    let lines = OutputLog::new(&Room::default());
+    let channels = [Channel::Stdout, Channel::Stderr];
     for channel in channels.into_iter().cycle().take(MAX_OUTPUT_BYTES / 16) {
-        lines.write(channel, &[b'.'; 16]).now_or_never().unwrap();
+        lines.write(channel, vec![b'.'; 16]).now_or_never().unwrap();
     }
     assert_eq!(read(&lines, None).unwrap().dropped, 0);
 }
 
 #[test]
 fn a_command_waits_for_an_attached_client_and_for_no_other() {
-    let output_log = OutputLog::new();
+    let output_log = OutputLog::new(&Room::default());
     let mut reader = read(&output_log, None).unwrap();
     assert_eq!([(); 4].map(|()| write(&output_log, &BLOCK)), [true, true, true, false]);
     assert_eq!(drain(&mut reader).len(), 4 * BLOCK.len());
     drop(reader);
     assert!((0..20).all(|_| write(&output_log, &BLOCK)));
     assert_eq!(read(&output_log, Some(0)).err().unwrap().code, Code::DataLoss);
-    assert_eq!(drain(&mut read(&output_log, None).unwrap()).len(), 3 * BLOCK.len());
-}
-
-#[tokio::test(start_paused = true)]
-async fn output_that_was_on_its_way_at_a_reset_is_sent_again_and_so_is_the_end() {
-    let (output_log, reset) = (OutputLog::new(), Reset::default());
-    let mut reader = output_log.read(None, Reading::Silent, &reset).unwrap();
-    for bytes in [&b"seen "[..], b"in flight"] {
-        tokio::time::sleep(DELIVERY_TIME).await;
-        write(&output_log, bytes);
-        assert_eq!(drain(&mut reader), bytes);
-    }
-    output_log.finish(crate::commands::end_of(Ok(Default::default())));
-    drain(&mut reader);
-    drop(reader);
-    assert!(output_log.is_told());
-    reset.set();
-    assert!(!output_log.is_told());
-    assert_eq!(drain(&mut read(&output_log, None).unwrap()), b"in flight");
-    assert!(output_log.is_told());
-}
-
-#[tokio::test(start_paused = true)]
-async fn much_output_is_sent_again_however_long_ago_it_was_sent_and_a_gap_is_told() {
-    let output_log = OutputLog::new();
-    let mut reader = read(&output_log, None).unwrap();
-    write(&output_log, &BLOCK);
-    drain(&mut reader);
-    tokio::time::sleep(10 * DELIVERY_TIME).await;
-    drop(reader);
-    assert_eq!(drain(&mut read(&output_log, None).unwrap()).len(), BLOCK.len());
-    assert!((0..4).all(|_| write(&output_log, &BLOCK)));
-    assert_eq!(read(&output_log, None).unwrap().dropped, 2 * BLOCK.len() as u64);
+    assert_eq!(drain(&mut read(&output_log, None).unwrap()).len(), MAX_OUTPUT_BYTES);
 }
 
 #[tokio::test(start_paused = true)]
 async fn output_is_kept_until_it_is_acknowledged_or_its_client_is_long_gone() {
-    let output_log = OutputLog::new();
-    let attach = |offset| output_log.read(offset, Reading::Acknowledged, &Reset::default());
+    let output_log = OutputLog::new(&Room::default());
+    let attach = |offset| attach(&output_log, offset);
     let mut reader = attach(None).unwrap();
     let send = |()| (write(&output_log, &BLOCK), drain(&mut reader)).0;
     assert_eq!([(); 4].map(send), [true, true, true, false]);
     drop(reader);
     let reader = attach(None).unwrap();
-    assert_eq!((reader.began_at, reader.dropped), (0, 0));
+    assert_eq!((reader.offset, reader.dropped), (0, 0));
     drop(reader);
-    output_log.acknowledge(2 * BLOCK.len() as u64, false);
+    output_log.acknowledge(CLIENT, 2 * BLOCK.len() as u64, false);
     assert!(write(&output_log, &BLOCK));
 
     let began = Instant::now();
-    output_log.write(Output::Stdout, &BLOCK).await;
+    output_log.write(Channel::Stdout, BLOCK.into()).await;
     assert_eq!(began.elapsed(), RETURN_TIMEOUT);
 
     let reader = attach(None).unwrap();
-    output_log.acknowledge(0, true);
+    output_log.acknowledge(CLIENT, 0, true);
     drop(reader);
     assert!((0..20).all(|_| write(&output_log, &BLOCK)));
 }
 
-/// How many of the bytes that a command wrote, one a second, come again at a second attachment.
-async fn repeated_after_steady_output(seconds: usize, is_reset: bool) -> usize {
-    let (output_log, reset) = (OutputLog::new(), Reset::default());
-    let mut reader = output_log.read(None, Reading::Silent, &reset).unwrap();
-    for _ in 0..seconds {
-        tokio::time::sleep(DELIVERY_TIME / 2).await;
-        write(&output_log, b".");
-        drain(&mut reader);
-    }
-    if is_reset {
-        reset.set();
-        drop(reader);
-        tokio::time::sleep(2 * UNNOTICED_TIME).await;
-    }
-    drain(&mut read(&output_log, None).unwrap()).len()
+fn pattern(from: usize, to: usize) -> Vec<u8> {
+    (from..to).map(|n| (n % 251) as u8).collect()
 }
 
-#[tokio::test(start_paused = true)]
-async fn steady_output_comes_again_for_as_long_as_its_loss_could_have_gone_unnoticed() {
-    assert_eq!(repeated_after_steady_output(400, false).await as u64, UNNOTICED_TIME.as_secs());
-
-    // A stalled host notices nothing, and its reset comes only afterwards.
-    let (mut stream, unnoticed) = (Watched::new().await, UNNOTICED_TIME.as_secs() as usize);
-    let lost = "s".repeat(unnoticed);
-    stream.send_slowly(&(".".repeat(400 - unnoticed) + &lost), DELIVERY_TIME / 2).await;
-    stream.reset.set();
-    tokio::time::sleep(2 * UNNOTICED_TIME).await;
-    assert_eq!(stream.repeated_after(Reset::close), format!("..{lost}"));
+async fn write_pattern(output_log: &OutputLog, length: usize) {
+    for piece in pattern(0, length).chunks(PIPE_READ_BYTES) {
+        output_log.write(Channel::Stdout, piece.into()).await;
+    }
+    output_log.finish(crate::commands::end_of(Ok(Default::default())));
 }
 
-#[tokio::test(start_paused = true)]
-async fn steady_output_comes_again_only_from_just_before_a_reset() {
-    for seconds in [8, 400] {
-        assert_eq!(repeated_after_steady_output(seconds, true).await, 2);
+async fn read_to_end(mut reader: Reader) -> Vec<u8> {
+    let mut all = Vec::new();
+    while let Event::Data(Output::Stdout(Blob(bytes))) = reader.next().await.unwrap() {
+        all.extend(bytes);
     }
+    all
 }
 
-/// A silent client's stream, on a connection that is watched for stalls.
-struct Watched {
-    output_log: OutputLog,
-    reader: Reader,
-    reset: Reset,
-    progress: Arc<Mutex<Progress>>,
-}
-
-impl Watched {
-    async fn new() -> Self {
-        let (output_log, reset) = (OutputLog::new(), Reset::default());
-        let progress = Arc::<Mutex<Progress>>::default();
-        let (watched, socket) = (reset.clone(), progress.clone());
-        tokio::spawn(async move { watched.watch(|| *socket.lock()).await });
-        tokio::task::yield_now().await;
-        let reader = output_log.read(None, Reading::Silent, &reset).unwrap();
-        Self { output_log, reader, reset, progress }
+#[tokio::test]
+async fn each_command_keeps_its_last_mib_however_many_there_are() {
+    let (room, length) = (Room::new(2 << 20, &std::env::temp_dir()), 3 * MAX_OUTPUT_BYTES / 2);
+    let (logs, last) = ([(); 80].map(|()| OutputLog::new(&room)), length - MAX_OUTPUT_BYTES);
+    for log in &logs {
+        write_pattern(log, length).await;
+        assert!(log.0.borrow().pages.spool.fits());
     }
-
-    /// Sends one byte, which the host acknowledges unless it is an `s`, for a stall. The host is an
-    /// older one, which confirms nothing.
-    fn send(&mut self, byte: u8) {
-        write(&self.output_log, &[byte]);
-        drain(&mut self.reader);
-        let mut progress = self.progress.lock();
-        progress.written += 1;
-        if byte != b's' {
-            progress.acknowledged = progress.written;
-        }
-    }
-
-    async fn send_slowly(&mut self, bytes: &str, pause: Duration) {
-        for byte in bytes.bytes() {
-            self.send(byte);
-            tokio::time::sleep(pause).await;
-        }
-    }
-
-    /// Ends the connection, and gives what the next client gets.
-    fn repeated_after(self, end: fn(&Reset)) -> String {
-        end(&self.reset);
-        drop(self.reader);
-        assert!(!self.output_log.is_told(), "the end was skipped");
-        String::from_utf8(drain(&mut read(&self.output_log, None).unwrap())).unwrap()
+    for log in &logs {
+        assert!(read_to_end(read(log, None).unwrap()).await == pattern(last, length));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn all_that_was_written_while_the_host_was_stalled_comes_again() {
-    for end in [Reset::set, Reset::close] {
-        for pause in [DELIVERY_TIME / 2, 2 * DELIVERY_TIME] {
-            for bytes in ["0123456789ssssss", "0123456789ssssssa"] {
-                let mut stream = Watched::new().await;
-                let (before, last) = bytes.split_at(bytes.len() - 1);
-                stream.send_slowly(before, pause).await;
-                stream.send_slowly(last, DELIVERY_TIME / 2).await;
-                let again = stream.repeated_after(end);
-                assert!(again.ends_with(&bytes[10..]) && !again.contains('7'), "{again}");
+async fn with_neither_room_nor_a_disk_a_client_misses_nothing_and_a_tail_is_kept() {
+    let (room, length) = (Room::new(0, "/dev/missing".as_ref()), 2 * MAX_OUTPUT_BYTES);
+    let output_log = OutputLog::new(&room);
+    let reader = attach(&output_log, None).unwrap();
+    let ((), got) = tokio::join!(write_pattern(&output_log, length), read_to_end(reader));
+    assert!(got == pattern(0, length));
+
+    let output_log = OutputLog::new(&room);
+    write_pattern(&output_log, length).await;
+    let reader = read(&output_log, None).unwrap();
+    let dropped = reader.dropped as usize;
+    assert_eq!((length - dropped) / PAGE_BYTES, OWN_OUTPUT_PAGES);
+    assert!(read_to_end(reader).await == pattern(dropped, length));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+    #[test]
+    fn any_offset_gives_its_checksum_and_each_later_byte_on_its_own_channel(
+        writes in prop::collection::vec((any::<bool>(), prop_oneof![1..4usize, 4085..4100usize, 1..20_000usize]), 1..30),
+        offset: prop::sample::Index,
+    ) {
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+            let (log, mut all) = (OutputLog::new(&Room::new(0, &std::env::temp_dir())), Vec::new());
+            for (is_error, length) in writes {
+                let bytes = pattern(all.len(), all.len() + length);
+                all.extend(bytes.iter().map(|byte| (is_error, *byte)));
+                log.write(if is_error { Channel::Stderr } else { Channel::Stdout }, bytes).await;
             }
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_end_that_was_written_while_the_host_was_stalled_comes_again() {
-    let mut stream = Watched::new().await;
-    stream.output_log.finish(crate::commands::end_of(Ok(Default::default())));
-    stream.send(b's');
-    tokio::time::sleep(3 * DELIVERY_TIME).await;
-    assert_eq!(stream.repeated_after(Reset::set), "s");
-}
-
-#[tokio::test(start_paused = true)]
-async fn output_from_just_before_a_stall_of_the_guest_comes_again() {
-    let mut stream = Watched::new().await;
-    stream.send(b'a');
-    tokio::time::advance(3 * DELIVERY_TIME).await;
-    stream.send(b'b');
-    assert_eq!(stream.repeated_after(Reset::set), "ab");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_stall_that_the_stream_has_outlived_repeats_nothing() {
-    for (end, expected) in [(Reset::set as fn(&Reset), "9"), (Reset::close, "")] {
-        let mut stream = Watched::new().await;
-        stream.send_slowly("ssssss0123456789", DELIVERY_TIME / 2).await;
-        assert_eq!(stream.repeated_after(end), expected);
-    }
-}
-
-impl Watched {
-    /// Sends bytes that the host acknowledges. It confirms all but an `a`, with which it stalls.
-    async fn send_to_be_confirmed(&mut self, bytes: &str, pause: Duration) {
-        for byte in bytes.bytes() {
-            self.send(byte);
-            let written = self.progress.lock().written;
-            self.reset.expect_confirmation(written);
-            tokio::time::sleep(pause / 2).await;
-            if byte != b'a' {
-                self.reset.confirm(written);
+            log.finish(crate::commands::end_of(Ok(Default::default())));
+            let (offset, mut got) = (offset.index(all.len() + 1), Vec::new());
+            let mut reader = read(&log, Some(offset as u64)).unwrap();
+            assert_eq!(reader.checksum().await.unwrap(), extend_checksum(0, &pattern(0, offset)));
+            while let Event::Data(output) = reader.next().await.unwrap() {
+                let (Output::Stdout(bytes) | Output::Stderr(bytes) | Output::Pty(bytes)) = &output;
+                got.extend(bytes.0.iter().map(|byte| (matches!(output, Output::Stderr(_)), *byte)));
             }
-            tokio::time::sleep(pause / 2).await;
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn output_that_a_host_acknowledged_just_as_it_stalled_comes_again() {
-    for end in [Reset::set, Reset::close] {
-        for has_ended in [false, true] {
-            let mut stream = Watched::new().await;
-            stream.send_to_be_confirmed("01", 3 * DELIVERY_TIME).await;
-            if has_ended {
-                write(&stream.output_log, b"last ");
-                stream.output_log.finish(crate::commands::end_of(Ok(Default::default())));
-            }
-            stream.send_to_be_confirmed("a", 3 * DELIVERY_TIME).await;
-            let expected = if has_ended { "last a" } else { "a" };
-            assert_eq!(stream.repeated_after(end), expected, "it was skipped");
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_client_that_leaves_gets_nothing_again_though_its_last_confirmation_is_on_its_way() {
-    for pause in [DELIVERY_TIME / 100, DELIVERY_TIME / 2, 3 * DELIVERY_TIME] {
-        let mut stream = Watched::new().await;
-        stream.send_to_be_confirmed(&".".repeat(200), pause).await;
-        stream.send_to_be_confirmed("a", DELIVERY_TIME / 4).await;
-        assert_eq!(stream.repeated_after(Reset::close), "");
+            assert!(got == all[offset..]);
+        });
     }
 }

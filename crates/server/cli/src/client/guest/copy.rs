@@ -19,6 +19,7 @@ use roost_agent::protocol::filesystem::{
 use roost_agent::protocol::process::Place;
 use roost_agent::protocol::{Code, Empty};
 use roost_types::Name;
+use rustix::fs::OFlags;
 use tokio_util::io::ReaderStream;
 
 use super::{Agent, Body, is_fault, printable};
@@ -109,7 +110,7 @@ enum Sink {
 
 impl Sink {
     fn open(path: &Path, mode: u32) -> std::io::Result<Self> {
-        match File::options().write(true).open(path) {
+        match Staged::open_old(path, OFlags::empty()) {
             Ok(old) if old.metadata()?.is_file() => {
                 Staged::new(path, Some(old)).map(Self::Replacement)
             }

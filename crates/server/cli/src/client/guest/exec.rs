@@ -48,6 +48,9 @@ pub struct Exec {
     /// How many bytes of that command's output to leave out [default: those known to have arrived]
     #[arg(long, env = "ROOST_OFFSET", value_name = "BYTES", requires = "attach")]
     offset: Option<u64>,
+    /// Carry on for the `exec` with this number, which it prints when a suspend ends it
+    #[arg(long, env = "ROOST_REPLACE", value_name = "CLIENT", requires = "attach")]
+    replace: Option<u64>,
     /// The program and its arguments
     #[arg(trailing_var_arg = true, required_unless_present = "attach")]
     command: Vec<String>,
@@ -67,7 +70,14 @@ impl Shell {
         let tag = format!("roost-{:016x}", rand::random::<u64>());
         let reading = Reading::Acknowledged;
         (
-            Start { process, pty, tag: Some(tag.clone()), stdin: Some(true), reading },
+            Start {
+                process,
+                pty,
+                tag: Some(tag.clone()),
+                stdin: Some(true),
+                reading,
+                client: None,
+            },
             Which::Tag(tag),
         )
     }
@@ -81,14 +91,16 @@ impl Shell {
 pub async fn exec(api: &Api, exec: Exec) -> anyhow::Result<()> {
     let agent = exec.place.agent(api).await?;
     if let Some(pid) = exec.attach {
-        exit_as(Session::new(agent, Which::Pid(pid), false).attach(exec.offset).await?);
+        exit_as(
+            Session::new(agent, Which::Pid(pid), false).attach(exec.offset, exec.replace).await?,
+        );
     }
     let (mut start, which) = exec.place.start(&exec.command, None);
     if exec.keep_awake {
         start.process.envs.insert(KEEP_AWAKE.into(), "1".into());
     }
     if !exec.detach {
-        exit_as(Session::new(agent, which, false).start(&start).await?);
+        exit_as(Session::new(agent, which, false).start(start).await?);
     }
     (start.stdin, start.reading) = (Some(false), Reading::Detached);
     match agent.stream(START, &start).await?.0.next().await.map_err(harmless)? {
@@ -106,7 +118,7 @@ pub async fn shell(api: &Api, shell: Shell) -> anyhow::Result<()> {
     if let Ok(kind) = std::env::var("TERM") {
         start.process.envs.entry("TERM".into()).or_insert(kind);
     }
-    exit_as(Session::new(agent, which, pty.is_some()).start(&start).await?)
+    exit_as(Session::new(agent, which, pty.is_some()).start(start).await?)
 }
 
 fn exit_as(end: End) -> ! {

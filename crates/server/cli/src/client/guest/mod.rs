@@ -163,7 +163,9 @@ impl<'a> Agent<'a> {
 }
 
 fn had_no_effect(answer: &Response<Incoming>) -> bool {
+    // The first is a host's refusal, and the second the agent's.
     is_retryable(answer) && answer.status() == StatusCode::SERVICE_UNAVAILABLE
+        || answer.status() == StatusCode::TOO_MANY_REQUESTS
 }
 
 async fn whole(answer: Response<Incoming>) -> anyhow::Result<Bytes> {

@@ -35,6 +35,8 @@ const CONNECT: &str = "/process.Process/Connect";
 pub struct Session<'a> {
     agent: Agent<'a>,
     which: Which,
+    /// The number by which the agent tells this client from the command's others.
+    client: u64,
     on_terminal: bool,
     writer: Writer,
     /// Whether the agent counts input. One from an older image would take a repeat for more.
@@ -62,22 +64,36 @@ struct Feed {
 
 impl<'a> Session<'a> {
     pub fn new(agent: Agent<'a>, which: Which, on_terminal: bool) -> Self {
-        Self { agent, which, on_terminal, writer: Writer::new(), is_input_counted: false.into() }
+        let (client, writer) = (rand::random(), Writer::new());
+        Self { agent, which, client, on_terminal, writer, is_input_counted: false.into() }
     }
 
-    pub async fn start(&self, start: &Start) -> anyhow::Result<End> {
-        self.run(self.agent.stream(START, start).await?, Heard::default()).await
+    pub async fn start(&self, start: Start) -> anyhow::Result<End> {
+        let start = Start { client: Some(self.client), ..start };
+        self.run(self.agent.stream(START, &start).await?, Heard::default()).await
     }
 
-    pub async fn attach(&self, offset: Option<u64>) -> anyhow::Result<End> {
+    pub async fn attach(&self, offset: Option<u64>, replaces: Option<u64>) -> anyhow::Result<End> {
         let heard = Heard { offset, ..Heard::default() };
-        self.run(self.connect(&heard, None).await?, heard).await
+        self.run(self.connect(&heard, None, replaces).await?, heard).await
     }
 
-    async fn connect(&self, heard: &Heard, input: Option<Place>) -> anyhow::Result<Stream> {
-        let (process, reading) = (self.which.clone(), Reading::Acknowledged);
-        let attach =
-            Attach { process, offset: heard.offset, checksum: heard.checksum, input, reading };
+    async fn connect(
+        &self,
+        heard: &Heard,
+        input: Option<Place>,
+        replaces: Option<u64>,
+    ) -> anyhow::Result<Stream> {
+        let attach = Attach {
+            process: self.which.clone(),
+            offset: heard.offset,
+            checksum: heard.checksum,
+            input,
+            reading: Reading::Acknowledged,
+            client: Some(self.client),
+            has_input: terminal::is_input_redirected(),
+            replaces,
+        };
         self.agent.repeat(async || self.agent.stream(CONNECT, &attach).await).await
     }
 
@@ -109,7 +125,7 @@ impl<'a> Session<'a> {
         (mut events, mut epoch): Stream,
         mut heard: Heard,
     ) -> anyhow::Result<End> {
-        let place = Place { client: rand::random(), offset: 0 };
+        let place = Place { client: self.client, offset: 0 };
         let mut feed =
             Feed { pieces: terminal::input(), pending: Vec::new(), place, is_refused: false };
         loop {
@@ -140,16 +156,15 @@ impl<'a> Session<'a> {
                     true => ", and must be given all of the command's input",
                     false => "",
                 };
-                bail!(
-                    "{name} was suspended; `roost exec {name} --attach {pid} --offset {offset}` carries on{need}"
-                );
+                let flags = format!("--attach {pid} --offset {offset} --replace {}", self.client);
+                bail!("{name} was suspended; `roost exec {name} {flags}` carries on{need}");
             }
             let has_fed = feed.place.offset > 0 || !(feed.is_refused || feed.pending.is_empty());
             ensure!(
                 self.is_input_counted.get() || !has_fed,
                 "the connection broke, and the agent of {name} cannot say which input it has"
             );
-            (events, epoch) = self.connect(&heard, Some(feed.place)).await?;
+            (events, epoch) = self.connect(&heard, Some(feed.place), None).await?;
         }
     }
 
@@ -202,7 +217,8 @@ impl<'a> Session<'a> {
 
     async fn acknowledge(&self, is_leaving: bool) -> anyhow::Result<bool> {
         let (process, offset) = (self.which.clone(), self.writer.progress.borrow().offset);
-        self.tell("Acknowledge", &Acknowledge { process, offset, is_leaving }).await
+        let client = Some(self.client);
+        self.tell("Acknowledge", &Acknowledge { process, offset, is_leaving, client }).await
     }
 
     /// Finds out why a stream broke. To attach again would undo a suspend.

@@ -5,6 +5,7 @@ use std::os::fd::BorrowedFd;
 
 use roost_agent::protocol::process::{Size, Terminal};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{FileType, fstat};
 use rustix::io::retry_on_intr;
 use rustix::stdio::stdin;
 use rustix::termios::{OptionalActions, Termios, tcgetattr, tcgetwinsize, tcsetattr};
@@ -35,6 +36,11 @@ impl Drop for Raw {
 pub fn terminal() -> Option<Terminal> {
     let size = tcgetwinsize(stdin()).ok()?;
     Some(Terminal { size: Size { cols: size.ws_col, rows: size.ws_row } })
+}
+
+/// Whether standard input is a pipe or a file, and not a device such as a terminal or `/dev/null`.
+pub fn is_input_redirected() -> bool {
+    fstat(stdin()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode) != FileType::CharacterDevice)
 }
 
 /// Standard input, read by a thread that nobody has to wait for.

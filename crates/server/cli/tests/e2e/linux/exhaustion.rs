@@ -1,5 +1,10 @@
 //! Commands that use up what a guest has: memory, processes, descriptors and space.
 
+use futures::future::join_all;
+use roost_agent::protocol::Blob;
+use serde_json::json;
+
+use super::working::{Talk, script};
 use super::*;
 
 /// Sixty Pythons, which need about twice the guest's memory. Each leaves its session, as a daemon
@@ -85,6 +90,43 @@ async fn commands_that_hoard_descriptors_leave_a_machine_reachable() {
         use POSIX; while (1) { POSIX::open "/dev/null" or close STDOUT, sleep 1 }') &
         done 2>/dev/null | cat"#;
     survives(hoard).await;
+}
+
+/// Holds nearly all that commands may have: init kills at eleven twelfths of their limit. It counts its
+/// input once it has been told to.
+const LARGE_PROGRAM: &str = r#"exec python3 -c '
+import os, sys, time
+limit = int(open("/sys/fs/cgroup/machine/commands/memory.max").read())
+held = b"x" * (limit * 11 // 12 - (9 << 20))
+print(os.getpid(), flush=True)
+while not os.path.exists("go"): time.sleep(0.5)
+print(sum(map(len, iter(lambda: os.read(0, 1 << 16), b""))))'"#;
+
+#[tokio::test]
+async fn hundreds_of_calls_on_the_agent_and_a_huge_one_leave_a_program_its_memory() {
+    const PIECE_BYTES: usize = 50_000;
+    const HUGE_BYTES: usize = 11 << 20;
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let mut program = Talk::start(script(&lab, "", LARGE_PROGRAM));
+    let pid: u32 = program.hear().await.unwrap().parse().unwrap();
+    let client = lab.client(0).with_timeout(4 * TEST_TIMEOUT);
+    let send = async |request: Request| retried(async || client.call(&request).await).await;
+    let at = |path: &str| Request::machine("49983-vole", Method::POST, path);
+    let input = |bytes| {
+        let message = json!({"process": {"pid": pid}, "input": {"stdin": Blob(vec![0; bytes])}});
+        send(at("/process.Process/SendInput").json(&message))
+    };
+    let upload = |name: String| send(at(&format!("/files?path={name}")).body(vec![0; PIECE_BYTES]));
+    // The input is unread for as long as the uploads last.
+    let uploads = async {
+        join_all((0..128).map(|number| upload(number.to_string()))).await;
+        upload("go".into()).await
+    };
+    tokio::join!(join_all((0..256).map(|_| input(PIECE_BYTES))), uploads);
+    input(HUGE_BYTES).await;
+    program.child.stdin = None;
+    assert_eq!(program.hear().await, Some((256 * PIECE_BYTES + HUGE_BYTES).to_string()));
 }
 
 #[tokio::test]

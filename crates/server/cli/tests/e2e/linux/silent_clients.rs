@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::processes::{freeze, signal};
+use crate::harness::processes::{freeze, signal, succeeds};
 use crate::harness::*;
 
 /// A socket filter of this one instruction drops every packet.
@@ -133,6 +133,27 @@ async fn output_and_an_end_that_a_host_took_just_before_it_stalled_are_sent_agai
             assert_eq!(output(attach(&lab, &tag).await).await, b"lost\n", "{tag}");
         }
     }
+}
+
+/// Nothing shows how much of what reached its computer an SDK's program has taken, so the agent must
+/// guess. Only an offset gives each byte once.
+#[tokio::test]
+async fn output_that_a_client_left_unread_is_given_exactly_to_one_that_names_its_offset() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let words =
+        format!("echo $$ >pid; echo read; echo unread; touch said; {}; echo late", wait_for("go"));
+    let stream = start(&lab, 0, "t", &words).await;
+    // The silence is longer than the agent allows for output to arrive.
+    let pid = lab.sh("vole", &format!("{}; sleep 3; cat pid", wait_for("said"))).await;
+    drop(stream);
+    succeeds(&mut lab.cli("suspend vole")).await;
+    lab.sh("vole", "touch go").await;
+    // The guess may skip what was sent, but never what was not, and it changes no byte.
+    let guessed = output(attach(&lab, "t").await).await;
+    assert!(b"read\nunread\nlate\n".ends_with(&guessed) && guessed.ends_with(b"late\n"));
+    let exact = succeeds(&mut lab.cli(&format!("exec vole --attach {pid} --offset 5"))).await;
+    assert_eq!(exact, "unread\nlate\n");
 }
 
 /// The first output is too large for the buffers on its way, and the second fits in them.

@@ -103,6 +103,33 @@ async fn input_may_be_opened_by_name_and_ends_only_at_its_end() {
 }
 
 #[tokio::test]
+async fn an_attached_pipe_holds_the_input_open_and_is_told_if_an_sdk_closes_that() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    for is_closed_by_sdk in [false, true] {
+        let mut first = Talk::start(script(&lab, "", "echo $$; cat"));
+        let pid: u32 = first.hear().await.unwrap().parse().unwrap();
+        let mut feeder = Talk::start(lab.cli(&format!("exec vole --attach {pid} --offset 0")));
+        feeder.hear().await.unwrap();
+        first.say("first\n").await;
+        first.child.stdin = None;
+        assert_eq!(feeder.hear().await.unwrap(), "first");
+        if is_closed_by_sdk {
+            let close = Request::machine("49983-vole", Method::POST, "/process.Process/CloseStdin");
+            let close = close.json(&serde_json::json!({"process": {"pid": pid}}));
+            lab.client(0).call(&close).await.unwrap();
+            let (code, complaint) = feeder.end().await;
+            assert!(code == 1 && complaint.contains("closed its input"), "{code}: {complaint}");
+        } else {
+            feeder.say("second\n").await;
+            feeder.child.stdin = None;
+            assert_eq!(feeder.hear().await.unwrap(), "second");
+            assert_eq!(feeder.end().await, (0, String::new()));
+        }
+    }
+}
+
+#[tokio::test]
 async fn edits_of_the_hosts_file_outlast_a_reboot_and_a_fork() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "").await;
@@ -225,10 +252,12 @@ async fn a_shell_gets_a_terminal_if_it_is_run_on_one() {
     let shell = command.stdin(its).stdout(Stdio::piped()).spawn().unwrap();
     let is_raw = || !tcgetattr(&ours).unwrap().local_modes.contains(LocalModes::ICANON);
     until("keys go straight through", async || is_raw()).await;
-    rustix::io::write(&ours, b"stty size; exit 5\r").unwrap();
+    rustix::io::write(&ours, b"stty size; stty -a; exit 5\r").unwrap();
     let output =
         tokio::time::timeout(TEST_TIMEOUT, shell.wait_with_output()).await.unwrap().unwrap();
-    assert!(String::from_utf8_lossy(&output.stdout).contains("31 97"), "{output:?}");
+    let screen = String::from_utf8_lossy(&output.stdout);
+    // Without `iutf8`, Backspace erases one byte of a character.
+    assert!(screen.contains("31 97") && screen.contains(" iutf8"), "{screen}");
     assert_eq!((output.status.code(), is_raw()), (Some(5), false));
 }
 

@@ -82,6 +82,11 @@ impl Reset {
         self.0.0.lock().get()
     }
 
+    /// Whether what was sent at that time may not have arrived.
+    pub fn casts_doubt_on(&self, sent_at: Instant) -> bool {
+        self.get().is_some_and(|reset| reset < sent_at + DELIVERY_TIME)
+    }
+
     /// The connection has been reset, or the host doubts that output arrives.
     pub fn set(&self) {
         let mut state = self.0.0.lock();
