@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 251: 226 fixed, 15 partly fixed, 1 open, 9 assumed.
+There are 255: 234 fixed, 10 partly fixed, 1 open, 10 assumed.
 
 ## Lost data
 
@@ -65,14 +65,14 @@ There are 251: 226 fixed, 15 partly fixed, 1 open, 9 assumed.
 | L47 | [Sandboxes that were imported before any host ran were destroyed as the first one started](L47-imported-sandboxes-die-before-a-host-starts.md) | fixed | yes |
 | L49 | [A guest whose sync waited for reads of the bucket counted as hung, and a reboot dropped its files](L49-sync-that-waits-for-reads.md) | fixed | yes |
 | L50 | [A drain kept a new timeout out until the old one had killed the sandbox](L50-move-keeps-a-new-timeout-out.md) | fixed | yes |
-| L51 | [Parallel uploads or input filled a guest with the agent's buffers, and its programs were killed](L51-uploads-and-input-fill-a-guest.md) | partly fixed | yes |
+| L51 | [Parallel uploads or input filled a guest with the agent's buffers, and its programs were killed](L51-uploads-and-input-fill-a-guest.md) | fixed |  |
 | L52 | [A host that was back lost a machine that nobody had asked for](L52-rescue-overtakes-a-second-claim.md) | fixed | yes |
 | L53 | [An export paired a root disk with a later volume](L53-export-pairs-a-disk-with-a-later-volume.md) | fixed | yes |
 | L54 | [A restore that had been refused kept its machine from waking and from flushing](L54-refused-restore-blocks-its-machine.md) | fixed | yes |
 | L55 | [Long listings filled a guest with the agent's buffers, and its programs were killed](L55-long-listings-fill-a-guest.md) | fixed | yes |
 | L56 | [A reboot that waited for an upload kept a new timeout out, and the old one killed the sandbox](L56-reboot-keeps-a-new-timeout-out.md) | fixed | yes |
 | L57 | [Pages that compress passed the test of a narrow link, and a neighbour lost its memory](L57-compressible-pages-pass-the-link-test.md) | fixed | yes |
-| L58 | [Watchers that nobody polled killed a guest's programs](L58-unread-changes-fill-a-guest.md) | fixed | yes |
+| L58 | [Watchers that nobody polled killed a guest's programs](L58-unread-changes-fill-a-guest.md) | fixed |  |
 | L100 | [The notes that show a lost log were dropped in a burst of creates](L100-notes-of-birth-are-dropped-in-a-burst.md) | fixed |  |
 | L110 | [An upload that was spoilt on its way was acknowledged](L110-spoilt-upload-is-acknowledged.md) | fixed |  |
 | L130 | [Removing a template's tag deleted a snapshot named `tags`](L130-removing-a-tag-deletes-a-snapshot.md) | fixed |  |
@@ -111,7 +111,7 @@ There are 251: 226 fixed, 15 partly fixed, 1 open, 9 assumed.
 | --- | --- | --- | --- |
 | W1 | [`roost exec` exited with 0 though input was lost, and died in a move](W01-exec-loses-input.md) | fixed | yes |
 | W2 | [`roost cp` exited with 0 with files missing](W02-cp-succeeds-with-files-missing.md) | fixed | yes |
-| W3 | [Attaching again skipped output, or found no command after `--detach`](W03-attaching-skips-output.md) | partly fixed | yes |
+| W3 | [Attaching again skipped output, or found no command after `--detach`](W03-attaching-skips-output.md) | assumed | yes |
 | W4 | [A stream that was cut looked complete](W04-cut-stream-looks-complete.md) | assumed | yes |
 | W5 | [An export and `roost fsck` reported the wrong outcome](W05-export-and-fsck-misreport.md) | fixed | yes |
 | W6 | [E2B's pause and connect were refused, and had changed the timeout](W06-refused-pause-removes-timeout.md) | fixed | yes |
@@ -172,11 +172,14 @@ There are 251: 226 fixed, 15 partly fixed, 1 open, 9 assumed.
 | W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | partly fixed | yes |
 | W57 | [A restore that met a drain or a rescue blamed a call that was never made](W57-restore-blames-a-call-never-made.md) | fixed | yes |
 | W58 | [Two exports that overlapped both reported one number](W58-two-exports-share-a-number.md) | fixed | yes |
-| W59 | [`roost exec` exited with 0 though its input was lost, if another client had attached](W59-viewer-ends-the-input.md) | partly fixed | yes |
+| W59 | [`roost exec` exited with 0 though its input was lost, if another client had attached](W59-viewer-ends-the-input.md) | fixed |  |
 | W60 | [`roost cp FILE m:dir/.` wrote the file `dir`](W60-copy-to-a-dot-writes-a-file.md) | fixed | yes |
 | W61 | [After two directories were exchanged, a watcher was silent about one of them](W61-exchanged-directory-is-not-watched.md) | fixed | yes |
 | W62 | [An upload to `/proc/sys` got 400, and had taken effect](W62-upload-to-proc-is-refused-and-takes-effect.md) | fixed | yes |
 | W120 | [A fork had its parent's name in an `/etc/hosts` that `sed -i` had edited](W120-fork-keeps-its-parents-name-in-etc-hosts.md) | fixed |  |
+| W125 | [A recursive watcher that could not watch a directory went on answering that nothing had changed](W125-deaf-watcher-answers-200.md) | fixed |  |
+| W126 | [E2B's SDKs gave wrong advice for some of the agent's errors](W126-agents-errors-get-wrong-advice.md) | fixed |  |
+| W128 | [Backspace in a machine's terminal erased one byte of a character](W128-terminal-erases-half-a-character.md) | fixed |  |
 | W132 | [A snapshot could be changed after it was taken](W132-snapshot-changes-after-it-was-taken.md) | fixed |  |
 | W140 | [`roost image import --url` wrote to another fleet, and exited with 0](W140-image-goes-to-another-fleet.md) | fixed |  |
 | W142 | [The guide had balancers repeat requests that had taken effect](W142-guide-retries-a-guests-503.md) | fixed |  |
@@ -245,7 +248,7 @@ There are 251: 226 fixed, 15 partly fixed, 1 open, 9 assumed.
 | P13 | [An upload that its client broke off kept its machine awake for 2 s more](P13-broken-upload-keeps-a-machine-awake.md) | fixed | by reading |
 | P14 | [`roost doctor` passed a host whose `ROOST_MAX_FORMAT` kept it from starting](P14-doctor-ignores-max-format.md) | fixed | yes |
 | P15 | [An SDK that read nothing for a minute lost its command's output](P15-paused-sdk-is-dropped.md) | fixed | by reading |
-| P16 | [Kept output filled a guest's memory, and every new command was killed](P16-kept-output-fills-the-guest.md) | partly fixed | by reading |
+| P16 | [Kept output filled a guest's memory, and every new command was killed](P16-kept-output-fills-the-guest.md) | fixed |  |
 | P17 | [After a pause, all of a steady command's output came again](P17-steady-output-comes-again.md) | fixed | yes |
 | P18 | [A damaged pack was reported as a crashing guest, and was not counted](P18-damaged-pack-looks-like-a-crash.md) | fixed | yes |
 | P19 | [A chain of forks keeps the memory of every deleted ancestor](P19-chain-of-forks-keeps-its-ancestors.md) | fixed |  |
@@ -274,7 +277,7 @@ There are 251: 226 fixed, 15 partly fixed, 1 open, 9 assumed.
 | P45 | [A drain or a SIGTERM refuses requests while a machine's unsaved memory is uploaded](P45-move-refuses-while-memory-uploads.md) | open |  |
 | P46 | [`roost doctor` said that a slow bucket did not answer, and left an object behind](P46-doctor-calls-a-slow-bucket-silent.md) | fixed | yes |
 | P47 | [The format rises while the last old host is still forwarding calls](P47-format-rises-under-a-leaving-host.md) | fixed |  |
-| P48 | [After another client had attached and left, `roost exec` lost output in a move](P48-viewer-loses-anothers-output.md) | partly fixed | yes |
+| P48 | [After another client had attached and left, `roost exec` lost output in a move](P48-viewer-loses-anothers-output.md) | fixed |  |
 | P49 | [`roost doctor` promised emulation to a host that was told to use KVM](P49-doctor-ignores-accel.md) | fixed | yes |
 | P50 | [Outbound connections that a guest had closed kept their places for ever](P50-closed-outbound-connections-keep-their-places.md) | fixed |  |
 | P51 | [An answer that was followed by a reset did not reach the guest](P51-answer-before-a-reset-is-lost.md) | fixed | yes |
@@ -284,6 +287,7 @@ There are 251: 226 fixed, 15 partly fixed, 1 open, 9 assumed.
 | P55 | [A host that began to leave alone refuses a request that a newcomer could serve](P55-lone-leaver-refuses-beside-a-newcomer.md) | fixed |  |
 | P58 | [After a stream of input was refused, the next call failed](P58-refused-input-fails-the-next-call.md) | fixed | yes |
 | P101 | [What an abandoned import had uploaded stayed in the bucket for ever](P101-abandoned-import-is-never-collected.md) | fixed |  |
+| P127 | [An upload could not replace a program that was running](P127-upload-over-running-program-fails.md) | fixed |  |
 | P141 | [A token with a line ending shut everyone out of a healthy host](P141-secret-with-a-line-ending.md) | fixed |  |
 | P143 | [`roost dev` dropped `ROOST_OUTBOUND_ALLOW`](P143-dev-drops-hosts-variables.md) | fixed |  |
 | P144 | [Guests could look up no name while the host's first name server was down](P144-only-the-first-name-server-is-asked.md) | fixed |  |
