@@ -39,7 +39,7 @@ It is now listed among the things that are stored, one test pins its results, an
 ## Fixtures while a format is open
 
 Samples are made from the types, so one new variant rewrites every later line of a file. With several people adding variants, committed bytes of format 6 would only have made conflicts.
-An open format has none, and must read what it writes. Format 5's bytes must still be read, and come out the same. The price is that nothing pins a tagged field's name or type until the format is frozen.
+An open format has none, and must read what it writes. Format 5's bytes must still be read, and come out the same. The price is that nothing pins a tagged field's name or type until the format is frozen. From then on each field has lines of its own, so a new one changes no others.
 
 ## Data from real builds
 

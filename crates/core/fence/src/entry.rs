@@ -166,10 +166,10 @@ fn parse_base(bytes: &[u8; BASE_BYTES]) -> Option<Base> {
 
 #[cfg(test)]
 mod tests {
-    use roost_fixtures::{Kept, check, samples};
+    use roost_fixtures::{Kept, check, check_tagged_fields, samples};
 
     use super::*;
-    use crate::record::format5;
+    use crate::record::{self, format5};
 
     fn vole() -> LogName {
         LogName::machine(&"vole".parse().unwrap())
@@ -207,6 +207,16 @@ mod tests {
             write(&Record { base, is_fence: false, ..record.clone() }, format)
         };
         check("log-entry-with-base", Kept::Stored, write_with_base, read);
+
+        check_tagged_fields::<Machine>();
+        check_tagged_fields::<record::Snapshot>();
+        check_tagged_fields::<record::Resume>();
+        check_tagged_fields::<record::Checkpoint>();
+        check_tagged_fields::<record::Volume>();
+        check_tagged_fields::<record::Image>();
+        check_tagged_fields::<record::Token>();
+        check_tagged_fields::<record::Tombstone>();
+        check_tagged_fields::<roost_types::Profile>();
     }
 
     #[test]
@@ -216,6 +226,31 @@ mod tests {
                 assert_eq!(read(&trailer(&vole(), &record, format)).as_ref(), Some(&record));
             }
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "Tombstone.next_mark needs format 6")]
+    fn a_required_field_is_never_left_out_of_an_entry_of_format_5() {
+        let tombstone = record::Tombstone { next_mark: Some(7), ..Default::default() };
+        let record = Record { state: State::Tombstone(tombstone), ..old_records()[0] };
+        assert_eq!(read(&trailer(&vole(), &record, FleetFormat::V6)).as_ref(), Some(&record));
+        trailer(&vole(), &record, FleetFormat(5));
+    }
+
+    #[test]
+    fn a_later_builds_field_is_carried_along_if_it_is_ignorable_and_otherwise_named_in_an_error() {
+        let record = Record { state: State::Tombstone(Default::default()), ..old_records()[0] };
+        let mut bytes = record.encode(FleetFormat::V6).unwrap();
+        assert_eq!(bytes.pop(), Some(0), "it ends with the tombstone's empty list");
+        let with =
+            |is_required: u8| [&bytes, &b"\x01\x05later"[..], &[is_required, 1, 42]].concat();
+        let formats = Formats::up_to(FleetFormat::V6);
+
+        let read = Record::decode(&with(0), &formats).unwrap();
+        assert_eq!(read.encode(FleetFormat::V6), Ok(with(0)));
+        let unknown =
+            DecodeError::UnknownField { what: Record::NAME, field: "Tombstone.later".into() };
+        assert_eq!(Record::decode(&with(1), &formats), Err(unknown));
     }
 
     #[test]

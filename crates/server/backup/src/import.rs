@@ -56,6 +56,9 @@ pub async fn run(
 
     // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
     importer.fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+    let fits = async |item: &Item| Ok(item.record.encode(env.formats().current()).map(drop)?);
+    let problems = each(&importer.progress, "Checking the format", &due, fits).await;
+    crate::ensure_none(&problems, "nothing was imported")?;
     importer.bucket.read_clock(roost_fence::fleet::KEY).await.context("cannot use the bucket")?;
     let writable = crate::retried(async || importer.check_writable().await).await;
     writable.context("cannot write to the fleet's bucket")?;
@@ -157,7 +160,6 @@ impl Importer<'_> {
     }
 
     async fn import(&self, item: &Item) -> anyhow::Result<()> {
-        item.record.encode(self.env.formats().current())?;
         let log = self.fence.log(item.log.clone());
         // Each claim is followed by another look at the log, which shows who won.
         for _ in 0..CLAIM_ATTEMPTS + 3 {

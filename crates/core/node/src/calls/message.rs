@@ -224,9 +224,11 @@ mod tests {
 
     #[test]
     fn fixtures() {
-        use roost_fixtures::{Kept, check_tagged};
+        use roost_fixtures::{Kept, check_tagged, check_tagged_fields};
 
         check_tagged::<Request>("call", Kept::Sent, Request::VERSIONS);
         check_tagged::<Response>("call-answer", Kept::Sent, Response::VERSIONS);
+        check_tagged_fields::<Create>();
+        check_tagged_fields::<Report>();
     }
 }

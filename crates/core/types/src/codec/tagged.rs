@@ -103,6 +103,21 @@ struct Field {
     bytes: Bytes,
 }
 
+/// A struct that was declared with [`tagged!`](crate::tagged!). The fixtures go through its fields.
+pub trait Tagged {
+    /// The struct's name.
+    const NAME: &'static str;
+
+    /// Shows `visitor` each of the tagged fields.
+    fn visit_fields(visitor: &mut impl FieldVisitor);
+}
+
+/// See [`Tagged::visit_fields`].
+pub trait FieldVisitor {
+    /// Takes note of one field, of type `T`.
+    fn visit<T: Serialize + DeserializeOwned>(&mut self, name: &'static str, is_required: bool);
+}
+
 /// One struct's tagged fields, in order of name. Only [`tagged!`](crate::tagged!) uses it.
 #[doc(hidden)]
 pub struct List {
@@ -221,6 +236,14 @@ macro_rules! tagged {
                     return Some(concat!(stringify!($name), ".", stringify!($field)));
                 })*
                 None
+            }
+        }
+
+        impl $crate::codec::tagged::Tagged for $name {
+            const NAME: &'static str = stringify!($name);
+
+            fn visit_fields(_visitor: &mut impl $crate::codec::tagged::FieldVisitor) {
+                $(_visitor.visit::<$type>(stringify!($field), $crate::tagged!(@is_required $kind));)*
             }
         }
 

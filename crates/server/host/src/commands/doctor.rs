@@ -302,6 +302,7 @@ async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
         let fingerprints = |id: &str| keys.iter().flat_map(|keys| keys.fingerprints(id)).collect();
         let fleet = fence.check_fleet(fingerprints).await;
         is_fleet_read.set(fleet.is_ok());
+        let format = fleet.as_ref().ok().and_then(|fleet| Some(fleet.as_ref()?.format));
         // If it is the bucket that failed, the checks below say more about why.
         if let Some(refusal) = fleet.err().filter(|error| !error.is_transient()) {
             return Err(Broken.because(refusal));
@@ -332,6 +333,15 @@ async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
             };
         }
         examine_writes(&bucket).await?;
+        if let Some(format) = format.filter(|format| *format < FleetFormat::OLDEST) {
+            return Err(Weak
+                .because(format!(
+                    "the fleet has format {format}, whose hosts this build cannot join"
+                ))
+                .fix(
+                    "stop every old host first. The first new one then raises the format for good",
+                ));
+        }
         time_writes(env, &bucket, &key).await.map_err(unavailable)
     };
     let mut examined = std::pin::pin!(examined);

@@ -7,7 +7,7 @@ use roost_store::{Backend, Condition, Part};
 use roost_types::FleetFormat;
 
 use super::keys::KeyedCalls;
-use crate::fleet::tool;
+use crate::fleet::{record, tool};
 use crate::harness::processes::succeeds;
 use crate::harness::*;
 
@@ -67,6 +67,7 @@ async fn load_bucket(format: FleetFormat) -> Lab {
 async fn check_bucket(format: FleetFormat) {
     let lab = load_bucket(format).await;
     succeeds(&mut tool(&lab, "fsck", "")).await;
+    assert_eq!(record(&lab).await["format"], format.0, "only a writer raises the format");
     let client = start_fixture_host(&lab, FleetFormat::NEWEST).await;
     lab.converged(3).await;
     for (name, seed) in [("vole", 2), ("pup", 1)] {
