@@ -272,6 +272,7 @@ impl Backend for Remote {
         let body_bytes = body.iter().map(|piece| piece.len() as u64).sum();
         self.call(key, bytes, body_bytes, move |world| {
             let etag = at_once(world.store.put(&owned, body, condition))?;
+            world.links.lock().note_arrival(writer, body_bytes, world.now());
             world.oracle().was_put(&owned, writer);
             world.demand_no_answers_under_ended_lease(&owned);
             Ok(etag)

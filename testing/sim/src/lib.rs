@@ -33,6 +33,7 @@ mod world;
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use roost_types::Safeguard;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -53,6 +54,15 @@ pub use world::{Fault, Host, Outcome, Setup, World, ways};
 /// The values of `--ride-out-s` that seeds take in turn.
 const RIDE_OUTS_S: [u64; 7] = [6, 0, 6, 55, 6, 3, 20];
 
+/// What to use whatever a seed draws.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    /// How many hosts the fleet starts with.
+    pub hosts: Option<usize>,
+    /// Whether to have large guests and narrow links in any case.
+    pub has_large_guests: bool,
+}
+
 /// Draws a fleet of 1 to 40 hosts. Most are small, because a small fleet is quick to simulate and
 /// its faults meet each other more often.
 fn draw_fleet_size(chance: &Chance) -> usize {
@@ -67,14 +77,17 @@ fn draw_fleet_size(chance: &Chance) -> usize {
 /// Runs the simulation of `seed`: calls under faults, and then the demand that all comes right.
 /// A safeguard that is `removed` is a planted bug.
 pub fn simulate(seed: u64, removed: Option<Safeguard>) -> Outcome {
-    simulate_fleet(seed, None, removed)
+    simulate_fleet(seed, Overrides::default(), removed)
 }
 
-/// As [`simulate`], but with this many `hosts` if that is given, whatever the seed draws.
-pub fn simulate_fleet(seed: u64, hosts: Option<usize>, removed: Option<Safeguard>) -> Outcome {
+/// As [`simulate`], but with `overrides`.
+pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard>) -> Outcome {
     let chance = Chance::new(seed);
     let is_crowded = chance.percent(15);
-    let hosts = hosts.unwrap_or(draw_fleet_size(&chance));
+    let has_large_guests = overrides.has_large_guests;
+    // Large uploads meet each other only if they are on the same host.
+    let most_hosts = if has_large_guests { 3 } else { usize::MAX };
+    let hosts = overrides.hosts.unwrap_or(draw_fleet_size(&chance).min(most_hosts));
     // Few seeds have these, because a simulation in which work takes time is slower.
     let hardware = chance.percent(20).then(|| Hardware {
         computers: chance.one_of([1, hosts.div_ceil(2), hosts]),
@@ -88,6 +101,7 @@ pub fn simulate_fleet(seed: u64, hosts: Option<usize>, removed: Option<Safeguard
         is_measured: false,
         slots: if is_crowded { chance.within(1..5) as u32 } else { 1000 },
         is_crowded,
+        has_large_guests,
         cache_pages: chance.one_of([16, 256, 4096]),
         drift_ppm: chance.one_of([0, 100, 20_000]),
         bucket_ms: chance.one_of([2, 20, 50]),
@@ -101,14 +115,16 @@ pub fn simulate_fleet(seed: u64, hosts: Option<usize>, removed: Option<Safeguard
         max_format: None,
         removed,
     };
-    let workload = workload::Workload::draw(&chance);
-    let nemesis = nemesis::Nemesis::draw(&chance, hardware.is_some());
+    let workload = workload::Workload::draw(&chance, has_large_guests);
+    let nemesis = nemesis::Nemesis::draw(&chance, &setup);
     let (length, clear_out) = (chance.millis(10_000..70_000), chance.percent(50));
     World::run(chance, setup, async |world| {
         tracing::info!(seed, setup = ?world.setup, ?workload, ?nemesis, ?length, "the plan");
         world.gather().await;
         let end = world.now() + length;
-        futures::join!(workload.run(&world, end), nemesis.run(&world, end));
+        let links =
+            OptionFuture::from(has_large_guests.then(|| nemesis::narrow_links(&world, end)));
+        futures::join!(workload.run(&world, end), nemesis.run(&world, end), links);
         world.settle(clear_out).await;
     })
 }

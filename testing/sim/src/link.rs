@@ -14,6 +14,14 @@ use crate::world::World;
 /// A link carries this much at a time. A new rate applies from the next piece.
 const PIECE_BYTES: u64 = 32 << 10;
 
+/// The least rate with which flushes are promised to be timely.
+const FLOOR_KIB_PER_S: u64 = 2 << 10;
+/// They are not promised either if a link falls below one part in so many of what it was carrying.
+const GREATEST_FALL: u64 = 4;
+/// What a link was carrying is the most that it took in any `STRETCH` of the last `RECENT`.
+const STRETCH: Duration = Duration::from_secs(2);
+const RECENT: Duration = Duration::from_secs(6);
+
 /// What a narrow link is like.
 #[derive(Clone, Copy, Debug)]
 pub struct NarrowLink {
@@ -69,9 +77,30 @@ pub struct Links {
     pub narrowings: BTreeMap<u64, (ProcessId, NarrowLink)>,
     /// A host has an entry for as long as a task is carrying its calls.
     queues: BTreeMap<ProcessId, VecDeque<Transfer>>,
+    /// When each of a host's recent writes reached the bucket, and its bytes.
+    carried: BTreeMap<ProcessId, VecDeque<(Duration, u64)>>,
 }
 
 impl Links {
+    pub fn note_arrival(&mut self, host: ProcessId, bytes: u64, now: Duration) {
+        let carried = self.carried.entry(host).or_default();
+        while carried.pop_front_if(|(at, _)| *at + RECENT < now).is_some() {}
+        carried.push_back((now, bytes));
+    }
+
+    /// Whether the link of `host` still keeps to the floor, if it becomes like `link` now.
+    pub fn keeps_to_floor(&self, host: ProcessId, link: NarrowLink, now: Duration) -> bool {
+        let carried = self.carried.get(&host).into_iter().flatten();
+        let recent = carried.filter(|(at, _)| *at + RECENT >= now);
+        let bytes_from = |from: Duration| -> u64 {
+            let stretch = recent.clone().filter(|(at, _)| (from..from + STRETCH).contains(at));
+            stretch.map(|(_, bytes)| bytes).sum()
+        };
+        let most_bytes = recent.clone().map(|(at, _)| bytes_from(*at)).max().unwrap_or(0);
+        let carried_kib_per_s = (most_bytes.max(link.burst_bytes) >> 10) / STRETCH.as_secs();
+        link.kib_per_s >= FLOOR_KIB_PER_S.max(carried_kib_per_s / GREATEST_FALL)
+    }
+
     fn narrowest(&mut self, host: ProcessId) -> Option<&mut NarrowLink> {
         let own = self.narrowings.values_mut().filter(|(process, _)| *process == host);
         own.map(|(_, link)| link).min_by_key(|link| link.kib_per_s)

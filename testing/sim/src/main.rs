@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use clap::{Parser, ValueEnum};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use roost_sim::{Outcome, simulate_fleet};
+use roost_sim::{Outcome, Overrides, simulate_fleet};
 use roost_types::Safeguard;
 
 /// Run Roost's fleet under faults, in virtual time, and check every promise
@@ -38,6 +38,9 @@ struct Args {
     /// Start every fleet with this many hosts [default: each seed draws 1 to 40]
     #[arg(long, value_name = "N")]
     hosts: Option<NonZero<usize>>,
+    /// Have large guests and narrow links in every seed
+    #[arg(long)]
+    large: bool,
     /// Plant a bug, to see it caught
     #[arg(long)]
     without: Option<Removed>,
@@ -99,11 +102,12 @@ fn main() -> ExitCode {
     let (next, totals) = (AtomicU64::new(seeds.start), Mutex::new(Totals::default()));
     let count = seeds.end - seeds.start;
     let bar = if args.trace { ProgressBar::hidden() } else { ProgressBar::new(count) };
+    let overrides = Overrides { hosts: args.hosts.map(NonZero::get), has_large_guests: args.large };
     let began = Instant::now();
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|it| seeds.contains(it)) {
             SEED.set(seed);
-            let outcome = simulate_fleet(seed, args.hosts.map(NonZero::get), removed);
+            let outcome = simulate_fleet(seed, overrides, removed);
             if let Some(violation) = &outcome.violation {
                 bar.suspend(|| println!("seed {seed}: {violation}"));
             }

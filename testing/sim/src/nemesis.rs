@@ -9,12 +9,16 @@ use roost_driver::Guest;
 
 use crate::Chance;
 use crate::bucket::{BucketFault, Symptom};
+use crate::link::{NarrowLink, Queue};
 use crate::network::NetworkFault;
 use crate::oracle::Trouble;
-use crate::world::{Host, World, ways};
+use crate::world::{Host, Setup, World, ways};
 
 /// How many hosts may join a fleet, beyond those that it began with.
 const MAX_JOINED_HOSTS: usize = 4;
+
+/// For how long links stay narrow after the last call, so that its flush falls due meanwhile.
+const NARROW_AFTER_CALLS: Duration = Duration::from_secs(65);
 
 /// Which faults one simulation has.
 #[derive(Clone, Debug)]
@@ -52,7 +56,10 @@ enum FaultKind {
 impl Nemesis {
     /// Leaves out some kinds of fault and stresses others. One seed in ten has only planned
     /// changes, under which nothing may be refused.
-    pub fn draw(chance: &Chance, has_computers: bool) -> Self {
+    ///
+    /// With large guests that is every other seed, since few other faults leave flushes promised.
+    pub fn draw(chance: &Chance, setup: &Setup) -> Self {
+        let has_computers = setup.hardware.is_some();
         let unplanned = [
             (FaultKind::Kill, 4),
             (FaultKind::KillAll, 1),
@@ -78,7 +85,7 @@ impl Nemesis {
             (FaultKind::Drain, 2),
             (FaultKind::Join, 1),
         ];
-        let is_only_planned = chance.percent(10);
+        let is_only_planned = chance.percent(if setup.has_large_guests { 50 } else { 10 });
         let kinds = unplanned.into_iter().filter(|_| !is_only_planned).chain(harmless);
         let mix = kinds.map(|(kind, weight)| (kind, weight * chance.one_of([0, 0, 1, 1, 3])));
         Self { mix: mix.collect(), gap_ms: chance.one_of([2000, 6000, 20_000]) }
@@ -100,6 +107,22 @@ impl Nemesis {
             at += world.chance.millis(0..self.gap_ms);
         }
         while faults.next().await.is_some() {}
+    }
+}
+
+/// Keeps most hosts' links narrow until a while after `end`, and changes their rates now and then.
+pub async fn narrow_links(world: &World, end: Duration) {
+    let (chance, end) = (&world.chance, end + NARROW_AFTER_CALLS);
+    let queue = chance.one_of([Queue::InOrder, Queue::LargeInOrder, Queue::InTurns]);
+    let longest_ms = chance.one_of([20_000, 60_000, 400_000]);
+    let weights = [(256, 1), (1 << 10, 2), (2 << 10, 14), (4 << 10, 4), (16 << 10, 2)];
+    while world.now() < end {
+        let narrow = |host: Arc<Host>| {
+            let kib_per_s = chance.weighted(&weights).filter(|_| chance.percent(85))?;
+            Some(world.narrow_link(&host, NarrowLink::new(kib_per_s, queue)))
+        };
+        let _narrow: Vec<_> = world.hosts().into_iter().filter_map(narrow).collect();
+        world.executor.sleep_until(end.min(world.now() + chance.millis(5000..longest_ms))).await;
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Workload {
 #[derive(Clone, Copy, Debug)]
 enum Operation {
     Request(Work),
+    /// A request to write some mebibytes of noise.
+    Fill(fn(u32) -> Work),
     Create,
     Fork,
     Status,
@@ -41,6 +43,10 @@ enum Operation {
 
 const VOLUMES: u64 = 3;
 const BULK_WRITES: u64 = 3;
+/// The memory and the least root disk of a large guest.
+const LARGE_MIB: u32 = 64;
+/// How much noise all guests write between them. It is really hashed and stored, which takes time.
+const NOISE_MIB: u32 = 160;
 
 /// A name that is known to be lawful.
 pub fn name(text: impl AsRef<str>) -> Name {
@@ -50,7 +56,7 @@ pub fn name(text: impl AsRef<str>) -> Name {
 impl Workload {
     /// Leaves out some kinds of call and stresses others: one even mix would hide the bugs that
     /// need, say, many forks and no deletes.
-    pub fn draw(chance: &Chance) -> Self {
+    pub fn draw(chance: &Chance, has_large_guests: bool) -> Self {
         let usual = [
             (Operation::Request(Work::Read), 10),
             (Operation::Request(Work::Count), 10),
@@ -75,6 +81,9 @@ impl Workload {
         let mut mix = usual.map(vary).to_vec();
         mix.extend([(Operation::Create, 6), (Operation::CreateVolume, 2)]);
         mix.push((Operation::Request(Work::Bulk), u64::from(chance.percent(3))));
+        if has_large_guests {
+            return Self::with_large_guests(chance, mix);
+        }
         Self {
             names: chance.one_of([1, 2, 4, 8, 16]),
             gap_ms: chance.one_of([150, 400, 1000]),
@@ -82,20 +91,42 @@ impl Workload {
         }
     }
 
+    /// Adds large writes to `mix`, and more saves. Guests are seldom ended, so that those pile up.
+    fn with_large_guests(chance: &Chance, mut mix: Vec<(Operation, u64)>) -> Self {
+        let ends_guest =
+            |it| matches!(it, Operation::Delete | Operation::Reboot | Operation::Restore);
+        mix.retain(|(operation, _)| !ends_guest(*operation) || chance.percent(30));
+        // A flush that is asked for would leave the timer nothing to do.
+        mix.retain(|(operation, _)| !matches!(operation, Operation::Flush) || chance.percent(30));
+        mix.extend([
+            (Operation::Fill(Work::FillMemory), chance.one_of([4, 20])),
+            (Operation::Fill(Work::FillDisk), chance.one_of([0, 4, 20])),
+            (Operation::Request(Work::Disk), 5),
+            (Operation::Suspend, chance.one_of([0, 5])),
+            (Operation::Checkpoint, chance.one_of([0, 5])),
+        ]);
+        Self { names: chance.one_of([1, 2, 4, 16]), gap_ms: chance.one_of([1000, 3000]), mix }
+    }
+
     /// Makes calls, without waiting for their answers, until `end`.
     pub async fn run(&self, world: &World, end: Duration) {
-        let (mut number, mut bulk_writes) = (0, 0);
+        let (mut number, mut bulk_writes, mut noise_mib) = (0, 0, 0);
         while world.now() < end {
             // Calls come in bursts, so that some race.
             let gap_ms = world.chance.one_of([10, self.gap_ms]);
             world.executor.sleep(world.chance.millis(0..gap_ms)).await;
-            let chosen = world.chance.weighted(&self.mix).expect("creates always have weight");
+            let mut chosen = world.chance.weighted(&self.mix).expect("creates always have weight");
             number += 1;
             if matches!(chosen, Operation::Request(Work::Bulk)) {
                 bulk_writes += 1;
                 if bulk_writes > BULK_WRITES {
                     continue;
                 }
+            }
+            if let Operation::Fill(work) = chosen {
+                let mib = world.chance.one_of([1, 6, 6, 20, 60]).min(NOISE_MIB - noise_mib);
+                noise_mib += mib;
+                chosen = Operation::Request(if mib > 0 { work(mib) } else { Work::Disk });
             }
             if let Some(call) = self.call(world, chosen, number) {
                 world.spawn(repeat_if_keyed(world.clone(), call));
@@ -116,12 +147,14 @@ impl Workload {
         let ask = match chosen {
             Operation::List => return world.list_at(&*world.entrance()?).and(None),
             Operation::Request(work) => return Some(Ask::Request(work).of(&target)),
+            Operation::Fill(_) => unreachable!("its size has been drawn"),
             Operation::Create => {
+                let mib = if world.setup.has_large_guests { LARGE_MIB } else { 8 };
                 target = any_machine();
                 let settings = Settings {
-                    memory_mib: 8,
+                    memory_mib: mib,
                     // No two creates ask for the same, so the oracle can tell which made what.
-                    disk_mib: 8 + number,
+                    disk_mib: mib + number,
                     idle_timeout_ms: chance.one_of([0, 50, 500, 2000, 10_000]),
                     pause: number.is_multiple_of(2),
                     volume: chance.percent(50).then(any_volume),

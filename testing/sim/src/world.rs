@@ -54,6 +54,8 @@ pub struct Setup {
     pub slots: u32,
     /// Whether slots may run out, which excuses refusals.
     pub is_crowded: bool,
+    /// Whether random clients make large guests, and the nemesis narrows links.
+    pub has_large_guests: bool,
     /// The size of each host's cache.
     pub cache_pages: u64,
     /// Each clock is fast or slow by up to this many millionths.
@@ -87,6 +89,7 @@ impl Default for Setup {
             is_measured: false,
             slots: 1000,
             is_crowded: false,
+            has_large_guests: false,
             cache_pages: 4096,
             drift_ppm: 20_000,
             bucket_ms: 30,
@@ -210,6 +213,8 @@ pub struct Fault {
     world: World,
     id: u64,
     paused: Option<Process>,
+    /// A further trouble, which ends with this one.
+    besides: Option<Box<Fault>>,
 }
 
 impl Drop for Fault {
@@ -476,7 +481,7 @@ impl World {
     /// Tells the oracle that something is wrong, which excuses some things for a time.
     pub fn trouble(&self, trouble: Trouble) -> Fault {
         let id = self.oracle().troubles.begin(trouble);
-        Fault { world: self.clone(), id, paused: None }
+        Fault { world: self.clone(), id, paused: None, besides: None }
     }
 
     /// As SIGSTOP, or a loop that hangs.
@@ -511,8 +516,11 @@ impl World {
     /// Narrows the link from `host` to the bucket.
     pub fn narrow_link(&self, host: &Host, how: NarrowLink) -> Fault {
         tracing::info!(name = %host.name, ?how, "narrowing a link");
-        let fault = self.trouble(Trouble::NarrowLink(host.process.id()));
-        self.links.lock().narrowings.insert(fault.id, (host.process.id(), how));
+        let (id, mut links) = (host.process.id(), self.links.lock());
+        let mut fault = self.trouble(Trouble::NarrowLink(id));
+        let is_below_floor = !links.keeps_to_floor(id, how, self.now());
+        fault.besides = is_below_floor.then(|| Box::new(self.trouble(Trouble::BelowFloor(id))));
+        links.narrowings.insert(fault.id, (id, how));
         fault
     }
 

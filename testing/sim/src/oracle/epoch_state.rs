@@ -16,7 +16,7 @@ use crate::guest::{Done, device_state};
 use crate::versions::{Disks, PageWrite, Version};
 
 /// The oldest that an unflushed write may be when its machine answers.
-const FLUSHED_WITHIN: Duration = Duration::from_secs(60);
+pub(super) const FLUSHED_WITHIN: Duration = Duration::from_secs(60);
 
 /// The youngest that saved memory may be when it is given up, by a host whose clock runs fast.
 const EXPIRES_AFTER: Duration = Duration::from_secs(48);

@@ -136,6 +136,9 @@ impl Oracle {
         let is_same_life = born.is_none() || !is_alive || born == record.birth();
         demand!(self, is_same_life, "unique-name", "{log} was born again without being deleted");
 
+        if log.kind == Kind::Machine {
+            self.demand_timely_flush(&log.name);
+        }
         let mut volume = Version::default();
         match &record.state {
             State::Machine(machine) => {

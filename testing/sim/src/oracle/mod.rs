@@ -6,11 +6,13 @@
 //! | `leases` | that no living host loses its lease, whatever its peers or an outage do |
 //! | `logs` | that each log is one chain, and that nothing needed is deleted |
 //! | `epoch_state` | that what is committed, resumed and answered is a lawful state of the machine |
+//! | `flushes` | that a root disk's writes are flushed in a minute |
 //! | `paused` | that a frozen guest is only a cache, and ends with its epoch |
 //! | `calls`, `replies` | that what clients are told is what happened |
 
 mod calls;
 mod epoch_state;
+mod flushes;
 mod leases;
 mod logs;
 mod paused;
@@ -24,7 +26,7 @@ use std::time::Duration;
 
 use roost_chunks::PackId;
 use roost_store::MemoryBackend;
-use roost_types::{Epoch, IncarnationId, LogName, Name};
+use roost_types::{Epoch, IncarnationId, Kind, LogName, Name};
 use tokio_util::sync::CancellationToken;
 
 pub use self::calls::CallId;
@@ -81,6 +83,7 @@ pub struct Oracle {
     is_crowded: bool,
     is_measured: bool,
     flushes_memory: bool,
+    has_large_guests: bool,
     /// When each version of memory was made.
     memory_made_at: BTreeMap<Version, Duration>,
     /// Of each host.
@@ -115,6 +118,7 @@ impl Oracle {
             is_crowded: setup.is_crowded,
             is_measured: setup.is_measured,
             flushes_memory: setup.flushes_memory,
+            has_large_guests: setup.has_large_guests,
             memory_made_at: BTreeMap::new(),
             slots: setup.slots as usize,
             ride_out: setup.ride_out,
@@ -160,6 +164,7 @@ impl Oracle {
     }
 
     pub(crate) fn conclude(&mut self) -> (Option<Violation>, BTreeMap<&'static str, u64>) {
+        self.living(Kind::Machine).for_each(|(name, _)| self.demand_timely_flush(name));
         (self.violation.get().cloned(), self.counts.clone())
     }
 

@@ -21,6 +21,8 @@ pub enum Trouble {
     Bucket(Option<ProcessId>),
     /// A host's link to the bucket is narrow. That excuses refusals, and no loss.
     NarrowLink(ProcessId),
+    /// It is narrower than flushes need, or has narrowed faster than a host can follow.
+    BelowFloor(ProcessId),
     /// The network is unwell.
     Network,
     /// Some guest has crashed or hung.
@@ -36,7 +38,7 @@ impl Trouble {
     pub fn host(self) -> Option<ProcessId> {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Starved(it) => Some(it),
-            Self::SlowerThanATerm(it) | Self::NarrowLink(it) => Some(it),
+            Self::SlowerThanATerm(it) | Self::NarrowLink(it) | Self::BelowFloor(it) => Some(it),
             Self::Bucket(host) => host,
             Self::Network | Self::Guest | Self::OneGuest(_) | Self::Shortage => None,
         }
@@ -47,7 +49,8 @@ impl Trouble {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Bucket(Some(it)) => it == process,
             Self::Bucket(None) => true,
-            Self::Starved(_) | Self::SlowerThanATerm(_) | Self::NarrowLink(_) => false,
+            Self::Starved(_) | Self::SlowerThanATerm(_) => false,
+            Self::NarrowLink(_) | Self::BelowFloor(_) => false,
             Self::Network | Self::Guest | Self::OneGuest(_) | Self::Shortage => false,
         }
     }
