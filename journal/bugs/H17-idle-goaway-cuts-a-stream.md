@@ -1,10 +1,8 @@
 # H17. A connection in HTTP/2 was taken for idle while a stream was open
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the clients, on `6a99c521`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -31,19 +29,14 @@ now ends with all its output.
 
 A connection stays open for up to 150 s after a long stream, as it does after a short one.
 
-## What is left
+## A host that exits
 
-A host that exits, or is near its limit on connections, still sends a GOAWAY with streams open. So a SIGTERM fails the calls
-that undici 7 has in flight through that host, though the host would serve them to their end. That breaks `drain` and `e2b`.
-`testing/blackbox/known-bugs/H17-sigterm-fails-calls-of-undici-7.py` shows it with a command of 8 s, which ends well in HTTP/1.1.
+A host that exited, or was near its limit on connections, still sent a GOAWAY with streams open. So a SIGTERM failed the calls that undici 7 had in flight through that host, though the host would have served them to their end.
 
-No fix has been tried. HTTP/2 has no other way to send new requests elsewhere. To hold the GOAWAY back until no stream is open
-would have a busy connection, such as a load balancer's, bring new requests until the host must exit and cut them.
+Such a client now gets its GOAWAY once it has had no stream open for 0.1 s, and is served meanwhile. That has a cost: a busy connection brings new calls until the host exits, and those that are then unfinished are cut. So only that
+client is treated so.
 
-## Known issue
+The first idea was to go by the header `lang: js`. But the SDK sends that only to the API, and its calls to an agent have a connection of their own. They name the SDK in `User-Agent`, and not the version of Node. undici 8, which takes a GOAWAY well,
+differs from 7 in that it accepts `zstd`, so a request that does is left alone.
 
-With a certificate, E2B's JavaScript SDK on a Node below 22.19 fails the calls that it has in flight through a host that
-exits on SIGTERM, or is near its limit on connections. Its HTTP client takes a graceful GOAWAY for a failure.
-`httpVersion: "1.1"` avoids it.
-
-Shown by `testing/blackbox/known-bugs/H17-sigterm-fails-calls-of-undici-7.py`.
+`a_leaving_host_sends_an_old_javascript_sdk_no_goaway_until_its_call_has_ended` replaces the script that showed this with the real SDK.

@@ -1,10 +1,8 @@
 # W46. An upload was cut short under a 2xx if its guest answered early and shut down its sending half
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -33,20 +31,21 @@ If a guest accepts a body and closes, and its client neither sends more nor hang
 A guest answered 2xx and closed, and its client sent no more and waited. The host waited a minute or two for the client's next byte. So an answer that only the close can end came 60 s late,
 a suspend took 3.4 s, and the owner's SIGTERM took 50 s.
 
-Once the guest's output has ended, the upload now ends after 2 to 4 s in which the client has sent nothing and nothing is queued for the guest. A guest that leaves bytes queued has not
-closed, so one that reads slowly has as long as before. `a_guest_that_has_ended_its_output_does_not_wait_long_for_a_silent_client` failed without that, and
+Once the guest's output has ended, the upload then ended after 2 to 4 s in which the client has sent nothing and nothing is queued for the guest. A guest that leaves bytes queued has not
+closed, so one that reads slowly has as long as before. A test of that wait failed without it, and
 `a_guest_that_has_ended_its_output_gets_an_upload_that_keeps_moving` guards the first fix.
 
-## What is left
+## That cut an upload whose client paused
 
-If the guest has only shut down its sending half, and the client pauses for over 2 s, the upload can still be cut short under a 2xx.
-`known_bug_a_guest_that_has_ended_its_output_gets_an_upload_that_pauses` shows that. TCP shows a close and a shutdown alike until the guest is sent another byte, and the host has none to send.
-Waiting longer was the first fix, and cost what is told above. It might do to wait while shutting down the host's own sending half after a connection's last answer, and to let no such wait hold
-up a move. That has not been tried.
+TCP shows a close and a shutdown alike until the guest is sent another byte, and the host has none to send. So the second fix was a guess, and a client that paused for 9 s lost half of its body. It had no error, and the guest read an
+orderly end.
 
-## Known issue
+The guess is gone, since nothing waits for the upload any more.
 
-If a guest accepts an upload with a 2xx and shuts down its sending half before it has the body, and the client then
-pauses for over 2 s, the rest of the body can be dropped. The host cannot tell that guest from one that has closed.
+- The end of a connection's last answer is sent at once, by shutting down the host's sending half.
+- An upload whose client has been silent for 2 s holds up no suspend and no move. It keeps its machine from falling asleep, and ends after 60 s without progress.
+- Whatever cuts an upload short resets the guest's connection. If the client has had a 2xx and has more to send, its connection is reset too, once it has all of that answer.
 
-Shown by `known_bug_a_guest_that_has_ended_its_output_gets_an_upload_that_pauses`.
+`a_guest_that_has_ended_its_output_gets_an_upload_that_pauses` was an expected failure. `an_accepted_upload_may_pause_and_whatever_cuts_it_short_resets_both_sides` has the whole case, with a Linux guest.
+
+In HTTP/2 the client's stream is reset with `NO_ERROR`, since hyper has no way to name another reason once the response has ended. And a client that has sent all of its body is told nothing, as over plain TCP.

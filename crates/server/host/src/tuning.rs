@@ -46,8 +46,11 @@ pub const CRASH_MONITOR_TIMEOUT: Duration = fraction(LEASE_TERM, 2, 5);
 /// A host that lags refuses a call that only reads so long after its deadline, whatever step the call
 /// has reached. Until then the call may give a better answer by itself.
 pub const READING_CALL_GRACE: Duration = Duration::from_millis(400);
-/// A request that fails after this long may have been waiting for a body that is not coming.
-pub const BODY_OVERDUE_AFTER: Duration = Duration::from_secs(7);
+/// A response waits this long for so much of a body that nobody wants, to keep its connection.
+pub const DISCARD_BODY_TIMEOUT: Duration = Duration::from_millis(50);
+pub const DISCARD_BODY_BYTES: usize = 64 << 10;
+/// A client that fails its streams at a GOAWAY is sent one only after this long with none open.
+pub const QUIET_BEFORE_GOAWAY: Duration = Duration::from_millis(100);
 
 /// A longer gap between two ticks of the poll clock is a stall. A request that cannot have waited
 /// longer than this in the kernel counts as new.
@@ -86,8 +89,8 @@ pub const GATHER_TIMEOUT: Duration = Duration::from_secs(2);
 pub const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Once a client has shut down its sending half, the host looks this often whether it has gone. If
 /// it is owed no response in HTTP/1, the connection ends when nothing has been written for this
-/// long. A guest has as long for its last messages on a WebSocket, and a client for more of
-/// an upload whose guest has ended its output.
+/// long. A guest has as long for its last messages on a WebSocket. An upload that has been
+/// answered holds up no suspend or move once its client has been silent for as long.
 pub const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A client that shuts down its sending half this soon after its request is presumed to be there,
 /// and is sent nothing ahead of its response unless that takes [`HALF_CLOSE_PROBE_AFTER`].

@@ -140,6 +140,10 @@ pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {
 
     /// Makes it end in a reset, if its guest can tell that from a close.
     fn reset(&self) {}
+
+    /// Says whether more of a request's body is to be written. While it is, whatever ends the
+    /// stream resets it, so that the guest does not take a part for the whole.
+    fn set_unfinished(&self, _: bool) {}
 }
 
 impl Io for tokio::net::UnixStream {}

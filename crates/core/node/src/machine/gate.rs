@@ -375,6 +375,17 @@ impl Permit {
         }
     }
 
+    /// Says whether this request, which has been answered, waits only for a client that is silent.
+    /// Meanwhile it holds up neither a suspend nor a move.
+    pub fn set_silent(&mut self, is_silent: bool) {
+        if is_silent {
+            self.mark_long_lived();
+        } else if std::mem::take(&mut self.is_long_lived) {
+            self.hold_moves_up_for(FINISH_REQUESTS_FOR);
+            self.gate.change_activity(|activity| activity.long_lived -= 1);
+        }
+    }
+
     /// Has a planned move wait only so long for this request, whose answer may be endless.
     pub fn hold_moves_up_for(&mut self, patience: Duration) {
         let before = std::mem::replace(&mut self.patience, patience);

@@ -386,3 +386,55 @@ async fn a_request_that_its_guest_has_begun_to_read_may_be_quiet_past_its_deadli
     let answer = read_head(&mut stream).await;
     assert!(answer.starts_with("HTTP/1.1 204"), "{answer}");
 }
+
+/// Otherwise a client would send its next request on a connection that is being closed.
+#[tokio::test]
+async fn an_upload_that_is_refused_unread_keeps_its_connection_or_says_that_it_ends() {
+    let lab = two_ways_in().await;
+    let token = format!("roost-token: {}", lab.spec().token);
+    let bearer = format!("authorization: Bearer {}", lab.spec().token);
+    let refused = [
+        format!("PUT /disk/0 HTTP/1.1\r\nhost: absent.localhost\r\n{token}"),
+        "PUT /disk/0 HTTP/1.1\r\nhost: absent.localhost".into(),
+        "POST /v1/machines HTTP/1.1\r\nhost: localhost".into(),
+        format!("POST /v1/absent HTTP/1.1\r\nhost: localhost\r\n{bearer}"),
+    ];
+    let chunk = |bytes| format!("transfer-encoding: chunked\r\n\r\n{bytes:x}\r\n");
+    let length = |bytes| format!("content-length: {bytes}\r\n\r\n");
+    for (head, bytes) in refused.iter().flat_map(|head| [(head, 100), (head, 320 << 10)]) {
+        for (framing, end) in [(length(bytes), ""), (chunk(bytes), "\r\n0\r\n\r\n")] {
+            let next = "GET /healthz HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n";
+            let requests = format!("{head}\r\n{framing}{}{end}{next}", "x".repeat(bytes));
+            let answers = ask(&lab.client(0), &requests).await;
+            let (first, rest) = answers.split_once("\r\n\r\n").unwrap();
+            let says_close = first.contains("connection: close");
+            assert!(first.starts_with("HTTP/1.1 40"), "{head}: {answers}");
+            assert_eq!(rest.contains("HTTP/1.1 200"), !says_close, "{head} {framing}: {answers}");
+            assert_eq!(says_close, bytes > 100, "{head} {framing}: {answers}");
+        }
+    }
+}
+
+/// On a Node below 22.19, E2B's SDK fails every open stream at a GOAWAY.
+#[tokio::test]
+async fn a_leaving_host_sends_an_old_javascript_sdk_no_goaway_until_its_call_has_ended() {
+    use crate::harness::frames::*;
+
+    let lab = two_ways_in().await;
+    let entry = 1 - lab.owner("vole").await;
+    let client = lab.client(entry);
+    let fields = [
+        (":path", "/count"),
+        (":authority", "vole.localhost"),
+        ("content-length", "1"),
+        ("user-agent", "e2b-js-sdk/2.0.0"),
+    ];
+    let mut socket = send_post(&client, &fields, frame(PING, 0, 0, &[0; 8])).await;
+    kinds_until(&mut socket, PING).await;
+    lab.signal(entry, Signal::TERM);
+    until("it takes no connections", async || TcpStream::connect(client.addr()).await.is_err())
+        .await;
+    socket.write_all(&frame(DATA, END_STREAM, 1, b"x")).await.unwrap();
+    assert!(!kinds_until(&mut socket, HEADERS).await.contains(&GOAWAY));
+    kinds_until(&mut socket, GOAWAY).await;
+}

@@ -51,6 +51,7 @@ pub struct Connection {
     socket: Mutex<Option<(TcpStream, OwnedSemaphorePermit)>>,
     holder: AtomicU64,
     is_unfinished: AtomicBool,
+    ends_in_reset: AtomicBool,
     pub(super) unflushed: Mutex<Unflushed>,
     /// A WebSocket is read by one task and written by another. Both must hear of a close.
     reader: AtomicWaker,
@@ -88,6 +89,7 @@ impl Connections {
             socket: Mutex::new(Some((stream, permit))),
             holder: AtomicU64::new(ANONYMOUS),
             is_unfinished: AtomicBool::new(false),
+            ends_in_reset: AtomicBool::new(false),
             unflushed: Mutex::default(),
             reader: AtomicWaker::new(),
             writer: AtomicWaker::new(),
@@ -160,6 +162,16 @@ impl Connection {
         self.socket.lock().iter().for_each(|(stream, _)| drop(stream.set_zero_linger()));
         self.is_unfinished.store(true, Relaxed);
         body.inspect_err(move |_| self.close()).boxed_unsync()
+    }
+
+    /// Has it end in a reset once its client has all that was written, or no longer. That is the only
+    /// way to tell a client which has had its 2xx that its upload was cut short.
+    pub fn set_ends_in_reset(&self, ends_in_reset: bool) {
+        self.ends_in_reset.store(ends_in_reset, Relaxed);
+    }
+
+    pub(super) fn ends_in_reset(&self) -> bool {
+        self.ends_in_reset.load(Relaxed)
     }
 
     /// Whether a close would be a reset.

@@ -11,6 +11,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use roost_types::tuning::TICK;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -88,9 +89,22 @@ impl Drop for ClientStream {
         };
         let connection = self.connection.clone();
         runtime.spawn(async move {
-            drop((tokio::time::timeout(LINGER_TIMEOUT, discard(&connection)).await, permit));
+            drop((tokio::time::timeout(LINGER_TIMEOUT, linger(&connection)).await, permit));
         });
     }
+}
+
+async fn linger(connection: &Connection) -> io::Result<()> {
+    if !connection.ends_in_reset() {
+        return discard(connection).await;
+    }
+    // A reset drops whatever the kernel has yet to deliver.
+    while connection.is_delivering() {
+        tokio::time::sleep(TICK).await;
+    }
+    connection.with_socket(TcpStream::set_zero_linger).transpose()?;
+    connection.close();
+    Ok(())
 }
 
 async fn discard(connection: &Connection) -> io::Result<()> {
@@ -151,6 +165,9 @@ impl AsyncWrite for ClientStream {
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         self.connection.finish()?;
+        if self.connection.ends_in_reset() {
+            return Poll::Ready(Ok(()));
+        }
         self.connection.poll_write(cx, AsyncWrite::poll_shutdown)
     }
 }

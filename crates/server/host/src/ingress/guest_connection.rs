@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -31,6 +31,17 @@ pub enum Failure {
     InvalidResponse(InvalidResponse),
 }
 
+/// How an upload stands whose response has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UploadState {
+    /// Its client is sending, or its guest has yet to take what has been sent.
+    UnderWay,
+    /// Its guest has all that has been sent, and its client has sent nothing lately.
+    Silent,
+    /// The guest has taken all of it or has hung up, or it has broken or stalled.
+    Over,
+}
+
 pub struct GuestConnection {
     socket: Socket,
     input: BytesMut,
@@ -42,13 +53,15 @@ pub struct GuestConnection {
     /// The task that writes what could not be written at once, since a guest may respond before it
     /// has read everything. It returns whether the guest took all of it.
     upload: Option<AbortOnDropHandle<Result<bool, Broken>>>,
+    /// For how long it has not moved, since the response ended.
+    still_for: Duration,
 }
 
 impl GuestConnection {
     pub fn new(stream: Stream) -> Self {
         let socket = Socket(Arc::new(Mutex::new(stream)), Arc::default());
-        let (input, rest) = (BytesMut::new(), Rest::NOTHING);
-        Self { socket, input, rest, may_keep: true, is_accepted: false, upload: None }
+        let (input, rest, still_for) = (BytesMut::new(), Rest::NOTHING, Duration::ZERO);
+        Self { socket, input, rest, may_keep: true, is_accepted: false, upload: None, still_for }
     }
 
     /// Returns a function that tells whether the guest has yet to read any of the current request.
@@ -81,6 +94,8 @@ impl GuestConnection {
         self.socket.0.lock().deliver_within(within);
         self.begin(&mut unsent).await?;
         if unsent.has_remaining() || pieces.is_some() {
+            self.socket.0.lock().set_unfinished(true);
+            self.still_for = Duration::ZERO;
             self.spawn_upload(self.socket.clone().upload(unsent, framing, pieces));
         }
         let head = loop {
@@ -95,6 +110,9 @@ impl GuestConnection {
         };
         (self.rest, self.may_keep) = (head.rest, head.may_keep);
         self.is_accepted = (200..300).contains(&head.status);
+        if !self.is_accepted && self.upload.is_some() {
+            self.socket.0.lock().set_unfinished(false);
+        }
         if let Some(pieces) = tunnel.filter(|_| head.switches.is_some()) {
             self.spawn_upload(self.socket.clone().tunnel(pieces));
         }
@@ -154,21 +172,12 @@ impl GuestConnection {
         self.is_accepted && (is_writing || self.socket.queued_bytes() > 0)
     }
 
-    /// Lets the upload go on after the response, until the guest has taken it, stalls or hangs up.
-    pub async fn finish_upload(&mut self) {
-        let socket = self.socket.clone();
-        let has_output_ended = AtomicBool::new(false);
-        // A guest that has closed shows it only when it is sent something, and its client may be
-        // waiting for this to end. One that leaves bytes queued is still there.
-        let deserted = async {
-            loop {
-                let had_ended = has_output_ended.load(Relaxed);
-                socket.stall(HALF_CLOSE_TIMEOUT).await;
-                if had_ended && socket.queued_bytes() == 0 {
-                    return;
-                }
-            }
-        };
+    /// Lets the upload go on after the response for a moment, and says how it then stands.
+    ///
+    /// A guest that has closed shows it only when it is sent something. So the end of its output
+    /// ends nothing here.
+    pub async fn follow_upload(&mut self) -> UploadState {
+        let before = self.socket.progress();
         let ended = poll_fn(|context| {
             let read = self.socket.poll_read(context, &mut self.input, HEAD_READ_BYTES);
             // A guest that has only shut down its sending half still reads. One that has closed
@@ -176,19 +185,25 @@ impl GuestConnection {
             let is_sound = self.poll_upload(context).is_ok()
                 && matches!(read, Poll::Pending | Poll::Ready(Ok(0)));
             self.may_keep &= is_sound && read.is_pending();
-            has_output_ended.fetch_or(read.is_ready(), Relaxed);
             match (is_sound, &self.upload) {
                 (false, _) => Poll::Ready(()),
                 (true, Some(_)) => Poll::Pending,
                 (true, None) => Pin::new(&mut *self.socket.0.lock()).poll_flush(context).map(drop),
             }
         });
-        tokio::select! {
-            biased;
-            () = ended => {}
-            () = deserted => {}
-            () = socket.stall(CLIENT_STALL_TIMEOUT) => self.may_keep = false,
+        if tokio::time::timeout(HALF_CLOSE_TIMEOUT, ended).await.is_ok() {
+            return UploadState::Over;
         }
+        let is_still = self.socket.progress() == before;
+        self.still_for =
+            if is_still { self.still_for + HALF_CLOSE_TIMEOUT } else { Duration::ZERO };
+        if self.still_for >= CLIENT_STALL_TIMEOUT {
+            self.may_keep = false;
+            self.socket.0.lock().reset();
+            return UploadState::Over;
+        }
+        let has_all_so_far = is_still && self.socket.queued_bytes() == 0;
+        if has_all_so_far { UploadState::Silent } else { UploadState::UnderWay }
     }
 
     /// The response's body, if all of it came with the head.
@@ -261,16 +276,9 @@ impl Socket {
         self.0.lock().queued_bytes()
     }
 
-    /// Completes after a `period` in which nothing was written and the guest took nothing.
-    async fn stall(&self, period: Duration) {
-        let progress = || (self.1.load(Relaxed), self.queued_bytes());
-        loop {
-            let before = progress();
-            tokio::time::sleep(period).await;
-            if progress() == before {
-                return;
-            }
-        }
+    /// Changes whenever something is written, or the guest takes something.
+    fn progress(&self) -> (usize, usize) {
+        (self.1.load(Relaxed), self.queued_bytes())
     }
 
     fn poll_read(
@@ -311,13 +319,17 @@ impl Socket {
         framing: Framing,
         pieces: Option<ContentStream>,
     ) -> Result<bool, Broken> {
-        match (self.write(unsent).await, pieces, framing) {
+        let is_whole = match (self.write(unsent).await, pieces, framing) {
             (true, Some(pieces), Framing::Length(length)) => {
-                self.write_exactly(pieces, length).await
+                self.write_exactly(pieces, length).await?
             }
-            (true, Some(pieces), _) => self.write_chunks(pieces).await,
-            (is_written, ..) => Ok(is_written),
+            (true, Some(pieces), _) => self.write_chunks(pieces).await?,
+            (is_written, ..) => is_written,
+        };
+        if is_whole {
+            self.0.lock().set_unfinished(false);
         }
+        Ok(is_whole)
     }
 
     /// Whatever the stream holds, the guest gets no byte more than the head has promised it.
@@ -370,7 +382,7 @@ mod tests {
     use futures::{StreamExt, stream};
     use tokio::io::AsyncWriteExt;
     use tokio::net::UnixStream;
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -432,8 +444,8 @@ mod tests {
     }
 
     /// The guest accepts a body and ends its output, and the client `pauses` before each byte.
-    /// Returns whether all were written, and how long the host waited.
-    async fn upload_after_the_guests_end(pauses: Vec<Duration>) -> (bool, Duration) {
+    /// Returns whether all were written, and how the upload stood after each moment.
+    async fn upload_after_the_guests_end(pauses: Vec<Duration>) -> (bool, Vec<UploadState>) {
         let (mut connection, mut guest) = pair();
         let framing = Framing::Length(pauses.len() as u64);
         let bytes = stream::iter(pauses).then(sleep).map(|()| Ok(Piece::Data("x".into())));
@@ -445,26 +457,30 @@ mod tests {
             });
         assert!(sent.is_ok() && connection.take_whole().is_some());
         tokio::time::pause();
-        let began = Instant::now();
-        connection.finish_upload().await;
-        (connection.upload.is_none(), began.elapsed())
+        let mut states = Vec::new();
+        while states.last() != Some(&UploadState::Over) {
+            states.push(connection.follow_upload().await);
+        }
+        (connection.upload.is_none(), states)
     }
 
     #[tokio::test]
-    async fn a_guest_that_has_ended_its_output_does_not_wait_long_for_a_silent_client() {
-        let (_, waited) = upload_after_the_guests_end(vec![10 * CLIENT_STALL_TIMEOUT]).await;
-        assert!(waited < 3 * HALF_CLOSE_TIMEOUT, "it waited for {waited:?}");
+    async fn an_upload_whose_client_stays_silent_soon_holds_nothing_up_and_is_ended_in_a_minute() {
+        let (is_whole, states) = upload_after_the_guests_end(vec![10 * CLIENT_STALL_TIMEOUT]).await;
+        assert_eq!((is_whole, states[0]), (false, UploadState::Silent));
+        assert_eq!(HALF_CLOSE_TIMEOUT * states.len() as u32, CLIENT_STALL_TIMEOUT);
     }
 
     #[tokio::test]
     async fn a_guest_that_has_ended_its_output_gets_an_upload_that_keeps_moving() {
-        assert!(upload_after_the_guests_end(vec![HALF_CLOSE_TIMEOUT / 2; 200]).await.0);
+        let (is_whole, states) =
+            upload_after_the_guests_end(vec![HALF_CLOSE_TIMEOUT / 2; 200]).await;
+        assert!(is_whole && !states.contains(&UploadState::Silent));
     }
 
     #[tokio::test]
-    #[should_panic(expected = "it was cut short")]
-    async fn known_bug_a_guest_that_has_ended_its_output_gets_an_upload_that_pauses() {
-        let (is_whole, _) = upload_after_the_guests_end(vec![CLIENT_STALL_TIMEOUT / 2]).await;
+    async fn a_guest_that_has_ended_its_output_gets_an_upload_that_pauses() {
+        let (is_whole, _) = upload_after_the_guests_end(vec![CLIENT_STALL_TIMEOUT / 2; 5]).await;
         assert!(is_whole, "it was cut short");
     }
 

@@ -21,7 +21,7 @@ use roost_types::{Code, Env, Instant};
 
 use super::delivery::{Delivery, Unanswered};
 use super::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
-use super::guest_connection::{Failure, GuestConnection};
+use super::guest_connection::{Failure, GuestConnection, UploadState};
 use super::http1::{Head, Rest};
 use super::pool::GuestPool;
 use super::{agent, grant};
@@ -202,6 +202,25 @@ fn interrupted(why: impl Display) -> RouteError {
     RouteError::Failed(Code::Interrupted.because(why))
 }
 
+/// Lets an upload go on after its response, until it is over.
+async fn finish_upload(
+    permit: &mut Permit,
+    connection: &mut GuestConnection,
+) -> Result<(), Broken> {
+    loop {
+        let state = tokio::select! {
+            biased;
+            () = permit.made_private() => return Err(Broken),
+            state = connection.follow_upload() => state,
+            () = permit.closed() => return Err(Broken),
+        };
+        if state == UploadState::Over {
+            return Ok(());
+        }
+        permit.set_silent(state == UploadState::Silent);
+    }
+}
+
 /// The rest of a response. While it lives, the machine stays awake.
 struct ResponseStream {
     env: Env,
@@ -229,12 +248,7 @@ impl ResponseStream {
             return Ok(None);
         }
         if self.has_ended {
-            tokio::select! {
-                biased;
-                () = self.permit.made_private() => return Err(Broken),
-                () = connection.finish_upload() => {}
-                () = self.permit.closed() => return Err(Broken),
-            }
+            finish_upload(&mut self.permit, connection).await?;
         }
         let mut piece = loop {
             let report =

@@ -21,7 +21,7 @@ use crate::body::{Body, boxed, is_open_ended, keep_until_end, whole};
 use crate::connection::PollClock;
 use crate::error::{Reason, error_response, starting};
 use crate::ingress::{Ingress, TOKEN, agent, deadline_of_request, machine_addressed};
-use crate::tuning::{BODY_OVERDUE_AFTER, MAX_CALL_HEADERS, READING_CALL_GRACE};
+use crate::tuning::{MAX_CALL_HEADERS, READING_CALL_GRACE};
 
 /// The service behind `--listen`. It responds from the start, before the host has a lease.
 pub struct Dispatcher {
@@ -45,7 +45,6 @@ impl Dispatcher {
         // closed. A client that had not been told would have put it to another call.
         let is_input = has_http1_body && request.uri().path() == "/process.Process/StreamInput";
         let counted = self.finite_requests.token();
-        let deadline = deadline_of_request(&self.env, arrived);
         let mut response = self.dispatch(request, arrived).await;
         if !is_open_ended(&response) {
             response = keep_until_end(response, counted);
@@ -56,11 +55,7 @@ impl Dispatcher {
             let total = total.try_into().expect("digits are fit for a header");
             response.headers_mut().insert("server-timing", total);
         }
-        // hyper would wait for the rest of a body that is not coming, and keep the connection.
-        let is_overdue = has_http1_body
-            && response.status().is_server_error()
-            && self.env.now() >= deadline.min(arrived + BODY_OVERDUE_AFTER);
-        if is_overdue || is_input {
+        if is_input {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response

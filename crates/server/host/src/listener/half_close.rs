@@ -7,6 +7,7 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker, ready};
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::kept_bodies::{BodyGuard, KeptBodies};
+use super::remainder::Remainder;
 use crate::body::{Body, is_open_ended, keep_until_end};
 use crate::connection::{BufferAccount, Connection};
 use crate::ingress::agent;
@@ -37,6 +39,8 @@ pub struct Exchange {
     body_reader: AtomicWaker,
     /// Who has found the end of the input, and has not reported it.
     input_reader: AtomicWaker,
+    /// Whether the response is the connection's last, and the sending half is still open.
+    is_last: AtomicBool,
 }
 
 /// More of the body has come. Its reader may be busy with something else for long.
@@ -99,6 +103,12 @@ impl Exchange {
 }
 
 impl Owed {
+    /// Says that no response follows this one. Its client may take only the end of the output for
+    /// its end, which hyper would put off until the request's body has ended too.
+    pub fn mark_last(&self) {
+        self.0.is_last.store(true, Relaxed);
+    }
+
     /// Keeps this until all of `response` has been taken. If that has no stated length, it is at the
     /// stage `if_open_ended` meanwhile.
     pub fn until_end_of(self, response: Response<Body>, if_open_ended: Stage) -> Response<Body> {
@@ -117,8 +127,10 @@ impl Drop for Owed {
 /// A request's body. While its reader waits for more, the end of the input means that it is cut
 /// short.
 pub struct ClientBody {
-    incoming: Incoming,
+    /// Only a drop takes it.
+    incoming: Option<Incoming>,
     exchange: Option<Arc<Exchange>>,
+    remainder: Option<Arc<Remainder>>,
     _counted: Option<TaskTrackerToken>,
     guard: Option<BodyGuard>,
 }
@@ -127,12 +139,19 @@ impl ClientBody {
     pub fn wrap(request: Request<Incoming>, owed: Option<&Owed>) -> Request<Self> {
         let exchange = owed.filter(|_| !request.body().is_end_stream()).map(|it| it.0.clone());
         let _counted = exchange.as_ref().map(|it| it.bodies.token());
-        request.map(|incoming| Self { incoming, exchange, _counted, guard: None })
+        let (remainder, guard) = (None, None);
+        request.map(|it| Self { incoming: Some(it), exchange, remainder, _counted, guard })
+    }
+
+    /// Has the body of a `request` in HTTP/1 report what is left of it, unless there is none.
+    pub fn watch(request: &mut Request<Self>) -> Option<Arc<Remainder>> {
+        let remainder = request.body().exchange.is_some().then(|| Remainder::of(request))?;
+        Some(request.body_mut().remainder.insert(remainder).clone())
     }
 
     /// Has it counted in `bodies` for as long as it is kept.
     pub fn count_in(&mut self, bodies: &KeptBodies) {
-        self.guard = (!self.incoming.is_end_stream()).then(|| bodies.watch());
+        self.guard = (!self.is_end_stream()).then(|| bodies.watch());
     }
 
     /// Tells whoever keeps it after its response when to drop it. There is none in HTTP/1, where
@@ -150,12 +169,19 @@ impl http_body::Body for ClientBody {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Self { incoming, exchange, .. } = &mut *self;
+        let Self { incoming, exchange, remainder, .. } = &mut *self;
+        let incoming = incoming.as_mut().expect("it has not been dropped");
         let Some(exchange) = exchange else { return Pin::new(incoming).poll_frame(context) };
         exchange.body_reader.register(context.waker());
         *exchange.reading.lock() = Reading::Asking;
         let waker = Waker::from(exchange.clone());
-        let frame = Pin::new(incoming).poll_frame(&mut Context::from_waker(&waker));
+        let frame = Pin::new(&mut *incoming).poll_frame(&mut Context::from_waker(&waker));
+        let has_ended = match &frame {
+            Poll::Ready(Some(Ok(frame))) => frame.is_trailers() || incoming.is_end_stream(),
+            Poll::Ready(None) => true,
+            Poll::Ready(Some(Err(_))) | Poll::Pending => false,
+        };
+        remainder.take_if(|_| has_ended).inspect(|remainder| remainder.end());
         let mut reading = exchange.reading.lock();
         let waits = frame.is_pending() && *reading == Reading::Asking;
         *reading = if waits { Reading::Waiting } else { Reading::Busy };
@@ -167,17 +193,20 @@ impl http_body::Body for ClientBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.incoming.is_end_stream()
+        self.incoming.as_ref().is_none_or(Incoming::is_end_stream)
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.incoming.size_hint()
+        self.incoming.as_ref().map(Incoming::size_hint).unwrap_or_default()
     }
 }
 
 impl Drop for ClientBody {
     fn drop(&mut self) {
         self.exchange.iter().for_each(|it| *it.reading.lock() = Reading::Busy);
+        if let Some((remainder, incoming)) = self.remainder.take().zip(self.incoming.take()) {
+            remainder.take_back(incoming);
+        }
     }
 }
 
@@ -300,7 +329,13 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         let flushed = Pin::new(&mut self.io).poll_flush(cx);
         self.is_backed_up = flushed.is_pending();
-        flushed
+        ready!(flushed)?;
+        let Exchange { is_last, stage, bodies, .. } = &*self.exchange;
+        if is_last.load(Relaxed) && *stage.lock() == Stage::Idle && !bodies.is_empty() {
+            ready!(Pin::new(&mut self.io).poll_shutdown(cx))?;
+            self.exchange.is_last.store(false, Relaxed);
+        }
+        Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {

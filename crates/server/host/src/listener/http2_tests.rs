@@ -14,11 +14,11 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::idle::ClientState;
+use super::idle::{ClientState, fails_streams_at_goaway};
 use super::meter::Meter;
 use super::{ClientBody, protocols};
 use crate::body::{Body, boxed, whole};
-use crate::connection::{BufferBudget, SEND_BUFFERS};
+use crate::connection::{BufferBudget, RECEIVE_BUFFERS, SEND_BUFFERS};
 use crate::tuning::{
     IDLE_TIMEOUT, MAX_RECEIVED_BYTES, MAX_STREAMS_PER_CONNECTION, OPENING_TIMEOUT,
 };
@@ -267,4 +267,43 @@ async fn bodies_that_outlive_their_connections_stay_charged_and_are_cut_off() {
     assert_eq!(kept(), 0);
     drop(bodies);
     assert!(accounts.iter().all(|it| it.bytes() == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_fails_its_streams_at_a_goaway_gets_none_until_they_have_ended() {
+    for (agent, encodings, is_held_back) in [
+        ("e2b-js-sdk/2.0.0", "br, gzip, deflate", true),
+        ("e2b-js-sdk/2.0.0", "br, gzip, deflate, zstd", false),
+        ("e2b-python-sdk/2.0.0", "gzip, deflate", false),
+    ] {
+        let (io, server) = duplex(64 << 10);
+        let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), SEND_BUFFERS.open_account());
+        let activity = meter.activity();
+        tokio::spawn(async move {
+            let respond = |request: Request<hyper::body::Incoming>| {
+                if fails_streams_at_goaway(request.headers()) {
+                    activity.hold_goaway_back();
+                }
+                let request = ClientBody::wrap(request, None);
+                async {
+                    Ok(SEND_BUFFERS.open_account().track(Response::new(answer(request).await)))
+                }
+            };
+            let closing = async {
+                sleep(KEPT).await;
+                activity.ready_for_goaway(ClientState::default).await;
+            };
+            protocols::serve(server, meter, ClientState::default, respond, closing).await;
+        });
+        let mut client = Client::over(io).await;
+        let request = Request::post("http://x/late").header("user-agent", agent);
+        let request = request.header("accept-encoding", encodings).body(whole("")).unwrap();
+        let late = client.0.send_request(request);
+        sleep(LONG / 2).await;
+        let another = client.0.send_request(Request::post("http://x/").body(whole("")).unwrap());
+        assert_eq!(another.await.is_ok(), is_held_back, "{agent} with {encodings}");
+        assert!(late.await.is_ok());
+        sleep(KEPT).await;
+        assert!(client.0.is_closed(), "it was never told to go away");
+    }
 }

@@ -2,12 +2,15 @@
 
 use std::future::pending;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
+use http::HeaderMap;
 use tokio::time::{Instant, sleep};
 
 use super::pings::Pings;
 use crate::tuning::{
-    IDLE_TIMEOUT, OPENING_TIMEOUT, STRANGER_CHECK_INTERVAL, STRANGER_PING_TIMEOUT,
+    IDLE_TIMEOUT, OPENING_TIMEOUT, QUIET_BEFORE_GOAWAY, STRANGER_CHECK_INTERVAL,
+    STRANGER_PING_TIMEOUT,
 };
 
 /// What is known of a client beside its bytes.
@@ -30,6 +33,16 @@ pub struct Activity {
     had_streams: AtomicBool,
     /// Whether a request has begun or HTTP/2 has got further since the last look for that.
     has_progress: AtomicBool,
+    /// Whether the client would fail its open streams at a GOAWAY.
+    is_goaway_held_back: AtomicBool,
+}
+
+/// Whether a request comes from E2B's JavaScript SDK on undici 7, which takes a graceful GOAWAY for
+/// a failure. Its calls to an agent name no runtime, but undici 8 is the first to accept `zstd`.
+pub fn fails_streams_at_goaway(headers: &HeaderMap) -> bool {
+    let text = |name| headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let is_sdk = text("lang") == "js" || text("user-agent").starts_with("e2b-js-sdk/");
+    is_sdk && !text("accept-encoding").contains("zstd")
 }
 
 impl Activity {
@@ -60,12 +73,24 @@ impl Activity {
         }
     }
 
-    /// Completes once no stream has been open for a period, and the client has got all of the last.
+    pub fn hold_goaway_back(&self) {
+        self.is_goaway_held_back.store(true, Relaxed);
+    }
+
+    /// Completes when a GOAWAY would fail no stream. The client is served as ever until then, even
+    /// if that is until this host exits.
+    pub async fn ready_for_goaway(&self, client: impl Fn() -> ClientState) {
+        if self.is_goaway_held_back.load(Relaxed) {
+            self.without_streams(QUIET_BEFORE_GOAWAY, client).await;
+        }
+    }
+
+    /// Completes once no stream has been open for `period`, and the client has got all of the last.
     /// What it sends to a closed socket draws a reset, which would drop the rest.
-    pub async fn without_streams(&self, client: impl Fn() -> ClientState) {
+    pub async fn without_streams(&self, period: Duration, client: impl Fn() -> ClientState) {
         loop {
             self.had_streams.store(self.has_streams.load(Relaxed), Relaxed);
-            sleep(IDLE_TIMEOUT).await;
+            sleep(period).await;
             if !self.had_streams.load(Relaxed) && !client().is_receiving {
                 return;
             }

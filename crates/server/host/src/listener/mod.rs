@@ -4,6 +4,7 @@
 mod dispatch;
 mod half_close;
 mod header_table;
+mod http1_turn;
 #[cfg(test)]
 mod http2_tests;
 mod idle;
@@ -12,6 +13,7 @@ mod meter;
 mod pings;
 mod protocols;
 mod records;
+mod remainder;
 mod repoll;
 mod request_log;
 mod shutdown;
@@ -32,15 +34,15 @@ use tokio_util::task::TaskTracker;
 
 pub use self::dispatch::Dispatcher;
 pub use self::half_close::ClientBody;
-use self::half_close::{Exchange, HalfClosable, Stage};
-use self::idle::ClientState;
+use self::half_close::{Exchange, HalfClosable};
+use self::http1_turn::Http1Turn;
+use self::idle::{ClientState, fails_streams_at_goaway};
 use self::meter::Meter;
 pub use self::pings::Pings;
 use self::records::RecordByRecord;
 use self::repoll::repoll_on_self_wake;
 pub use self::request_log::RequestLog;
 use self::shutdown::ShutdownQueue;
-use crate::body::is_open_ended;
 use crate::connection::{
     BufferAccount, ClientStream, Connection, Connections, PausedReader, RECEIVE_BUFFERS,
     SEND_BUFFERS, SocketAge, WatchedClient, WatchedStream, request_bytes,
@@ -125,38 +127,39 @@ async fn serve_http(
         activity.note_request();
         let (dispatcher, account) = (dispatcher.clone(), account.clone());
         let arrived = age.arrived_at();
-        let unframed = (request.version() < Version::HTTP_11).then(|| socket.clone());
-        let is_http2 = request.version() == Version::HTTP_2;
         let charge = received.charge(request_bytes(&request));
-        let owed = (!is_http2).then(|| exchange.begin());
-        let stage = Stage::of_stream(&request);
-        let mut request = ClientBody::wrap(request, owed.as_ref());
-        if is_http2 {
+        let (request, turn) = if request.version() == Version::HTTP_2 {
+            if fails_streams_at_goaway(request.headers()) {
+                activity.hold_goaway_back();
+            }
+            let mut request = ClientBody::wrap(request, None);
             request.body_mut().count_in(&kept_bodies);
-        }
+            (request, None)
+        } else {
+            let (request, turn) = Http1Turn::begin(request, &exchange, socket.clone());
+            (request, Some(turn))
+        };
         // In a box, this is freed once the response begins, however long that then waits.
         Box::pin(async move {
             let mut response = dispatcher.respond(request, arrived).await;
-            drop(charge);
-            if let Some(socket) = unframed.filter(|_| is_open_ended(&response)) {
-                response = response.map(|body| socket.reset_unless_complete(body));
-            }
-            match owed {
-                Some(owed) => response = owed.until_end_of(response, stage),
+            match turn {
+                Some(turn) => response = turn.answer(response).await,
                 None => account.track_headers(response.headers_mut()),
             }
+            drop(charge);
             let mut response = account.track(response);
             response.body_mut().report_to(client);
             Ok::<_, Infallible>(response)
         })
     };
-    let closing = async {
-        stop.run_until_cancelled(activity.idle()).await;
-        exchange.until_bodies_are_taken().await;
-    };
     let client = || ClientState {
         is_anonymous: socket.is_anonymous(),
         is_receiving: socket.is_delivering(),
+    };
+    let closing = async {
+        stop.run_until_cancelled(activity.idle()).await;
+        activity.ready_for_goaway(&client).await;
+        exchange.until_bodies_are_taken().await;
     };
     let mut serving = pin!(protocols::serve(stream, meter, client, respond, closing));
     // Each poll hands every request that it has parsed to `respond` before it returns.

@@ -33,8 +33,8 @@ use super::meter::Meter;
 use super::pings;
 use crate::connection::AccountedBody;
 use crate::tuning::{
-    CONNECTION_WINDOW_BYTES, HEAD_READ_BYTES, MAX_HEAD_BYTES, MAX_STREAMS_PER_CONNECTION,
-    STREAM_WINDOW_BYTES,
+    CONNECTION_WINDOW_BYTES, HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES,
+    MAX_STREAMS_PER_CONNECTION, STREAM_WINDOW_BYTES,
 };
 
 /// Has `respond` answer the requests on `io`. Once `closing` has completed, the responses that are
@@ -103,7 +103,7 @@ pub async fn serve<I, F>(
         biased;
         _ = progress.drive(&mut *connection, also_closing, finish) => {}
         // After a GOAWAY hyper waits for the answer to a PING, which may never come.
-        () = closing.then(|()| activity.without_streams(&client)) => {}
+        () = closing.then(|()| activity.without_streams(IDLE_TIMEOUT, &client)) => {}
         () = activity.silent_stranger(&pings, &client) => {}
     }
 }

@@ -133,6 +133,10 @@ impl Io for Connection {
     fn reset(&self) {
         self.abort();
     }
+
+    fn set_unfinished(&self, is_unfinished: bool) {
+        self.shared.stack.lock().set_unfinished(self.handle, is_unfinished);
+    }
 }
 
 impl AsyncRead for Connection {

@@ -61,6 +61,8 @@ struct Entry {
     syn: Vec<u8>,
     /// What is left to read, once the socket can no longer be trusted to tell.
     tail: Option<Tail>,
+    /// Whether its user has more to write, so that an end now must not look orderly.
+    is_unfinished: bool,
 }
 
 /// The last of what a guest has sent on a connection.
@@ -340,16 +342,28 @@ impl Stack {
 
     fn add(&mut self, socket: Socket<'static>, flow: Flow) -> SocketHandle {
         let handle = self.sockets.add(socket);
-        let (received_to, released, delivery, writer, syn, tail) = Default::default();
-        let entry = Entry { handle, flow, received_to, released, delivery, writer, syn, tail };
+        let (received_to, released, delivery, writer, syn, tail, is_unfinished) =
+            Default::default();
+        let entry = Entry {
+            handle,
+            flow,
+            received_to,
+            released,
+            delivery,
+            writer,
+            syn,
+            tail,
+            is_unfinished,
+        };
         self.entries.push(entry);
         handle
     }
 
     /// Closes a connection, and forgets it once that is done.
     pub fn release(&mut self, handle: SocketHandle) {
+        let is_unfinished = self.entry(handle).is_unfinished;
         let (now, socket) = (self.now(), self.socket(handle));
-        if socket.state() == State::SynReceived {
+        if socket.state() == State::SynReceived || is_unfinished {
             socket.abort()
         } else {
             socket.close()
@@ -357,16 +371,20 @@ impl Stack {
         self.entry(handle).released = Some(now);
     }
 
+    pub fn set_unfinished(&mut self, handle: SocketHandle, is_unfinished: bool) {
+        self.entry(handle).is_unfinished = is_unfinished;
+    }
+
     pub fn hang_up(&mut self) {
         self.is_closed = true;
-        for Entry { handle, flow, tail, .. } in &mut self.entries {
+        for Entry { handle, flow, tail, is_unfinished, .. } in &mut self.entries {
             let socket = self.sockets.get_mut::<Socket>(*handle);
             // Whatever the guest sends from now on, its end too, may be only its answer to this.
             tail.get_or_insert_with(|| Tail::take_from(socket));
             // A download that is cut short must not look complete. To a server, a client has left.
             // The agent must know better, since it sends again the output that was on its way.
             let is_servers = *flow.far.ip() == HOST && flow.guest.port() != Settings::AGENT_PORT;
-            if is_servers { socket.close() } else { socket.abort() }
+            if is_servers && !*is_unfinished { socket.close() } else { socket.abort() }
         }
     }
 

@@ -1,5 +1,6 @@
 //! What the tests share: a fleet to experiment on, and ways to wait and to look.
 
+pub mod frames;
 mod linux;
 mod probes;
 pub mod processes;

@@ -3,61 +3,9 @@
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::harness::frames::*;
 use crate::harness::processes::succeeds;
 use crate::harness::*;
-
-const DATA: u8 = 0;
-const HEADERS: u8 = 1;
-const RST_STREAM: u8 = 3;
-const SETTINGS: u8 = 4;
-const PING: u8 = 6;
-const END_STREAM: u8 = 1;
-const ACK: u8 = 1;
-const END_HEADERS: u8 = 4;
-
-fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
-    let length = (payload.len() as u32).to_be_bytes();
-    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
-}
-
-/// The next frame's header and payload.
-async fn next_frame(socket: &mut TcpStream) -> ([u8; 9], Vec<u8>) {
-    let mut header = [0; 9];
-    socket.read_exact(&mut header).await.unwrap();
-    let mut payload = vec![0; usize::from(header[1]) << 8 | usize::from(header[2])];
-    socket.read_exact(&mut payload).await.unwrap();
-    (header, payload)
-}
-
-/// Reads up to the next PING or response, and returns the acknowledgement if it is a PING.
-async fn next_ping(socket: &mut TcpStream) -> Option<Vec<u8>> {
-    loop {
-        let (header, payload) = next_frame(socket).await;
-        match header[3] {
-            PING => return Some(frame(PING, ACK, 0, &payload)),
-            HEADERS => return None,
-            _ => {}
-        }
-    }
-}
-
-/// Sends the head of a POST in HTTP/2, with more `fields`, and then `rest`.
-async fn post(client: &Client, fields: &[(&str, &str)], rest: Vec<u8>) -> TcpStream {
-    let (first, last) =
-        ([(":method", "POST"), (":scheme", "http")], [("roost-token", client.token().unwrap())]);
-    let literal = |text: &str| [&[u8::try_from(text.len()).unwrap()], text.as_bytes()].concat();
-    let fields = first.iter().chain(fields).chain(&last);
-    let block = fields.flat_map(|(name, value)| [vec![0], literal(name), literal(value)].concat());
-    let frames = [
-        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
-        frame(SETTINGS, 0, 0, &[]),
-        frame(HEADERS, END_HEADERS, 1, &Vec::from_iter(block)),
-        rest,
-    ];
-    let mut socket = TcpStream::connect(client.addr()).await.unwrap();
-    socket.write_all(&frames.concat()).await.unwrap();
-    socket
-}
 
 /// Sends all of an upload of no stated length in HTTP/2.
 async fn upload(client: &Client, text: &str) -> TcpStream {
@@ -66,7 +14,7 @@ async fn upload(client: &Client, text: &str) -> TcpStream {
         (":authority", "49983-vole.localhost"),
         ("content-type", "application/octet-stream"),
     ];
-    post(client, &fields, frame(DATA, END_STREAM, 1, text.as_bytes())).await
+    send_post(client, &fields, frame(DATA, END_STREAM, 1, text.as_bytes())).await
 }
 
 /// Node does this when a body's source fails. Here the reset comes as late as it can.
@@ -254,7 +202,7 @@ async fn an_upload_in_http_2_that_is_accepted_early_reaches_its_guest_whole() {
         let fields =
             [(":path", path), (":authority", "vole.localhost"), ("content-length", "240001")];
         let fields = if path == "/none" { &fields[..2] } else { &fields };
-        let mut socket = post(client, fields, frame(DATA, 0, 1, b"x")).await;
+        let mut socket = send_post(client, fields, frame(DATA, 0, 1, b"x")).await;
         while !matches!(next_frame(&mut socket).await.0[3..5], [DATA | HEADERS, flags] if flags & END_STREAM != 0)
         {
         }
@@ -267,4 +215,76 @@ async fn an_upload_in_http_2_that_is_accepted_early_reaches_its_guest_whole() {
     let stored = async || lab.sh("vole", "cat /tmp/stored").await;
     until("every body has ended", async || stored().await.lines().count() == 8).await;
     assert_eq!(Vec::from_iter(stored().await.lines()), ["240001"; 8]);
+}
+
+/// It accepts a body and ends its output. It then stores how much it got, and how that ended.
+const HALF_CLOSING_SERVER: &str = r#"
+import http.server as h
+class Handler(h.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    def do_GET(self):
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+    def do_POST(self):
+        self.wfile.write(b"HTTP/1.1 202 OK\r\n\r\nhi")
+        self.connection.shutdown(1)
+        try:
+            got = len(self.rfile.read(int(self.headers["Content-Length"])))
+        except ConnectionError:
+            got = "reset"
+        with open("/tmp/stored", "a") as stored:
+            print(got, file=stored)
+h.ThreadingHTTPServer(("", 8080), Handler).serve_forever()
+"#;
+
+/// Sends half of a body to that server, and reads all of the answer. In HTTP/1.0 only the end of
+/// the output ends that.
+async fn send_half(lab: &Lab, client: &Client, version: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(client.addr()).await.unwrap();
+    let head = format!(
+        "POST / HTTP/{version}\r\nHost: vole.localhost\r\nRoost-Token: {}\r\n\
+         Content-Length: 200000\r\n\r\n",
+        lab.spec().token
+    );
+    socket.write_all(&[head.into_bytes(), vec![0; 100_000]].concat()).await.unwrap();
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"\n0\r\n\r\n") && socket.read_buf(&mut answer).await.unwrap() > 0 {}
+    assert_eq!(&answer[8..12], b" 202");
+    socket
+}
+
+#[tokio::test]
+async fn an_accepted_upload_may_pause_and_whatever_cuts_it_short_resets_both_sides() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "--idle-timeout-ms 0").await;
+    succeeds(lab.cli("exec vole -d -- python3 -c").arg(HALF_CLOSING_SERVER)).await;
+    retried(async || lab.client(0).call(&Request::machine("vole", Method::GET, "/")).await).await;
+    let take_stored = async |count| {
+        let stored = async || lab.sh("vole", "touch /tmp/stored; cat /tmp/stored").await;
+        until("every body has ended", async || stored().await.lines().count() == count).await;
+        lab.sh("vole", "cat /tmp/stored; rm /tmp/stored").await
+    };
+
+    let mut sockets = Vec::new();
+    for (host, version) in [(0, "1.0"), (0, "1.1"), (1, "1.0"), (1, "1.1")] {
+        sockets.push(send_half(&lab, &lab.client(host), version).await);
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(9)).await;
+    for socket in &mut sockets {
+        socket.write_all(&[0; 100_000]).await.unwrap();
+    }
+    assert_eq!(Vec::from_iter(take_stored(4).await.lines()), ["200000"; 4]);
+
+    for client in lab.clients() {
+        drop(send_half(&lab, &client, "1.1").await);
+    }
+    assert_eq!(Vec::from_iter(take_stored(2).await.lines()), ["reset"; 2]);
+
+    let first = send_half(&lab, &lab.client(0), "1.1").await;
+    let second = send_half(&lab, &lab.client(1), "1.1").await;
+    succeeds(&mut lab.cli("suspend vole")).await;
+    for mut socket in [first, second] {
+        let error = socket.read_u8().await.unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+    assert_eq!(Vec::from_iter(take_stored(2).await.lines()), ["reset"; 2]);
 }

@@ -294,6 +294,18 @@ fn an_end_that_follows_a_hang_up_is_no_orderly_end_though_the_guest_runs_on() {
     }
 }
 
+#[test]
+fn an_unfinished_upload_ends_in_a_reset_whether_it_is_dropped_or_hung_up_on() {
+    for end in [Stack::release, |stack: &mut Stack, _| stack.hang_up()] {
+        for (is_unfinished, state) in [(false, State::FinWait1), (true, State::Closed)] {
+            let (mut stack, handle) = answered(1000);
+            stack.set_unfinished(handle, is_unfinished);
+            end(&mut stack, handle);
+            assert_eq!(stack.socket(handle).state(), state);
+        }
+    }
+}
+
 /// Lets `seconds` pass, and says whether the request was sent to the guest in the end.
 fn sends_request_after(stack: &mut Stack, seconds: u64) -> bool {
     stack.began -= Duration::from_secs(seconds);
