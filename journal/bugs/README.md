@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 255: 234 fixed, 10 partly fixed, 1 open, 10 assumed.
+There are 256: 239 fixed, 7 partly fixed, 10 assumed.
 
 ## Lost data
 
@@ -46,7 +46,7 @@ There are 255: 234 fixed, 10 partly fixed, 1 open, 10 assumed.
 | L23b | [The lease depended on threads that may get no core](L23b-liveness-thread-waits-for-others.md) | fixed | yes |
 | L24 | [A call that was refused took a stopped host's machine, and so ended its guest](L24-refused-call-takes-a-stopped-hosts-machine.md) | partly fixed | yes |
 | L25 | [A call on the volume of a machine whose log was lost took that volume, and hid the loss](L25-lost-logs-volume-is-taken.md) | fixed | by reading |
-| L26 | [While volume writes filled the link to the bucket, no periodic flush and no suspend landed](L26-busy-volumes-starve-flushes.md) | partly fixed | yes |
+| L26 | [While volume writes filled the link to the bucket, no periodic flush and no suspend landed](L26-busy-volumes-starve-flushes.md) | fixed | yes |
 | L27 | [On a throttling bucket, the commit that tidied up after a fork blocked every save of its machine](L27-fork-cleanup-blocks-saves.md) | fixed | by reading |
 | L28 | [Over TLS, a failed upload from the JavaScript SDK replaced a file with its fragment](L28-failed-upload-in-http2-replaces-a-file.md) | fixed | yes |
 | L30 | [A deleted machine's collection deleted a pack before its volume's next writer had let go of it](L30-collection-deletes-a-pack-too-early.md) | fixed | by reading |
@@ -60,7 +60,7 @@ There are 255: 234 fixed, 10 partly fixed, 1 open, 10 assumed.
 | L41 | [A snapshot was woken by its first use, ran on, and lost files](L41-snapshot-is-woken-and-changes.md) | fixed | yes |
 | L42 | [`roost fsck` missed a lost pin, and the guide's remedy for a damaged one destroyed a fork](L42-lost-pin-of-a-deleted-fork.md) | fixed | yes |
 | L43 | [A reboot, a restore or a delete lost the files of requests that were answered during its sync](L43-requests-that-end-during-a-last-sync.md) | fixed | yes |
-| L45 | [A checkpoint or a fork kept a root disk's earlier writes waiting behind its memory](L45-root-disk-waits-behind-a-checkpoint.md) | partly fixed | yes |
+| L45 | [A checkpoint or a fork kept a root disk's earlier writes waiting behind its memory](L45-root-disk-waits-behind-a-checkpoint.md) | fixed | yes |
 | L46 | [A parent that had lost its last entry collected the packs of a whole fork](L46-lost-share-takes-a-forks-packs.md) | fixed | yes |
 | L47 | [Sandboxes that were imported before any host ran were destroyed as the first one started](L47-imported-sandboxes-die-before-a-host-starts.md) | fixed | yes |
 | L49 | [A guest whose sync waited for reads of the bucket counted as hung, and a reboot dropped its files](L49-sync-that-waits-for-reads.md) | fixed | yes |
@@ -75,6 +75,7 @@ There are 255: 234 fixed, 10 partly fixed, 1 open, 10 assumed.
 | L58 | [Watchers that nobody polled killed a guest's programs](L58-unread-changes-fill-a-guest.md) | fixed |  |
 | L100 | [The notes that show a lost log were dropped in a burst of creates](L100-notes-of-birth-are-dropped-in-a-burst.md) | fixed |  |
 | L110 | [An upload that was spoilt on its way was acknowledged](L110-spoilt-upload-is-acknowledged.md) | fixed |  |
+| L121 | [A throttled Linux guest went on answering while files that were 100 s old were unsaved](L121-throttled-guest-answers-past-the-minute.md) | fixed |  |
 | L130 | [Removing a template's tag deleted a snapshot named `tags`](L130-removing-a-tag-deletes-a-snapshot.md) | fixed |  |
 | L145 | [Guests had nested virtualization, under which trimming could lose a write](L145-nested-guest-loses-a-write.md) | fixed |  |
 
@@ -222,7 +223,7 @@ There are 255: 234 fixed, 10 partly fixed, 1 open, 10 assumed.
 | H32 | [An import with read-only keys never ended](H32-import-with-read-only-keys-never-ends.md) | fixed | yes |
 | H33 | [Linux guests hung on a host that ran Linux 6.18](H33-guests-hang-on-an-older-kernel.md) | fixed | yes |
 | H34 | [A stream that was not read outlived its timeout, and blocked its command](H34-unread-stream-outlives-its-timeout.md) | fixed | yes |
-| H35 | [A save whose entry kept failing was not answered for over a minute](H35-failing-entry-counts-as-waiting.md) | partly fixed | yes |
+| H35 | [A save whose entry kept failing was not answered for over a minute](H35-failing-entry-counts-as-waiting.md) | fixed | yes |
 
 ## Other broken promises
 
@@ -274,7 +275,7 @@ There are 255: 234 fixed, 10 partly fixed, 1 open, 10 assumed.
 | P42 | [A guest could not resolve a name whose answer was over 512 bytes](P42-long-dns-answer-is-lost.md) | fixed | yes |
 | P43 | [A console could not be read while its machine moved](P43-console-is-refused-in-a-move.md) | fixed | yes |
 | P44 | [`roost image build` failed for a long list of packages](P44-long-list-of-packages.md) | fixed | yes |
-| P45 | [A drain or a SIGTERM refuses requests while a machine's unsaved memory is uploaded](P45-move-refuses-while-memory-uploads.md) | open |  |
+| P45 | [A drain or a SIGTERM refuses requests while a machine's unsaved memory is uploaded](P45-move-refuses-while-memory-uploads.md) | fixed |  |
 | P46 | [`roost doctor` said that a slow bucket did not answer, and left an object behind](P46-doctor-calls-a-slow-bucket-silent.md) | fixed | yes |
 | P47 | [The format rises while the last old host is still forwarding calls](P47-format-rises-under-a-leaving-host.md) | fixed |  |
 | P48 | [After another client had attached and left, `roost exec` lost output in a move](P48-viewer-loses-anothers-output.md) | fixed |  |

@@ -1,6 +1,8 @@
 //! A guest that uses the real memory and disks, tells the oracle all it does, and can crash or
 //! hang.
 
+mod files;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -16,6 +18,8 @@ use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launc
 use roost_types::{Env, PAGE_BYTES, PAGES_PER_MIB, Platform};
 use tokio::sync::{MutexGuard, OwnedMutexGuard, oneshot};
 
+pub use self::files::FileWriter;
+use self::files::Files;
 use crate::costs;
 use crate::cpu::spend;
 use crate::executor::ProcessId;
@@ -142,6 +146,7 @@ impl Driver for SimDriver {
             steps_behind: Mutex::default(),
             churn_pages: Mutex::default(),
             cache: Arc::default(),
+            files: Arc::default(),
             is_hung_up: Mutex::default(),
             has_job: Mutex::default(),
             resume_delay: Mutex::default(),
@@ -202,6 +207,7 @@ pub struct SimGuest {
     /// How many pages it seems to have changed, whenever its host looks.
     churn_pages: Mutex<usize>,
     cache: Arc<Mutex<Cache>>,
+    files: Arc<Mutex<Files>>,
     is_hung_up: Mutex<bool>,
     has_job: Mutex<bool>,
     resume_delay: Mutex<Duration>,
@@ -622,6 +628,7 @@ impl Guest for SimGuest {
 
     async fn flush_caches(&self) -> Result<(), GuestError> {
         self.io.world.oracle().count("syncs");
+        self.sync_files().await;
         let before = self.syncs_done();
         if !self.cache.lock().writes.is_empty() {
             self.begin_sync();

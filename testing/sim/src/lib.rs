@@ -43,7 +43,7 @@ pub use chance::Chance;
 pub use client::{Ask, Call, Failure, Reply};
 pub use cpu::Computer;
 pub use executor::ProcessId;
-pub use guest::{SimGuest, Work};
+pub use guest::{FileWriter, SimGuest, Work};
 pub use hardware::Hardware;
 pub use link::{NarrowLink, Queue};
 pub use network::NetworkFault;

@@ -1,6 +1,7 @@
 //! Scripted scenarios under the simulator's checks, and tests of the simulator itself.
 
 mod breakages;
+mod cached_files;
 mod clocks;
 mod collection;
 mod flushing;

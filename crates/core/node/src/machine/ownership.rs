@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use roost_types::{Env, Epoch, Instant, Life, Profile, Settings};
 use super::disks::RootDisk;
 use super::memory_age::MemoryAge;
 use super::status::LastCommit;
-use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, MAX_MEMORY_AGE, OVERDUE_AFTER};
+use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, MAX_MEMORY_AGE, OVERDUE_AFTER, WRITE_BACK_LAG};
 
 /// The lease under which a machine was claimed, and the epoch that it has under that lease.
 #[derive(Clone)]
@@ -61,7 +62,19 @@ impl Ownership {
         !self.is_over.load(SeqCst)
             && claim.lease.is_live()
             && !disk.is_overdue(self.env.now())
+            && !self.are_files_overdue(&claim.lease, disk)
             && !self.is_memory_overdue(&claim.lease)
+    }
+
+    /// Whether a crash could lose a file that is older than was promised. In an outage that is being
+    /// ridden out, the guest's own lag does not count, since the longest leaves no time for it.
+    fn are_files_overdue(&self, lease: &Lease, disk: &RootDisk) -> bool {
+        let now = self.env.now();
+        disk.files_unsaved_since(now).is_some_and(|due| {
+            let is_outage = lease.renewed_at() + WRITE_BACK_LAG < due + EXPIRE_MEMORY_AFTER;
+            let lag = if is_outage { Duration::ZERO } else { WRITE_BACK_LAG };
+            now + lag >= due + MAX_MEMORY_AGE
+        })
     }
 
     /// Whether a crash could resume memory that is older than was promised: the record's, or that of

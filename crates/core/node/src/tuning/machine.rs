@@ -139,6 +139,20 @@ pub const HURRY_FOR: Duration = Duration::from_secs(1);
 const _: () = assert!(is_shorter(OVERDUE_AFTER, PROMISED_DISK_AGE));
 const _: () = assert!(is_shorter(FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL), OVERDUE_AFTER));
 
+// Files in a guest's cache. `journal/decisions/cached-files.md` has the reasons.
+
+/// Within how long a guest that is not held back has a file on its disk: 4 s for write-back, and then
+/// 5 s for the journal.
+pub const WRITE_BACK_LAG: Duration = Duration::from_secs(10);
+/// A guest is asked to sync once its writes have been held back for this long.
+pub const SYNC_BACKLOG_AFTER: Duration = Duration::from_secs(5);
+
+// A guest that is never held back has its files saved well before its machine would stop answering.
+const _: () = assert!(is_shorter(
+    FLUSH_ALONE_AFTER.saturating_add(MAX_TICK_INTERVAL).saturating_add(WRITE_BACK_LAG),
+    MAX_MEMORY_AGE
+));
+
 // Flushes that save memory too. `journal/decisions/flushing-memory.md` has the measurements.
 
 /// How old saved memory may get before a flush begins, even if the root disk has not changed.

@@ -1,5 +1,6 @@
 //! What a guest reads and writes: its memory, its root disk and its volume.
 
+mod guest_cache;
 mod loan;
 mod retry;
 mod root;

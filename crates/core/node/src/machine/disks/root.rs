@@ -12,6 +12,7 @@ use roost_chunks::{Frozen, InUse, Manifest, PageRun, Space};
 use roost_driver::{Disk, DiskError};
 use roost_types::{Env, Instant, PAGE_BYTES};
 
+use super::guest_cache::GuestCache;
 use crate::tuning::machine::{FLUSH_AFTER, FLUSH_ALONE_AFTER, OVERDUE_AFTER};
 use crate::tuning::uploads::{MAX_BUDGET_PAGES, WRITE_PIECE_PAGES};
 use crate::uploads::DiskAccount;
@@ -21,6 +22,7 @@ pub struct RootDisk {
     env: Env,
     pub(super) space: Space,
     pub account: DiskAccount,
+    pub cache: GuestCache,
     unflushed: Mutex<Unflushed>,
     /// Held by the write that is waiting for the host's budget. The disk's others queue for this.
     waiting_write: tokio::sync::Mutex<()>,
@@ -36,6 +38,8 @@ struct Unflushed {
     durable_writes: u64,
     /// No write older than this is missing from the bucket.
     since: Option<Instant>,
+    /// While there is such a write, the same for what the guest's cache was due to write.
+    files_since: Instant,
     /// Every [`FrozenDisk`] that may yet be committed, oldest first.
     moments: Vec<Weak<Moment>>,
 }
@@ -51,6 +55,8 @@ struct Moment {
     /// How many writes the disk had taken.
     writes: u64,
     at: Instant,
+    /// It has all that the guest's cache was due to write before this.
+    files_at: Instant,
     pages: Mutex<DiskPages>,
 }
 
@@ -71,7 +77,15 @@ impl Unflushed {
 impl RootDisk {
     pub(super) fn new(env: Env, space: Space, account: DiskAccount) -> Self {
         let (unflushed, waiting_write, waivers) = Default::default();
-        Self { env, space, account, unflushed, waiting_write, waivers }
+        Self {
+            cache: GuestCache::new(env.clone()),
+            env,
+            space,
+            account,
+            unflushed,
+            waiting_write,
+            waivers,
+        }
     }
 
     pub fn freeze(self: &Arc<Self>) -> FrozenDisk {
@@ -87,7 +101,8 @@ impl RootDisk {
 
     fn freeze_locked(self: &Arc<Self>, unflushed: &mut Unflushed) -> FrozenDisk {
         let pages = Mutex::new(DiskPages::Frozen(self.space.freeze()));
-        let moment = Arc::new(Moment { writes: unflushed.writes, at: self.env.now(), pages });
+        let (writes, at) = (unflushed.writes, self.env.now());
+        let moment = Arc::new(Moment { writes, at, files_at: self.files_at(at), pages });
         unflushed.moments.retain(|moment| moment.strong_count() > 0);
         unflushed.moments.push(Arc::downgrade(&moment));
         FrozenDisk { disk: self.clone(), moment }
@@ -155,12 +170,13 @@ impl RootDisk {
     }
 
     pub fn needs_flush(&self, now: Instant) -> bool {
-        self.has_write_as_old_as(FLUSH_AFTER, now)
+        self.has_write_as_old_as(FLUSH_AFTER, now) || self.has_files_as_old_as(FLUSH_AFTER, now)
     }
 
     /// Whether its flush can no longer wait for the guest's memory.
     pub fn needs_flush_at_once(&self, now: Instant) -> bool {
         self.has_write_as_old_as(FLUSH_ALONE_AFTER, now)
+            || self.has_files_as_old_as(FLUSH_ALONE_AFTER, now)
     }
 
     /// Whether an answer given now could be followed by a loss of more than was promised.
@@ -170,6 +186,24 @@ impl RootDisk {
 
     fn has_write_as_old_as(&self, age: Duration, now: Instant) -> bool {
         self.dirty_since().is_some_and(|since| now - since >= age)
+    }
+
+    /// The disk has all that the guest's cache was due to write before this.
+    fn files_at(&self, now: Instant) -> Instant {
+        self.cache.backlog_since(now).unwrap_or(now)
+    }
+
+    /// When the oldest file that the machine's saved disk lacks was due, if its guest has a cache.
+    pub fn files_unsaved_since(&self, now: Instant) -> Option<Instant> {
+        let unflushed = self.unflushed.lock();
+        let since = unflushed.since.map(|_| unflushed.files_since);
+        since.or_else(|| self.cache.backlog_since(now)).filter(|_| self.cache.exists())
+    }
+
+    /// Whether it has such a file, which a flush would save.
+    fn has_files_as_old_as(&self, age: Duration, now: Instant) -> bool {
+        let is_old = |since| now - since >= age && since < self.files_at(now);
+        self.files_unsaved_since(now).is_some_and(is_old)
     }
 
     /// Whether a write is waiting for the host's budget.
@@ -197,6 +231,7 @@ impl RootDisk {
             && !self.account.can_stage()
             && held < MAX_BUDGET_PAGES;
         if !is_waived && !self.account.try_admit(held, pages) {
+            let _held_back = self.cache.hold();
             let _first_of_this_disk = self.waiting_write.lock().await;
             self.account.admit(|| self.pages_to_upload(), pages).await;
         }
@@ -228,9 +263,10 @@ impl FrozenDisk {
 
     /// Notes that this moment's contents are in the bucket.
     pub fn mark_durable(&self) {
-        let (mut unflushed, Moment { writes, at, .. }) =
+        let (mut unflushed, Moment { writes, at, files_at, .. }) =
             (self.disk.unflushed.lock(), &*self.moment);
         unflushed.durable_writes = unflushed.durable_writes.max(*writes);
+        unflushed.files_since = unflushed.files_since.max(*files_at);
         unflushed.since =
             unflushed.since.filter(|_| unflushed.writes > *writes).map(|since| since.max(*at));
     }
@@ -252,7 +288,10 @@ impl Disk for RootDisk {
             self.admit(piece.len() / PAGE_BYTES).await;
             let mut unflushed = self.unflushed.lock();
             unflushed.writes += 1;
-            unflushed.since.get_or_insert(self.env.now());
+            if unflushed.since.is_none() {
+                let now = self.env.now();
+                (unflushed.since, unflushed.files_since) = (Some(now), self.files_at(now));
+            }
             self.space.write(first, piece);
             self.account.note_written(self.pages_to_upload());
         }

@@ -105,6 +105,8 @@ enum Guest {
         /// Whether the mark that has the next owner wake it has been queued in this run.
         is_marked: bool,
         flushes: FlushSchedule,
+        /// See [`Owner::sync_backlogs`].
+        _backlog_syncs: Option<Task>,
     },
 }
 

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_types::Instant;
+use roost_types::{Instant, Task};
 
 use super::Owner;
 use super::capture::Uncaptured;
@@ -95,7 +95,10 @@ impl Owner<'_> {
         let waiting = self.await_sync(gate.guest.flush_caches(), &mut synced.by, gives_up);
         let waited = self.unless_preempted(Priority::Ordinary, waiting).await;
         match waited.map_err(Uncaptured::Refused)? {
-            Waited::Done(done) => done.map_err(|error| self.uncaptured(error))?,
+            Waited::Done(done) => {
+                done.map_err(|error| self.uncaptured(error))?;
+                self.spaces.disk.cache.note_synced(synced.began);
+            }
             Waited::GivenUp if purpose != SyncFor::Idleness => synced.is_hung = true,
             Waited::GivenUp | Waited::Stalled => {
                 metrics::counter!("roost_captures_abandoned_total").increment(1);
@@ -130,6 +133,22 @@ impl Owner<'_> {
             self.synced_calls.push_front((call, synced.began));
         }
         Ok(synced)
+    }
+
+    /// Has a guest that has a cache sync whenever its writes have long been held back, until the task is
+    /// dropped. Nothing else shows which of its files have reached the root disk.
+    pub(super) fn sync_backlogs(&self, gate: &RequestGate) -> Option<Task> {
+        let guest = gate.guest.has_caches().then(|| gate.guest.clone())?;
+        let (env, disk) = (self.context.machines.env.clone(), self.spaces.disk.clone());
+        disk.cache.note_exists();
+        Some(self.context.machines.env.spawn_owned(async move {
+            loop {
+                disk.cache.sync_due().await;
+                let began = env.now();
+                let Ok(()) = guest.flush_caches().await else { return };
+                disk.cache.note_synced(began);
+            }
+        }))
     }
 
     /// Waits for a `sync` that is due `by` then, which each of its steps puts off. `gives_up` is told

@@ -198,6 +198,7 @@ impl Owner<'_> {
             has_new_memory,
             is_marked: false,
             flushes,
+            _backlog_syncs: self.sync_backlogs(&gate),
         };
         self.mark_if_due();
         self.begin_run();
