@@ -273,7 +273,7 @@ impl Backend for Remote {
         self.call(key, bytes, body_bytes, move |world| {
             let etag = at_once(world.store.put(&owned, body, condition))?;
             world.links.lock().note_arrival(writer, body_bytes, world.now());
-            world.oracle().was_put(&owned, writer);
+            world.oracle().was_put(&owned, body_bytes, writer);
             world.demand_no_answers_under_ended_lease(&owned);
             Ok(etag)
         })

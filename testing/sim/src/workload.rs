@@ -45,6 +45,8 @@ const VOLUMES: u64 = 3;
 const BULK_WRITES: u64 = 3;
 /// The memory and the least root disk of a large guest.
 const LARGE_MIB: u32 = 64;
+/// How long its clients wait, so that the oracle sees what slow saves are told.
+const LARGE_SAVE_PATIENCE: Duration = Duration::from_secs(60);
 /// How much noise all guests write between them. It is really hashed and stored, which takes time.
 const NOISE_MIB: u32 = 160;
 
@@ -206,7 +208,11 @@ async fn repeat_if_keyed(world: World, call: Call) {
         let (world, call) = (&world, call.clone());
         async move {
             world.executor.sleep(pause).await;
-            drop(world.call(call).await);
+            if !world.setup.has_large_guests {
+                return drop(world.call(call).await);
+            }
+            let Some(host) = world.entrance() else { return };
+            drop(world.call_within(LARGE_SAVE_PATIENCE, &host, call).await);
         }
     });
     futures::future::join_all(attempts.collect::<Vec<_>>()).await;

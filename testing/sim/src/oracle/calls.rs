@@ -89,8 +89,8 @@ pub struct Ledger {
     pub events: Vec<Event>,
     /// When each machine's guest last wrote some of its cache out.
     pub synced_at: BTreeMap<Name, Vec<Duration>>,
-    /// Each time that a machine's data moved: its guest did that, or the bucket took one of the
-    /// packs of a commit that has several, or first told the pack's writer so.
+    /// Each time that a machine's data moved: its guest did that, or the bucket took a large
+    /// entry or one of the packs of a commit that has several, or first told the pack's writer so.
     pub moves: BTreeMap<Name, Vec<Duration>>,
     /// Those packs whose writers have yet to be told.
     pub unacknowledged: BTreeSet<(PackId, ProcessId)>,

@@ -15,6 +15,9 @@ use super::{Oracle, demand};
 use crate::executor::{ProcessId, START_UNIX_MS};
 use crate::versions::Version;
 
+/// An entry of this size is data that moves, even if it is all of its commit.
+const LARGE_ENTRY_BYTES: u64 = 1 << 20;
+
 /// An entry that extended its log.
 pub struct Commit {
     /// Counts the commits of all logs.
@@ -73,12 +76,13 @@ impl Oracle {
         }
     }
 
-    pub(super) fn object_was_put(&mut self, pack: PackId, writer: ProcessId) {
+    pub(super) fn object_was_put(&mut self, pack: PackId, bytes: u64, writer: ProcessId) {
         let existed = self.objects.contains_key(&pack);
         self.objects.entry(pack.clone()).or_insert(false);
         let side = |side| PackId { side: Some(side), ..pack.clone() };
         let has_side_packs = self.objects.range(side(0)..=side(u64::MAX)).any(|it| !is_mark(it.0));
-        if has_side_packs && !is_mark(&pack) && !existed && pack.log.kind == Kind::Machine {
+        let is_large = has_side_packs || bytes >= LARGE_ENTRY_BYTES;
+        if is_large && !is_mark(&pack) && !existed && pack.log.kind == Kind::Machine {
             let now = self.now();
             self.ledger.moves.entry(pack.log.name.clone()).or_default().push(now);
             self.ledger.unacknowledged.insert((pack.clone(), writer));

@@ -168,12 +168,12 @@ impl Oracle {
         (self.violation.get().cloned(), self.counts.clone())
     }
 
-    pub(crate) fn was_put(&mut self, key: &str, writer: ProcessId) {
+    pub(crate) fn was_put(&mut self, key: &str, bytes: u64, writer: ProcessId) {
         if let Some(incarnation) = run_of(key) {
             return self.lease_was_put(incarnation, writer);
         }
         match PackId::parse(key) {
-            Some(pack) => self.object_was_put(pack, writer),
+            Some(pack) => self.object_was_put(pack, bytes, writer),
             None => tracing::debug!(key, writer = writer.0, "put"),
         }
     }

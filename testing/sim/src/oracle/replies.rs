@@ -10,7 +10,7 @@ use roost_types::{Code, Epoch, Error, Kind, LogName, Name};
 use super::calls::{Attempt, CallId, Effect, PROMISED_WAIT};
 use super::epoch_state::Saved;
 use super::{Oracle, Trouble, demand};
-use crate::client::{Ask, Failure, Reply};
+use crate::client::{Ask, Call, Failure, Reply};
 use crate::executor::ProcessId;
 
 /// How long after a fault has ended it may still cause a retryable error.
@@ -347,11 +347,13 @@ impl Oracle {
     /// Whether a fault, a lack of slots, overload or a rival call accounts for a retryable error.
     fn is_excused(&self, attempt: &Attempt, log: &LogName, code: Code) -> bool {
         let is_rival = |other: &Attempt| {
-            other.call.name == attempt.call.name
-                && matches!(
-                    other.call.ask,
-                    Ask::Delete | Ask::Reboot | Ask::Restore(_) | Ask::DeleteVolume
-                )
+            let Call { name, ask, .. } = &other.call;
+            let ends_it = *name == attempt.call.name
+                && matches!(ask, Ask::Delete | Ask::Reboot | Ask::Restore(_) | Ask::DeleteVolume);
+            // A fork is a create of its child, and the same delete interrupts either.
+            let deletes_its_child = *ask == Ask::Delete
+                && matches!(&attempt.call.ask, Ask::Fork { child, .. } if child == name);
+            (ends_it || deletes_its_child)
                 && (other.outcome.is_none() || other.began + PROMISED_WAIT >= attempt.began)
         };
         let since = attempt.began.saturating_sub(AFTERMATH);
