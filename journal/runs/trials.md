@@ -638,3 +638,12 @@ The 114 reproductions were run once each on `6e2f7e5b`. 112 held. That of P7 was
 
 Every stage of `scripts/test` passed on `00a83900`, in four parts side by side. Two expected failures were added to the simulator's tests afterwards. Eight new end-to-end tests, five of them in `full_link`,
 passed 21 times each on SeaweedFS, on `6e2f7e5b`.
+
+## `bucket-outage`, once refusals say that their connection ends
+
+The requests that got no answer were [H111](../bugs/H111-refused-upload-closes-without-saying.md). These ran with its fix, at scale 0.2, in the dev profile, on three cores.
+
+| Seed | The bucket was | Requests | Verdict |
+| --- | --- | ---: | --- |
+| 1955094974 | paused | 134,785 | held |
+| 3506819461 | killed | 134,360 | held: back in 0.56 s |
