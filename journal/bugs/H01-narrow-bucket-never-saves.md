@@ -1,10 +1,8 @@
 # H1. On a bucket that was short of bandwidth, nothing was ever saved
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -33,10 +31,8 @@ its whole commit away. A burst of uploads began with 16 MiB, whatever that did t
   That is 1 MiB after compression, since [L57](L57-compressible-pages-pass-the-link-test.md).
 - A bucket that has only become slow also makes renewals late, and would be sent 1 MiB at a time for
   ever. So after 4 s of late renewals, uploads pause until one has been timed alone.
-- If a link turns narrow in the middle of a burst, what was sent cannot be called back. So the host says in its heartbeats
-  that its renewal waits behind its uploads, and its witnesses wait for it, until the version has stood for 58.5 s. It says so
-  for 8 s after each upload lands that was sent before the renewal, and for the first 8 s if 8 MiB were in flight and a write of
-  the lease is still unanswered after 1 s.
+- If a link turns narrow in the middle of a burst, what was sent cannot be called back. So a late renewal also
+  [goes through a peer](../decisions/relaying.md), and soon all calls do.
   An upload's timeout also begins again whenever one ahead of it lands (`crates/core/store/src/queue_ahead.rs`).
 
 ## Tests
@@ -57,8 +53,8 @@ The commit's part has `packs_are_small_once_an_upload_has_held_up_the_lease`,
 `a_draft_that_keeps_trying_stores_each_pack_once`.
 
 A link that narrows in a burst has `a_link_that_turns_narrow_in_a_burst_of_uploads_costs_no_guest_its_memory` on real processes,
-`uploads_wait_their_turn_on_a_link_that_has_turned_narrow_and_show_that_it_moves` and
-`a_holder_that_its_uploads_hold_up_is_given_up_to_a_minute_unless_it_falls_silent`.
+`uploads_wait_their_turn_on_a_link_that_has_turned_narrow`, `a_host_keeps_its_lease_when_its_link_all_but_stops_in_a_burst`, and the scenarios in
+`testing/sim/tests/sim/relaying.rs`.
 
 All five reproductions on real processes hold. 16 MiB at 1 MiB/s took 16.2 s, 120 machines at 5 MiB/s
 took 11 s, and four hosts at 3 MiB/s sent no byte twice. Beside a suspend of 200 MiB at 4, 2 or 1 MiB/s, no
@@ -72,13 +68,13 @@ link take more reads at a cold wake. A transfer that is lost without a word is n
 others of its size have just timed out. After a second without uploads, a commit of over 4 MiB
 takes one write more, and a burst begins again at 4 MiB.
 
-While witnesses wait for a host that its uploads hold up, its lease lapses as before, so its machines answer nothing for up to a
-minute, where they used to boot elsewhere after 8 s. A host whose bucket falls silent in a burst is replaced after about 11 s,
-and not the 7.5 s that the guide gives. Format 3 has one more kind of datagram.
+A host that reaches neither the bucket nor any peer looks just like a dead one, and is replaced. No system can do better, so that is an assumption.
+`a_host_whose_link_narrows_while_it_is_cut_off_from_every_peer_gives_no_wrong_answer` has what does hold there.
 
 ## Attempts to break it
 
-These were made separately from the fix, on real processes.
+These were made separately, on real processes, against an earlier fix in which witnesses waited for the holder. They are why it was replaced, and the
+tests and scripts that they name have gone with it.
 
 - **A link that turned narrow 3 s after a quick suspend cost the neighbour its memory,** at 2 and at
   1 MiB/s. A link counted as quick for 5 minutes, and a burst's high limit was kept for 5 s, or for 5
@@ -95,9 +91,9 @@ These were made separately from the fix, on real processes.
   whose landing did not count. Now any upload that took over 1 s counts, while a write of the lease is late.
   `uploads_that_began_after_a_renewal_explain_its_repeats_but_only_if_they_are_slow_too` failed without that. The cost is that a host which
   lands slow uploads and no lease is waited for, for up to 58.5 s.
-- **Still open: a link that all but stops in a burst.** If one pack takes over 10 s, the host is not waited for. Nor is it if the queue takes
+- **Left open: a link that all but stops in a burst.** If one pack takes over 10 s, the host is not waited for. Nor is it if the queue takes
   over a minute, or if its heartbeats wait in the same queue.
-  `testing/blackbox/known-bugs/H01-link-all-but-stops-in-a-burst.py` shows it at 0.25 MiB/s.
+  A script showed it at 0.25 MiB/s.
   - No fix keeps the failover too. There the link takes in every pack at once, and answers nothing for 32 s. Until then every host sees just what it
     would if the bucket had fallen silent for the holder, whose machines are promised to others after 7.5 s. A longer wait makes that
     failover as much later, and a narrower link still outlasts it. An operator can make that choice with `--ride-out-s`.
@@ -119,26 +115,15 @@ These were made separately from the fix, on real processes.
   - Those reads shifted the schedules of `a_stampede_costs_no_lease_and_holds_up_no_warm_wake`, which then showed an older flaw. A peer that had left one
     call unanswered, and was next wanted 4 s later, counted as overdue before anything had looked for it. So a warm wake waited 38 ms for a read of the
     bucket. It now waits for the first search, as in `a_peer_that_gossip_trusts_is_not_overdue_before_it_has_been_sought`.
-- **Still open: a holder that is cut off from all its witnesses, while its link is narrow.** No datagram and no write of its lease gets through,
+- **Left open: a holder that is cut off from all its witnesses, while its link is narrow.** No datagram and no write of its lease gets through,
   so it looks just like a dead host, whose machines must answer within 10 s. Its lease could ask for more time before each burst, but a host that died in
-  one would then break that promise. `testing/blackbox/known-bugs/H01-holder-cut-off-from-every-witness.py` shows it.
+  one would then break that promise. A script showed it.
 - **The wait delayed the failover of a host whose bucket refused every call,** if that began in a burst. A tester of this fix found it.
   Its machines were taken after 10.6 to 11.6 s in 9 runs of 12. A write that fails at once was in no queue, so the bytes in flight
   count only while another is late ([H26](H26-one-refusal-ends-the-wait-for-a-narrow-link.md)). All 12 runs then took 7.0 to 7.8 s. Without that,
   `a_host_whose_renewal_fails_at_once_does_not_blame_its_uploads` had the witness wait for 10.75 s.
-- **Still open: the same delay if the bucket answers nothing at all.** It took 11.3 s, and 7.7 s before witnesses waited. Until a pack
+- **Left open: the same delay if the bucket answers nothing at all.** It took 11.3 s, and 7.7 s before witnesses waited. Until a pack
   lands, such a bucket cannot be told from a narrow link. To wait only 7.5 s would lose the guests' memory wherever a pack takes
   7.5 to 10.5 s, as at 1 MiB/s, which is worse. `known_bug_a_host_whose_bucket_falls_silent_in_a_burst_is_replaced_late` shows it.
 - The export at 12 MiB/s still holds, now that its writes are conditional. At 2 MiB/s, 64 MiB were
   imported in 76 s, and exported to a bucket in 99 s.
-
-## Known issue
-
-If a host's link to the bucket turns so narrow in the middle of a large upload that one pack takes over 10 s, or all
-that were sent take a minute (under about 1 MiB/s), the host can lose its lease and its guests' memory. So it can on a
-wider link, if it is cut off from all its witnesses just then. If the bucket falls silent for one host in the middle of
-such an upload, its machines are taken after about 11 s and not 7.5 s.
-
-Shown by `known_bug_a_host_whose_bucket_falls_silent_in_a_burst_is_replaced_late`,
-`testing/blackbox/known-bugs/H01-holder-cut-off-from-every-witness.py`,
-`testing/blackbox/known-bugs/H01-link-all-but-stops-in-a-burst.py`.

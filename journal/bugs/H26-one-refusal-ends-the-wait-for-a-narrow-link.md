@@ -4,8 +4,6 @@
 
 **Found by:** a review of the fix for H1, on `821b80c3`.
 
-**Attacked:** yes
-
 ## How it showed
 
 A host's link dropped to 1 MiB/s in the middle of a large suspend, and the bucket answered one write of its lease with 503.
@@ -19,15 +17,9 @@ timed out after 900 ms counted as such a failure too, and that is what a deep qu
 
 ## Fix
 
-The bytes count for as long as any write of the renewal has gone unanswered for 1 s (`crates/core/fence/src/lease/own.rs`). A host
-whose writes all fail at once has none, so it is still replaced after its ride-out.
+The bytes first counted for as long as any write of the renewal had gone unanswered for 1 s. That has gone with the rest of the wait for a
+narrow link: a renewal that is late or refused now [goes through a peer](../decisions/relaying.md).
 
-## Tests
+## Test
 
-`one_write_that_is_turned_away_does_not_end_the_wait_for_a_narrow_link` failed without the fix. On real processes the neighbour now
-keeps its memory.
-
-## Cost
-
-If a host loses the bucket in a burst so that one write hangs and the rest fail, as when its packets are dropped, its machines are
-taken after about 11 s. That is H1's known delay for a silent bucket.
+`a_host_whose_writes_hang_keeps_its_lease_though_some_are_turned_away`.

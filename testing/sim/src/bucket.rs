@@ -7,7 +7,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use roost_chunks::PackId;
-use roost_store::{Backend, Condition, ETag, Object, Page, Part, StoreError};
+use roost_store::{
+    Backend, Condition, ETag, Object, Page, Part, Relay, Reply, Request, StoreError,
+};
 use roost_types::LogName;
 use tokio::sync::oneshot;
 
@@ -102,6 +104,25 @@ pub struct Remote {
     pub process: ProcessId,
 }
 
+/// Peers that ignore a host's pleas to make its calls.
+pub struct NoRelay;
+
+#[async_trait]
+impl Relay for NoRelay {
+    async fn call_for_lease(&self, _: Request) -> Option<Reply> {
+        None
+    }
+
+    async fn call(&self, _: Request) -> Reply {
+        unreachable!("calls go only to a peer that has renewed the lease")
+    }
+}
+
+tokio::task_local! {
+    /// The process whose call this task is answering.
+    pub(crate) static CALLER: ProcessId;
+}
+
 fn at_once<T>(call: impl Future<Output = T>) -> T {
     call.now_or_never().expect("a store in memory never waits")
 }
@@ -111,6 +132,11 @@ fn is_in_a_log(key: &str) -> bool {
 }
 
 impl Remote {
+    /// Whose call this is: the process's own, unless it is relaying a peer's.
+    fn author(&self) -> ProcessId {
+        CALLER.try_with(|caller| *caller).unwrap_or(self.process)
+    }
+
     fn symptom_of_logs(&self) -> Option<Symptom> {
         let faults = self.world.bucket_faults.lock();
         let own = faults.values().filter(|it| it.process.is_none_or(|it| it == self.process));
@@ -241,7 +267,7 @@ impl Backend for Remote {
         })
         .await
         // A writer whose answer was lost reads its entry back to find out.
-        .inspect(|_| self.world.oracle().was_acknowledged(key, self.process))
+        .inspect(|_| self.world.oracle().was_acknowledged(key, self.author()))
     }
 
     async fn put(
@@ -264,10 +290,11 @@ impl Backend for Remote {
         {
             return Err(StoreError::Unknown("it answered 500".into()));
         }
-        let (owned, writer) = (key.to_owned(), self.process);
+        let (owned, writer) = (key.to_owned(), self.author());
         if !key.starts_with("leases/") {
             self.world.next_writer.lock().take().map(|next_writer| next_writer.send(writer));
         }
+        self.world.oracle().put_was_sent(key, self.process);
         let bytes = self.world.oracle().weight_of_put(key);
         let body_bytes = body.iter().map(|piece| piece.len() as u64).sum();
         self.call(key, bytes, body_bytes, move |world| {
@@ -283,7 +310,7 @@ impl Backend for Remote {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
         let (owned, after) = (prefix.to_owned(), after.map(str::to_owned));
-        let lister = self.process;
+        let lister = self.author();
         let listing = self.call(prefix, 0, 0, move |world| {
             let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
             let unlisted_percent = *world.unlisted_lease_percent.lock();
@@ -319,7 +346,7 @@ impl Backend for Remote {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let (owned, deleter) = (keys.to_vec(), self.process);
+        let (owned, deleter) = (keys.to_vec(), self.author());
         self.call("", 0, 0, move |world| {
             owned.iter().for_each(|key| world.oracle().was_deleted(key, deleter));
             at_once(world.store.delete(&owned))

@@ -113,6 +113,7 @@ pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard
         paused_guests: [0, 1, 2, 1000, 1000, 1000, 1000][seed as usize % 7],
         flushes_memory: seed % 3 == 2,
         max_format: None,
+        has_relays: !seed.is_multiple_of(13),
         removed,
     };
     let workload = workload::Workload::draw(&chance, has_large_guests);

@@ -11,6 +11,7 @@ use roost_node::Node;
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::{Instant, Network, Runtime, Service};
 
+use crate::bucket::CALLER;
 use crate::connections::{Peers, Purpose};
 use crate::costs;
 use crate::cpu::charge;
@@ -247,13 +248,21 @@ impl Network for Port {
         request: Bytes,
         deadline: Instant,
     ) -> Result<Bytes, CallError> {
+        let caller = self.process.id();
         // As on a real host, a call runs to its end even if its caller has gone.
         let serve = move |host: Arc<Host>, node: Node, deadline| async move {
             let (sender, answer) = tokio::sync::oneshot::channel();
             let world = host.port.world.clone();
             host.env.spawn(async move {
                 let asked_bytes = request.len();
-                let response = node.on_call(service, request, deadline).await;
+                let response = node.on_call(service, request, deadline);
+                let response = match service {
+                    Service::Bucket => {
+                        world.oracle().count("relayed calls");
+                        CALLER.scope(caller, response).await
+                    }
+                    Service::Gossip | Service::Node => response.await,
+                };
                 if service == Service::Gossip {
                     charge(costs::gossip(response.len()));
                     world.oracle().add("bytes of gossip", (asked_bytes + response.len()) as u64);

@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::Chance;
-use crate::bucket::{BucketFault, Remote, Throttle};
+use crate::bucket::{BucketFault, NoRelay, Remote, Throttle};
 use crate::executor::{Executor, Process, ProcessId};
 use crate::guest::{Guests, SimDriver, SimGuest};
 use crate::hardware::{Equipment, Hardware};
@@ -76,8 +76,17 @@ pub struct Setup {
     pub flushes_memory: bool,
     /// The `--max-format` of every host, if that is set.
     pub max_format: Option<FleetFormat>,
+    /// Whether peers relay a host's calls to the bucket. Those of format 5 do not.
+    pub has_relays: bool,
     /// A planted bug.
     pub removed: Option<Safeguard>,
+}
+
+impl Setup {
+    /// The same, but a host that loses its own way to the bucket has no other.
+    pub fn without_relays(self) -> Self {
+        Self { has_relays: false, ..self }
+    }
 }
 
 impl Default for Setup {
@@ -100,6 +109,7 @@ impl Default for Setup {
             paused_guests: 1000,
             flushes_memory: false,
             max_format: None,
+            has_relays: true,
             removed: None,
         }
     }
@@ -375,6 +385,9 @@ impl World {
         let port = Port::new(world.clone(), process.clone(), address);
         let bucket =
             Bucket::new(env.clone(), Arc::new(Remote { world: world.clone(), process: id }));
+        if !self.setup.has_relays {
+            bucket.set_relay(Arc::new(NoRelay));
+        }
         let cache = Cache::in_memory(medium.clone(), self.setup.cache_pages << 12);
         let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
         let network = Arc::new(port.clone());

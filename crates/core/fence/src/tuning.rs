@@ -30,6 +30,9 @@ pub const MAX_WRITES_IN_DOUBT: usize = 64;
 /// A holder's bucket is too slow for it once its lease has lapsed in so many late renewals in a row.
 /// An outage explains two.
 pub const MAX_LAPSED_RENEWALS: u32 = 3;
+/// A holder gives its machines to others once its lease has depended on its peers for this long.
+/// They are served meanwhile, so this leaves a narrow link time to drain of the holder's own uploads.
+pub const MAX_RELAYED: Duration = fraction(LEASE_TERM, 3, 1);
 /// What a holder may need after an outage to give up a write that was lost, and make another.
 const RECOVERY_TIME: Duration = fraction(LEASE_TERM, 12, 25);
 /// A lease is kept no longer once the threads that serve requests have been stuck for this long.
@@ -123,18 +126,10 @@ const _: () = assert!(is_shorter(
     HEARTBEAT_INTERVAL.saturating_add(LEASE_TERM).saturating_add(STARVED_WAIT),
     MAX_UNWITNESSED_RIDE_OUT
 ));
-/// A watcher that does not hear a holder reads its witnesses' leases this long before it would end
-/// the holder's. It waits no longer than this for those reads.
-pub const ASK_WITNESSES_AHEAD: Duration = fraction(LEASE_TERM, 3, 20);
-/// A witness that vouches for the holder may have died since. So that counts only for this long,
-/// until a later version of the witness's lease has said it again.
-pub const FIRST_VOUCH_LASTS: Duration = fraction(PROBE_INTERVAL, 5, 2);
-// A witness has vouched by then, if its write takes under 250 ms. The holder's next write was due
-// within `GRANT_OVERDUE`, and a heartbeat tells of it once it is late.
-const _: () = assert!(is_shorter(
-    GRANT_OVERDUE.saturating_add(SLOW_CALL).saturating_add(fraction(HEARTBEAT_INTERVAL, 2, 1)),
-    LEASE_TERM.saturating_sub(ASK_WITNESSES_AHEAD)
-));
+// A holder that has lost both its own way to the bucket and one witness must renew through a peer
+// before that witness may end its lease. This leaves that peer over a third of a term.
+const _: () =
+    assert!(is_shorter(GRANT_OVERDUE.saturating_add(SLOW_CALL), fraction(LEASE_TERM, 2, 3)));
 /// To how many holders a host grants at most. Hashing gives it about [`WITNESSES`].
 pub const MAX_WATCHES: usize = 4096;
 

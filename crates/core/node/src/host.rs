@@ -17,6 +17,7 @@ use crate::calls::Priority;
 use crate::fair_limit::FairLimit;
 use crate::pack_homes::Homes;
 use crate::recent::Recent;
+use crate::relay::Relays;
 use crate::replica::Replica;
 use crate::standing::RollCaller;
 
@@ -66,6 +67,7 @@ pub(crate) struct Host {
     pub delete_queue: DeleteQueue,
     pub roll_caller: Arc<RollCaller>,
     pub homes: Arc<Homes>,
+    pub relays: Arc<Relays>,
     /// The clients' calls that peers have sent here, by machine and priority.
     pub forwarded_calls: FairLimit<(Name, Priority)>,
     /// When a kill was first tried, for each life of a name whose guest has to sync before it.

@@ -42,6 +42,7 @@
 //! | `machine` | a machine's life on its owner: create, takeover, wake, sleep, commit |
 //! | `admission` | which wakes and commits may go ahead when the host is overloaded |
 //! | `liveness` | whether another host is dead |
+//! | `relay` | reaching the bucket through a peer |
 //! | `replica`, `gc` | lookups in the bucket, and collecting what was deleted |
 //! | `pack_homes` | reading the packs that many machines share through a peer |
 //! | `calls` | the messages between hosts |
@@ -66,6 +67,7 @@ mod ranking;
 mod rate_limit;
 mod recent;
 mod reconcile;
+mod relay;
 mod replica;
 mod routing;
 mod standing;

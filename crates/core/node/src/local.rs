@@ -50,6 +50,7 @@ impl LocalIncarnation {
             gossip.clone(),
             membership.clone(),
             host.parts.network.clone(),
+            host.relays.clone(),
         );
         let detector = FailureDetector::new(
             env.clone(),

@@ -23,6 +23,7 @@ use crate::local::LocalIncarnation;
 use crate::machine::Permit;
 use crate::pack_homes::Homes;
 use crate::recent::Recent;
+use crate::relay::Relays;
 use crate::replica::Replica;
 use crate::standing::{Observation, RollCaller};
 use crate::tuning::admission::FORWARDED_CALLS;
@@ -42,6 +43,7 @@ impl Node {
         let replica = Arc::new(Replica::new(env.clone(), gossip.clone(), fence.clone()));
         let roll_caller = RollCaller::new(&parts, fence.clone(), gossip.clone(), lease.clone());
         let homes = Homes::new(config.address, &parts, gossip.clone());
+        let relays = Relays::start(config.address, &parts);
         let host = Arc::new(Host {
             config,
             parts,
@@ -51,6 +53,7 @@ impl Node {
             delete_queue,
             roll_caller,
             homes,
+            relays,
             forwarded_calls: FairLimit::new(FORWARDED_CALLS),
             kills: Recent::new(FORGET_KILL_AFTER),
         });
@@ -191,7 +194,9 @@ impl Node {
 
     /// Takes a liveness datagram from a peer. It must be called on the liveness thread.
     pub fn on_liveness_datagram(&self, datagram: &[u8]) {
-        self.local().detector.on_datagram(datagram);
+        let local = self.local();
+        local.detector.on_datagram(datagram);
+        self.host.relays.on_datagram(datagram, &local.lease);
         self.host.roll_caller.on_datagram(datagram);
     }
 
@@ -200,6 +205,7 @@ impl Node {
         match service {
             Service::Gossip => self.host.gossip.on_call(request).await,
             Service::Node => handler::answer(&self.local(), &request, deadline).await,
+            Service::Bucket => self.host.relays.on_call(request).await,
         }
     }
 

@@ -7,17 +7,18 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 /// The most objects in one [`Page`].
 pub const MAX_PAGE_OBJECTS: usize = 1000;
 
 /// The store's name for an object's contents. Equal contents may have equal tags.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ETag(pub String);
 
 /// What must hold for a write to take effect.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     /// The write is unconditional.
     None,
@@ -28,7 +29,7 @@ pub enum Condition {
 }
 
 /// Which bytes of an object to read.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
     /// All of them.
     Whole,
@@ -38,8 +39,19 @@ pub enum Part {
     Suffix(u64),
 }
 
+impl Part {
+    /// How many bytes it has at most, or zero if that is not known.
+    pub(crate) fn size_bytes(&self) -> u64 {
+        match self {
+            Self::Whole => 0,
+            Self::Range(range) => range.end.saturating_sub(range.start),
+            Self::Suffix(length) => *length,
+        }
+    }
+}
+
 /// The answer to a read.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Object {
     /// The part that was asked for.
     pub bytes: Bytes,
@@ -99,7 +111,7 @@ impl Progress {
 }
 
 /// One object in a listing.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listed {
     /// Its whole key, prefix included.
     pub key: String,
@@ -110,7 +122,7 @@ pub struct Listed {
 }
 
 /// Part of a listing.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     /// In ascending order of key, and at most [`MAX_PAGE_OBJECTS`].
     pub objects: Vec<Listed>,
@@ -119,7 +131,7 @@ pub struct Page {
 }
 
 /// Why a call failed, sorted by what the caller may conclude.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum StoreError {
     /// There is no such object.
     #[error("no such object")]

@@ -14,10 +14,11 @@ use crate::clock::Clock;
 use crate::health::{Health, Outage};
 use crate::meters::{Meters, Operation};
 use crate::queue_ahead::QueueAhead;
+use crate::relay::{Relay, Routed, Routes, Traffic};
 use crate::timeouts::Allowances;
 use crate::tuning::{
     LEASE_CALL_TIMEOUT, MAX_FAILURES, MAX_HEDGED_WRITE_BYTES, MIN_PROGRESS_BYTES, READ_TIMEOUT,
-    RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES, WIDE_LINK_BYTES,
+    RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES,
 };
 use crate::{
     Backend, Class, Condition, ETag, Limiter, Listed, MAX_PAGE_OBJECTS, Object, Page, Part,
@@ -34,6 +35,9 @@ pub struct Bucket {
     pub(crate) env: Env,
     pub(crate) backend: Arc<dyn Backend>,
     for_leases: Arc<dyn Backend>,
+    /// The same, but never through a peer.
+    pub(crate) direct_for_leases: Arc<dyn Backend>,
+    pub(crate) routes: Arc<Routes>,
     limiter: Limiter,
     meters: Arc<Meters>,
     outage: Arc<Outage>,
@@ -51,13 +55,16 @@ type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;
 impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
-        let (meters, outage, clock, health, lease_latency_nanos, allowances) = Default::default();
-        let (limiter, for_leases) = (Limiter::new(env.clone()), backend.clone());
+        let (meters, clock, health, lease_latency_nanos, allowances) = Default::default();
+        let outage = Arc::<Outage>::default();
+        let routes = Arc::new(Routes::new(env.clone(), outage.clone()));
         Self {
+            backend: Routed::wrap(&routes, backend.clone(), Traffic::Data),
+            for_leases: Routed::wrap(&routes, backend.clone(), Traffic::Leases),
+            direct_for_leases: backend,
+            routes,
+            limiter: Limiter::new(env.clone()),
             env,
-            backend,
-            for_leases,
-            limiter,
             meters,
             outage,
             clock,
@@ -71,8 +78,34 @@ impl Bucket {
     /// Sends the calls of [`Class::Lease`] through another client of the same store. They then keep
     /// a connection of their own, and need no new one just when a burst of other calls has taken
     /// all.
-    pub fn with_leases_through(self, for_leases: Arc<dyn Backend>) -> Self {
-        Self { for_leases, ..self }
+    pub fn with_leases_through(self, direct_for_leases: Arc<dyn Backend>) -> Self {
+        let for_leases = Routed::wrap(&self.routes, direct_for_leases.clone(), Traffic::Leases);
+        Self { for_leases, direct_for_leases, ..self }
+    }
+
+    /// Lets this host's calls go through a peer, while its own way to the bucket is late. Only the
+    /// first `relay` counts.
+    pub fn set_relay(&self, relay: Arc<dyn Relay>) {
+        self.routes.set_relay(relay);
+    }
+
+    /// The client through which a host renews its own lease. Its calls of [`Class::Lease`] may be
+    /// sent by two ways at once. So a refusal may be caused by the other copy, and an error proves
+    /// nothing.
+    pub fn for_own_lease(&self) -> Self {
+        let direct = self.direct_for_leases.clone();
+        Self { for_leases: Routed::wrap(&self.routes, direct, Traffic::OwnLease), ..self.clone() }
+    }
+
+    /// For how long only peers have got this host's renewals through in time, if that is so now.
+    /// The liveness thread may ask.
+    pub fn relayed_for(&self) -> Option<Duration> {
+        self.routes.relayed_for()
+    }
+
+    /// For how much of that time its own way has been of no use at all, rather than slow.
+    pub fn dependent_for(&self) -> Duration {
+        self.routes.dependent_for()
     }
 
     /// The same bucket one folder up, and the name that this prefix has there. None at the top.
@@ -122,36 +155,10 @@ impl Bucket {
         &self.limiter
     }
 
-    /// How many bytes of large uploads are in flight. The liveness thread may ask.
-    pub fn upload_bytes(&self) -> u64 {
-        self.queue_ahead.bytes()
-    }
-
-    /// Whether a call that was `sent` then, after so many [bytes](Bucket::upload_bytes), seems to
-    /// wait behind this host's own uploads. They must still be landing, unless they are so large
-    /// that the first may have yet to. The liveness thread may ask.
-    pub fn is_behind_uploads(&self, sent: Instant, bytes_ahead: u64) -> bool {
-        let began = (bytes_ahead >= WIDE_LINK_BYTES).then_some(sent);
-        let (moved_at, now) = (self.queue_ahead.moved_at(sent).or(began), self.env.now());
-        moved_at.is_some_and(|at| (sent + SLOW_CALL..at + LEASE_CALL_TIMEOUT).contains(&now))
-    }
-
-    /// Whether slow uploads are still landing, and have been since a call that was `sent` then
-    /// became late. Its repeats wait behind later uploads too. The liveness thread may ask.
-    pub fn are_slow_uploads_landing(&self, sent: Instant) -> bool {
-        let landed_at = self.queue_ahead.slow_answered_at();
-        landed_at > sent + SLOW_CALL && self.env.now() < landed_at + LEASE_CALL_TIMEOUT
-    }
-
     /// Reads part of an object.
     pub async fn get(&self, key: &str, part: Part, class: Class) -> Result<Object, StoreError> {
-        let size_bytes = match &part {
-            Part::Whole => 0,
-            Part::Range(range) => range.end.saturating_sub(range.start),
-            Part::Suffix(length) => *length,
-        };
         let progress = Progress::default();
-        let call = Call::new(Operation::Get, class, size_bytes).counted_in(&progress);
+        let call = Call::new(Operation::Get, class, part.size_bytes()).counted_in(&progress);
         let (_permit, backend) = (self.admit_transfer(call).await, self.backend(call));
         let object = self.call_with_retries(call, || backend.get(key, part.clone())).await?;
         self.meters.of(Operation::Get, class).bytes.increment(object.bytes.len() as u64);
@@ -466,8 +473,6 @@ impl Bucket {
         let doublings = if call.is_transfer() { allowances.doublings(call.size_bytes) } else { 0 };
         let (sent, timeout) = (self.env.now(), call.timeout(failures, doublings).max(least));
         let outage_ended = self.outage.ended();
-        let is_large_upload = call.work() == Some(Work::Upload);
-        let _in_flight = is_large_upload.then(|| self.queue_ahead.enter(call.size_bytes));
         let (mut permit, progress_bytes) = (Some(permit), call.progress_bytes());
         let mut outcome = self.env.timeout_at(sent + SLOW_CALL.min(timeout), &mut attempt).await;
         if outcome.is_err() {

@@ -75,8 +75,13 @@ impl Outage {
         if matches!(error, Some(StoreError::Unknown(_) | StoreError::Unreachable(_))) {
             self.unanswered.fetch_add(1, Relaxed);
         } else if self.unanswered.swap(0, Relaxed) > 1 {
-            self.ended.notify_waiters();
+            self.end();
         }
+    }
+
+    /// Says that calls get through again, so that those which are still unanswered are lost.
+    pub fn end(&self) {
+        self.ended.notify_waiters();
     }
 
     /// Completes when an outage next ends.

@@ -14,6 +14,7 @@ mod limiter;
 mod memory;
 mod meters;
 mod queue_ahead;
+mod relay;
 mod s3;
 mod timeouts;
 mod tuning;
@@ -30,8 +31,9 @@ pub use bucket::Bucket;
 pub use conditions::ConditionsError;
 pub use limiter::{Class, Limiter, LinkState, Overloaded, Permit, Speculative, Work};
 pub use memory::MemoryBackend;
+pub use relay::{Relay, Reply, Request, Response};
 pub use s3::{ConnectError, S3Backend, prefix_of};
-pub use tuning::{MAX_PREFETCH_BYTES, SLOW_CALL};
+pub use tuning::{LEASE_CALL_TIMEOUT, MAX_PREFETCH_BYTES, SLOW_CALL};
 
 /// Makes a client for an `s3://` URL at an endpoint, or at Amazon's if none is given.
 type Connect = fn(&Env, &str, Option<&str>) -> Result<Arc<dyn Backend>, ConnectError>;

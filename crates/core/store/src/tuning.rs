@@ -37,6 +37,20 @@ const _: () = assert!(is_shorter(fraction(SLOW_CALL, 2, 1), LEASE_TERM));
 // A request must hear that the bucket is overloaded before its own deadline passes.
 const _: () = assert!(is_shorter(MAX_REQUEST_WAIT, REQUEST_DEADLINE));
 
+// Going through a peer.
+
+/// A direct write of a lease counts as late just before its holder sends the next, so that the next
+/// goes through a peer too.
+pub const DIRECT_WRITE_IS_LATE: Duration = fraction(SLOW_CALL, 19, 20);
+/// Writes that take longer than this could not keep a lease live by themselves.
+pub const DIRECT_WRITE_IS_USELESS: Duration = fraction(LEASE_TERM, 7, 5);
+/// All calls go through a peer once only peers have got renewals through for this long.
+pub const DIVERT_AFTER: Duration = fraction(SLOW_CALL, 4, 5);
+/// They go directly again if no peer has got one through for this long.
+pub const RELAYING_LASTS: Duration = LEASE_TERM;
+/// A streamed read goes through a peer in pieces of this size.
+pub const RELAYED_PIECE_BYTES: u64 = 1 << 20;
+
 // Sizes of calls.
 
 /// A larger call is a transfer: its time depends on the link. A write of this kind is an upload, and

@@ -18,6 +18,8 @@ pub enum Service {
     Gossip,
     /// Calls on machines, and between the hosts that own them.
     Node,
+    /// Calls to the bucket, which it makes for a host that cannot.
+    Bucket,
 }
 
 /// Why a call got no answer.

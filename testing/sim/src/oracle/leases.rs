@@ -1,5 +1,6 @@
 //! A lease is taken away only from a host that something is wrong with, and only once it has run
-//! out. An outage of the bucket for all hosts is nothing that is wrong with one.
+//! out. An outage of the bucket for all hosts is nothing that is wrong with one, and nor is the
+//! loss of its own way to the bucket, while a healthy peer can relay its writes.
 
 use std::time::Duration;
 
@@ -74,7 +75,9 @@ impl Oracle {
         let goes_down = before.state == LeaseState::Held
             || before.state == LeaseState::Revoked && state == LeaseState::Ended;
         demand!(self, goes_down, "one-host", "the lease of {host} came back as {state:?}");
-        let (holder, is_taken) = (before.holder, writer != before.holder);
+        // Only its holder raises a lease's number, and a peer may have relayed that write.
+        let is_holders = writer == before.holder || lease.number > before.record.number;
+        let (holder, is_taken) = (before.holder, !is_holders);
         let is_witness = self.witnesses_of(before).any(|it| it.holder == writer);
         if is_taken {
             tracing::info!(%host, %incarnation, ?state, by = writer.0, "a lease is taken away");
@@ -92,9 +95,14 @@ impl Oracle {
                 before.record.number == 0 && !self.logs.values().flatten().any(is_named);
             let was_too_starved =
                 self.troubles.any_since(since, |it| it == Trouble::SlowerThanATerm(holder));
+            // A narrow link alone is no excuse, since a host must not fill it with its own uploads.
+            let had_narrow_link = [Trouble::NarrowLink(holder), Trouble::Network]
+                .into_iter()
+                .all(|trouble| self.troubles.any_since(since, |it| it == trouble));
             // A host that is told to exit does not wait for a lease that it has only just asked for.
             let is_excused = is_unused && (was_too_starved || self.ended_hosts.contains(&holder))
-                || self.was_kept_from_bucket(before, is_witness)
+                || (self.was_kept_from_bucket(before, is_witness) || had_narrow_link)
+                    && !self.had_relay(before)
                 || self.troubles.any_since(since, |it| {
                     it.hinders(holder) && (is_abandoned || !matches!(it, Trouble::Bucket(_)))
                 });
@@ -152,6 +160,25 @@ impl Oracle {
         cost + SLACK >= had || is_starved && !cost.is_zero()
     }
 
+    /// Whether one of this version's witnesses could have relayed the holder's writes all the while.
+    fn had_relay(&self, lease: &Seen) -> bool {
+        let since = lease.changed_at.saturating_sub(AFTERMATH);
+        let is_for_all = |it| {
+            matches!(it, Trouble::Network | Trouble::Bucket(None))
+                || it == Trouble::Starved(lease.holder)
+        };
+        let is_healthy = |peer: &Seen| {
+            let hindered = self.hindered_lease_calls.get(&peer.holder).and_then(|it| it.last());
+            peer.state == LeaseState::Held
+                && !self.ended_hosts.contains(&peer.holder)
+                && hindered.is_none_or(|(sent, _)| *sent < since)
+                && !self.troubles.any_since(since, |it| it.host() == Some(peer.holder))
+        };
+        self.has_relays
+            && !self.troubles.any_since(since, is_for_all)
+            && self.witnesses_of(lease).any(is_healthy)
+    }
+
     fn witnesses_of<'a>(&'a self, lease: &'a Seen) -> impl Iterator<Item = &'a Seen> {
         lease.record.witnesses.iter().map(|witness| &self.leases[witness])
     }
@@ -186,6 +213,13 @@ impl Oracle {
         };
         let must_wait = self.leases.values().any(|it| is_killed(it) && had_no_witness_left(it));
         self.ride_out.saturating_sub(DEFAULT_RIDE_OUT) * u32::from(must_wait) * 11 / 10
+    }
+
+    /// Counts a write that `sender` has sent, if it is an ending or a relayed renewal.
+    pub(crate) fn put_was_sent(&mut self, key: &str, sender: ProcessId) {
+        if run_of(key).and_then(|it| self.leases.get(&it)).is_some_and(|it| it.holder != sender) {
+            self.count("writes sent for others' leases");
+        }
     }
 
     pub(crate) fn host_ended(&mut self, process: ProcessId) {

@@ -89,6 +89,7 @@ pub struct Oracle {
     /// Of each host.
     slots: usize,
     ride_out: Duration,
+    has_relays: bool,
     leases: BTreeMap<IncarnationId, leases::Seen>,
     hindered_lease_calls: BTreeMap<ProcessId, Vec<(Duration, Hindrance)>>,
     ended_hosts: BTreeSet<ProcessId>,
@@ -122,6 +123,7 @@ impl Oracle {
             memory_made_at: BTreeMap::new(),
             slots: setup.slots as usize,
             ride_out: setup.ride_out,
+            has_relays: setup.has_relays,
             leases: BTreeMap::new(),
             hindered_lease_calls: BTreeMap::new(),
             ended_hosts: BTreeSet::new(),

@@ -19,7 +19,7 @@ pub enum Trouble {
     SlowerThanATerm(ProcessId),
     /// The bucket is unwell for one host, or for all.
     Bucket(Option<ProcessId>),
-    /// A host's link to the bucket is narrow. That excuses refusals, and no loss.
+    /// A host's link to the bucket is narrow. That excuses refusals, and no loss while it reaches a peer.
     NarrowLink(ProcessId),
     /// It is narrower than flushes need, or has narrowed faster than a host can follow.
     BelowFloor(ProcessId),

@@ -24,6 +24,7 @@ mod placement;
 mod platforms;
 mod refusals;
 mod regressions;
+mod relaying;
 mod resigning;
 mod saves;
 mod script;

@@ -219,16 +219,23 @@ fn a_deletion_by_a_host_that_the_fleet_had_forgotten_reaches_the_rest() {
 #[test]
 fn a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns() {
     // With a ride-out, the lease would outlast the 3 s whenever it already names a witness.
-    scenario(roost_sim::Setup { ride_out: seconds(0), ..hosts(2) }, async |world| {
-        let name = &populate(world, "m", 1, 0).await[0];
-        let (stale, others) = owner_and_others(world, name);
-        let _cut_off = world.break_bucket(bucket(Some(&stale), Symptom::Refused));
-        world.executor.sleep(seconds(3)).await;
-        world.call_at(&others[0], Ask::Delete.of(name)).await.expect("it is rescued and deleted");
-        let made = world.call_at(&others[0], create(0).of(name)).await.expect("the name is free");
-        world.pass_ms(1000).await;
-        assert_eq!(world.list_at(&stale).expect("it runs")[0].epoch, made.epoch);
-    });
+    scenario(
+        roost_sim::Setup { ride_out: seconds(0), ..hosts(2).without_relays() },
+        async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (stale, others) = owner_and_others(world, name);
+            let _cut_off = world.break_bucket(bucket(Some(&stale), Symptom::Refused));
+            world.executor.sleep(seconds(3)).await;
+            world
+                .call_at(&others[0], Ask::Delete.of(name))
+                .await
+                .expect("it is rescued and deleted");
+            let made =
+                world.call_at(&others[0], create(0).of(name)).await.expect("the name is free");
+            world.pass_ms(1000).await;
+            assert_eq!(world.list_at(&stale).expect("it runs")[0].epoch, made.epoch);
+        },
+    );
 }
 
 /// In some of these a host is told that it is down while it still suspects the other.
@@ -249,7 +256,7 @@ fn no_suspicion_outlasts_a_short_partition() {
 /// In some of these the stray copy's connection survives the cut.
 #[test]
 fn a_stray_copy_of_an_answered_create_brings_no_machine_back() {
-    scenario_times(100, hosts(3), async |world| {
+    scenario_times(100, hosts(3).without_relays(), async |world| {
         let hosts = world.hosts();
         let call = Call { key: Some("key".into()), ..create(0).of(&name("m")) };
         // The first attempt goes to host 0, the only one that is willing, and is held up.
@@ -346,7 +353,7 @@ fn a_machine_whose_host_has_just_died_is_called_orphaned_and_not_asleep() {
 /// In some of these the first copy's connection survives the cut.
 #[test]
 fn a_stray_copy_of_an_answered_checkpoint_does_not_bring_it_back() {
-    scenario_times(100, hosts(3), async |world| {
+    scenario_times(100, hosts(3).without_relays(), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (owner, others) = owner_and_others(world, name);
         let cut = NetworkFault::Cut(ways(&others[..1], std::slice::from_ref(&owner)));

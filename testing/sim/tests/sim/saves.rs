@@ -43,7 +43,7 @@ fn a_save_whose_owner_is_lost_under_it_does_not_succeed_on_what_is_left() {
 fn a_save_that_waits_for_an_owner_cut_off_from_the_bucket_does_not_succeed_on_what_is_left() {
     // The second flush waits in the mailbox, or for the lease, and never begins.
     for after_ms in [100, 2900] {
-        scenario(hosts(3), async |world| {
+        scenario(hosts(3).without_relays(), async |world| {
             let name = &populate(world, "m", 1, 0).await[0];
             let (owner, others) = owner_and_others(world, name);
             world.pass_ms(2000).await;

@@ -54,7 +54,7 @@ fn a_host_that_was_away_until_a_revocation_was_forgotten_does_not_bring_the_toke
 #[test]
 fn a_host_that_is_cut_off_in_any_way_accepts_a_revoked_token_for_under_a_minute() {
     for (lacks_bucket, lacks_peers) in [(true, false), (false, true), (true, true)] {
-        scenario_times(2, hosts(3), async |world| {
+        scenario_times(2, hosts(3).without_relays(), async |world| {
             let all = world.hosts();
             make_tokens(world, &all[1]).await;
             let faults = [
@@ -127,7 +127,7 @@ fn a_host_does_not_read_a_token_again_after_each_long_outage() {
 
 #[test]
 fn a_host_that_loses_its_lease_twice_reads_a_token_once_and_misses_no_revocation() {
-    scenario_times(2, hosts(3), async |world| {
+    scenario_times(2, hosts(3).without_relays(), async |world| {
         let all = world.hosts();
         make_tokens(world, &all[1]).await;
         let node = all[0].node().expect("it has started");

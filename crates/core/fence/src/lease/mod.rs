@@ -61,10 +61,9 @@ pub struct LeaseRecord {
     /// Whether its holder ended it so that other hosts should take its machines, which are all saved.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_handed_over: bool,
-    /// The hosts whose heartbeats tell its holder that their uploads hold up their leases. A host
-    /// that cannot hear one of them reads this, and then waits for it too.
+    /// Only a build of format 4 or 5 fills this in, or acts on it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub vouches_for: Vec<IncarnationId>,
+    vouches_for: Vec<IncarnationId>,
 }
 
 /// The hosts that answered one roll call. A host that they cannot reach reads this, to learn

@@ -2,14 +2,13 @@
 
 mod renewal;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_store::{Bucket, SLOW_CALL};
+use roost_store::Bucket;
 use roost_types::{Env, Incarnation, IncarnationId, Instant, Safeguard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -20,7 +19,7 @@ use super::{Group, LeaseVersion};
 use crate::Fence;
 use crate::tuning::{
     COMMIT_STALL_CHECK_INTERVAL, GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_COMMIT_STALL_CHECKS,
-    MAX_LAPSED_RENEWALS, MAX_RECORDED_RIDE_OUT, MAX_STALL, NEAR_STALL, PROBE_INTERVAL,
+    MAX_LAPSED_RENEWALS, MAX_RECORDED_RIDE_OUT, MAX_RELAYED, MAX_STALL, NEAR_STALL, PROBE_INTERVAL,
     recorded_ride_out,
 };
 
@@ -30,8 +29,10 @@ pub enum Renewals {
     /// The last was acknowledged in time, and none has failed since.
     #[default]
     Timely,
-    /// One is late or has failed.
+    /// One is late or has failed, or has had to go through a peer.
     Late,
+    /// For some time now, only peers have got them through.
+    Relayed,
     /// They land, but so late that the lease lapses each time.
     TooSlow,
 }
@@ -79,16 +80,10 @@ struct State {
     probe_until: Instant,
     group: Option<Group>,
     may_starve: bool,
-    /// The held-up holders that this host vouches for, and until when.
-    vouches: BTreeMap<IncarnationId, Instant>,
-    /// Whether a change to those three has yet to be written.
+    /// Whether a change to those two has yet to be written.
     has_news: bool,
     /// How many renewals in a row were late, and landed only once the lease had lapsed.
     lapsed_renewals: u32,
-    /// When the renewal that is under way began, and behind how many bytes of uploads.
-    renewing_since: Option<(Instant, u64)>,
-    /// When those of its writes were sent that have had no answer yet.
-    unanswered: Vec<Instant>,
 }
 
 /// What any thread may ask of a lease.
@@ -111,11 +106,8 @@ impl Lease {
             probe_until: now,
             group: None,
             may_starve: env.may_starve(),
-            vouches: BTreeMap::new(),
             has_news: false,
             lapsed_renewals: 0,
-            renewing_since: None,
-            unanswered: Vec::new(),
         };
         let lease = Self(Arc::new(Shared {
             env: env.clone(),
@@ -140,6 +132,7 @@ impl Lease {
         metrics::gauge!("roost_lease_witnesses").set(0);
         env.spawn(lease.clone().keep_checking(check_progress));
         env.spawn(lease.clone().keep_checking_commits());
+        let fence = Fence { bucket: fence.bucket.for_own_lease(), ..fence };
         env.liveness().spawn(lease.clone().write_until_over(fence, first, sent));
         lease
     }
@@ -298,15 +291,7 @@ impl Lease {
             state.has_news = true;
             self.0.write_is_wanted.notify_one();
         }
-        // Writes that all fail at once are in no queue, whatever else is in flight.
-        let now = self.0.env.now();
-        let is_queued = state.unanswered.iter().any(|&sent| now >= sent + SLOW_CALL);
-        let is_held_up = state.renewing_since.is_some_and(|(at, bytes)| {
-            self.0.bucket.is_behind_uploads(at, if is_queued { bytes } else { 0 })
-                || is_queued && self.0.bucket.are_slow_uploads_landing(at)
-        });
-        state.holder.set_held_up(is_held_up);
-        state.holder.heartbeats(now)
+        state.holder.heartbeats(self.0.env.now())
     }
 
     /// Waits for one interval, or until the lease has been written. A witness can count a version's
@@ -336,16 +321,6 @@ impl Lease {
         let mut state = self.0.state.lock();
         (state.group, state.has_news) = (group, state.has_news || group.is_some());
         if state.has_news {
-            self.0.write_is_wanted.notify_one();
-        }
-    }
-
-    /// Says in the lease, at once and then often, that `holder` has just been heard and is held up.
-    pub(crate) fn vouch_for(&self, holder: IncarnationId) {
-        self.probe_bucket();
-        let mut state = self.0.state.lock();
-        if state.vouches.insert(holder, self.0.env.now() + GRANT_OVERDUE).is_none() {
-            state.has_news = true;
             self.0.write_is_wanted.notify_one();
         }
     }
@@ -382,11 +357,12 @@ impl Lease {
 
     /// How well the bucket takes this lease's renewals.
     pub fn renewals(&self) -> Renewals {
-        let state = self.0.state.lock();
+        let (state, relayed_for) = (self.0.state.lock(), self.0.bucket.relayed_for());
         match state.probes.well_for(self.0.env.now()) {
             _ if state.lapsed_renewals >= MAX_LAPSED_RENEWALS => Renewals::TooSlow,
-            Some(_) => Renewals::Timely,
-            None => Renewals::Late,
+            _ if self.0.bucket.dependent_for() >= MAX_RELAYED => Renewals::Relayed,
+            Some(_) if relayed_for.is_none() => Renewals::Timely,
+            _ => Renewals::Late,
         }
     }
 

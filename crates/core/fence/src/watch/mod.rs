@@ -7,12 +7,11 @@
 mod state;
 #[cfg(test)]
 mod tests;
-mod vouches;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use roost_store::{Class, StoreError};
 use roost_types::{Env, Incarnation, IncarnationId};
@@ -60,13 +59,7 @@ impl Watches {
             return None;
         }
         let now = self.0.liveness.now();
-        let grant =
-            self.with_watch(heartbeat.holder, |watch, _| watch.on_heartbeat(heartbeat, now));
-        let grant = grant.flatten()?;
-        if heartbeat.is_held_up {
-            self.0.own.vouch_for(heartbeat.holder);
-        }
-        Some(grant)
+        self.with_watch(heartbeat.holder, |watch, _| watch.on_heartbeat(heartbeat, now))?
     }
 
     /// Observes the lease of `peer`, which some host has missed, and says what is known so far. It
@@ -127,7 +120,6 @@ impl Watches {
                     // Silence proves nothing, since the knock may have been lost.
                     self.record(peer, |watch| watch.on_knocked(is_there != Ok(false), env.now()));
                 }
-                Step::Ask(witnesses) => env.spawn(self.clone().ask(witnesses, peer)),
                 Step::End(version) => self.end(version).await,
                 Step::Wait(until) => drop(env.timeout_at(until, changed.notified()).await),
                 Step::Forget => return,
@@ -150,25 +142,6 @@ impl Watches {
             watches.remove(&peer);
         }
         step
-    }
-
-    /// Finds out which of these `witnesses` vouch for `peer`. Its watch goes on meanwhile.
-    async fn ask(self, witnesses: Vec<IncarnationId>, peer: IncarnationId) {
-        let Shared { fence, liveness: env, watches, .. } = &*self.0;
-        let ask = async |witness| {
-            if let Ok(Some(found)) = self.call(fence.read_lease(witness, Class::Lease)).await
-                && found.record.state == LeaseState::Held
-                && found.record.vouches_for.contains(&peer)
-                && let Some((watch, _)) = watches.lock().get_mut(&peer)
-            {
-                watch.vouches.on_vouch(witness, found.record.number, env.now());
-            }
-        };
-        join_all(witnesses.into_iter().map(ask)).await;
-        if let Some((watch, changed)) = watches.lock().get_mut(&peer) {
-            watch.vouches.on_answered();
-            changed.notify_one();
-        }
     }
 
     /// A watch makes one call at a time, so it soon gives up one that may be lost.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use roost_types::{Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
-use super::vouches::Vouches;
 use crate::lease::{Grant, Heartbeat, LeaseState, LeaseVersion, ListedVersion, TERM};
 use crate::tuning::{
     GRANT_OVERDUE, HEARTBEAT_INTERVAL, HEARTBEAT_MISSED, KNOCK_TIMEOUT, MAX_RECORDED_RIDE_OUT,
@@ -35,8 +34,6 @@ pub(super) enum Step {
     Read,
     /// Find out whether its holder's process is still there, and tell [`Watch::on_knocked`].
     Knock(Incarnation),
-    /// Begin to read the leases of these witnesses, and tell [`Watch::vouches`] what they say.
-    Ask(Vec<IncarnationId>),
     /// End this version, if it is still the latest (`ConditionalEnding`).
     End(LeaseVersion),
     /// Ask again at this time, or when something has happened.
@@ -89,9 +86,6 @@ pub(super) struct Watch {
     /// When a knock last found its process gone.
     gone_at: Instant,
     next_knock: Instant,
-    /// When a heartbeat last said that the next write waits behind the holder's uploads.
-    held_up_at: Option<Instant>,
-    pub vouches: Vouches,
 }
 
 impl Watch {
@@ -109,8 +103,6 @@ impl Watch {
             alive_at,
             gone_at: Instant::default(),
             next_knock: Instant::default(),
-            held_up_at: None,
-            vouches: Vouches::default(),
         }
     }
 
@@ -126,10 +118,7 @@ impl Watch {
         let (newest, since) = known.map_or((heartbeat, now), |heard| (heard.newest, heard.since));
         self.heard = Some(Heard { newest, since, at: now, silent_since: now + HEARTBEAT_INTERVAL });
         self.seen.take_if(|(seen, _)| seen.record.number < number);
-        (self.alive_at, self.vouches) = (now, Vouches::default());
-        if heartbeat.is_held_up {
-            self.held_up_at = Some(now);
-        }
+        self.alive_at = now;
         Some(Grant { holder, witness, sent })
     }
 
@@ -172,7 +161,6 @@ impl Watch {
             Some(_) if is_held => self.alive_at = now,
             _ => {}
         }
-        self.vouches = Vouches::default();
         // No version ever comes back, so this one has stood since anything first showed it.
         let listed = self.listed.take().filter(|listed| listed.etag.as_ref() == Some(&found.etag));
         let heard = self.heard.as_ref().filter(|it| it.newest.number == found.record.number);
@@ -235,16 +223,8 @@ impl Watch {
         let end_at = may_end.map(|(at, well_for)| at.max(now + TERM.saturating_sub(well_for)));
         // The first knock is over by the end of the term, so it delays no dead host's failover.
         let knock_at = self.starved_from().map(|at| (at - KNOCK_TIMEOUT).max(self.next_knock));
-        let witnesses = self.witnesses_to_ask(now);
-        let ask_at =
-            end_at.filter(|_| !witnesses.is_empty()).map(|at| self.vouches.ask_at(at, now));
-        let wait_until =
-            |at: Instant| Step::Wait(knock_at.into_iter().chain(ask_at).fold(at, Instant::min));
+        let wait_until = |at: Instant| Step::Wait(knock_at.map_or(at, |knock_at| at.min(knock_at)));
         match (end_at, &self.seen) {
-            _ if ask_at.is_some_and(|at| at <= now) => {
-                self.vouches.on_asked(now);
-                Step::Ask(witnesses)
-            }
             (Some(at), Some((seen, _))) if at <= now => {
                 self.phase = Phase::Ending(seen.record.number);
                 Step::End(seen.clone())
@@ -257,13 +237,6 @@ impl Watch {
             _ if self.next_read <= now => Step::Read,
             _ => wait_until(self.next_read),
         }
-    }
-
-    /// The other witnesses of the version in hand, unless this host hears the holder itself.
-    fn witnesses_to_ask(&self, now: Instant) -> Vec<IncarnationId> {
-        let is_heard = self.heard.as_ref().is_some_and(|heard| now < heard.overdue_at());
-        let seen = self.seen.iter().filter(|_| !is_heard);
-        seen.flat_map(|it| &it.0.record.witnesses).copied().filter(|&it| it != self.me).collect()
     }
 
     /// Whether the lease has to be read, because it may have to be ended or may have ended.
@@ -289,15 +262,10 @@ impl Watch {
     fn runs_out_at(&self) -> Option<Instant> {
         let (seen, since) = self.seen.as_ref()?;
         // That is for anyone (`ObserverAwaitsRideOut`). A witness need not wait so long.
-        let mut ride_out_ends = *since + seen.record.ride_out();
-        // A holder that has not lost the bucket will write in the end. It answers nothing meanwhile.
-        if let Some(at) = self.held_up_at {
-            ride_out_ends = ride_out_ends.max((at + TERM).min(*since + MAX_RECORDED_RIDE_OUT));
-        }
+        let ride_out_ends = *since + seen.record.ride_out();
         let term_ends = self.starved_from().map(|at| at + STARVED_WAIT);
         let term_ends = term_ends.or(self.silent_for_a_term_at());
-        let vouched_until = self.vouches.wait_until().min(*since + MAX_RECORDED_RIDE_OUT);
-        Some(term_ends.map_or(ride_out_ends, |at| at.min(ride_out_ends)).max(vouched_until))
+        Some(term_ends.map_or(ride_out_ends, |at| at.min(ride_out_ends)))
     }
 
     /// When a witness's term ends, if it then waits on because the holder may be only starved of CPU

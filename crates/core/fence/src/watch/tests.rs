@@ -11,7 +11,6 @@ use crate::tuning::KNOCK_TIMEOUT;
 
 const ME: IncarnationId = IncarnationId(1);
 const HOLDER: IncarnationId = IncarnationId(2);
-const OTHER: IncarnationId = IncarnationId(9);
 const RIDE_OUT: Duration = Duration::from_secs(20);
 const WELL: Option<Duration> = Some(Duration::MAX);
 
@@ -35,10 +34,6 @@ struct Rig {
     reads: u32,
     /// Until when a knock does not find the holder gone.
     there_until_ms: u64,
-    /// Until when its heartbeats say that its uploads hold up its write.
-    held_up_until_ms: u64,
-    /// The version in which another witness vouches for it at a given time, if one does.
-    vouch_at: fn(u64) -> Option<u64>,
 }
 
 impl Rig {
@@ -49,15 +44,12 @@ impl Rig {
             now_ms: 0,
             reads: 0,
             there_until_ms: u64::MAX,
-            held_up_until_ms: 0,
-            vouch_at: |_| None,
         }
     }
 
     fn is_granted(&mut self, number: u64) -> bool {
-        let (sent, ride_out, is_held_up) = (at(0), RIDE_OUT, self.now_ms < self.held_up_until_ms);
-        let heartbeat =
-            Heartbeat { holder: HOLDER, witness: ME, number, ride_out, sent, is_held_up };
+        let (sent, ride_out) = (at(0), RIDE_OUT);
+        let heartbeat = Heartbeat { holder: HOLDER, witness: ME, number, ride_out, sent };
         self.watch.on_heartbeat(heartbeat, at(self.now_ms)).is_some()
     }
 
@@ -73,12 +65,6 @@ impl Rig {
                     let is_there = self.now_ms < self.there_until_ms;
                     self.now_ms += if is_there { 1 } else { KNOCK_TIMEOUT.as_millis() as u64 };
                     self.watch.on_knocked(is_there, at(self.now_ms));
-                }
-                Step::Ask(witnesses) => {
-                    if let Some(number) = (self.vouch_at)(self.now_ms) {
-                        self.watch.vouches.on_vouch(witnesses[0], number, at(self.now_ms));
-                    }
-                    self.watch.vouches.on_answered();
                 }
                 Step::End(_) => return Some(self.now_ms),
                 Step::Wait(until) => self.now_ms = ms.min(until.as_nanos().div_ceil(1_000_000)),
@@ -179,31 +165,6 @@ fn an_observer_waits_for_the_recorded_ride_out_and_so_does_a_witness_of_a_revoke
 #[test]
 fn heartbeats_do_not_save_a_version_that_has_outlasted_its_ride_out() {
     assert_eq!(Rig::new(&[ME]).hear_until(60_000), Some(20_000));
-}
-
-#[test]
-fn a_holder_that_its_uploads_hold_up_is_given_up_to_a_minute_unless_it_falls_silent() {
-    let held_up = |held_up_until_ms| Rig { held_up_until_ms, ..Rig::new(&[ME]) };
-    assert_eq!(held_up(30_001).hear_until(90_000), Some(32_500));
-    assert_eq!(held_up(u64::MAX).hear_until(90_000), Some(58_541));
-    let mut rig = held_up(u64::MAX);
-    assert_eq!((rig.hear_until(10_000), rig.ends_at(90_000)), (None, Some(12_750)));
-}
-
-#[test]
-fn a_watcher_that_does_not_hear_the_holder_waits_while_another_witness_vouches_for_it() {
-    let ends_at = |witnesses: &[IncarnationId], vouch_at| {
-        let mut rig = Rig { vouch_at, ..Rig::new(witnesses) };
-        rig.hear_until(1000);
-        rig.watch.on_missed(None, at(1000));
-        rig.ends_at(90_000).unwrap()
-    };
-    for (witnesses, unvouched_ms) in [(&[ME, OTHER][..], 3500), (&[OTHER], 20_000)] {
-        assert_eq!(ends_at(witnesses, |_| None), unvouched_ms);
-        assert_eq!(ends_at(witnesses, |_| Some(7)), unvouched_ms + 875, "that witness is dead");
-        assert_eq!(ends_at(witnesses, |ms| (ms < 30_000).then_some(ms / 500)), 32_125);
-        assert_eq!(ends_at(witnesses, |ms| Some(ms / 500)), 58_541);
-    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use roost_fence::lease::{LeaseListing, TERM};
-use roost_types::{IncarnationId, Runtime};
+use roost_types::Runtime;
 
 use super::*;
 
@@ -159,79 +159,6 @@ async fn a_host_that_has_deadlocked_stops_renewing_but_not_at_once() {
     drop::<std::sync::mpsc::Sender<()>>(release);
     assert!(held.until_live().await);
     requests.shutdown_background();
-}
-
-/// Has a holder lose the bucket in this way, with 8 MiB of uploads under way. Gives how long after
-/// that its heartbeats last have its witness wait for it.
-async fn waited_for_after_losing_the_bucket_in_a_burst(fault: Fault) -> Duration {
-    let [holder] = hosts();
-    let bucket = Bucket::new(holder.env.clone(), holder.link.clone());
-    let fence = Fence::new(holder.env.clone(), bucket.clone());
-    let holder = Host { fence, ..holder };
-    let held = holder.lease().await;
-    held.set_candidates(vec![(IncarnationId(1), ([127, 0, 0, 1], 2).into())], true);
-    sleep(TERM).await;
-    holder.suffer(Fault::WritesHang);
-    let pack = vec![Bytes::from(vec![0; 8 << 20])];
-    let upload = bucket.put("pack", pack, Condition::Absent, Class::Suspend);
-    let listen = async {
-        sleep(Duration::from_millis(1)).await;
-        assert_eq!(bucket.upload_bytes(), 8 << 20);
-        holder.suffer(fault);
-        let (began, mut waited) = (Instant::now(), Duration::ZERO);
-        while began.elapsed() < 8 * TERM {
-            sleep(TERM / 10).await;
-            let heartbeats = held.heartbeats();
-            assert!(!heartbeats.is_empty());
-            if heartbeats.iter().any(|(_, heartbeat)| heartbeat.is_held_up) {
-                waited = began.elapsed() + TERM;
-            }
-        }
-        waited
-    };
-    tokio::join!(upload, listen).1
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_host_whose_renewal_fails_at_once_does_not_blame_its_uploads() {
-    let waited = waited_for_after_losing_the_bucket_in_a_burst(Fault::Unreachable).await;
-    assert_eq!(waited, Duration::ZERO);
-}
-
-#[tokio::test(start_paused = true)]
-async fn one_write_that_is_turned_away_does_not_end_the_wait_for_a_narrow_link() {
-    for before in 0..4 {
-        let fault = Fault::OneBusyAmongHung(before);
-        let waited = waited_for_after_losing_the_bucket_in_a_burst(fault).await;
-        assert!(waited >= 4 * TERM, "it is waited for {waited:?}, if write {before} is refused");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn uploads_that_began_after_a_renewal_explain_its_repeats_but_only_if_they_are_slow_too() {
-    for (length, is_held_up) in [(TERM, true), (TERM / 10, false)] {
-        let [holder] = hosts();
-        let bucket = Bucket::new(holder.env.clone(), holder.link.clone());
-        let holder = Host { fence: Fence::new(holder.env.clone(), bucket.clone()), ..holder };
-        let held = holder.lease().await;
-        held.set_candidates(vec![(IncarnationId(1), ([127, 0, 0, 1], 2).into())], true);
-        holder.suffer(Fault::LeasesHangBeside(length));
-        sleep(TERM).await;
-        for _ in 0..8 {
-            let pack = vec![Bytes::from(vec![0; 1 << 20])];
-            bucket.put("pack", pack, Condition::None, Class::Suspend).await.unwrap();
-            assert_eq!(held.heartbeats()[0].1.is_held_up, is_held_up);
-        }
-    }
-}
-
-/// This is a known issue: at first, a bucket that has fallen silent looks like a narrow link.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is waited for beyond its ride-out")]
-async fn known_bug_a_host_whose_bucket_falls_silent_in_a_burst_is_replaced_late() {
-    let waited = waited_for_after_losing_the_bucket_in_a_burst(Fault::WritesHang).await;
-    let ride_out = roost_fence::tuning::recorded_ride_out(DEFAULT_RIDE_OUT);
-    assert!(waited <= ride_out, "it is waited for beyond its ride-out: {waited:?}");
 }
 
 /// A computer on which timers fire a second late, and the threads for requests never get a core.

@@ -7,7 +7,6 @@ mod fleet;
 mod images;
 mod leases;
 mod listings;
-mod vouches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,10 +49,6 @@ enum Fault {
     IndexIsBusy,
     /// Writes get no answer, and do not land.
     WritesHang,
-    /// Writes of leases do the same, and all others take this long.
-    LeasesHangBeside(Duration),
-    /// So many writes hang, the next is turned away at once, and all later ones hang.
-    OneBusyAmongHung(u32),
     /// Listings take this long, and after their first key show only what is there throughout.
     SlowListings(Duration),
 }
@@ -91,20 +86,7 @@ impl Backend for Link {
         if fault == Fault::IndexIsBusy && key.starts_with("index/") {
             return Err(StoreError::Busy);
         }
-        if let Fault::OneBusyAmongHung(before) = fault {
-            let next = before.checked_sub(1).map(Fault::OneBusyAmongHung);
-            *self.fault.lock() = next.unwrap_or(Fault::WritesHang);
-            if before == 0 {
-                return Err(StoreError::Busy);
-            }
-        }
-        if let Fault::LeasesHangBeside(length) = fault {
-            if key.starts_with("leases/") {
-                return std::future::pending().await;
-            }
-            sleep(length).await;
-        }
-        if matches!(fault, Fault::WritesHang | Fault::OneBusyAmongHung(_)) {
+        if fault == Fault::WritesHang {
             return std::future::pending().await;
         }
         let outcome = self.store.put(key, body, only).await;

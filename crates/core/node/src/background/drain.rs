@@ -12,12 +12,20 @@ use crate::calls::{Answer, Call, Command, RouteError};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
+use crate::standing::Standing;
 use crate::tuning::background::{DRAIN_AT_ONCE, DRAIN_PER_S};
 
-/// Drains this host whenever an operator has asked for that, sleeping machines first.
-pub async fn drain_when_told(local: Arc<LocalIncarnation>) {
+/// Whether this host has been told to drain, or needs a peer for every call to the bucket.
+fn should_drain(local: &LocalIncarnation) -> bool {
+    local.machines.is_draining()
+        || local.host.roll_caller.standing() == Standing::Relayed
+            && local.host.parts.bucket.relayed_for().is_some()
+}
+
+/// Drains this host whenever it should, sleeping machines first.
+pub async fn drain_when_due(local: Arc<LocalIncarnation>) {
     while !local.machines.is_leaving() {
-        if local.machines.is_draining() {
+        if should_drain(&local) {
             let mut owned = local.machines.owned();
             owned.retain(|(name, ..)| local.ranking().takers(name).next().is_some());
             owned.sort_by_key(|(_, _, is_awake)| *is_awake);
@@ -34,7 +42,7 @@ pub async fn drain_when_told(local: Arc<LocalIncarnation>) {
 /// Offers a machine of this draining host to each host that could take it, until one has.
 pub(super) async fn offer(local: &Arc<LocalIncarnation>, name: &Name) {
     for taker in local.ranking().takers_of_a_move(name) {
-        if !local.machines.is_draining() || !local.machines.owns(name) {
+        if !should_drain(local) || !local.machines.owns(name) {
             break;
         }
         let began = local.env.now();

@@ -86,7 +86,6 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
         never = departure.see_all_off() => match never {},
         () = departure.until_done() => {}
     }
-    let _ = env.timeout(LEAVE_STEP_FOR, machines.await_answers()).await;
     let (never_paused, failed) = (*departure.never_paused.lock(), machines.unsaved_while_leaving());
     match (machines.unsaved().len(), machines.taken_while_leaving()) {
         (0, 0) if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),
@@ -99,6 +98,7 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
 
 /// Ends the lease, and tells the fleet.
 pub async fn resign(local: &Arc<LocalIncarnation>) {
+    let _ = local.env.timeout(LEAVE_STEP_FOR, local.machines.await_answers()).await;
     let ended = async {
         match local.machines.has_saved_all() {
             true => local.lease.hand_over().await,

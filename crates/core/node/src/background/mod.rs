@@ -23,7 +23,7 @@ pub(crate) fn start(local: &Arc<LocalIncarnation>) {
     local.env.spawn(resign::resign_when_due(local.clone()));
     local.env.spawn(save_ahead::while_lease_is_at_risk(local.clone()));
     local.env.spawn(suspicion::watch_the_missing(local.clone()));
-    local.env.spawn(drain::drain_when_told(local.clone()));
+    local.env.spawn(drain::drain_when_due(local.clone()));
     local.env.spawn(balance::run(local.clone()));
     local.env.spawn(shares::release_unused(local.clone()));
     local.env.spawn(format::raise(local.clone()));

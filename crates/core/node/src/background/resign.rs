@@ -22,8 +22,10 @@ use crate::tuning::standing::{RELEASE_AFTER, RELEASES_AT_ONCE};
 pub async fn resign_when_due(local: Arc<LocalIncarnation>) {
     let mut standing = local.host.roll_caller.subscribe();
     loop {
-        let reason = standing.borrow_and_update().reason_to_resign();
-        metrics::gauge!("roost_standing_aside").set(u8::from(reason.is_some()));
+        let now = *standing.borrow_and_update();
+        let reason = now.reason_to_resign();
+        let stands_aside = reason.is_some() || now == Standing::Relayed;
+        metrics::gauge!("roost_standing_aside").set(u8::from(stands_aside));
         local.machines.advertise();
         match reason {
             Some(reason) if has_machines_to_give(&local) => {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use roost_fence::Fence;
-use roost_fence::lease::{Heartbeat, Lease};
+use roost_fence::lease::Lease;
 use roost_fence::tuning::KNOCK_TIMEOUT;
 use roost_fence::watch::{Verdict, Watches};
 use roost_gossip::Gossip;
@@ -18,6 +18,7 @@ use roost_types::{Env, Incarnation, IncarnationId, Network};
 
 use super::membership::Membership;
 use super::message::Message;
+use crate::relay::Relays;
 use crate::tuning::liveness::{
     CHOOSE_WITNESSES_EVERY, FLEET_OBSERVATIONS, HOST_OBSERVATIONS, QUESTIONS_KEPT,
 };
@@ -50,6 +51,7 @@ impl Heartbeats {
         gossip: Gossip,
         membership: Arc<Membership>,
         network: Arc<dyn Network>,
+        relays: Arc<Relays>,
     ) -> Arc<Self> {
         let heartbeats = Arc::new_cyclic(|this: &Weak<Self>| {
             let this = this.clone();
@@ -66,19 +68,21 @@ impl Heartbeats {
             let (liveness, questions) = (env.liveness(), Mutex::default());
             Self { liveness, network, lease, watches, membership, questions }
         });
-        env.spawn(heartbeats.clone().choose_witnesses(env.clone()));
+        env.spawn(heartbeats.clone().choose_witnesses(env.clone(), relays));
         heartbeats.liveness.spawn(heartbeats.clone().send_heartbeats());
         heartbeats
     }
 
-    /// Keeps the lease's candidates in step with gossip. This alone runs among the requests.
-    async fn choose_witnesses(self: Arc<Self>, env: Env) {
+    /// Keeps the candidates to witness the lease, and to relay its renewals, in step with gossip.
+    /// This alone runs among the requests.
+    async fn choose_witnesses(self: Arc<Self>, env: Env, relays: Arc<Relays>) {
         let mut chosen = (Vec::new(), false);
         loop {
             let candidates = self.membership.candidates_to_witness();
             let has_peers = !candidates.is_empty() || self.membership.misses_a_peer();
             if (&candidates, has_peers) != (&chosen.0, chosen.1) {
                 chosen = (candidates.clone(), has_peers);
+                relays.set_candidates(candidates.iter().map(|(_, address)| *address).collect());
                 self.lease.set_candidates(candidates, has_peers);
             }
             env.sleep_coarsely(CHOOSE_WITNESSES_EVERY).await;
@@ -89,11 +93,7 @@ impl Heartbeats {
         let from = self.me().address;
         loop {
             for (to, heartbeat) in self.lease.heartbeats() {
-                if heartbeat.is_held_up {
-                    self.send(to, Message::HeldUp { from, heartbeat });
-                } else {
-                    self.send(to, Message::Heartbeat { from, heartbeat });
-                }
+                self.send(to, Message::Heartbeat { from, heartbeat });
             }
             self.lease.heartbeats_are_due().await;
         }
@@ -127,11 +127,7 @@ impl Heartbeats {
     /// Handles a datagram. If it is an observer's report, that is returned.
     pub(super) fn on_datagram(&self, datagram: &[u8]) -> Option<(IncarnationId, Verdict)> {
         match Message::decode(datagram).ok()? {
-            Message::Heartbeat { from, heartbeat } => {
-                self.send(from, Message::Grant(self.watches.on_heartbeat(heartbeat)?));
-            }
-            Message::HeldUp { from, heartbeat } => {
-                let heartbeat = Heartbeat { is_held_up: true, ..heartbeat };
+            Message::Heartbeat { from, heartbeat } | Message::HeldUp { from, heartbeat } => {
                 self.send(from, Message::Grant(self.watches.on_heartbeat(heartbeat)?));
             }
             Message::Grant(grant) => self.lease.on_grant(grant),

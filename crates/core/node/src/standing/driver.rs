@@ -299,7 +299,7 @@ impl RollCaller {
 
     fn conclude(&self, state: &State) {
         let standing = match state.cut_off.standing() {
-            Standing::Good if state.slowness.stands_aside() => Standing::Slow,
+            Standing::Good => state.slowness.standing(),
             standing => standing,
         };
         let is_new =

@@ -8,7 +8,7 @@
 //! | `pace` | the decision that this host is much slower than peers that have room |
 //! | `driver` | the task that runs those three, none of which does any I/O |
 //!
-//! `background/resign.rs` acts on the outcome.
+//! `background/resign.rs` and `background/drain.rs` act on the outcome.
 
 mod cut_off;
 mod driver;
@@ -31,13 +31,16 @@ pub(crate) enum Standing {
     CutOff,
     /// It, or its way to the bucket, is much slower than peers that have room. It gives up its machines.
     Slow,
+    /// It reaches the bucket only through its peers. It serves as usual, but claims nothing, and
+    /// hands its machines over one by one.
+    Relayed,
 }
 
 impl Standing {
     /// Why the host should give up its machines, if it should. Metrics use this as a label.
     pub fn reason_to_resign(self) -> Option<&'static str> {
         match self {
-            Self::Good | Self::Outnumbered => None,
+            Self::Good | Self::Outnumbered | Self::Relayed => None,
             Self::CutOff => Some("cut_off"),
             Self::Slow => Some("slow"),
         }

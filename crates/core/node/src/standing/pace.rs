@@ -2,7 +2,7 @@
 //!
 //! One measure is how long a task waits for one of the threads that serve requests. A slow guest
 //! does not lengthen that, and moving its machine would not cure it. The other is whether the bucket
-//! takes the host's renewals soon enough to keep its lease live.
+//! takes the host's renewals soon enough to keep its lease live, and without a peer's help.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use roost_fence::lease::Renewals;
 use roost_types::{IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
+use super::Standing;
 use crate::tuning::standing::{
     LAG_ROUNDS, MAX_CATCH_UP, NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY, SHED_DELAY, SHED_ROUNDS,
     SLOW_DELAY, STAY_ASIDE_FOR,
@@ -96,12 +97,23 @@ struct Spell {
     /// When the peers were last able to do without this host.
     spared_at: Instant,
     is_over: bool,
+    /// Whether nothing has been wrong in it but that the host's calls to the bucket were relayed.
+    is_only_relayed: bool,
 }
 
 impl Slowness {
     /// Whether this host should give up its machines, and claim none.
     pub fn stands_aside(&self) -> bool {
         self.spell.is_some_and(|spell| !spell.is_over)
+    }
+
+    /// What its pace makes of this host's standing.
+    pub fn standing(&self) -> Standing {
+        match self.spell {
+            Some(Spell { is_over: false, is_only_relayed: true, .. }) => Standing::Relayed,
+            Some(Spell { is_over: false, .. }) => Standing::Slow,
+            _ => Standing::Good,
+        }
     }
 
     /// Notes how long a task waited in this round, or has waited so far.
@@ -146,7 +158,9 @@ impl Slowness {
 
     pub fn pace(&self, load: Load) -> Pace {
         match load.free_slots {
-            _ if self.is_slow() || self.stands_aside() => Pace::Slow { machines: load.machines },
+            _ if self.is_slow() || self.stands_aside() || self.renewals == Renewals::Relayed => {
+                Pace::Slow { machines: load.machines }
+            }
             Some(free_slots) if self.is_prompt() => Pace::Prompt { free_slots },
             _ => Pace::Middling,
         }
@@ -156,29 +170,33 @@ impl Slowness {
     ///
     /// A majority must be prompt. A host that stands aside is not, so fewer than half ever do, and
     /// a fleet that is overloaded as a whole cannot push its load onto ever fewer hosts. A host
-    /// whose lease keeps lapsing may answer nothing at all, so for that one prompt host is enough.
+    /// whose lease keeps lapsing may answer nothing at all, and one whose calls are relayed burdens
+    /// its peers already, so for those one prompt host is enough.
     pub fn on_round(&mut self, now: Instant, load: Load, room: Room, fleet: u32) {
         let are_enough_prompt = match self.renewals {
-            Renewals::TooSlow => room.has_prompt_host(),
+            Renewals::TooSlow | Renewals::Relayed => room.has_prompt_host(),
             Renewals::Timely | Renewals::Late => room.prompt_hosts * 2 > fleet,
         };
         let can_be_spared =
             are_enough_prompt && room.free_slots >= room.wanted_slots.max(load.machines).max(1);
         let (is_slow, is_prompt) = (self.is_slow(), self.is_prompt());
         let is_catching_up = now <= self.catching_up_until && self.renewals != Renewals::TooSlow;
+        let has_cause = is_slow && !is_catching_up || self.renewals == Renewals::Relayed;
         match &mut self.spell {
             Some(spell) if !spell.is_over => {
                 if can_be_spared {
                     spell.spared_at = now;
                 }
+                spell.is_only_relayed &= !is_slow;
                 spell.is_over = now - spell.spared_at > NEEDED_AFTER
                     || is_prompt && now - spell.began > spell.length;
             }
-            last if is_slow && can_be_spared && !is_catching_up => {
+            last if has_cause && can_be_spared => {
                 let (shortest, longest) = STAY_ASIDE_FOR.into_inner();
                 let recent = last.filter(|last| now - last.spared_at < longest);
                 let length = recent.map_or(shortest, |last| longest.min(2 * last.length));
-                *last = Some(Spell { began: now, length, spared_at: now, is_over: false });
+                let (began, spared_at, is_only_relayed) = (now, now, !is_slow);
+                *last = Some(Spell { began, length, spared_at, is_over: false, is_only_relayed });
             }
             _ => {}
         }

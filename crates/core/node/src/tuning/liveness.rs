@@ -59,6 +59,18 @@ pub const CRASH_CHECK_PAUSES_MS: [u64; 6] = [60, 10, 20, 40, 80, 160];
 /// Limits those reads, to a burst that lasts for two peers.
 pub const CRASH_CHECKS: Rate = Rate { per_s: 1, burst: 2 * CRASH_CHECK_PAUSES_MS.len() as u32 };
 
+// Relaying calls to the bucket.
+
+/// The next peer is asked for a renewal if one has not taken it up within this time.
+pub const RELAY_TAKES_WITHIN: Duration = fraction(LEASE_TERM, 1, 25);
+/// The bucket's client gives a call up long before this, unless it is very large.
+pub const RELAYED_CALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// How many calls on its peers' leases a host makes at once.
+pub const RELAYED_RENEWALS: usize = 256;
+/// How many other calls it makes for them at once. A call counts once for every so many bytes.
+pub const RELAYED_CALLS: u32 = 256;
+pub const RELAYED_CALL_BYTES: u64 = 256 << 10;
+
 // Releasing the calls that waited for a dead host.
 
 /// About what a call costs its new host, if one in ten wakes a machine, with time to spare.

@@ -180,20 +180,12 @@ async fn a_link_that_was_quick_a_moment_ago_is_not_trusted_with_a_burst() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn uploads_wait_their_turn_on_a_link_that_has_turned_narrow_and_show_that_it_moves() {
-    let (env, _, bucket) = Narrow::new(MIB, usize::MAX).bucket();
-    let (began, pack) = (env.now(), vec![Bytes::from(vec![0; 4 * MIB])]);
+async fn uploads_wait_their_turn_on_a_link_that_has_turned_narrow() {
+    let (_env, _, bucket) = Narrow::new(MIB, usize::MAX).bucket();
+    let pack = vec![Bytes::from(vec![0; 4 * MIB])];
     let write = |key| bucket.put(key, pack.clone(), Condition::Absent, Class::Suspend);
-    let watch = async {
-        env.sleep(ms(2000)).await;
-        assert!(bucket.is_behind_uploads(began + ms(500), bucket.upload_bytes()), "16 MiB are");
-        for (at_s, is_behind) in [(3, false), (5, true), (15, true), (23, true), (25, false)] {
-            env.sleep_until(began + Duration::from_secs(at_s)).await;
-            assert_eq!(bucket.is_behind_uploads(began + ms(500), 0), is_behind, "after {at_s} s");
-        }
-    };
-    let (outcomes, ()) = tokio::join!(join_all(["a", "b", "c", "d"].map(write)), watch);
-    assert_eq!((outcomes.into_iter().find_map(Result::err), bucket.upload_bytes()), (None, 0));
+    let outcomes = join_all(["a", "b", "c", "d"].map(write)).await;
+    assert_eq!(outcomes.into_iter().find_map(Result::err), None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -82,3 +82,27 @@ async fn a_link_that_turns_narrow_in_a_burst_of_uploads_costs_no_guest_its_memor
     assert_eq!(after.boot_id, before.boot_id);
     assert_eq!(lab.total("roost_leases_ended_total").await, 0.0);
 }
+
+#[tokio::test]
+async fn a_host_that_loses_the_bucket_saves_through_a_peer_and_hands_its_memory_over() {
+    let lab = Lab::start(0).await;
+    let link = lab.tap.branch().await;
+    let bucket_endpoint = Some(link.endpoint());
+    lab.add_host(HostSpec { bucket_endpoint, ..HostSpec::default() }).await.unwrap();
+    let owner = lab.client(0);
+    owner.create(&sleepless("vole")).await.unwrap();
+    owner.fill("vole", Memory, 1024..4096, 1).await;
+    let before = owner.status("vole").await.unwrap().0;
+    lab.add_host(HostSpec::default()).await.unwrap();
+    lab.converged(1).await;
+    until_each_has_witnesses(&lab, 1).await;
+
+    link.set(Mode::Away);
+    let machines = async || lab.client(1).metrics().await.unwrap().sum("roost_machines", "");
+    until("the other host takes it", async || machines().await == Some(1.0)).await;
+    assert_eq!(retried(async || owner.status("vole").await).await.0.boot_id, before.boot_id);
+    owner.check("vole", Memory, 1024..4096, Some(1)).await;
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
+    assert_eq!(lab.total("roost_leases_ended_total").await, 0.0);
+    lab.client(1).check("vole", Memory, 1024..4096, Some(1)).await;
+}

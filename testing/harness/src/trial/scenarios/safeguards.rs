@@ -37,11 +37,21 @@ pub async fn late_writes(rig: &Rig, victim: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// An owner that has lost the bucket cannot learn that it was replaced, and clients still reach it.
-/// One that was stopped wakes up with requests in its sockets.
+/// An owner that has lost the bucket and its peers cannot learn that it was replaced, and clients
+/// still reach it. One that was stopped wakes up with requests in its sockets.
 pub async fn stale_owner(rig: &Rig, victim: usize) -> anyhow::Result<()> {
-    let cut = if rig.namespaces.is_some() { Harm::CutFromBoth } else { Harm::CutFromBucket };
-    rig.harm(cut, victim, PAST_RESCUE).await?;
+    if rig.namespaces.is_some() {
+        rig.harm(Harm::CutFromBoth, victim, PAST_RESCUE).await?;
+    } else {
+        // Its peers would renew its lease if it ran. When it does again, it turns to them only once
+        // a write has hung for a second.
+        let stopped = async {
+            rig.harm(Harm::Pause, victim, PAST_RESCUE - MOMENT).await?;
+            sleep(MOMENT).await;
+            anyhow::Ok(())
+        };
+        rig.tamper("late-writes", victim, Mode::Hold, stopped).await??;
+    }
     sleep(3 * MOMENT).await;
     rig.harm(Harm::Pause, (victim + 1) % rig.hosts().len(), PAST_RESCUE / 2).await?;
     sleep(MOMENT).await;

@@ -28,10 +28,6 @@ pub struct Heartbeat {
     pub ride_out: Duration,
     /// The holder's clock just before it sent this.
     pub sent: Instant,
-    /// Whether its next write waits behind its own uploads, which are still landing. The kind of
-    /// datagram says this.
-    #[serde(skip)]
-    pub is_held_up: bool,
 }
 
 /// A witness's promise not to end a lease for a term, unless its ride-out is over first.
@@ -81,7 +77,6 @@ pub(super) struct Holder {
     /// Whether any other host may be alive, in reach or not.
     has_peers: bool,
     peers: BTreeMap<IncarnationId, Peer>,
-    is_held_up: bool,
     has_stopped: bool,
 }
 
@@ -99,7 +94,6 @@ impl Holder {
             candidates: Vec::new(),
             has_peers: false,
             peers: BTreeMap::new(),
-            is_held_up: false,
             has_stopped: false,
         }
     }
@@ -206,10 +200,6 @@ impl Holder {
         self.has_peers = has_peers;
     }
 
-    pub fn set_held_up(&mut self, is_held_up: bool) {
-        self.is_held_up = is_held_up;
-    }
-
     /// One round of heartbeats: to the needed witnesses, and down the candidates until enough of
     /// those grant.
     pub fn heartbeats(&mut self, now: Instant) -> Vec<(SocketAddr, Heartbeat)> {
@@ -227,10 +217,9 @@ impl Holder {
         }
         self.peers.retain(|id, _| addressed.contains(id));
         let (holder, number, ride_out) = (self.me, self.written.number, self.ride_out);
-        let is_held_up = self.is_held_up;
         let send = |(&witness, peer): (_, &mut Peer)| {
             peer.unanswered = peer.unanswered.saturating_add(1);
-            (peer.address, Heartbeat { holder, witness, number, ride_out, sent: now, is_held_up })
+            (peer.address, Heartbeat { holder, witness, number, ride_out, sent: now })
         };
         self.peers.iter_mut().map(send).collect()
     }

@@ -2,7 +2,8 @@
 //!
 //! A write that is late may be lost, or only slow. So the holder sends another on the same ETag,
 //! and goes on waiting for the first. At most one of them lands, and the renewal is done as soon as
-//! an answer or a read shows which.
+//! an answer or a read shows which. After a late write the bucket's client sends each through a peer
+//! as well, which to this module is only a network path that may repeat a call.
 
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -57,10 +58,14 @@ impl Lease {
         let env = &self.0.env;
         loop {
             let (now, probe) = (env.now(), last_sent + PROBE_INTERVAL);
+            // Only these writes can show which way to the bucket the other calls should take.
+            let is_relayed = self.0.bucket.relayed_for().is_some();
             let due = match &*self.0.state.lock() {
                 _ if self.is_stalled() => now + WRITE_RETRY_DELAY,
                 state if has_failed || state.has_news => now,
-                state if now < state.probe_until => state.holder.write_due().min(probe),
+                state if now < state.probe_until || is_relayed => {
+                    state.holder.write_due().min(probe)
+                }
                 state => state.holder.write_due(),
             };
             tokio::select! {
@@ -114,7 +119,6 @@ impl<'a> Renewal<'a> {
             failures: 0,
         };
         renewal.write(now);
-        lease.0.state.lock().renewing_since = Some((now, lease.0.bucket.upload_bytes()));
         let at_risk = now + lease.0.state.lock().holder.ride_out() / 2;
         lease.0.at_risk_nanos.store(at_risk.as_nanos(), SeqCst);
         renewal
@@ -137,9 +141,6 @@ impl<'a> Renewal<'a> {
                 Some(outcome) = self.calls.next() => Some(outcome),
                 () = is_due => None,
             };
-            if let Some(Outcome::Written(sent, _)) = &outcome {
-                lease.0.state.lock().unanswered.retain(|it| it != sent);
-            }
             match outcome {
                 None if is_awaited => self.on_failed(sent, true),
                 None => self.write(env.now()),
@@ -168,22 +169,18 @@ impl<'a> Renewal<'a> {
 
     fn write(&mut self, now: Instant) {
         let is_resigning = self.lease.0.resigning.is_cancelled();
-        let (write, group, may_starve, vouches_for) = self.lease.update(|state| {
+        let (write, group, may_starve) = self.lease.update(|state| {
             if is_resigning {
                 state.holder.stop();
             }
             state.has_news = false;
-            state.unanswered.push(now);
-            state.vouches.retain(|_, until| now < *until);
-            let vouches_for = state.vouches.keys().copied().collect();
-            (state.holder.begin_write(now), state.group, state.may_starve, vouches_for)
+            (state.holder.begin_write(now), state.group, state.may_starve)
         });
         let record = LeaseRecord {
             number: write.number,
             state: if is_resigning { LeaseState::Ended } else { LeaseState::Held },
             group,
             may_starve,
-            vouches_for,
             is_handed_over: is_resigning && self.lease.0.is_handing_over.load(SeqCst),
             ..self.current.record.clone().with_witnesses(write.witnesses, write.ride_out)
         };
@@ -223,8 +220,6 @@ impl<'a> Renewal<'a> {
             if sent == Some(self.began) {
                 state.probes.on_first_try(self.began, now);
             }
-            state.renewing_since = None;
-            state.unanswered.clear();
             state.lapsed_renewals = if has_lapsed { state.lapsed_renewals + 1 } else { 0 };
         });
         lease.0.was_written.notify_one();

@@ -1,0 +1,64 @@
+//! How a host that has lost its own way to the bucket has a peer make its calls.
+//!
+//! `crates/core/store/src/relay` decides when. A renewal goes by datagram, between the two liveness
+//! threads, so it waits behind no request and no pack. Any other call goes over the connection to
+//! the peer that last answered such a datagram.
+//!
+//! A build of format 5 drops those datagrams unread, and so is never sent a call. Relaying therefore
+//! need not wait for the fleet's format to rise.
+//!
+//! | module | is |
+//! | --- | --- |
+//! | `message` | the datagrams and the calls |
+//! | `client` | the side that asks |
+//! | `server` | the side that makes the calls |
+
+mod client;
+mod message;
+mod server;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_fence::lease::Lease;
+use roost_types::codec::Format;
+
+use self::client::Client;
+use self::message::Datagram;
+use self::server::Server;
+use crate::host::Parts;
+
+/// Both sides of one host.
+pub(crate) struct Relays {
+    client: Arc<Client>,
+    server: Arc<Server>,
+}
+
+impl Relays {
+    /// Lets the bucket of the host at `address` go through its peers.
+    pub fn start(address: SocketAddr, parts: &Parts) -> Arc<Self> {
+        let client = Arc::new(Client::new(address, parts));
+        parts.bucket.set_relay(client.clone());
+        Arc::new(Self { client, server: Arc::new(Server::new(address, parts)) })
+    }
+
+    /// Says which peers to ask, best first.
+    pub fn set_candidates(&self, candidates: Vec<SocketAddr>) {
+        self.client.set_candidates(candidates);
+    }
+
+    /// Takes a datagram on the liveness thread, if it is one of these. `own` is this host's lease.
+    pub fn on_datagram(&self, datagram: &[u8], own: &Lease) {
+        match Datagram::decode(datagram) {
+            Ok(Datagram::Ask { from, id, request }) => self.server.on_ask(from, id, request, own),
+            Ok(Datagram::Tell { from, id, news }) => self.client.on_news(from, id, news),
+            Err(_) => {}
+        }
+    }
+
+    /// Answers a peer's call.
+    pub async fn on_call(&self, call: Bytes) -> Bytes {
+        self.server.on_call(call).await
+    }
+}

@@ -1,0 +1,92 @@
+//! Makes calls to the bucket for peers that cannot.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_fence::lease::Lease;
+use roost_store::{Bucket, Reply, Request, StoreError};
+use roost_types::codec::Format;
+use roost_types::{Env, MAX_DATAGRAM_BYTES, Network};
+use tokio::sync::Semaphore;
+
+use super::message::{Answer, Call, Datagram, News};
+use crate::host::Parts;
+use crate::tuning::liveness::{RELAYED_CALL_BYTES, RELAYED_CALLS, RELAYED_RENEWALS};
+
+pub(super) struct Server {
+    env: Env,
+    network: Arc<dyn Network>,
+    address: SocketAddr,
+    bucket: Bucket,
+    renewals: Arc<Semaphore>,
+    calls: Semaphore,
+}
+
+impl Server {
+    pub fn new(address: SocketAddr, parts: &Parts) -> Self {
+        ["lease", "data"].into_iter().for_each(|kind| relayed(kind).increment(0));
+        Self {
+            env: parts.env.clone(),
+            network: parts.network.clone(),
+            address,
+            bucket: parts.bucket.clone(),
+            renewals: Arc::new(Semaphore::new(RELAYED_RENEWALS)),
+            calls: Semaphore::new(RELAYED_CALLS as usize),
+        }
+    }
+
+    /// Makes a call on the lease of `peer`. A host whose `own` has lapsed may have deadlocked, and
+    /// declines, since the peer would go on to send it all its calls.
+    pub fn on_ask(self: &Arc<Self>, peer: SocketAddr, id: u64, request: Request, own: &Lease) {
+        let is_able = own.is_live() && self.bucket.may_relay(&request);
+        let Some(permit) = self.renewals.clone().try_acquire_owned().ok().filter(|_| is_able)
+        else {
+            return self.tell(peer, id, News::Declined);
+        };
+        self.tell(peer, id, News::Taken);
+        let server = self.clone();
+        self.env.liveness().spawn(async move {
+            let reply = server.bucket.relay_for_lease(request).await;
+            server.tell(peer, id, reply.map_or(News::Declined, News::Answered));
+            drop(permit);
+            server.env.spawn(async { relayed("lease").increment(1) });
+        });
+    }
+
+    fn tell(&self, peer: SocketAddr, id: u64, news: News) {
+        let datagram = Datagram::Tell { from: self.address, id, news }.encode();
+        match datagram.len() <= MAX_DATAGRAM_BYTES {
+            true => self.network.send_liveness(peer, datagram.into()),
+            // Only a lease that has been spoilt is so large.
+            false => self.tell(peer, id, News::Declined),
+        }
+    }
+
+    pub async fn on_call(&self, call: Bytes) -> Bytes {
+        let request = Call::decode(&call);
+        drop(call);
+        let reply = match request {
+            Ok(Call(request)) => self.relay(request).await,
+            Err(error) => StoreError::Unreachable(error.to_string()).into(),
+        };
+        Answer(reply).encode().into()
+    }
+
+    async fn relay(&self, request: Request) -> Reply {
+        if !self.bucket.may_relay(&request) {
+            return StoreError::Unreachable(format!("its relay {} declined", self.address)).into();
+        }
+        let weight = request.size_bytes().div_ceil(RELAYED_CALL_BYTES);
+        let weight = weight.clamp(1, RELAYED_CALLS.into()) as u32;
+        let Ok(_permit) = self.calls.try_acquire_many(weight) else {
+            return StoreError::Busy.into();
+        };
+        relayed("data").increment(1);
+        self.bucket.relay(request).await
+    }
+}
+
+fn relayed(kind: &'static str) -> metrics::Counter {
+    metrics::counter!("roost_bucket_relayed_total", "kind" => kind)
+}

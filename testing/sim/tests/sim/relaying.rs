@@ -1,0 +1,180 @@
+//! Hosts that reach the bucket only through their peers.
+
+use std::slice::from_ref;
+
+use futures::future::join_all;
+use roost_sim::{Ask, Symptom, Work, World};
+use roost_types::Name;
+
+use crate::script::*;
+
+/// Ways in which one host's own way to the bucket fails.
+const SYMPTOMS: [Symptom; 6] = [
+    Symptom::Refused,
+    Symptom::Swallowed,
+    Symptom::Busy,
+    Symptom::AnswerLost,
+    Symptom::Late(3000),
+    Symptom::Delayed(3000, 3000),
+];
+
+/// Demands that no lease was taken away, and that each machine has booted only once.
+fn demand_nothing_lost(world: &World, names: &[Name]) {
+    assert_eq!(world.oracle().counted("leases ended"), 0);
+    assert_eq!(world.oracle().counted("boots"), names.len() as u64);
+}
+
+#[test]
+fn a_host_that_loses_the_bucket_serves_every_request_and_hands_its_machines_over_with_their_memory()
+{
+    for (symptom, count) in SYMPTOMS.into_iter().zip([2, 3, 5].into_iter().cycle()) {
+        scenario_times(3, hosts(count), async |world| {
+            let names = populate(world, "m", 8, 0).await;
+            let (owner, others) = owner_and_others(world, &names[0]);
+            let lost = world.break_bucket(bucket(Some(&owner), symptom));
+            let outcomes = traffic(world, &world.hosts(), &names, seconds(30)).await;
+            assert_eq!(outcomes.iter().find(|it| it.is_err()), None, "{symptom:?}");
+            assert_eq!(owned_by_any(world, &names, &others), names, "{symptom:?}");
+            demand_nothing_lost(world, &names);
+
+            drop(lost);
+            world.pass_ms(20_000).await;
+            let relayed = world.oracle().counted("relayed calls");
+            let more = populate(world, "more", 50, 0).await;
+            assert!(more.iter().any(|name| is_on(world, name, &owner)), "{symptom:?}");
+            assert_eq!(world.oracle().counted("relayed calls"), relayed);
+        });
+    }
+}
+
+#[test]
+fn a_host_that_loses_the_bucket_for_a_few_seconds_keeps_its_machines() {
+    for symptom in SYMPTOMS {
+        scenario_times(3, hosts(3), async |world| {
+            let names = populate(world, "m", 6, 0).await;
+            let (before, (owner, _)) = (epochs(world, &names), owner_and_others(world, &names[0]));
+            let lost = world.break_bucket(bucket(Some(&owner), symptom));
+            world.pass_ms(7000).await;
+            drop(lost);
+            world.pass_ms(20_000).await;
+            assert_eq!((leases_given_up(world), epochs(world, &names)), (0, before));
+        });
+    }
+}
+
+/// H26.
+#[test]
+fn a_host_whose_writes_hang_keeps_its_lease_though_some_are_turned_away() {
+    scenario(hosts(3), async |world| {
+        let names = populate(world, "m", 6, 0).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        let some = roost_sim::BucketFault { percent: 30, ..bucket(Some(&owner), Symptom::Busy) };
+        let _faults =
+            [some, bucket(Some(&owner), Symptom::Swallowed)].map(|it| world.break_bucket(it));
+        assert!(traffic(world, &others, &names, seconds(30)).await.iter().all(Result::is_ok));
+        demand_nothing_lost(world, &names);
+    });
+}
+
+#[test]
+fn a_host_whose_peer_has_no_room_goes_on_committing_through_it() {
+    let setup = roost_sim::Setup { slots: 1, is_crowded: true, ..hosts(2) };
+    scenario(setup, async |world| {
+        let machine = create_with_volume(world).await;
+        populate(world, "other", 1, 0).await;
+        let (owner, _) = owner_and_others(world, &machine);
+        let _lost = world.break_bucket(bucket(Some(&owner), Symptom::Swallowed));
+        for _ in 0..40 {
+            for ask in [Ask::Request(Work::Volume), Ask::Request(Work::Disk), Ask::Suspend] {
+                world.call(ask.of(&machine)).await.expect("its peer makes its calls");
+            }
+            world.pass_ms(2000).await;
+        }
+        assert!(is_on(world, &machine, &owner) && leases_given_up(world) == 0);
+    });
+}
+
+#[test]
+fn a_host_that_has_lost_the_bucket_saves_its_guests_when_it_is_told_to_exit() {
+    scenario(hosts(2), async |world| {
+        let names = populate(world, "m", 6, 0).await;
+        let (owner, _) = owner_and_others(world, &names[0]);
+        let _lost = world.break_bucket(bucket(Some(&owner), Symptom::Swallowed));
+        assert_eq!(world.executor.within(seconds(15), world.terminate(&owner)).await, Some(true));
+        assert!(join_all(names.iter().map(|it| count(world, it))).await.iter().all(Result::is_ok));
+        demand_nothing_lost(world, &names);
+    });
+}
+
+/// All but one of its witnesses would end its lease after a term.
+#[test]
+fn one_healthy_peer_is_enough_though_the_others_are_out_of_reach_or_have_lost_the_bucket_too() {
+    for are_cut_off in [false, true] {
+        scenario(hosts(5), async |world| {
+            let names = populate(world, "m", 10, 0).await;
+            let (owner, others) = owner_and_others(world, &names[0]);
+            let lose = |host| world.break_bucket(bucket(Some(host), Symptom::Swallowed));
+            let _faults = match are_cut_off {
+                true => vec![lose(&owner), split(world, from_ref(&owner), &others[1..])],
+                false => others[1..].iter().chain([&owner]).map(|it| lose(it)).collect(),
+            };
+            traffic(world, &others[..1], &names, seconds(40)).await;
+            assert!(
+                traffic(world, &others[..1], &names, seconds(1)).await.iter().all(Result::is_ok)
+            );
+            demand_nothing_lost(world, &names);
+        });
+    }
+}
+
+#[test]
+fn a_host_turns_to_another_peer_when_its_relay_stops() {
+    scenario(hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        let _lost = world.break_bucket(bucket(Some(&owner), Symptom::Refused));
+        world.pass_ms(2500).await;
+        // One of the two is the relay.
+        for peer in &others {
+            let _stopped = world.pause(peer);
+            world.pass_ms(2000).await;
+            world.call_at(&owner, Ask::Flush.of(name)).await.expect("the other peer relays");
+        }
+        world.pass_ms(20_000).await;
+        count(world, name).await.expect("it is somewhere");
+        assert_eq!(world.oracle().counted("boots"), 1);
+    });
+}
+
+#[test]
+fn a_host_that_reaches_neither_the_bucket_nor_a_peer_is_replaced_and_answers_nothing_more() {
+    scenario(hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let ((owner, others), before) = (owner_and_others(world, name), epoch(world, name));
+        let _lost = world.break_bucket(bucket(Some(&owner), Symptom::Swallowed));
+        let _cut = split(world, from_ref(&owner), &others);
+        await_lease_end(world, &owner).await;
+        assert!(count_at(world, &others[0], name).await.expect("it is taken").epoch > before);
+        let stale = count_at(world, &owner, name).await;
+        assert!(stale.is_err() && is_served_or_retryable(&stale), "{stale:?}");
+    });
+}
+
+#[test]
+fn in_an_outage_for_all_hardly_a_call_is_relayed_and_nobody_resigns() {
+    for symptom in SYMPTOMS {
+        scenario_times(2, hosts(8), async |world| {
+            let names = populate(world, "m", 16, 0).await;
+            let before = epochs(world, &names);
+            let outage = world.break_bucket(bucket(None, symptom));
+            world.pass_ms(60_000).await;
+            // Each host sends 60 renewals or more. It tries a peer's only until it finds its own late.
+            let relayed = world.oracle().counted("writes sent for others' leases");
+            assert!(relayed <= 8 * 4, "{relayed} with {symptom:?}");
+            assert_eq!(world.oracle().counted("relayed calls"), 0, "{symptom:?}");
+            drop(outage);
+            world.pass_ms(20_000).await;
+            assert_eq!((leases_given_up(world), epochs(world, &names)), (0, before));
+        });
+    }
+}
