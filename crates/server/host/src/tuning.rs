@@ -27,6 +27,9 @@ pub const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a host that has left the fleet goes on serving its peers, so that the news reaches them
 /// before one of their requests finds the process gone.
 pub const EXIT_GRACE: Duration = Duration::from_millis(500);
+/// How often a host that is leaving asks its supervisor for more time, and for how much.
+pub const EXTEND_STOP_EVERY: Duration = Duration::from_secs(1);
+pub const EXTEND_STOP_BY: Duration = Duration::from_secs(120);
 /// How long a drain waits for an answer that has begun and has no stated length, and so may be
 /// endless.
 pub const FINISH_STREAMS_FOR: Duration = Duration::from_secs(15);

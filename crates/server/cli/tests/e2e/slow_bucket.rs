@@ -170,6 +170,29 @@ async fn a_host_that_is_told_to_stop_finishes_the_create_that_it_has_in_hand() {
     assert!(status.unwrap().success());
 }
 
+#[tokio::test]
+async fn a_host_asks_systemd_for_more_time_for_as_long_as_it_is_saving() {
+    let (lab, folder) = (Lab::start(1).await, tempfile::tempdir().unwrap());
+    let path = folder.path().join("notify");
+    let systemd = tokio::net::UnixDatagram::bind(&path).unwrap();
+    lab.kill(0).await;
+    lab.set_env(0, &[("NOTIFY_SOCKET", path.to_str().unwrap())]);
+    lab.restart(0).await.unwrap();
+    lab.client(0).create(&sleepless("vole")).await.unwrap();
+    lab.client(0).fill("vole", Memory, 1024..1040, 1).await;
+    let hold = lab.tap.hold_writes("machines/vole/", Stage::Request);
+    let listen = async {
+        let mut message = [0; 64];
+        for _ in 0..3 {
+            let length = tokio::time::timeout(TEST_TIMEOUT, systemd.recv(&mut message)).await;
+            assert_eq!(&message[..length.unwrap().unwrap()], b"EXTEND_TIMEOUT_USEC=120000000\n");
+        }
+        lab.tap.stop_catching();
+        hold.release().await;
+    };
+    assert!(tokio::join!(lab.terminate(0, TEST_TIMEOUT), listen).0.unwrap().success());
+}
+
 /// Machine `vole` runs, and page 1000 of its root disk is only in the bucket. Gives its epoch too.
 async fn with_a_page_in_the_bucket() -> (Lab, u64) {
     let lab = Lab::start(1).await;

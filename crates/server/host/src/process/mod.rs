@@ -10,6 +10,7 @@ mod join;
 pub(crate) mod liveness_thread;
 mod memory;
 mod priority;
+mod supervisor;
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -163,6 +164,7 @@ async fn serve(
         () = signals.next() => {}
     }
     tracing::info!("handing over every machine");
+    supervisor::extend_stop_timeout(&env);
     api.leave();
     leave(&node, &mut signals, &dispatcher, stop, serving).await
 }
