@@ -90,6 +90,14 @@ groups:
           summary: "{{ $labels.instance }} gave its machines away, because it is {{ $labels.reason }}."
           description: No state was lost. Look for a network fault or a starved CPU.
 
+      - alert: RoostHostReachesTheBucketOnlyThroughAPeer
+        expr: rate(roost_bucket_relayed_total{kind="lease"}[2m]) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is making another host's calls to the bucket."
+          description: No state was lost. Look at that host's network and credentials. Its log says so, and it is usually listed as draining.
+
       - alert: RoostHostNearlyLostItsLease
         expr: increase(roost_lease_lapses_total[1h]) > 2 or increase(roost_host_stalls_total[1h]) > 2
         labels: { severity: ticket }

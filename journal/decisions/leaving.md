@@ -22,6 +22,17 @@ That had two faults.
 - **A second signal ends a guest only after it has had a chance to pause,** under a live lease and with its requests finished. That is now a state of each machine's loop, and not of the host.
 - **A host that leaves still rescues orphans and checks rows.** It now stays a member for longer, so hashing still gives it a share of that work. Its own released machines are among those orphans, which is how a newcomer comes to wake one that must stay awake.
 
+## Under systemd
+
+The guide's unit killed a host 120 s after SIGTERM, which is less than 16 GiB of unsaved memory need at 100 MiB/s.
+
+- `TimeoutStopSec=infinity` would lose nothing, but a host that has deadlocked would never be restarted.
+- To ask for more time only while data moves would let an outage of the bucket, or a busy guest, cost memory. Both are promised not to.
+- **So a leaving host asks every second, for as long as its threads run.** The unit needs `NotifyAccess=main`. It does not take `Type=notify`, since a build that sends no `READY=1` could then not be rolled back to.
+  The manual names that type, but systemd's source extends the timeout for any. That was read, and not run: the test uses a socket of its own.
+
+The message is one datagram, and must never block, so it is sent with the standard library. No crate was tried.
+
 ## What it costs elsewhere
 
 A released machine is rescued at once, where one of an ended lease was left alone for 20 s. So after a whole fleet has been stopped, the first hosts to return take more than their share, and the balancer evens that out later.
