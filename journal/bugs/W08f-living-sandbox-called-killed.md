@@ -1,10 +1,8 @@
 # W8f. A living sandbox was reported as killed after its host crashed
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -15,14 +13,14 @@ On another host `/health` gave the 502 that the SDKs word as killed.
 
 No wake is written to the bucket, so the next owner took the machine for one that had been asleep.
 
-## Fix
+## The first fix
 
 The last owner's load report lists its awake machines, and every host has it. A host that takes over a machine
 which is listed there says so in its status for a minute, or until the machine is woken or suspended, and
 `/health` then says 204. A Linux machine's wake or suspend is reported at once, within the fleet's rate for
 reports, where it could take 2 s.
 
-## What is left
+## What that left
 
 A crash between the wake and that report. A host may report every 12.5 ms for each host in the fleet, so the gap
 is at most 38 ms with three hosts and 5 s with 400. The other way round, a sandbox that was paused so shortly
@@ -37,7 +35,7 @@ bucket see the same in both. To say "running" is wrong in the second, and to say
 to give no answer: 503 from `is_running` for a minute after every crash, for each of that host's paused sandboxes. That was
 judged worse than the gap, and was not built.
 
-## Why the rest cannot be fixed
+## Why the rest was thought to have no fix
 
 Those two runs were staged on real processes, with two hosts and a Linux machine that had been suspended. In one a command ran before
 the crash, and in the other none did. In both, the machine's objects in the bucket were the same before and after, the cut let nothing through
@@ -55,20 +53,15 @@ make the runs differ or give no answer, and each way breaks another promise.
 
 A machine that has time left is not affected, since its timeout is in the bucket. E2B's `connect` gives one to every sandbox.
 
+## The fix
+
+The table's fifth row was wrong to say that those sandboxes go unanswered: the doubt need last only as long as a client may still ask about a call that the crash cut off. The machine's record now
+[says that it may have gone back](../decisions/telling-of-a-loss.md), and for a minute `/health` gives 503. Both SDKs take that for "not known", and keep the call's own error. The first fix is deleted.
+
 ## Tests
 
-`linux::e2b_control::a_machine_that_ran_on_a_host_that_crashed_is_said_to_run_and_a_paused_one_is_not` got 502
-without the fix. The script `W08f-crash-before-a-wake-is-reported.py` shows what is left.
+`linux::e2b_control::a_machine_that_was_woken_just_before_its_host_crashed_is_not_said_to_be_killed`, and `linux::e2b::python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox`.
 
 ## Cost
 
-A small fleet of Linux machines sends more load reports, up to the 80 a second that a host of a large one receives.
-The status is new in format 3.
-
-## Known issue
-
-A machine with no timeout is reported to E2B's SDKs as killed if the host that they talk to owns it, and crashes before
-it has gossiped its wake. No fix is possible while a warm wake writes nothing, since the other hosts and the bucket then
-see the same as if it had stayed asleep.
-
-Shown by `testing/blackbox/known-bugs/W08f-crash-before-a-wake-is-reported.py`.
+For a minute after a crash, `is_running` fails for that host's paused sandboxes.

@@ -1,10 +1,8 @@
 # W51. E2B's SDKs repeated a save whose owner had died under it, and so it succeeded without the files
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the clients, on `f9b1cd6e`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -27,25 +25,19 @@ The header is sent for a pause, a fork and a snapshot, and for a create with no 
 
 A program now sees errors that its SDK used to hide, even when nothing was lost. An SDK still repeats a call that got 503, and so had no effect.
 
-## What is left: a pause whose connection broke
+## What that left: a pause whose connection broke
 
 **Found by:** a tester of this fix
 
 Behind a TCP load balancer, the SDK's connection may go to the sandbox's owner. If that dies during a pause, no host is left to send the 500. JavaScript's SDK sends the pause again, another host
-serves it, and it succeeds though a file that was written and synced is gone. `W51-sdk-repeats-a-pause-whose-connection-broke.py` shows that. Python's SDK, and JavaScript's with `retries: 0`, fail with a
+serves it, and it succeeds though a file that was written and synced is gone. Python's SDK, and JavaScript's with `retries: 0`, fail with a
 connection error. By reading, an HTTP balancer's own 502 makes both SDKs repeat a save in the same way.
 
 No host can tell that repeat from a new call. Take two runs. In one, the owner gets a pause and dies before anything of it has left the host. In the other it dies at the same moment, and the program
 calls `pause` for the first time just afterwards. The SDK's `withRetry` sends a clone of the first request, with no key and no count of attempts, so the second host gets the same bytes in both. The bucket and
 the gossip are the same too. Having the owner record each pause first would only narrow the gap, since it can die before the record lands.
 
-So a host could only fail both: that is, refuse the first pause after every crash. That has not been tried. It would fail calls that now wait for the failover and succeed, as
-[W38](W38-repeated-save-hides-lost-writes.md) has it, and would need a record in the log of whether a client has been told.
+So a host fails both. The machine's record [says that it may have gone back](../decisions/telling-of-a-loss.md), and E2B's saves are refused until a client can have learnt of that.
 
-## Known issue
-
-E2B's JavaScript SDK repeats a pause whose connection broke. If that was because the sandbox's owner was also the host
-that it talked to, and crashed, the repeat succeeds without the latest files. A load balancer's own 502 can make either
-SDK repeat a save. No host can tell such a repeat from a new call. `retries: 0` avoids it.
-
-Shown by `testing/blackbox/known-bugs/W51-sdk-repeats-a-pause-whose-connection-broke.py`.
+The tests are `linux::e2b_control::after_a_crash_no_save_of_a_sandbox_succeeds_until_a_client_has_connected_to_it`, both SDKs' scripts of crashes, and in the simulator
+`the_first_save_after_a_loss_is_told_of_it_however_late_it_comes` and its neighbours.

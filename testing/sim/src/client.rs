@@ -74,6 +74,10 @@ pub struct Reply {
     pub checkpoint: Option<String>,
     /// Whether it is a status that says `asleep` or `paused`.
     pub is_asleep: bool,
+    /// For a fork or a restore, whether the machine will resume its memory.
+    pub memory_kept: Option<bool>,
+    /// Whether it is a status or a save that says that the machine may have gone back.
+    pub went_back: bool,
 }
 
 /// Anything but a 2xx.
@@ -167,12 +171,13 @@ async fn serve(
         Ask::Fork { child, checkpoint } => {
             let (made, epoch) =
                 node.fork_with(target, Some(child), checkpoint, &extras, key).await?;
-            reply.made = Some((made.name, made.epoch));
+            (reply.made, reply.memory_kept) = (Some((made.name, made.epoch)), made.memory_kept);
             epoch
         }
         Ask::Status => {
             let machine = node.machine(target).await?;
             reply.is_asleep = matches!(machine.state, MachineState::Asleep | MachineState::Paused);
+            reply.went_back = machine.went_back_unix_ms.is_some();
             machine.epoch
         }
         Ask::Wake => node.wake(target).await?.epoch,
@@ -190,6 +195,7 @@ async fn serve(
         Ask::CreateVolume => node.create_volume(name, VOLUME_MIB, key).await.map(|_| Epoch(0))?,
         Ask::DeleteVolume => node.delete_volume(&name).await.map(|()| Epoch(0))?,
     };
+    reply.went_back |= node.saved_after_going_back().is_some();
     Ok(reply)
 }
 

@@ -11,7 +11,7 @@ use roost_chunks::{Manifest, PackId};
 use roost_types::codec::{DecodeError, NeedsNewerFormat, Versions};
 use roost_types::{
     Epoch, FleetFormat, Formats, HostName, Incarnation, Life, LogName, MachineRow, Name, Platform,
-    Position, Profile, Row, Settings, Shape, Value, tagged,
+    Position, Profile, Row, Settings, Shape, Value, WentBack, tagged,
 };
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +110,8 @@ tagged! {
         /// uploaded in steps, and of one that a checkpoint or a fork is waiting to take. Nobody else
         /// has a use for them, so they go with the owner.
         required held: Vec<PackId>,
+        /// Set when it loses its guest or its host, until its clients can have learnt of that.
+        ignorable went_back: Option<WentBack>,
     }
 }
 

@@ -179,12 +179,6 @@ impl Gossip {
         self.0.step(|protocol, _| protocol.set_awake(names));
     }
 
-    /// Sends the next load report as soon as the fleet's rate for them allows, which in a small
-    /// fleet is sooner than usual.
-    pub fn report_promptly(&self) {
-        self.0.step(|protocol, _| protocol.report_promptly());
-    }
-
     /// Whether `owner` last said that its machine was awake.
     pub fn is_awake(&self, owner: IncarnationId, name: &Name) -> bool {
         self.0.read().is_awake(owner, name)

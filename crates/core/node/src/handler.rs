@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_types::{Code, FleetFormat, Incarnation, Instant, Name};
 
-use crate::calls::{Answer, Call, Command, Priority, Request, Response, Route, RouteError};
+use crate::calls::{Answer, Call, Priority, Request, Response, Route, RouteError};
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::tuning::routing::NETWORK_DELAY;
@@ -107,13 +107,8 @@ pub(crate) async fn execute(
         | Call::Forced { name, command, if_epoch, life, attempt, .. } => {
             let last = attempt.and_then(|attempt| attempt.last_epoch);
             let call = attempt.map(|attempt| attempt.call);
-            let is_suspend = matches!(command, Command::Suspend | Command::Pause);
             let preconditions = Preconditions { only: if_epoch, last, life, call, force };
-            let answer = local.machines.send_command(&name, command, preconditions, deadline).await;
-            if is_suspend {
-                local.machines.report_awake_soon(&name);
-            }
-            answer
+            local.machines.send_command(&name, command, preconditions, deadline).await
         }
         Call::Status { name } => {
             // A machine that is yet to be claimed again is neither certainly here nor elsewhere.

@@ -87,5 +87,4 @@ pub use machine::{Permit, Wake};
 pub use rate_limit::RateLimit;
 pub use roost_types::tuning::REQUEST_DEADLINE;
 pub use routing::RoutedCall;
-pub use tuning::api::INTERRUPTION_TTL;
 pub use tuning::machine::FINISH_REQUESTS_FOR;

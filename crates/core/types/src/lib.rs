@@ -15,6 +15,7 @@ mod runtime;
 mod settings;
 mod trace;
 pub mod tuning;
+mod went_back;
 
 pub use env::{Elapsed, Env, Instant, Runtime, Safeguard, Task};
 pub use error::{Code, Error, Result};
@@ -41,3 +42,4 @@ pub const PAGE_BYTES: usize = 4096;
 
 /// How many pages make a mebibyte.
 pub const PAGES_PER_MIB: u64 = (1 << 20) / PAGE_BYTES as u64;
+pub use went_back::WentBack;

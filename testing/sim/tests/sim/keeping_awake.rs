@@ -111,6 +111,32 @@ fn what_must_stay_awake_runs_again_after_a_crash_and_nothing_else_does() {
     });
 }
 
+/// E2B's `connect` makes both calls at once, so either may come last.
+#[test]
+fn what_a_call_has_just_woken_or_given_a_timeout_runs_again_after_a_crash() {
+    for steps in [["timeout", "wake"], ["wake", "timeout"]] {
+        scenario(hosts(1), async |world| {
+            let (names, owner) = (populate(world, "m", 1, 600_000).await, world.hosts().remove(0));
+            world.call(Ask::Suspend.of(&names[0])).await.expect("all is well");
+            let node = owner.node().expect("it has started");
+            for step in steps {
+                let target = (&names[0]).into();
+                match step {
+                    "wake" => drop(world.call(Ask::Wake.of(&names[0])).await.expect("all is well")),
+                    _ => node
+                        .set_timeout(target, Timeout::InAtLeast(3600))
+                        .await
+                        .expect("all is well"),
+                }
+            }
+            world.kill(&owner);
+            world.add_host();
+            world.pass_ms(60_000).await;
+            assert_eq!(running(world, &names).await, [true], "{steps:?}");
+        });
+    }
+}
+
 #[test]
 fn a_machine_whose_timeout_came_while_it_was_an_orphan_does_not_stay_awake() {
     scenario_times(2, hosts(1), async |world| {

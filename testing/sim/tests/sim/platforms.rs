@@ -56,6 +56,23 @@ fn forks_moves_and_failovers_go_to_the_hosts_that_can_resume_the_memory() {
 }
 
 #[test]
+fn a_fork_says_that_it_will_boot_once_no_host_can_resume_its_memory() {
+    scenario_times(2, hosts(6), async |world| {
+        let (old, names) = mid_upgrade(world).await;
+        let keeps_memory = async |child| {
+            let fork = Ask::Fork { child: name(child), checkpoint: None };
+            world.call(fork.of(&names[0])).await.expect("all is well").memory_kept
+        };
+        assert_eq!(keeps_memory("before").await, Some(true));
+        for host in &old {
+            assert!(world.terminate(host).await);
+        }
+        world.executor.sleep(seconds(10)).await;
+        assert_eq!(keeps_memory("after").await, Some(false));
+    });
+}
+
+#[test]
 fn a_guest_that_could_not_be_saved_at_first_is_not_drained_to_an_unlike_host() {
     for busy_s in [10, 20, 30] {
         scenario(hosts(6), async |world| {

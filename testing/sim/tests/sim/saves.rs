@@ -1,8 +1,8 @@
 //! Saves whose owner is lost, or whose machine moves, before they are answered.
 
 use futures::future::join;
-use roost_sim::{Ask, BucketFault, Call, NetworkFault, Symptom, name, ways};
-use roost_types::{Code, LogName};
+use roost_sim::{Ask, BucketFault, Call, NetworkFault, Symptom, World, name, ways};
+use roost_types::{Code, LogName, Name};
 
 use crate::script::*;
 
@@ -128,6 +128,96 @@ fn a_save_that_meets_a_host_which_has_left_with_everything_saved_succeeds() {
             };
             let (outcome, ()) = join(save, take_again).await;
             assert_ne!(code(&outcome), Some(Code::Interrupted), "{outcome:?}");
+        });
+    }
+}
+
+async fn is_told(world: &World, ask: Ask, name: &Name) -> bool {
+    world.call(ask.of(name)).await.expect("all is well").went_back
+}
+
+#[test]
+fn the_first_save_after_a_loss_is_told_of_it_however_late_it_comes() {
+    for (save, loses_host) in saves().into_iter().flat_map(|it| [(it.clone(), true), (it, false)]) {
+        scenario_times(2, hosts(3), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            assert!(!is_told(world, Ask::Flush, name).await);
+            if loses_host {
+                world.kill(&owner_and_others(world, name).0);
+            } else {
+                world.guests()[0].crash();
+            }
+            world.pass_ms(200_000).await;
+            // A move keeps the news.
+            assert!(world.terminate(&owner_and_others(world, name).0).await);
+            assert!(is_told(world, save.clone(), name).await, "{save:?}");
+        });
+    }
+}
+
+#[test]
+fn saves_are_told_of_a_loss_for_two_minutes_and_a_fork_does_not_inherit_it() {
+    scenario_times(2, hosts(3), async |world| {
+        let (child, name) = (name("child"), &populate(world, "m", 1, 0).await[0]);
+        world.kill(&owner_and_others(world, name).0);
+        world.pass_ms(40_000).await;
+        let fork = Ask::Fork { child: child.clone(), checkpoint: None };
+        assert!(is_told(world, fork, name).await);
+        assert!(!is_told(world, Ask::Suspend, &child).await);
+        for (after_s, expected) in [(110, true), (20, false)] {
+            world.executor.sleep(seconds(after_s)).await;
+            for ask in [Ask::Status, Ask::Flush, Ask::Suspend] {
+                assert_eq!(is_told(world, ask.clone(), name).await, expected, "{ask:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_client_that_accepts_one_loss_is_still_told_of_the_next() {
+    scenario_times(2, hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let node = world.hosts()[0].node().expect("it has started");
+        let mut seen = Vec::new();
+        for _ in 0..2 {
+            world.guests()[0].crash();
+            world.pass_ms(3000).await;
+            seen.push(node.wake(name.into()).await.expect("all is well"));
+        }
+        for (machine, is_left) in seen.iter().zip([true, false]) {
+            node.accept_going_back(name.into(), machine).await.expect("all is well");
+            assert_eq!(is_told(world, Ask::Status, name).await, is_left);
+        }
+    });
+}
+
+#[test]
+fn a_machine_that_has_lost_nothing_is_not_said_to_have_gone_back() {
+    for how in ["drain", "sigterm", "restart", "resignation", "second claim", "reboot"] {
+        scenario_times(2, hosts(1), async |world| {
+            let (name, owner) = (&populate(world, "m", 1, 0).await[0], world.hosts().remove(0));
+            if how == "restart" {
+                assert!(world.terminate(&owner).await);
+            }
+            let others = [world.add_host(), world.add_host()];
+            world.pass_ms(2000).await;
+            match how {
+                "drain" => world.drain(&owner, true).await,
+                "sigterm" => assert!(world.terminate(&owner).await),
+                "resignation" => {
+                    let _cut = split(world, std::slice::from_ref(&owner), &others);
+                    world.pass_ms(15_000).await;
+                }
+                "second claim" => {
+                    let _stopped = world.pause(&owner);
+                    await_lease_end(world, &owner).await;
+                }
+                "reboot" => drop(world.call(Ask::Reboot.of(name)).await.expect("all is well")),
+                _ => {}
+            }
+            world.pass_ms(40_000).await;
+            assert!(epoch(world, name).0 > 1, "{how}");
+            assert!(!is_told(world, Ask::Suspend, name).await, "{how}");
         });
     }
 }

@@ -35,8 +35,6 @@ pub struct Outbox {
     report_stale: bool,
     report_urgent: bool,
     next_report: Instant,
-    /// When the next may go if it is wanted promptly.
-    next_prompt_report: Instant,
     next_entries: Instant,
     /// How many rows the rate limit allowed at `budget_at`.
     budget_rows: f64,
@@ -57,7 +55,6 @@ impl Outbox {
             report_stale: false,
             report_urgent: false,
             next_report: now,
-            next_prompt_report: now,
             next_entries: now,
             budget_rows: BURST_ROWS,
             budget_at: now,
@@ -112,10 +109,6 @@ impl Protocol {
     pub fn set_awake(&mut self, names: BTreeSet<Name>) {
         self.outbox.report_stale |= names != self.outbox.awake;
         self.outbox.awake = names;
-    }
-
-    pub fn report_promptly(&mut self) {
-        self.outbox.next_report = self.outbox.next_prompt_report;
     }
 
     pub fn is_awake(&self, owner: IncarnationId, name: &Name) -> bool {
@@ -254,8 +247,8 @@ impl Protocol {
             self.replica.write_report(self.me.id, report);
         }
         (self.outbox.report_stale, self.outbox.report_urgent) = (false, false);
-        self.outbox.next_prompt_report = now + LOAD_REPORT_INTERVAL_PER_HOST * self.fleet_size();
-        self.outbox.next_report = self.outbox.next_prompt_report.max(now + QUIET_ROUND_INTERVAL);
+        self.outbox.next_report =
+            now + (LOAD_REPORT_INTERVAL_PER_HOST * self.fleet_size()).max(QUIET_ROUND_INTERVAL);
     }
 
     /// Into how many groups this host divides the fleet, and its relay in each that has members.

@@ -60,6 +60,9 @@ impl Node {
                     if let Some(first) = routed.unfinished {
                         Box::pin(self.check_repeated_save(name, first, &report, deadline)).await?;
                     }
+                    if command.is_save() {
+                        self.note_save(&report);
+                    }
                     return Ok(*report);
                 }
                 Ok(Answer::Progressed { ago_ms }) => {

@@ -247,6 +247,10 @@ impl Node {
         let share_by = self.deadline() - PLACE_WITHIN;
         loop {
             let report = self.share(parent, &checkpoint, share_by).await?;
+            // E2B's answers have no place to tell of that.
+            if extras.purpose != Purpose::General {
+                self.refuse_if_gone_back(parent.name, self.date_if_news(report.went_back))?;
+            }
             let (Some(row), Detail::Shared(forked, inherited)) =
                 (report.row.machine(), report.detail)
             else {
@@ -369,6 +373,7 @@ fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
         life: Some(Life(receipt.epoch)),
         profile: None,
         memory_kept: None,
+        went_back_unix_ms: None,
     };
     (machine, receipt.parent_epoch.unwrap_or_default())
 }

@@ -3,7 +3,7 @@
 use roost_types::{Code, Epoch, FleetFormat, LogName, Profile, Result, Update};
 
 use super::command::strange_answer;
-use super::status::{MachineInfo, from_report};
+use super::status::MachineInfo;
 use super::{Node, Target};
 use crate::calls::{CheckpointInfo, Command, Detail, Force, Report, Timeout};
 
@@ -52,7 +52,8 @@ impl Node {
         self.command_and_describe(target, Command::Flush).await
     }
 
-    /// Takes memory and root disk back to a checkpoint, in a new epoch.
+    /// Takes the root disk back to a checkpoint in a new epoch, and memory too if
+    /// [`MachineInfo::memory_kept`] says so.
     pub async fn restore(
         &self,
         target: Target<'_>,
@@ -139,7 +140,7 @@ impl Node {
     }
 
     fn describe_report(&self, target: Target<'_>, report: Report) -> Result<MachineInfo> {
-        let machine = from_report(report).ok_or_else(strange_answer)?;
+        let machine = self.info_in(report).ok_or_else(strange_answer)?;
         let hint = (machine.epoch, machine.state);
         self.state.state_hints.insert(target.name.clone(), hint, self.env().now());
         Ok(machine)

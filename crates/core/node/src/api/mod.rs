@@ -59,8 +59,15 @@ pub fn time_to_refuse(env: &Env) -> Duration {
 pub struct Node {
     pub(crate) host: Arc<Host>,
     pub(crate) state: Arc<NodeState>,
-    /// The deadline of the client's call that this handle serves, if it serves one.
-    deadline: Option<Arc<Mutex<Instant>>>,
+    /// The client's call that this handle serves, if it serves one.
+    call: Option<Arc<Mutex<ClientCall>>>,
+}
+
+/// What the steps of one call share.
+struct ClientCall {
+    deadline: Instant,
+    /// See [`Node::saved_after_going_back`].
+    went_back_unix_ms: Option<u64>,
 }
 
 pub(crate) struct NodeState {
@@ -108,20 +115,21 @@ impl Node {
             images: KnownImages::default(),
             deleted_images: DeletedImages::default(),
         };
-        Self { host, state: Arc::new(state), deadline: None }
+        Self { host, state: Arc::new(state), call: None }
     }
 
     /// A handle for one call of a client. Every step that is taken through it shares `deadline`,
     /// which is put off only while the call's data is moving. Each step leaves the
     /// [`time_to_refuse`] that the host needs when that step begins.
     pub fn for_call(&self, deadline: Instant) -> Self {
-        Self { deadline: Some(Arc::new(deadline.into())), ..self.clone() }
+        let call = ClientCall { deadline, went_back_unix_ms: None };
+        Self { call: Some(Arc::new(call.into())), ..self.clone() }
     }
 
     /// By when a step that begins now must end. One that is part of no call has the usual time.
     pub fn deadline(&self) -> Instant {
-        match &self.deadline {
-            Some(deadline) => *deadline.lock() - time_to_refuse(self.env()),
+        match &self.call {
+            Some(call) => call.lock().deadline - time_to_refuse(self.env()),
             None => self.env().now() + REQUEST_DEADLINE,
         }
     }
@@ -129,8 +137,8 @@ impl Node {
     /// Gives the call this much `time` from now, because its data has moved.
     fn put_off_deadline(&self, time: Duration) -> Instant {
         let later = self.env().now() + time;
-        let Some(deadline) = &self.deadline else { return later };
-        *deadline.lock() = later;
+        let Some(call) = &self.call else { return later };
+        call.lock().deadline = later;
         self.deadline()
     }
 
@@ -141,7 +149,7 @@ impl Node {
         F: Future<Output = ()> + Send + 'static,
     {
         let (step, (done, is_done)) =
-            (step(Self { deadline: None, ..self.clone() }), tokio::sync::oneshot::channel::<()>());
+            (step(Self { call: None, ..self.clone() }), tokio::sync::oneshot::channel::<()>());
         self.env().spawn(async move {
             step.await;
             drop(done);

@@ -1,14 +1,16 @@
 //! Keeping the repeat of a save from standing in for an attempt whose machine has gone back.
 //!
 //! A save promises the writes that were acknowledged before it was sent. If its owner is lost under
-//! it, so are those writes, and the next owner would gladly save what is left.
+//! it, so are those writes, and the next owner would gladly save what is left. A host sees
+//! that of its own attempts. It cannot tell a client's repeat from a new call, so for those it goes
+//! by [`WentBack`].
 
 use roost_store::Class;
-use roost_types::{Code, Epoch, IncarnationId, Instant, LogName, Name, Position, Result};
+use roost_types::{Code, Epoch, IncarnationId, Instant, LogName, Name, Position, Result, WentBack};
 
-use super::Node;
 use super::status::MachineInfo;
-use crate::calls::{Detail, Report};
+use super::{Node, Target};
+use crate::calls::{Command, Detail, Report};
 
 /// The first attempt at a save that may have reached the machine's owner, and did not finish.
 #[derive(Clone, Copy)]
@@ -23,6 +25,40 @@ pub(super) struct Unfinished {
 }
 
 impl Node {
+    /// When a machine went back, if its clients may not know. Format 5 can neither store that nor
+    /// clear it, so there it counts for nothing.
+    pub(super) fn date_if_news(&self, went_back: Option<WentBack>) -> Option<u64> {
+        let went_back = went_back.filter(|_| self.env().formats().has_v6())?;
+        went_back.is_news(self.unix_time_ms()).then_some(went_back.at_unix_ms)
+    }
+
+    pub(super) fn note_save(&self, report: &Report) {
+        if let Some(call) = &self.call {
+            call.lock().went_back_unix_ms = self.date_if_news(report.went_back);
+        }
+    }
+
+    /// If this call has saved a machine that may have gone back, when it did. Its client must be told.
+    pub fn saved_after_going_back(&self) -> Option<u64> {
+        self.call.as_ref()?.lock().went_back_unix_ms
+    }
+
+    /// Fails a save of `name`, for a client that can be told in no other way that it went back.
+    pub fn refuse_if_gone_back(&self, name: &Name, went_back_unix_ms: Option<u64>) -> Result<()> {
+        let Some(at) = went_back_unix_ms else { return Ok(()) };
+        let ago_s = self.unix_time_ms().saturating_sub(at) / 1000;
+        Err(Code::Interrupted.because(format!(
+            "{name} may have gone back to saved state {ago_s} s ago, when its guest or its host was \
+             lost, and may lack the writes before that. Connect to it, check them, and save it again"
+        )))
+    }
+
+    /// Notes that a client carries on from where `machine` went back to, if it did.
+    pub async fn accept_going_back(&self, target: Target<'_>, machine: &MachineInfo) -> Result<()> {
+        let Some(at_unix_ms) = machine.went_back_unix_ms else { return Ok(()) };
+        self.command(target, Command::AcceptGoingBack { at_unix_ms }).await.map(drop)
+    }
+
     /// The latest epoch that a machine has reached from `from` by moves alone. A client that repeats
     /// a save asks this, since no host knows of all its attempts. Each epoch since then costs a read,
     /// and is charged to the budget of `payer`.

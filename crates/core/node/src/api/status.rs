@@ -45,6 +45,9 @@ pub struct MachineInfo {
     pub profile: Option<Arc<Profile>>,
     /// In the answer to a fork or a restore, whether it will resume its memory and not boot.
     pub memory_kept: Option<bool>,
+    /// When it may have gone back to saved state, if its clients may not know that yet. The replica
+    /// does not say.
+    pub went_back_unix_ms: Option<u64>,
 }
 
 /// What a machine is doing.
@@ -135,7 +138,7 @@ impl Node {
         let known = local.gossip().get(log).filter(|row| row.machine().is_some());
         let mut answer = ask_owner(local, known.as_ref(), deadline).await;
         if let Some(Answer::Report(report)) = answer {
-            return Ok(from_report(*report));
+            return Ok(self.info_in(*report));
         }
         // The replica cannot stand in for both: this host may have been out of touch for long.
         let record = local.replica.look_up(log, deadline).await?;
@@ -148,7 +151,7 @@ impl Node {
         let has_answered = answer.is_some();
         let transition = matches!(answer, Some(Answer::Working)).then_some(Transition::Stopping);
         let is_orphaned = match answer {
-            Some(Answer::Report(report)) => return Ok(from_report(*report)),
+            Some(Answer::Report(report)) => return Ok(self.info_in(*report)),
             // The owner's lease is live, so the machine is just leaving it or just arriving.
             Some(_) => false,
             None => !has_owner || has_lost_its_owner(local, &row, deadline).await,
@@ -158,7 +161,9 @@ impl Node {
             let (life, profile) = stored.unzip();
             let was_suspended = info.was_suspended.filter(|_| is_orphaned || has_answered);
             let keeps_running = record.machine().is_some_and(|it| it.keeps_running);
-            MachineInfo { life, profile, state, was_suspended, transition, keeps_running, ..info }
+            let went_back_unix_ms = self.date_if_news(record.machine().and_then(|it| it.went_back));
+            let info = MachineInfo { life, profile, keeps_running, went_back_unix_ms, ..info };
+            MachineInfo { state, was_suspended, transition, ..info }
         }))
     }
 
@@ -167,7 +172,7 @@ impl Node {
         let (name, machine) = (row.name(), row.machine()?);
         // This host may have lost the machine and not know it yet.
         if let Some(report) = local.machines.report(name).filter(|own| own.row.stamp >= row.stamp) {
-            let info = from_report(report)?;
+            let info = self.info_in(report)?;
             let state = if local.lease.is_live() { info.state } else { MachineState::Unknown };
             return Some(MachineInfo { state, ..info });
         }
@@ -207,7 +212,40 @@ impl Node {
             life: None,
             profile: None,
             memory_kept: None,
+            went_back_unix_ms: None,
         })
+    }
+
+    /// A machine as its owner describes it.
+    pub(super) fn info_in(&self, report: Report) -> Option<MachineInfo> {
+        let keeps_running = matches!(report.detail, Detail::ProfileOfRunning(_));
+        let (profile, transition) = match report.detail {
+            Detail::Profile(profile) | Detail::ProfileOfRunning(profile) => (Some(profile), None),
+            Detail::Transition(profile, transition) => (Some(profile), Some(transition)),
+            _ => (None, None),
+        };
+        let row = report.row.machine()?;
+        let machine = MachineInfo {
+            name: report.row.name().clone(),
+            settings: row.settings.clone(),
+            state: match (report.is_awake, report.is_frozen) {
+                (true, _) => MachineState::Running,
+                (false, true) => MachineState::Paused,
+                (false, false) => MachineState::Asleep,
+            },
+            was_suspended: Some(report.was_suspended),
+            keeps_running,
+            host: report.host,
+            epoch: report.epoch,
+            life: report.life,
+            profile,
+            transition,
+            memory_kept: None,
+            went_back_unix_ms: self.date_if_news(report.went_back),
+        };
+        let memory_kept =
+            report.has_memory.map(|has| has && self.can_resume(&machine, row.platform));
+        Some(MachineInfo { memory_kept, ..machine })
     }
 
     /// Whether memory that was saved on `platform` can be resumed by the owner of `machine`, or by a
@@ -267,30 +305,4 @@ pub(crate) fn machine_rows(gossip: &Gossip, mut after: Option<Name>) -> impl Ite
         Some(page)
     });
     pages.flatten()
-}
-
-pub(super) fn from_report(report: Report) -> Option<MachineInfo> {
-    let keeps_running = matches!(report.detail, Detail::ProfileOfRunning(_));
-    let (profile, transition) = match report.detail {
-        Detail::Profile(profile) | Detail::ProfileOfRunning(profile) => (Some(profile), None),
-        Detail::Transition(profile, transition) => (Some(profile), Some(transition)),
-        _ => (None, None),
-    };
-    Some(MachineInfo {
-        name: report.row.name().clone(),
-        settings: report.row.machine()?.settings.clone(),
-        state: match (report.is_awake, report.is_frozen) {
-            (true, _) => MachineState::Running,
-            (false, true) => MachineState::Paused,
-            (false, false) => MachineState::Asleep,
-        },
-        was_suspended: Some(report.was_suspended),
-        keeps_running,
-        host: report.host,
-        epoch: report.epoch,
-        life: report.life,
-        profile,
-        transition,
-        memory_kept: None,
-    })
 }

@@ -30,16 +30,11 @@ pub(crate) fn start(local: &Arc<LocalIncarnation>) {
     local.env.spawn(report_awake(local.clone()));
 }
 
-/// Gossips which machines are awake or paused, for listings and for their next owners. It costs no
-/// row.
+/// Gossips which machines are awake or paused, for listings. It costs no row.
 async fn report_awake(local: Arc<LocalIncarnation>) {
     let (mut awake, mut paused) = (Vec::new(), Vec::new());
     loop {
-        let is_prompt = tokio::select! {
-            biased;
-            () = local.machines.awake_changed.notified() => true,
-            () = local.env.sleep_coarsely(AWAKE_REPORT_EVERY) => false,
-        };
+        local.env.sleep_coarsely(AWAKE_REPORT_EVERY).await;
         if local.machines.summary().running > 0 || !awake.is_empty() {
             let owned = local.machines.owned().into_iter();
             awake = owned.filter_map(|(name, _, is_awake)| is_awake.then_some(name)).collect();
@@ -49,9 +44,6 @@ async fn report_awake(local: Arc<LocalIncarnation>) {
         if frozen != paused {
             paused = frozen;
             local.gossip().set_paused(&paused);
-        }
-        if is_prompt {
-            local.gossip().report_promptly();
         }
     }
 }

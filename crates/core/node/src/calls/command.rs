@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
 use roost_types::{
-    Epoch, HostName, Incarnation, Life, Position, Profile, Row, Settings, Update, tagged,
+    Epoch, HostName, Incarnation, Life, Position, Profile, Row, Settings, Update, WentBack, tagged,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,10 @@ pub(crate) enum Command {
     SetService(Option<String>),
     /// Suspend the machine and, only if that works, remove its timeout.
     Pause,
+    /// A client carries on from where the machine went back to at this time. New in format 6.
+    AcceptGoingBack {
+        at_unix_ms: u64,
+    },
 }
 
 /// A command goes ahead of every message of lower priority, and preempts the actor if that is
@@ -201,6 +205,10 @@ tagged! {
         pub was_suspended: bool,
         pub detail: Detail,
     } tagged {
+        /// What the machine's record says of that.
+        ignorable went_back: Option<WentBack>,
+        /// After a restore, whether the saved memory goes with the machine's disks.
+        ignorable has_memory: Option<bool>,
     }
 }
 
@@ -229,7 +237,7 @@ pub(crate) enum Detail {
 pub enum Transition {
     /// A delete, or a client's suspend, has begun and is not durable yet.
     Stopping,
-    /// It was awake when its last owner was lost, which was lately, and has not been woken since.
+    /// It was awake when its last owner was lost, which was lately. Only hosts of format 5 say this.
     Interrupted,
 }
 

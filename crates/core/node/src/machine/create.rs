@@ -130,7 +130,7 @@ impl ActorContext {
             parent_epoch: create.forked.as_ref().map(|fork| fork.parent_epoch),
             settings: None,
         };
-        let machine = Machine::new(
+        let mut machine = Machine::new(
             birth,
             receipt,
             Some(owner),
@@ -141,6 +141,10 @@ impl ActorContext {
             Vec::new(),
             create.forked.as_ref().map(|fork| fork.origin.clone()),
         );
+        // A sandbox runs from its birth, so its first wake has no mark to write and wait for.
+        let now_unix_ms = machines.host.parts.bucket.unix_time_ms();
+        machine.keeps_running = create.profile.purpose.is_sandbox()
+            && create.profile.timeout_unix_ms.is_some_and(|at| at > now_unix_ms);
         let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
         Ok(claimed.map(|machine| Acquired::Claimed {
             machine: Box::new(machine),

@@ -58,8 +58,6 @@ pub(super) struct MachineStatus {
     pub suspended_in: Mutex<Option<Epoch>>,
     /// Whether the actor is carrying out a delete, or a client's suspend.
     pub is_stopping: AtomicBool,
-    /// Until when the machine counts as [`Transition::Interrupted`].
-    pub interrupted_until: Mutex<Option<Instant>>,
     /// The incarnation that its latest second claim names. That may be in doubt, and have ended.
     pub claimant: Mutex<Option<IncarnationId>>,
     pub console: Console,
@@ -87,7 +85,6 @@ impl MachineStatus {
             put_off_until: Mutex::default(),
             suspended_in: Mutex::default(),
             is_stopping: AtomicBool::new(false),
-            interrupted_until: Mutex::default(),
             claimant: Mutex::default(),
             console: Console::default(),
         }
@@ -134,15 +131,12 @@ impl MachineStatus {
     }
 
     /// The transition that the machine is in, if any, in this `epoch`.
-    pub fn transition(&self, epoch: Epoch, now: Instant) -> Option<Transition> {
+    pub fn transition(&self, epoch: Epoch) -> Option<Transition> {
         // This is read first, because the actor clears it last.
         let is_stopping = self.is_stopping.load(SeqCst);
         let was_suspended = *self.suspended_in.lock() == Some(epoch);
-        if is_stopping || was_suspended && self.gate.lock().is_none() && self.commits.has_sleeps() {
-            return Some(Transition::Stopping);
-        }
-        let is_interrupted = self.interrupted_until.lock().is_some_and(|until| now < until);
-        (is_interrupted && !was_suspended).then_some(Transition::Interrupted)
+        let is_saving = || self.gate.lock().is_none() && self.commits.has_sleeps();
+        (is_stopping || was_suspended && is_saving()).then_some(Transition::Stopping)
     }
 
     pub fn report(&self, name: &Name, record: &Record, detail: Detail) -> Report {
@@ -157,6 +151,8 @@ impl MachineStatus {
             is_frozen: was_frozen || self.is_frozen.load(SeqCst),
             was_suspended: *self.suspended_in.lock() == Some(record.epoch),
             detail,
+            went_back: record.machine().and_then(|machine| machine.went_back),
+            has_memory: None,
             unknown: Default::default(),
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use roost_fence::Fence;
 use roost_fence::lease::Lease;
-use roost_fence::record::{Machine, Record};
+use roost_fence::record::Record;
 use roost_gossip::{Gossip, Summary};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{
@@ -22,7 +22,7 @@ use super::restorable::Checks;
 use super::spare_slots::OrphanCount;
 use super::status::MachineStatus;
 use crate::admission::{CommitQueue, GuestMemory, HostCommits, StartPlaces, WakeQueue};
-use crate::calls::{Detail, Report, RouteError, Transition};
+use crate::calls::{Detail, Report, RouteError};
 use crate::host::Host;
 use crate::liveness::FailureDetector;
 use crate::replica::Replica;
@@ -63,8 +63,6 @@ pub(crate) struct Machines {
     pub(super) uploads: Uploads,
     /// Each move of a running machine holds a clone, from when its memory is copied ahead.
     pub(super) movers: Arc<()>,
-    /// Notified by [`Machines::report_awake_soon`].
-    pub awake_changed: tokio::sync::Notify,
 }
 
 #[derive(Default)]
@@ -154,7 +152,6 @@ impl Machines {
             fetching_ahead_since: Mutex::default(),
             uploads: Uploads::new(host.parts.env.clone(), host.parts.bucket.limiter().clone()),
             movers: Arc::default(),
-            awake_changed: Default::default(),
             wake_queue: WakeQueue::new(
                 host.config.starts_at_once,
                 host.config.linux_starts_at_once,
@@ -424,10 +421,8 @@ impl Machines {
         let record = status.record.lock().clone().filter(|record| self.is_claimed(record))?;
         let profile = record.machine()?.profile.clone();
         let may_say = self.env.formats().current() >= FleetFormat::TRANSITIONS;
-        let detail = match status.transition(record.epoch, self.env.now()).filter(|_| may_say) {
-            None | Some(Transition::Interrupted) if record.machine()?.keeps_running => {
-                Detail::ProfileOfRunning(profile)
-            }
+        let detail = match status.transition(record.epoch).filter(|_| may_say) {
+            None if record.machine()?.keeps_running => Detail::ProfileOfRunning(profile),
             Some(transition) => Detail::Transition(profile, transition),
             None => Detail::Profile(profile),
         };
@@ -507,22 +502,7 @@ impl Machines {
         inner.running = inner.running + u32::from(is_running) - u32::from(was_running);
         drop(inner);
         if is_running {
-            *status.interrupted_until.lock() = None;
             *status.suspended_in.lock() = None;
-            self.report_if_linux(status);
-        }
-    }
-
-    /// Has the fleet told without the usual delay that a Linux machine has woken or been suspended.
-    /// If this host is lost, that is all that shows whether E2B's clients took it to be running.
-    pub fn report_awake_soon(&self, name: &Name) {
-        self.status(name).inspect(|status| self.report_if_linux(status));
-    }
-
-    fn report_if_linux(&self, status: &MachineStatus) {
-        let is_linux = |machine: &Machine| machine.settings.needs() != Drivers::NONE;
-        if status.record.lock().as_ref().and_then(|record| record.machine()).is_some_and(is_linux) {
-            self.awake_changed.notify_one();
         }
     }
 

@@ -7,7 +7,7 @@ use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Machine, Record, Snapshot, State};
 use roost_store::{Class, Work};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, Incarnation, Instant, LogName, Name, Row, Settings};
+use roost_types::{Code, Epoch, Incarnation, Instant, LogName, Name, Row, Settings, WentBack};
 
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
@@ -16,7 +16,7 @@ use super::sealed;
 use super::table::Slot;
 use crate::calls::{Answer, Call, Command, Detail, RouteError};
 use crate::tuning::admission::MAX_TAKEOVER_PERMIT_TIME;
-use crate::tuning::api::{INTERRUPTION_TTL, LONGEST_UPLOAD};
+use crate::tuning::api::LONGEST_UPLOAD;
 
 /// What a successful takeover gives its actor.
 pub(super) struct Takeover {
@@ -106,6 +106,7 @@ impl ActorContext {
         {
             machines.gossip().announce_ended(owner.id);
         }
+        let may_have_lost = self.may_have_lost_state(machine).await?;
         self.check_before_claim(message, machine, last.epoch)
             .await
             .inspect_err(|_| drop(moved()))?;
@@ -141,16 +142,11 @@ impl ActorContext {
         }
 
         let prefetched = self.prefetch_for(message, &machine.settings, &saved);
-        let state = self.claimed_state(machine, saved);
-        // Few wakes are written to the bucket, so only the last owner's load report can show this.
-        let was_awake =
-            machine.owner.as_ref().is_some_and(|it| machines.gossip().is_awake(it.id, &self.name));
+        let state = self.claimed_state(machine, saved, may_have_lost);
         // A claim cannot be dropped and made again, and requests may come to wait for it.
         let claimed = log.take_over(vacancy, state, Class::Waiting).await;
         if let Ok(writer) = &claimed {
             machines.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
-            *self.status.interrupted_until.lock() =
-                was_awake.then(|| machines.env.now() + INTERRUPTION_TTL);
             let how = if machine.owner.is_some() { "rescue" } else { "move" };
             metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
             tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");
@@ -159,7 +155,8 @@ impl ActorContext {
     }
 
     /// What this host's claim says of `machine`.
-    fn claimed_state(&self, machine: &Machine, saved: Snapshot) -> State {
+    fn claimed_state(&self, machine: &Machine, saved: Snapshot, may_have_lost: bool) -> State {
+        let now_unix_ms = self.machines.host.parts.bucket.unix_time_ms();
         let here = self.lease.incarnation();
         let mut taken = Box::new(Machine {
             owner: Some(here.clone()),
@@ -168,12 +165,25 @@ impl ActorContext {
             ..machine.clone()
         });
         if machine.owner.is_none() {
-            taken.begin_clock(&here.host, self.machines.host.parts.bucket.unix_time_ms());
+            taken.begin_clock(&here.host, now_unix_ms);
         }
         if sealed::is_sealed(machine) {
             sealed::seal(&mut taken);
+        } else if may_have_lost {
+            taken.went_back = Some(WentBack::at(now_unix_ms));
         }
         State::Machine(taken)
+    }
+
+    /// Whether the last owner of a vacant `machine` may have had more of it than the bucket has. A
+    /// warm wake writes nothing, so that may be so even if it was asleep at its last commit.
+    async fn may_have_lost_state(&self, machine: &Machine) -> Result<bool, RouteError> {
+        let Some(owner) = &machine.owner else { return Ok(false) };
+        if owner.id == self.lease.incarnation().id {
+            return Ok(true);
+        }
+        let end = self.machines.fence.lease_end(owner.id, Class::Waiting).await?;
+        Ok(end.is_none_or(|end| !end.is_handed_over()))
     }
 
     /// Sends the call to the live owner, if there is one, in a row that is `ahead` of its log. The
@@ -264,11 +274,8 @@ impl ActorContext {
     /// Whether the last owner of a vacant `machine` may still have its guest, and claim it again.
     async fn may_be_reclaimed(&self, machine: &Machine) -> Result<bool, RouteError> {
         let here = self.lease.incarnation().address;
-        let Some(owner) = machine.owner.as_ref().filter(|it| it.address != here) else {
-            return Ok(false);
-        };
-        let end = self.machines.fence.lease_end(owner.id, Class::Waiting).await?;
-        Ok(end.is_none_or(|end| !end.is_handed_over()))
+        let is_elsewhere = machine.owner.as_ref().is_some_and(|it| it.address != here);
+        Ok(is_elsewhere && self.may_have_lost_state(machine).await?)
     }
 
     /// Prefetches what a waiting request's wake will need, while the claim is being written. This

@@ -22,9 +22,6 @@ pub const MOST_TIME_TO_REFUSE: Duration = Duration::from_secs(5);
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long listings show the effect of a call that this host answered, in place of gossip's news.
 pub const HINTS_LAST: Duration = Duration::from_secs(8);
-/// How long a machine that was cut off counts as running for E2B's SDKs, though nothing has woken
-/// it. This is their default timeout for a command, within which a client comes back to look at it.
-pub const INTERRUPTION_TTL: Duration = Duration::from_secs(60);
 /// How many images' logs a list of them reads at a time.
 pub const IMAGES_READ_AT_ONCE: usize = 32;
 /// How many ready images a host remembers.

@@ -131,6 +131,12 @@ impl Api {
                 Ok(request)
             };
             let (answer, _) = self.final_answer(InDoubt::Repeat, request).await?;
+            if answer.headers().contains_key("roost-went-back") {
+                eprintln!(
+                    "warning: {name} has lost its guest or its host, and may have gone back to saved \
+                     state. What is saved may lack the writes before that."
+                );
+            }
             let Some(epoch) = pinned.get() else { return json_of(&answer) };
             let is_refused =
                 answer.headers().get("roost-error").is_some_and(|it| it == "epoch_mismatch");

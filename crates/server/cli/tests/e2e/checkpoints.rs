@@ -91,13 +91,20 @@ async fn a_restore_leaves_the_volume_alone_and_boots_if_it_has_changed() {
     client.mark("vole", 3).await;
     let checkpoint = client.checkpoint("vole").await.unwrap();
 
+    let restore = async || {
+        let said = lab.cli(&format!("restore vole {checkpoint} --json")).output().await.unwrap();
+        let answer: Value = serde_json::from_slice(&said.stdout).unwrap();
+        let is_warned = String::from_utf8(said.stderr).unwrap().contains("will boot");
+        (answer["memory_kept"].as_bool(), is_warned)
+    };
+
     client.mark("vole", 4).await;
-    client.restore("vole", &checkpoint).await.unwrap();
+    assert_eq!(restore().await, (Some(true), false));
     client.check_mark("vole", 3).await;
 
     client.fill("vole", Volume, 0..4, 5).await;
     client.fill("vole", Disk, 0..4, 6).await;
-    client.restore("vole", &checkpoint).await.unwrap();
+    assert_eq!(restore().await, (Some(false), true));
     assert_eq!(client.check("vole", Memory, MARKED, None).await.wake(), Some(Wake::Boot));
     client.check("vole", Volume, 0..4, Some(5)).await;
     client.check("vole", Disk, 0..4, Some(2)).await;

@@ -53,6 +53,7 @@ async function main() {
     } while ((await ownerOf(name, third) ?? hosts[victim]) === hosts[victim])
     assert.deepEqual([await sandbox.isRunning(), (await sandbox.getInfo()).state], [true, 'running'])
     assert.equal((await sandbox.commands.run('echo back')).stdout, 'back\n')
+    if (victim === 'owner') await assert.rejects(sandbox.pause(), /may have gone back/)
     await ask('')
   }
 }

@@ -91,11 +91,20 @@ class Crashes(Case):
             self.assertEqual(sandbox.get_info().state, SandboxState.RUNNING)
             listed = every(Sandbox.list(**through(HOSTS[other])))
             self.assertEqual([it.state for it in listed], [SandboxState.RUNNING])
+            self.assertRaisesRegex(e2b.SandboxException, "may have gone back", sandbox.pause)
+            self.assertFalse(sandbox.is_running())
+            sandbox.connect()
             self.assertEqual((sandbox.pause(), sandbox.is_running()), (True, False))
             self.assertEqual(out(sandbox, "echo back"), "back\n")
 
     def test_the_owner_of_a_machine_with_no_timeout_crashes(self):
-        made = roost.post("/v1/machines", json={"image": "base", "idle_timeout_ms": 0})
+        self.crash_the_owner_of_a_machine(idle_timeout_ms=0)
+
+    def test_the_owner_of_a_machine_that_no_record_shows_to_be_running_crashes(self):
+        self.crash_the_owner_of_a_machine(idle_timeout_ms=600_000)
+
+    def crash_the_owner_of_a_machine(self, idle_timeout_ms):
+        made = roost.post("/v1/machines", json={"image": "base", "idle_timeout_ms": idle_timeout_ms})
         name = made.raise_for_status().json()["name"]
         self.addCleanup(Sandbox.kill, name)
         owner, other, _ = owner_and_others(name)
@@ -129,7 +138,8 @@ class Crashes(Case):
         sandbox = Sandbox.connect(name, **through(HOSTS[other]))
         sandbox.pause()
         with crashed(owner):
-            self.assertFalse(sandbox.is_running())
+            # No host can know that it was not woken just before the crash.
+            self.assertRaisesRegex(Exception, "may have been running", sandbox.is_running)
             self.assertTrue(is_asleep(sandbox))
 
     def test_a_sandbox_that_roost_suspends_is_paused_whatever_its_timeout(self):

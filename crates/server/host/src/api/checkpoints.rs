@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::extract::{Forced, IdempotencyKey, IfEpoch, InPath, Input, MachineCall, Named, Reply};
-use super::machines::{Machine, at_epoch};
+use super::machines::{Machine, at_epoch, of_save};
 use crate::error::ErrorBody;
 
 /// A machine's memory and root disk at one moment.
@@ -71,7 +71,8 @@ pub struct Fork {
             request_body = json!({"checkpoint": "$response.body#/id"})))))))]
 pub async fn create(call: MachineCall, IdempotencyKey(key): IdempotencyKey) -> Reply<Response> {
     let checkpoint = call.node.checkpoint(call.target(), key.as_deref()).await?;
-    Ok(at_epoch(checkpoint.epoch, (StatusCode::CREATED, Json(Checkpoint::from(checkpoint)))))
+    let (epoch, body) = (checkpoint.epoch, Json(Checkpoint::from(checkpoint)));
+    Ok(of_save(&call, at_epoch(epoch, (StatusCode::CREATED, body))))
 }
 
 /// List a machine's checkpoints
@@ -123,5 +124,5 @@ pub async fn fork(
         .node
         .fork_with(call.target(), fork.name, fork.checkpoint, &extras, key.as_deref())
         .await?;
-    Ok(at_epoch(epoch, api.present(StatusCode::CREATED, child)))
+    Ok(of_save(&call, at_epoch(epoch, api.present(StatusCode::CREATED, child))))
 }

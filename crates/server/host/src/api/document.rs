@@ -64,7 +64,15 @@ fn complete(path: &str, call: &mut Value, schemas: &Value) {
     for (status, meaning) in ERRORS {
         call["responses"][status] = json!({"description": meaning, "content": error});
     }
+    let is_save = ["suspend", "flush", "create_checkpoint", "fork"]
+        .map(Value::from)
+        .contains(&call["operationId"]);
     for (status, response) in members(&mut call["responses"]) {
+        if is_save && status.starts_with('2') {
+            let meaning = "The machine's `went_back_unix_ms`. The save may lack earlier writes.";
+            response["headers"]["Roost-Went-Back"] =
+                json!({"schema": {"type": "integer"}, "description": meaning});
+        }
         let mut promise = |header: &str, kind, meaning| {
             response["headers"][header] =
                 json!({"required": true, "schema": {"type": kind}, "description": meaning});

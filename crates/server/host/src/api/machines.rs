@@ -165,9 +165,14 @@ pub struct Machine {
     /// Only in the answer to a fork or a restore. False if it will boot from its disks, without the
     /// processes that were running: it is a fork of a machine with a volume, or its volume has been
     /// written since the checkpoint, or there is no saved memory that a host can resume. A restore
-    /// leaves this out while the fleet's format is below 6.
+    /// may leave this out while the fleet's format is below 6.
     #[serde(skip_serializing_if = "Option::is_none")]
     memory_kept: Option<bool>,
+    /// When its guest or its host was lost, so that it may have gone back to saved state. This is
+    /// shown until 120 s after its next suspend, checkpoint or fork, or until a restore or E2B's
+    /// `connect`. Lists do not show it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    went_back_unix_ms: Option<u64>,
 }
 
 /// `asleep` means that the guest's process is gone and the machine's state is in the bucket.
@@ -198,9 +203,15 @@ pub fn at_epoch(epoch: Epoch, answer: impl IntoResponse) -> Response {
     ([("roost-epoch", epoch.0)], answer).into_response()
 }
 
+/// Tells the client of a save if its machine had gone back. The body of a checkpoint or a fork has no
+/// place for that, since a repeat gets the same one.
+pub fn of_save(call: &MachineCall, answer: Response) -> Response {
+    (call.node.saved_after_going_back().map(|at| [("roost-went-back", at)]), answer).into_response()
+}
+
 impl Api {
     fn describe(&self, machine: MachineInfo) -> Machine {
-        let MachineInfo { name, settings, state, host, epoch, memory_kept, .. } = machine;
+        let MachineInfo { name, settings, state, host, epoch, .. } = machine;
         Machine {
             name: name.to_string(),
             image: settings.image.to_string(),
@@ -225,7 +236,8 @@ impl Api {
             },
             host: host.map(|host| host.to_string()),
             epoch: epoch.0,
-            memory_kept,
+            memory_kept: machine.memory_kept,
+            went_back_unix_ms: machine.went_back_unix_ms,
         }
     }
 
@@ -357,7 +369,7 @@ pub async fn delete(call: MachineCall, forced: Forced) -> Reply<Response> {
     params(Named, IfEpoch),
     responses((status = 200, description = "Memory and disks are durable, and the guest is gone", body = Machine)))]
 pub async fn suspend(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
-    Ok(api.present(StatusCode::OK, call.node.suspend(call.target()).await?))
+    Ok(of_save(&call, api.present(StatusCode::OK, call.node.suspend(call.target()).await?)))
 }
 
 /// Wake a machine
@@ -372,7 +384,7 @@ pub async fn wake(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Respo
     params(Named, IfEpoch),
     responses((status = 200, description = "The root disk is durable", body = Machine)))]
 pub async fn flush(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
-    Ok(api.present(StatusCode::OK, call.node.flush(call.target()).await?))
+    Ok(of_save(&call, api.present(StatusCode::OK, call.node.flush(call.target()).await?)))
 }
 
 /// Reboot a machine

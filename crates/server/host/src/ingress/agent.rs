@@ -2,34 +2,31 @@
 //!
 //! The host never reads the body of an agent's response, so a hostile one is no more than a hostile guest.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base64::Engine;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
 use http::header::{
     AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, COOKIE, X_CONTENT_TYPE_OPTIONS,
 };
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
-use parking_lot::Mutex;
 use roost_agent::protocol::{
     BASE64, CONFIRMS_AT_CLOSE, CONFIRMS_HEADER, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER,
 };
-use roost_node::{INTERRUPTION_TTL, MachineInfo, MachineState, Node, Target, Transition};
+use roost_node::{MachineInfo, MachineState, Node, Target, Transition};
 use roost_peer::{Content, Recipient};
 use roost_types::{Code, Env, Instant, Name, Pairs, Result, Settings};
 
 use super::cut_off::cut_off;
-use super::forward::{GuestResponse, RequestHead};
+use super::forward::RequestHead;
 use super::headers::TOKEN;
 use super::http1::{Head, Parsed, Rest, header_room};
 use crate::body::{Body, whole};
 use crate::connection::WatchedClient;
 use crate::error::{Reason, add_e2b_error_fields};
-use crate::tuning::{HEALTH_POLL_INTERVAL, MAX_IN_FLIGHT, STREAM_TIMEOUT_MARGIN};
+use crate::tuning::{HEALTH_IN_DOUBT_FOR, HEALTH_POLL_INTERVAL, STREAM_TIMEOUT_MARGIN};
 
 pub const PORT: Option<u16> = Some(Settings::AGENT_PORT);
 
@@ -165,49 +162,13 @@ pub fn counts_as_running(machine: &MachineInfo, now_unix_ms: u64) -> bool {
         || (has_time_left && machine.was_suspended == Some(false))
 }
 
-/// The machines whose last call on the agent through this host was cut off, and when.
-///
-/// Few wakes are written to the bucket, so a machine's next owner may have only a late load report
-/// to tell whether it was running when the last one crashed. For a machine with no timeout,
-/// the call that was cut off is the surer evidence.
-#[derive(Clone, Default)]
-pub struct Interruptions(Arc<Mutex<HashMap<Name, Instant>>>);
-
-impl Interruptions {
-    /// Notes how a call on the agent of `machine` ends, now or in the course of its response.
-    pub fn watch(
-        &self,
-        env: &Env,
-        machine: &Name,
-        outcome: Result<GuestResponse>,
-    ) -> Result<GuestResponse> {
-        let mut response = outcome.inspect_err(|error| {
-            if error.code.is_retryable() {
-                self.note(machine, env.now());
-            }
-        })?;
-        self.0.lock().remove(machine);
-        if let Content::Stream(pieces) = response.content {
-            let (this, env, machine) = (self.clone(), env.clone(), machine.clone());
-            let pieces = pieces.inspect_err(move |_| this.note(&machine, env.now()));
-            response.content = Content::Stream(pieces.boxed());
-        }
-        Ok(response)
-    }
-
-    fn note(&self, machine: &Name, now: Instant) {
-        let mut noted = self.0.lock();
-        if noted.len() >= MAX_IN_FLIGHT {
-            let mut times: Vec<_> = noted.values().copied().collect();
-            let median = *times.select_nth_unstable(MAX_IN_FLIGHT / 2).1;
-            noted.retain(|_, at| *at > median);
-        }
-        noted.insert(machine.clone(), now);
-    }
-
-    fn is_recent(&self, machine: &Name, now: Instant) -> bool {
-        self.0.lock().get(machine).is_some_and(|at| now < *at + INTERRUPTION_TTL)
-    }
+/// Whether a sleeping machine may have been running when it went back a moment ago. A warm wake writes
+/// nothing, so no host knows, unless a client has suspended it since.
+fn may_have_been_cut_off(machine: &MachineInfo, now_unix_ms: u64) -> bool {
+    let is_recent =
+        |at| Duration::from_millis(now_unix_ms.saturating_sub(at)) < HEALTH_IN_DOUBT_FOR;
+    machine.transition == Some(Transition::Interrupted)
+        || machine.went_back_unix_ms.is_some_and(is_recent) && machine.was_suspended != Some(true)
 }
 
 /// Responds to `/health` in the agent's place. The SDKs call it whenever a call breaks, as one does
@@ -216,7 +177,6 @@ impl Interruptions {
 pub async fn health(
     env: &Env,
     node: &Node,
-    interruptions: &Interruptions,
     target: Target<'_>,
     deadline: Instant,
 ) -> Result<Response<Body>> {
@@ -233,13 +193,16 @@ pub async fn health(
                 env.sleep(HEALTH_POLL_INTERVAL).await;
                 continue;
             }
-            let was_cut_off = machine.transition == Some(Transition::Interrupted)
-                || interruptions.is_recent(name, env.now()) && machine.was_suspended != Some(true);
-            if was_cut_off || counts_as_running(&machine, node.unix_time_ms()) {
+            if counts_as_running(&machine, node.unix_time_ms()) {
                 return Ok(());
             }
             if matches!(machine.state, MachineState::Asleep | MachineState::Paused) {
-                return Err(Code::NotFound.because(format!("machine {name} is asleep")));
+                return Err(if may_have_been_cut_off(&machine, node.unix_time_ms()) {
+                    let why = "has just lost its host or its guest, and may have been running then";
+                    Code::Unavailable.because(format!("machine {name} {why}"))
+                } else {
+                    Code::NotFound.because(format!("machine {name} is asleep"))
+                });
             }
             // Only an owner can say that it is asleep, and an orphan that nobody asks for gets none
             // in time.

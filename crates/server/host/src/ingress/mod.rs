@@ -62,7 +62,6 @@ pub struct Ingress {
     peer_client: Arc<PeerClient>,
     tokens: Arc<Tokens>,
     in_flight: InFlight,
-    interruptions: agent::Interruptions,
     /// Counted as the requests in flight are.
     forwarded_bytes: FairLimit<(Name, bool)>,
     backlog: Backlog,
@@ -81,20 +80,9 @@ impl Ingress {
         uploads: TaskTracker,
     ) -> Self {
         let (in_flight, forwarded_bytes) = (InFlight::default(), FairLimit::new(FORWARDED_BYTES));
-        let (interruptions, waits) = (agent::Interruptions::default(), WaitHistograms::register());
+        let waits = WaitHistograms::register();
         let backlog = Backlog::default();
-        Self {
-            env,
-            node,
-            peer_client,
-            tokens,
-            in_flight,
-            interruptions,
-            forwarded_bytes,
-            backlog,
-            uploads,
-            waits,
-        }
+        Self { env, node, peer_client, tokens, in_flight, forwarded_bytes, backlog, uploads, waits }
     }
 
     /// The node that makes this host's decisions.
@@ -124,9 +112,8 @@ impl Ingress {
         self.node.check_pace()?;
         let guard = self.in_flight.acquire(machine, credential)?;
         if port == agent::PORT && request.uri.path() == "/health" {
-            let Self { env, node, interruptions, .. } = self;
             let target = Target { life: credential.life(), ..machine.into() };
-            return Box::pin(agent::health(env, node, interruptions, target, deadline)).await;
+            return Box::pin(agent::health(&self.env, &self.node, target, deadline)).await;
         }
         let writes_file = port == agent::PORT && request.uri.path() == "/files";
         let pings = request.extensions.remove::<Arc<Pings>>().filter(|_| writes_file);
@@ -168,7 +155,7 @@ impl Ingress {
             deadline,
         };
         let lapsed = OptionFuture::from(grant.as_deref().map(Grant::lapsed));
-        let mut outcome = tokio::select! {
+        let outcome = tokio::select! {
             biased;
             // The guest's connection breaks with the body, which must not look like its failure.
             Some(Ok(why)) = OptionFuture::from(failure) => return Err(Code::Interrupted.because(why)),
@@ -176,9 +163,6 @@ impl Ingress {
             Some(()) = lapsed => Err(grant::ended()),
             Some(never) = OptionFuture::from(confirming) => match never {},
         };
-        if port == agent::PORT {
-            outcome = self.interruptions.watch(&self.env, machine, outcome);
-        }
         let mut response = outcome?;
         self.node.note_answer(machine, arrived);
         response.content = limit(agent::end_after(&self.env, timeout, response.content));

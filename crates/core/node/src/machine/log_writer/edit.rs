@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roost_fence::fork::share_of;
 use roost_fence::log::Writer;
 use roost_fence::record::{Checkpoint, Machine, Origin, Share, Snapshot};
-use roost_types::{Code, Error, Incarnation, LogName, Name, Position, Update};
+use roost_types::{Code, Error, Incarnation, LogName, Name, Position, Update, WentBack};
 
 use crate::calls::{CheckpointInfo, Detail, ForkCleanup, Forked};
 use crate::tuning::machine::{MAX_CHECKPOINTS, MAX_SHARES};
@@ -29,6 +29,8 @@ pub enum Edit {
     StayAsleep {
         drops_timeout: bool,
     },
+    /// Forget that the machine went back, if it did so at this time.
+    AcceptGoingBack(u64),
     /// Keep a crash from resuming the saved memory, which is too old. The guest runs on.
     ExpireMemory,
     /// Begin a new epoch, from a checkpoint or else from the saved state.
@@ -62,6 +64,7 @@ impl Edit {
         if matches!(self, Self::StayAsleep { .. } | Self::RollBack(_) | Self::ForgetMemory) {
             machine.keeps_running = false;
         }
+        machine.went_back = self.went_back_after(machine.went_back, now_unix_ms);
         match self {
             Self::Checkpoint(id) => {
                 if checkpoint(machine, id).is_err() {
@@ -100,9 +103,24 @@ impl Edit {
             Self::RollBack(None) => machine.saved = machine.saved.usable(),
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
             Self::Reclaim(owner) => machine.owner = Some(owner.clone()),
+            Self::AcceptGoingBack(_) => {}
             Self::None | Self::StayAsleep { .. } | Self::Release | Self::Delete => {}
         }
         Ok(Detail::None)
+    }
+
+    fn went_back_after(&self, before: Option<WentBack>, now_unix_ms: u64) -> Option<WentBack> {
+        match self {
+            Self::RollBack(None) => Some(WentBack::at(now_unix_ms)),
+            // Its client has chosen what the machine is to hold.
+            Self::RollBack(Some(_)) => None,
+            Self::AcceptGoingBack(at) => before.filter(|it| it.at_unix_ms != *at),
+            // Only a client's save makes these.
+            Self::StayAsleep { .. } | Self::Checkpoint(_) | Self::Share(None) => {
+                before?.after_a_save(now_unix_ms)
+            }
+            _ => before,
+        }
     }
 
     fn clean_up(machine: &mut Machine, step: &ForkCleanup) {

@@ -54,10 +54,7 @@ impl Owner<'_> {
                 return answer(reply, answer_repeated_create(self.context, &record, &offer.create));
             }
             Command::Take { .. } => return answer(reply, Ok(self.report())),
-            Command::Wake => {
-                let woken = self.wake().await.map(|gate| gate.touch());
-                return answer(reply, woken.map(|()| self.report()));
-            }
+            Command::Wake => return self.wake_for_call(reply).await,
             Command::Release { .. } => return self.release(by, reply).await,
             Command::Restore { .. } | Command::Delete | Command::Reboot => {
                 unreachable!("it ends the guest")
@@ -95,6 +92,7 @@ impl Owner<'_> {
             Command::SetTimeout(timeout) => self.set_timeout(timeout),
             Command::Update(update) => Edit::Update(update),
             Command::SetService(command) => Edit::Service(command),
+            Command::AcceptGoingBack { at_unix_ms } => Edit::AcceptGoingBack(at_unix_ms),
         };
         self.log_writer.submit(Contents::None, edit, Some(reply));
         Continue(())
@@ -191,6 +189,9 @@ impl Owner<'_> {
         let unix_ms = self.timer.change(machines, timeout);
         if let Guest::Running { tick_at, .. } = &mut self.guest {
             *tick_at = machines.env.now();
+        }
+        if self.is_never_idle() {
+            self.mark();
         }
         Edit::Timeout(unix_ms)
     }

@@ -3,16 +3,25 @@
 //! The machine's record has a mark for this, and whichever host owns it next wakes it unasked. That
 //! may be the same host. A host that saves such a guest sets the mark in the same entry. One that
 //! crashes cannot, so the mark is also written ahead, once in each run of a guest that has to stay
-//! awake. It stays until the machine next sleeps or goes back.
+//! awake. It stays until the machine next sleeps or goes back. A call that wakes the machine or
+//! gives it a timeout is answered after the mark. A request that wakes it is not, since a warm wake
+//! must not wait for the bucket.
 //!
 //! The entry that sets the mark also removes a timeout that came before the run. So the timeout of
 //! a marked machine is always that of the run which the next owner carries on.
 
+use std::ops::ControlFlow::Continue;
+
 use roost_types::FleetFormat;
 
-use super::{Guest, Owner, machine_of};
+use tokio::sync::oneshot;
+
+use super::execute::answer;
+use super::{Guest, Owner, Step, machine_of};
+use crate::calls::Report;
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
+use crate::machine::message::Reply;
 use crate::machine::sealed::is_sealed;
 use crate::tuning::machine::{
     ASK_BUSY_TIMEOUT, FAILED_WAKE_RETRY_AFTER, MARK_AT_LATEST_AFTER, MARK_TIMEOUT,
@@ -22,8 +31,13 @@ use crate::tuning::machine::{
 impl Owner<'_> {
     /// Whether the running guest would stay awake however long nobody called it.
     pub(super) async fn must_stay_awake(&self, gate: &RequestGate) -> bool {
+        self.is_never_idle() || gate.guest.is_busy().await
+    }
+
+    /// Whether the machine's settings or its timeout keep it awake just now.
+    pub(super) fn is_never_idle(&self) -> bool {
         let (usual, now) = (self.settings().idle_timeout(), self.context.machines.env.now());
-        self.timer.idle_timeout(usual, now).is_none() || gate.guest.is_busy().await
+        self.timer.idle_timeout(usual, now).is_none()
     }
 
     /// The running guest's gate, unless this run has been marked or the fleet's format has no mark.
@@ -52,7 +66,7 @@ impl Owner<'_> {
     pub(super) fn mark_if_due(&mut self) {
         let Some(gate) = self.unmarked_gate() else { return };
         let (opened, now) = (gate.opened, self.context.machines.env.now());
-        if self.timer.idle_timeout(self.settings().idle_timeout(), now).is_some() {
+        if !self.is_never_idle() {
             return;
         }
         let due = gate.check_idle(MARK_WHEN_QUIET_FOR).err().unwrap_or(now);
@@ -73,6 +87,25 @@ impl Owner<'_> {
             let marked = self.log_writer.commit(Edit::None);
             let _ = self.context.machines.env.timeout(MARK_TIMEOUT, marked).await;
         }
+    }
+
+    /// Wakes the machine, and answers once a crash would not leave it asleep. A wake does not depend
+    /// on the bucket, so the answer soon gives up waiting, and the owner does not wait at all.
+    pub(super) async fn wake_for_call(&mut self, reply: Reply<Report>) -> Step {
+        let outcome = self.wake().await.map(|gate| gate.touch()).map(|()| self.report());
+        let is_marked = self.unmarked_gate().is_none() && machine_of(&self.record()).keeps_running;
+        if outcome.is_err() || is_marked || !self.is_never_idle() {
+            return answer(reply, outcome);
+        }
+        self.mark();
+        let (committed, is_committed) = oneshot::channel();
+        self.log_writer.submit(Contents::None, Edit::None, Some(committed));
+        let env = self.context.machines.env.clone();
+        self.context.machines.env.spawn(async move {
+            let _ = env.timeout(MARK_TIMEOUT, is_committed).await;
+            drop(reply.send(outcome));
+        });
+        Continue(())
     }
 
     /// Marks a guest whose memory is about to be saved, if a job keeps it awake. A crash could

@@ -4,6 +4,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::SeqCst;
 
 use roost_chunks::ReadError;
+use roost_fence::record::Resume;
 use roost_types::Instant;
 
 use super::timer::Timer;
@@ -89,6 +90,7 @@ impl Owner<'_> {
         edit: Edit,
     ) -> Result<Report, RouteError> {
         self.stop_answering().await;
+        let is_restore = matches!(edit, Edit::RollBack(Some(_)));
         let committing = self.log_writer.commit_with(contents, edit);
         let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
         let report = report?;
@@ -105,6 +107,14 @@ impl Owner<'_> {
         self.ownership = ownership(self.context, &record);
         self.log_writer.follow(self.spaces.disk.clone(), self.ownership.memory_age.clone());
         self.timer = Timer::new(&self.context.machines, &machine_of(&record).profile);
-        Ok(report)
+        let has_memory = if is_restore { Some(self.has_usable_memory().await) } else { None };
+        Ok(Report { has_memory, ..report })
+    }
+
+    /// Whether the next wake will find saved memory that goes with the disks.
+    async fn has_usable_memory(&mut self) -> bool {
+        let Guest::Gone(Some(Resume { volume_writes, .. })) = self.guest else { return false };
+        // A volume that has failed has to be claimed again to tell how far it got.
+        Box::pin(self.claim_volume()).await.is_ok() && volume_writes == self.spaces.volume_writes()
     }
 }

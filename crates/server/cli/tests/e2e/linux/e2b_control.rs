@@ -326,27 +326,56 @@ async fn a_sandbox_that_is_being_killed_or_paused_is_not_said_to_run() {
 }
 
 #[tokio::test]
-async fn a_machine_that_ran_on_a_host_that_crashed_is_said_to_run_and_a_paused_one_is_not() {
+async fn a_machine_that_was_woken_just_before_its_host_crashed_is_not_said_to_be_killed() {
     let lab = Lab::with_linux(2).await;
-    succeeds(&mut lab.cli("drain host-0")).await;
-    for name in ["ran", "paused"] {
-        lab.create_linux(name, "--idle-timeout-ms 600000").await;
-    }
-    succeeds(&mut lab.cli("drain host-0 --undo")).await;
-    let (other, owner) = (lab.client(0), lab.client(1));
-    for name in ["paused", "ran"] {
-        retried(async || owner.call(&post(format!("/v1/machines/{name}/wake"))).await).await;
-    }
-    retried(async || owner.suspend("paused").await).await;
-    until("the other host has heard", async || {
-        let list: Value = other.call_json(&get("/v1/machines")).await.unwrap();
-        list["machines"][0]["state"] != "running" && list["machines"][1]["state"] == "running"
+    lab.create_linux("vole", "--idle-timeout-ms 600000").await;
+    retried(async || lab.client(0).suspend("vole").await).await;
+    lab.sh("vole", "true").await;
+    let other = lab.destroy_owner("vole").await;
+    until("it has another owner", async || {
+        assert_eq!(health(&lab, &other, "vole").await, 503);
+        other.machine("vole").await.is_ok_and(|it| it.state == "asleep")
     })
     .await;
-    lab.destroy_owner("ran").await;
-    for (name, expected) in [("ran", 204), ("paused", 502)] {
-        until("it has an owner", async || health(&lab, &other, name).await != 503).await;
-        assert_eq!(health(&lab, &other, name).await, expected, "{name}");
+    assert_eq!(health(&lab, &other, "vole").await, 503);
+    lab.tap.set(Mode::Ahead(std::time::Duration::from_secs(61)));
+    until("it is no longer in doubt", async || health(&lab, &other, "vole").await == 502).await;
+}
+
+#[tokio::test]
+async fn after_a_crash_no_save_of_a_sandbox_succeeds_until_a_client_has_connected_to_it() {
+    let lab = Lab::with_linux(2).await;
+    let doomed = json!({"templateID": "base", "timeout": 3000, "autoPause": false});
+    let name = make(&lab.client(0), doomed).await;
+    lab.sh(&name, "echo data > result && sync").await;
+    let client = lab.destroy_owner(&name).await.with_timeout(TEST_TIMEOUT);
+    let on_it = |call: &str, body| post(format!("/sandboxes/{name}/{call}")).json(&body);
+    // The second pause finds it paused already.
+    let saves = [
+        pause(&name),
+        pause(&name),
+        on_it("snapshots", json!({})),
+        on_it("fork", json!({})),
+        on_it("fork", json!({"count": 2})),
+    ];
+    for save in &saves {
+        until("it is told", async || {
+            let answer = client.send(&save.clone().header("lang", "js")).await.unwrap();
+            assert!(matches!(answer.status.as_u16(), 500 | 503), "{save:?}: {answer}");
+            answer.error().unwrap().message.contains("may have gone back to saved state")
+                && show(&client, &name).await.unwrap()["state"] == "paused"
+        })
+        .await;
+    }
+    assert_eq!(client.machines().await.unwrap().len(), 1);
+    assert_eq!(health(&lab, &client, &name).await, 502);
+    let said = lab.cli(&format!("suspend {name} --json")).output().await.unwrap();
+    assert!(String::from_utf8_lossy(&said.stderr).contains("may have gone back"), "{said:?}");
+    assert!(serde_json::from_slice::<Value>(&said.stdout).unwrap()["went_back_unix_ms"].is_u64());
+
+    retried(async || client.call(&on_it("connect", json!({}))).await).await;
+    for save in &saves[1..] {
+        retried(async || client.call(save).await).await;
     }
 }
 

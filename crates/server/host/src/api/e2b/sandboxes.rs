@@ -296,8 +296,13 @@ pub async fn connect(
         let seconds = connect.timeout.or(usual)?;
         Some(call.node.set_timeout(call.target(), Timeout::InAtLeast(seconds)).await)
     };
-    let (extended, woken) = tokio::join!(extending, call.node.wake(call.target()));
-    of_both_steps(extended, woken.map(drop))?;
+    // Only the answer to the wake is sure to come from after a takeover.
+    let waking = async {
+        let woken = call.node.wake(call.target()).await?;
+        call.node.accept_going_back(call.target(), &woken).await.map_err(after_a_step)
+    };
+    let (extended, woken) = tokio::join!(extending, waking);
+    of_both_steps(extended, woken)?;
     Ok(Json(api.introduce(&machine, &headers)))
 }
 
@@ -336,12 +341,16 @@ pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Respo
     // A timeout that kills can outlast its time only while an earlier pause is still removing it.
     let is_spent = |at| at <= node.unix_time_ms() && on_timeout != OnTimeout::Delete;
     let is_saved = matches!(machine.state, MachineState::Asleep | MachineState::Paused);
-    if is_saved && !machine.keeps_running && timeout_unix_ms.is_none_or(is_spent) {
+    // The SDKs take a 409 for success.
+    let is_whole = is_saved && machine.went_back_unix_ms.is_none();
+    if is_whole && !machine.keeps_running && timeout_unix_ms.is_none_or(is_spent) {
         let why = "it is paused already";
         return Ok(error_response_as(StatusCode::CONFLICT, "paused", why, false).into_response());
     }
     // As in E2B, a paused sandbox is kept until it is killed.
     node.pause(target, timeout_unix_ms).await?;
+    // It is paused even so, or its timeout might destroy what is left.
+    node.refuse_if_gone_back(target.name, node.saved_after_going_back())?;
     Ok(StatusCode::NO_CONTENT.into_response())
 }
 
@@ -376,6 +385,7 @@ mod tests {
                 epoch: Epoch(1),
                 life: None,
                 memory_kept: None,
+                went_back_unix_ms: None,
                 profile: Some(Profile { timeout_unix_ms, ..Profile::default() }.into()),
             };
             state_name(&machine, 1000).map_err(|error| error.code)
@@ -408,6 +418,7 @@ mod tests {
                     epoch: Epoch(1),
                     life: None,
                     memory_kept: None,
+                    went_back_unix_ms: None,
                     profile: Some(profile.into()),
                 };
                 assert_eq!(state_name(&machine, 1000), Ok(expected), "{machine:?}");

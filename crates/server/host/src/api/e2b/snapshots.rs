@@ -59,23 +59,21 @@ pub async fn fork(
         Ok(machine)
     };
     let made: Vec<Result<_>> = join_all((0..count).map(one)).await;
-    match moment {
-        Ok(Some(id)) => {
-            let (name, Target { if_epoch, life, .. }) = (parent.name.clone(), parent);
-            let drop_it = |node: Node| async move {
-                let parent = Target { name: &name, if_epoch, life };
-                if let Err(error) = node.delete_checkpoint(parent, id.clone()).await {
-                    tracing::warn!(machine = %name, id, %error, "a fork's checkpoint may be left");
-                }
-            };
-            node.finish(drop_it).await;
-        }
-        Err(_) if made.iter().all(Result::is_err) => {
-            let errors = made.into_iter().filter_map(Result::err);
-            let worst = errors.max_by_key(|error| error.code.is_retryable());
-            return Err(worst.expect("there is at least one fork").into());
-        }
-        _ => {}
+    if let Ok(Some(id)) = moment.clone() {
+        let (name, Target { if_epoch, life, .. }) = (parent.name.clone(), parent);
+        let drop_it = |node: Node| async move {
+            let parent = Target { name: &name, if_epoch, life };
+            if let Err(error) = node.delete_checkpoint(parent, id.clone()).await {
+                tracing::warn!(machine = %name, id, %error, "a fork's checkpoint may be left");
+            }
+        };
+        node.finish(drop_it).await;
+    }
+    let is_parents_fault = moment.is_err() || node.saved_after_going_back().is_some();
+    if is_parents_fault && made.iter().all(Result::is_err) {
+        let errors = made.into_iter().filter_map(Result::err);
+        let worst = errors.max_by_key(|error| error.code.is_retryable());
+        return Err(worst.expect("there is at least one fork").into());
     }
     let show = |made: Result<MachineInfo>| match made {
         Ok(machine) => json!({"sandbox": api.introduce(&machine, &headers)}),
