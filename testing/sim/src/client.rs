@@ -74,7 +74,7 @@ pub struct Reply {
     pub checkpoint: Option<String>,
     /// Whether it is a status that says `asleep` or `paused`.
     pub is_asleep: bool,
-    /// For a fork or a restore, whether the machine will resume its memory.
+    /// For a fork, whether the machine will resume its memory.
     pub memory_kept: Option<bool>,
     /// Whether it is a status or a save that says that the machine may have gone back.
     pub went_back: bool,

@@ -551,9 +551,8 @@ fn a_fork_of_a_dead_hosts_machine_is_made_at_once_or_gets_507_after_the_rescue()
 }
 
 #[test]
-#[should_panic(expected = "a refused call took the machine")]
-fn known_bug_nor_does_such_a_fork_that_begins_before_the_host_is_missed() {
-    scenario_times(1, Setup { slots: 1, is_crowded: true, ..hosts(2) }, async |world| {
+fn a_refused_fork_that_begins_before_a_host_is_missed_does_not_take_its_machine() {
+    scenario_times(8, Setup { slots: 1, is_crowded: true, ..hosts(2) }, async |world| {
         let fork = Ask::Fork { child: name("child"), checkpoint: None };
         let name = &populate(world, "m", 1, 0).await[0];
         let (host, others) = owner_and_others(world, name);

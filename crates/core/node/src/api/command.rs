@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, FleetFormat, IncarnationId, Instant, LogName, Result, Row};
+use roost_types::{Code, Epoch, FleetFormat, IncarnationId, Instant, LogName, MachineRow, Result, Row};
 
+use super::create::NewFork;
 use super::saves::Unfinished;
 use super::{Node, Target};
 use crate::calls::{Answer, AttemptId, Call, Command, Force, Report, Route, RouteError};
@@ -36,6 +37,30 @@ impl Node {
         force: Force,
         deadline: Instant,
     ) -> Result<Report> {
+        self.route_command(target, command, force, None, deadline).await
+    }
+
+    /// Asks `parent` for what a `fork` starts from. An orphan is not taken over for a fork that would
+    /// be refused, since its host may only be stopped, and would lose the guest.
+    pub(super) async fn share(
+        &self,
+        parent: Target<'_>,
+        checkpoint: Option<String>,
+        fork: NewFork<'_>,
+        deadline: Instant,
+    ) -> Result<Report> {
+        let command = Command::Share { checkpoint };
+        self.route_command(parent, command, Force::Never, Some(fork), deadline).await
+    }
+
+    async fn route_command(
+        &self,
+        target: Target<'_>,
+        command: Command,
+        force: Force,
+        unchecked: Option<NewFork<'_>>,
+        deadline: Instant,
+    ) -> Result<Report> {
         let (name, began) = (target.name, self.env().now());
         let (mut is_under_way, is_restore) = (false, matches!(command, Command::Restore { .. }));
         let attempt = AttemptId { call: self.env().random(), unanswered: 0, last_epoch: None };
@@ -44,6 +69,7 @@ impl Node {
             target,
             command: &command,
             force,
+            unchecked,
             deadline,
             attempt,
             unfinished: None,
@@ -94,12 +120,23 @@ struct RoutedCommand<'a> {
     target: Target<'a>,
     command: &'a Command,
     force: Force,
+    /// The fork that it is for, until that has been checked. Until then it takes nothing over.
+    unchecked: Option<NewFork<'a>>,
     deadline: Instant,
     attempt: AttemptId,
     unfinished: Option<Unfinished>,
 }
 
 impl RoutedCommand<'_> {
+    fn row(&self) -> Option<MachineRow> {
+        self.node.host.gossip.get(&LogName::machine(self.target.name))?.machine().cloned()
+    }
+
+    /// The last epoch in which a fork that is unchecked may act. A takeover would begin the next.
+    fn epoch_without_takeover(&self) -> Option<Epoch> {
+        self.unchecked.and(self.row()).filter(|row| row.owner.is_some()).map(|row| row.epoch)
+    }
+
     fn call(&self, last_epoch: Option<Epoch>, force: Force) -> Call {
         let Target { name, if_epoch, life } = self.target;
         let (name, command) = (name.clone(), self.command.clone());
@@ -146,15 +183,26 @@ impl RoutedCommand<'_> {
 impl RoutedCall for RoutedCommand<'_> {
     type Output = Answer;
 
+    async fn prepare(&mut self, to: IncarnationId) -> Result<(), RouteError> {
+        if let Some(fork) = self.unchecked
+            && let Some(owner) = self.row().and_then(|row| row.owner).filter(|&it| it != to)
+        {
+            let checking = self.node.check_fork_of_orphan(self.target, owner, fork);
+            Box::pin(checking).await.map_err(RouteError::Failed)?;
+            self.unchecked = None;
+        }
+        Ok(())
+    }
+
     async fn here(&mut self) -> Result<Answer, RouteError> {
         let local = self.node.local();
-        self.watch(local.id(), execute(&local, self.call(None, self.force), self.deadline)).await
+        let call = self.call(self.epoch_without_takeover(), self.force);
+        self.watch(local.id(), execute(&local, call, self.deadline)).await
     }
 
     async fn there(&mut self, route: Route) -> Result<Answer, RouteError> {
         let local = self.node.local();
-        let row = local.gossip().get(&LogName::machine(self.target.name));
-        let last_epoch = row.and_then(|row| Some(row.machine()?.epoch.next()));
+        let last_epoch = self.epoch_without_takeover().or_else(|| Some(self.row()?.epoch.next()));
         // An older format cannot say `force`. The plain command drops no more than that would.
         let can_force = local.env.formats().has_v6();
         let force = if can_force { self.force } else { Force::Never };

@@ -1,12 +1,10 @@
 //! Creating and forking: choosing a name, and answering a repeated request as before.
 
-use std::sync::Arc;
-
 use roost_fence::record::{Machine, Receipt, Record, RequestId, Snapshot};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{
-    Code, Epoch, Error, FleetFormat, Instant, Kind, Life, LogName, Name, Profile, Purpose, Result,
+    Code, Epoch, FleetFormat, IncarnationId, Instant, Kind, Life, LogName, Name, Profile, Purpose, Result,
     Settings,
 };
 use serde::Serialize;
@@ -16,7 +14,7 @@ use super::placement::Placed;
 use super::profiles::Extras;
 use super::status::{MachineInfo, MachineState};
 use super::{Node, Target, names};
-use crate::calls::{Command, Create, Detail, Forked, Report};
+use crate::calls::{Create, Detail, Forked};
 use crate::replica::name_taken;
 use crate::tuning::api::PLACE_WITHIN;
 
@@ -32,6 +30,13 @@ pub struct Naming {
     life: Option<Life>,
     /// Whether the request may have been made before.
     may_be_repeat: bool,
+}
+
+/// What a fork asks for, apart from its parent and its moment.
+#[derive(Clone, Copy)]
+pub(super) struct NewFork<'a> {
+    naming: &'a Naming,
+    extras: &'a Extras,
 }
 
 impl Naming {
@@ -121,24 +126,33 @@ impl Node {
     ) -> Result<(MachineInfo, Epoch)> {
         let what = ("fork", parent.name, &checkpoint, extras);
         let naming = Naming { life: extras.life, ..self.naming(name, idempotency_key, &what)? };
-        let (mut child, epoch) = self.fork_named(&naming, parent, checkpoint, extras).await?;
-        if child.memory_kept.is_none() {
-            let born_with = self.born_with(&naming).await.map_err(Error::after_possible_effect)?;
-            child.memory_kept = Some(self.will_resume(&child, &born_with));
+        for _ in 0..2 {
+            let forked = self.fork_named(&naming, parent, checkpoint.clone(), extras);
+            let (child, epoch) = forked.await?;
+            if child.memory_kept.is_some() {
+                return Ok((child, epoch));
+            }
+            // If its child has been deleted meanwhile, the call is no longer a repeat.
+            if let Some(born_with) = self.born_with(&naming).await? {
+                let memory_kept = Some(self.will_resume(&child, &born_with));
+                return Ok((MachineInfo { memory_kept, ..child }, epoch));
+            }
         }
-        Ok((child, epoch))
+        Err(Code::Unavailable.because("the machine that this call made is being deleted"))
     }
 
-    /// What the machine that an earlier call made started from. It may have run since, but the entry
-    /// of its birth is kept for as long as it lives.
-    async fn born_with(&self, naming: &Naming) -> Result<Snapshot> {
-        let gone = || Code::NotFound.because(format!("machine {} has been deleted", naming.name));
-        let holder = self.holder_of(naming).await?.ok_or_else(gone)?;
+    /// What the machine that an earlier call made started from, if that still lives. It may have run
+    /// since, but the entry of its birth is kept.
+    async fn born_with(&self, naming: &Naming) -> Result<Option<Snapshot>> {
+        let holder = self.holder_of(naming).await?;
+        let Some(holder) = holder.filter(|it| it.receipt.request == naming.request) else {
+            return Ok(None);
+        };
         let log = self.local().fence.log(LogName::machine(&naming.name));
         let reading = log.read(holder.birth.position, Class::Waiting);
         let late = |_| Code::Unavailable.because("the bucket did not answer in time");
         let birth = self.env().timeout_at(self.deadline(), reading).await.map_err(late)??;
-        Ok(birth.as_ref().and_then(Record::machine).ok_or_else(gone)?.saved.clone())
+        Ok(birth.as_ref().and_then(Record::machine).map(|machine| machine.saved.clone()))
     }
 
     fn will_resume(&self, machine: &MachineInfo, snapshot: &Snapshot) -> bool {
@@ -157,16 +171,12 @@ impl Node {
         // Most names are new, and must not use up the budget for lookups. If the replica lacks
         // what a repeat made, the host that it is offered to gives the first answer.
         let is_known = self.has_heard_of(&naming.name);
-        // What can be refused is refused before the parent is asked, since that may take it over.
-        let may_take_over = self.may_be_orphan(parent.name);
-        if (is_known || may_take_over)
-            && let Some(holder) = self.holder_of(naming).await?
-        {
+        if is_known && let Some(holder) = self.holder_of(naming).await? {
             holder.life().check(naming.life)?;
             let taken = || name_taken(&LogName::machine(&naming.name));
             return naming.first_answer_from(&holder).ok_or_else(taken);
         }
-        self.check_extras(parent, extras, may_take_over).await?;
+        extras.apply(&Profile::default(), &mut Settings::default(), self.unix_time_ms())?;
         match self.share_and_place(naming, parent, checkpoint, extras).await {
             Err(refusal) if !is_known && refusal.code != Code::Interrupted => {
                 match self.already_made(naming).await {
@@ -178,63 +188,29 @@ impl Node {
         }
     }
 
-    /// Whether this host has reason to doubt that the machine's owner is alive.
-    fn may_be_orphan(&self, name: &Name) -> bool {
-        let local = self.local();
-        let owner = local.gossip().get(&LogName::machine(name)).and_then(|it| it.machine()?.owner);
-        owner.is_some_and(|it| local.gossip().has_ended(it) || local.detector.is_silent(it))
-    }
-
-    /// Refuses `extras` that no fork could have, or if it `looks_up` the parent, no fork of that.
-    async fn check_extras(
+    /// Refuses a `fork` that would be refused after its `parent` had been taken over from `owner`. So
+    /// is a repeat, which is then given its first answer.
+    pub(super) async fn check_fork_of_orphan(
         &self,
         parent: Target<'_>,
-        extras: &Extras,
-        looks_up: bool,
+        owner: IncarnationId,
+        NewFork { naming, extras }: NewFork<'_>,
     ) -> Result<()> {
-        let mut inherited = Arc::default();
-        if looks_up
-            && let Ok(record) =
-                self.local().replica.look_up(&LogName::machine(parent.name), self.deadline()).await
-            && let Some(machine) = record.machine()
-        {
-            machine.life().check(parent.life)?;
-            inherited = machine.profile.clone();
+        let (local, log) = (self.local(), LogName::machine(parent.name));
+        if let Some(holder) = self.holder_of(naming).await? {
+            holder.life().check(naming.life)?;
+            return Err(name_taken(&LogName::machine(&naming.name)));
         }
-        extras.apply(&inherited, &mut Settings::default(), self.unix_time_ms()).map(drop)
-    }
-
-    /// Asks `parent` for what its child starts from. If it is an orphan and the child would find no
-    /// slot, the call names its epoch, so that it is not taken over for a fork that is refused.
-    async fn share(
-        &self,
-        parent: Target<'_>,
-        checkpoint: &Option<String>,
-        deadline: Instant,
-    ) -> Result<Report> {
-        let share = || Command::Share { checkpoint: checkpoint.clone() };
-        let mut if_epoch = parent.if_epoch;
-        if if_epoch.is_none() && self.may_be_orphan(parent.name) {
-            if_epoch = self.epoch_if_short_of_slots(parent.name).await;
+        let record = local.replica.look_up(&log, self.deadline()).await?;
+        let Some(machine) = record.machine() else { return Ok(()) };
+        machine.life().check(parent.life)?;
+        extras.apply(&machine.profile, &mut Settings::default(), self.unix_time_ms())?;
+        let is_still_its = machine.owner.as_ref().is_some_and(|it| it.id == owner);
+        if is_still_its && !local.machines.has_slot_without(owner, machine.settings.needs()).await {
+            let why = format!("{log} has lost its host, and no slot seems to be left for a fork");
+            return Err(Code::Unavailable.because(why));
         }
-        loop {
-            match self.command_by(Target { if_epoch, ..parent }, share(), deadline).await {
-                // Something else has taken it over.
-                Err(error) if error.code == Code::EpochMismatch && if_epoch != parent.if_epoch => {
-                    if_epoch = parent.if_epoch;
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    /// The machine's epoch, if its owner's death would seem to leave no slot for a fork of it.
-    async fn epoch_if_short_of_slots(&self, name: &Name) -> Option<Epoch> {
-        let local = self.local();
-        let row = local.gossip().get(&LogName::machine(name))?;
-        let machine = row.machine()?;
-        let has_slot = local.machines.has_slot_without(machine.owner?, machine.settings.needs());
-        (!has_slot.await).then_some(machine.epoch)
+        Ok(())
     }
 
     async fn share_and_place(
@@ -246,7 +222,8 @@ impl Node {
     ) -> Result<Made> {
         let share_by = self.deadline() - PLACE_WITHIN;
         loop {
-            let report = self.share(parent, &checkpoint, share_by).await?;
+            let fork = NewFork { naming, extras };
+            let report = self.share(parent, checkpoint.clone(), fork, share_by).await?;
             // E2B's answers have no place to tell of that.
             if extras.purpose != Purpose::General {
                 self.refuse_if_gone_back(parent.name, self.date_if_news(report.went_back))?;

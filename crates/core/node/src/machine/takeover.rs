@@ -106,6 +106,13 @@ impl ActorContext {
         {
             machines.gossip().announce_ended(owner.id);
         }
+        // The claim would begin an epoch in which the command could only be sent back.
+        if let Message::Command { envelope, .. } = message
+            && envelope.preconditions.last.is_some_and(|it| it <= last.epoch)
+            && machine.owner.as_ref().is_some_and(|it| it.id != self.lease.incarnation().id)
+        {
+            return Err(moved());
+        }
         let may_have_lost = self.may_have_lost_state(machine).await?;
         self.check_before_claim(message, machine, last.epoch)
             .await

@@ -62,6 +62,7 @@ async fn attempt<C: RoutedCall>(
     hop: Hop,
     call: &mut C,
 ) -> Result<C::Output, RouteError> {
+    call.prepare(hop.route().map_or(local.id(), |route| route.incarnation)).await?;
     let Some(route) = hop.route() else { return call.here().await };
     let outcome = tokio::select! {
         biased;

@@ -16,6 +16,8 @@ mod search;
 mod tests;
 mod view;
 
+use roost_types::IncarnationId;
+
 pub(crate) use self::driver::route;
 pub(crate) use self::search::{Searches, ask};
 use crate::calls::{Route, RouteError};
@@ -24,6 +26,12 @@ use crate::calls::{Route, RouteError};
 pub trait RoutedCall: Send {
     /// What doing it gives.
     type Output: Send;
+
+    /// Comes before each attempt, with the incarnation that it is for. An error stands in for the
+    /// attempt's own.
+    fn prepare(&mut self, _to: IncarnationId) -> impl Future<Output = Result<(), RouteError>> + Send {
+        std::future::ready(Ok(()))
+    }
 
     /// Does it on this host.
     fn here(&mut self) -> impl Future<Output = Result<Self::Output, RouteError>> + Send;
