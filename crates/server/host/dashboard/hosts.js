@@ -1,6 +1,6 @@
 // The hosts as this one sees them, and what has happened to them since the page was opened.
 
-import { button, byId, call, cell, count, element, numberCell, redraw, state } from "./page.js";
+import { button, byId, call, cell, count, element, numberCell, read, redraw, state } from "./page.js";
 
 const MAX_EVENTS = 200;
 const WORST_FIRST = ["dead", "suspect", "draining", "alive"];
@@ -9,26 +9,64 @@ const WORST_FIRST = ["dead", "suspect", "draining", "alive"];
 let known;
 
 export async function showHosts() {
-  const [{ self, hosts }, replica] = await Promise.all([
-    call("GET", "/v1/hosts"),
-    call("GET", "/v1/replica"),
-  ]);
+  const [fleet, replica, unready] = await Promise.all([read("/v1/hosts"), read("/v1/replica"), whyUnready()]);
+  const { self, hosts, orphans } = fleet;
   byId("viewpoint").textContent = `as ${self} sees it`;
+  const alarm = fleet.bucket_answers ? unready : `The bucket is not answering ${self} in time.`;
+  byId("alarm").textContent = alarm;
+  // Hosts go on gossiping that they are alive, though none of them may be able to serve.
+  document.querySelector("main").classList.toggle("doubtful", Boolean(alarm));
+
+  const gone = fleet.gone.filter((host) => !sessionStorage[dismissal(host)]);
   const live = hosts.filter((host) => host.status !== "dead");
-  const sum = (some, field) => some.reduce((total, host) => total + host[field], 0);
+  const taking = hosts.filter((host) => host.status === "alive");
+  const sum = (some, part) => some.reduce((total, host) => total + part(host), 0);
+  const all = hosts.length + gone.length;
+  const free = sum(taking, (host) => Math.max(host.slots - host.machines, 0));
   const totals = [
-    ["hosts up", `${count(live.length)} of ${count(hosts.length)}`],
+    ["hosts up", `${count(live.length)} of ${count(all)}`, live.length < all],
     ["machines", count(replica.machines)],
-    ["awake", count(sum(live, "running"))],
-    ["waiting for rescue", count(sum(hosts, "machines") - sum(live, "machines"))],
-    ["free slots", count(sum(live, "slots") - sum(live, "machines"))],
+    ["awake", count(sum(live, (host) => host.running))],
+    ["waiting for rescue", count(orphans), orphans > 0],
+    ["free slots", count(free), free === 0],
   ];
-  redraw(byId("totals"), totals, ([label, value]) =>
-    element("div", {}, element("strong", {}, value), element("span", { className: "quiet" }, label)),
-  );
+  redraw(byId("totals"), totals, ([label, value, isBad]) => {
+    const figure = element("strong", { className: isBad ? "dead" : "" }, value);
+    return element("div", {}, figure, element("span", { className: "quiet" }, label));
+  });
   noteChanges(hosts);
   const rank = (host) => WORST_FIRST.indexOf(host.status);
-  redraw(byId("hosts"), hosts.toSorted((a, b) => rank(a) - rank(b)), row);
+  const listed = [...gone, ...hosts.toSorted((a, b) => rank(a) - rank(b))];
+  redraw(byId("hosts"), listed, (host) => (host.status ? row(host) : goneRow(host)));
+}
+
+/** @returns {Promise<string>} why this host is not fit to serve, or "" if it is */
+async function whyUnready() {
+  try {
+    await read("/healthz");
+    return "";
+  } catch (error) {
+    if (error.status !== 503) throw error;
+    return `Not serving: ${error.message}.`;
+  }
+}
+
+/** @typedef {{name: string, last_seen_unix_ms: number}} GoneHost */
+
+/**
+ * @param {GoneHost} host
+ * @returns {string} the key that says that the operator has seen this departure
+ */
+const dismissal = (host) => `dismissed ${host.name} ${host.last_seen_unix_ms}`;
+
+/**
+ * @param {GoneHost} host
+ * @returns {HTMLElement}
+ */
+function goneRow(host) {
+  const since = `since ${new Date(host.last_seen_unix_ms).toLocaleTimeString("en-GB")}`;
+  const dismiss = button("Dismiss", () => sessionStorage.setItem(dismissal(host), "yes"));
+  return element("tr", {}, cell(host.name), cell(state("gone")), cell(since), cell(), cell(dismiss));
 }
 
 function row({ name, status, slots, machines, running }) {

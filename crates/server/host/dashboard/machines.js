@@ -1,8 +1,9 @@
 // The machines: a page of them at a time, searched by the host, and one in detail.
 
-import { act, button, byId, call, cell, element, numberCell, redraw, state } from "./page.js";
+import { act, button, byId, call, cell, element, numberCell, read, redraw, state } from "./page.js";
 
 const PAGE_ROWS = 15;
+const WILL_BOOT = "Its memory was not kept, so it will boot without the processes that were running.";
 
 /** The `after` of each page up to the one that is shown. */
 let pages = [""];
@@ -13,7 +14,7 @@ export async function showMachines() {
   const turn = ++latest;
   const search = byId("search").value.trim().toLowerCase();
   const query = new URLSearchParams({ limit: PAGE_ROWS, after: pages.at(-1), search });
-  const page = await call("GET", `/v1/machines?${query}`);
+  const page = await read(`/v1/machines?${query}`);
   if (turn !== latest) return;
   next = page.next;
   byId("previous").disabled = pages.length === 1;
@@ -47,16 +48,21 @@ function row({ name, state: word, host, epoch, image }) {
   return element("tr", {}, ...cells, cell(toggle));
 }
 
-async function showDetail(name) {
+/**
+ * @param {string} name
+ * @param {{memory_kept?: boolean}} [answer] of the call that has just changed or made the machine
+ */
+async function showDetail(name, answer) {
   const [dialog, path] = [byId("detail"), `/v1/machines/${name}`];
   const machine = await call("GET", path);
   const { checkpoints } = await call("GET", `${path}/checkpoints`);
   const order = (method, what, body) => async () => {
-    await call(method, `${path}/${what}`, body);
-    await showDetail(name);
+    await showDetail(name, await call(method, `${path}/${what}`, body));
   };
-  const fork = (checkpoint) => async () =>
-    showDetail((await call("POST", `${path}/fork`, { checkpoint })).name);
+  const fork = (checkpoint) => async () => {
+    const child = await call("POST", `${path}/fork`, { checkpoint });
+    await showDetail(child.name, child);
+  };
   const remove = async () => {
     await call("DELETE", path);
     dialog.close();
@@ -82,7 +88,7 @@ async function showDetail(name) {
     element("dl", {}, ...facts),
     element("h2", {}, "Checkpoints"),
     checkpoints.length ? element("table", {}, ...checkpoints.map(checkpointRow)) : "None.",
-    element("p", { role: "alert", className: "dead" }),
+    element("p", { role: "alert", className: "dead" }, answer?.memory_kept === false ? WILL_BOOT : ""),
     element(
       "div",
       { className: "tools" },

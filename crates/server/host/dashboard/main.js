@@ -7,17 +7,20 @@ import { showPlots } from "./plots.js";
 
 const REFRESH_MS = 1000;
 let trouble = "";
+let heardAt = new Date();
 
 async function refresh(parts) {
   if (sessionStorage.token) {
     const before = trouble;
     try {
       await Promise.all(parts.map((show) => show()));
-      trouble = "";
+      [trouble, heardAt] = ["", new Date()];
     } catch (error) {
       if (error.status === 401 || error.status === 403) delete sessionStorage.token;
-      trouble = error.status ? error.message : "This host is not answering.";
+      const silence = `This host has not answered since ${heardAt.toLocaleTimeString("en-GB")}.`;
+      trouble = error.status ? error.message : silence;
     }
+    document.querySelector("main").classList.toggle("stale", Boolean(trouble));
     if (trouble || before) byId("notice").textContent = trouble;
   }
   const isSignedIn = Boolean(sessionStorage.token);

@@ -21,11 +21,21 @@ export function redraw(parent, items, draw) {
   parent.shown = shown;
 }
 
-export async function call(method, path, body) {
+/** How long a reading may take before the page says that its host is not answering. */
+const PATIENCE_MS = 3000;
+
+/**
+ * Reads what the page keeps up to date. A host that hangs leaves its connections open, so this gives up.
+ * @param {string} path
+ * @returns {Promise<any>}
+ */
+export const read = (path) => call("GET", path, undefined, AbortSignal.timeout(PATIENCE_MS));
+
+export async function call(method, path, body, signal) {
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
-  const answer = await fetch(path, { method, headers, body: body && JSON.stringify(body) });
+  const answer = await fetch(path, { method, headers, signal, body: body && JSON.stringify(body) });
   const text = await answer.text();
-  if (answer.ok) return text && JSON.parse(text);
+  if (answer.ok) return answer.headers.get("Content-Type")?.includes("json") ? JSON.parse(text) : text;
   const message = answer.headers.has("Roost-Error") ? JSON.parse(text).error.message : text;
   throw Object.assign(new Error(message), { status: answer.status });
 }

@@ -1,6 +1,6 @@
 // Live plots, made from the differences between readings of this host's /metrics.
 
-import { byId, element } from "./page.js";
+import { byId, element, read } from "./page.js";
 
 const POINTS = 90;
 /** A percentile needs more than one second's wakes. */
@@ -11,7 +11,7 @@ const readings = [];
 const history = { waits: [], calls: [], bytes: [] };
 
 export async function showPlots() {
-  const text = await (await fetch("/metrics")).text();
+  const text = await read("/metrics");
   const lines = text.matchAll(/^(roost_\S+) (\S+)$/gm);
   const values = new Map([...lines].map(([, series, value]) => [series, Number(value)]));
   readings.push({ seconds: performance.now() / 1000, values });

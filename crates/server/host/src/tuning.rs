@@ -211,6 +211,11 @@ pub const MAX_CONNECT_BACKOFF: Duration = Duration::from_millis(50);
 
 /// How often an agent's `/health` looks again at a machine that is being rescued or stopped.
 pub const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// For how long the list of hosts names one that has gone, how many it remembers, and how often it
+/// looks at them.
+pub const REMEMBER_HOSTS_FOR: Duration = Duration::from_hours(24);
+pub const MAX_HOSTS_REMEMBERED: usize = 4096;
+pub const NOTE_HOSTS_EVERY: Duration = Duration::from_secs(10);
 /// For how long after a machine has gone back `/health` does not say that it is asleep. This is the
 /// SDKs' default timeout for a command, within which a client comes back to look at it.
 pub const HEALTH_IN_DOUBT_FOR: Duration = Duration::from_secs(60);

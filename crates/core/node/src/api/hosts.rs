@@ -1,8 +1,9 @@
 //! Listing the fleet's hosts, and draining one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
+use roost_fence::lease::Renewals;
 use roost_gossip::{Member, Status};
 use roost_types::{Code, HostName, Result};
 
@@ -48,6 +49,24 @@ impl Node {
     /// Every host by name, each as its healthiest incarnation. Several may have one name.
     pub fn hosts(&self) -> Vec<HostInfo> {
         self.hosts_by_name().into_values().flatten().map(|(_, info)| info).collect()
+    }
+
+    /// How many machines have no live owner. A dead host's may be among them after it has been
+    /// forgotten, or after another host has taken its name or its address.
+    pub fn orphans(&self) -> usize {
+        let gossip = &self.host.gossip;
+        let shown = self.hosts_by_name().into_values().flatten();
+        let live = shown.filter(|(_, info)| info.status != HostStatus::Dead);
+        let live = BTreeSet::from_iter(live.map(|(member, _)| member.incarnation.id));
+        let unended = gossip.statuses().into_iter().map(|(id, _)| id);
+        let lost = unended.filter(|id| !live.contains(id));
+        gossip.unowned() + lost.map(|id| gossip.owned_by(id)).sum::<usize>()
+    }
+
+    /// Whether the bucket is taking the renewals of this host's lease in time.
+    pub fn is_bucket_answering(&self) -> bool {
+        let lease = &self.local().lease;
+        lease.is_live() && lease.renewals() == Renewals::Timely
     }
 
     /// Has every host of this name give its machines away and take none, or take them again.

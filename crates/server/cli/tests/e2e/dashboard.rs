@@ -1,10 +1,21 @@
 //! The dashboard, in headless Chromium.
 
 use std::path::Path;
+use std::process::Stdio;
 
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
 use crate::harness::*;
+
+/// Runs a `script` that opens the first host's page.
+fn browser(lab: &Lab, script: &str) -> Command {
+    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut browse = Command::new(here.join("../../../.tools/venv/bin/python"));
+    browse.arg(here.join("tests/e2e").join(script)).kill_on_drop(true);
+    browse.args([format!("http://{}/", lab.client(0).addr()), lab.spec().token.clone()]);
+    browse
+}
 
 #[tokio::test]
 async fn an_operator_finds_and_works_a_machine_and_watches_a_rescue() {
@@ -16,11 +27,47 @@ async fn an_operator_finds_and_works_a_machine_and_watches_a_rescue() {
         victims_machines += usize::from(machine.host == Some(lab.name(1)));
     }
 
-    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let mut browse = Command::new(here.join("../../../.tools/venv/bin/python"));
-    browse.arg(here.join("tests/e2e/dashboard.py"));
-    browse.args([format!("http://{}/", client.addr()), lab.spec().token.clone(), lab.name(1)]);
+    let mut browse = browser(&lab, "dashboard.py");
+    browse.arg(lab.name(1));
     browse.args([lab.pid(1).unwrap().to_string(), victims_machines.to_string()]);
     let status = browse.status().await.expect("scripts/test installs Python's packages");
     assert!(status.success());
+}
+
+#[tokio::test]
+async fn the_dashboard_counts_through_a_restart_and_a_drain_and_shows_an_outage_and_a_hang() {
+    let lab = Lab::start(0).await;
+    let add_host = async |slots: u32| {
+        let mut spec = HostSpec::default();
+        spec.process.args = vec![format!("--slots={slots}")];
+        lab.add_host(spec).await.unwrap();
+        lab.acquainted().await;
+    };
+    add_host(2).await;
+    add_host(2).await;
+    for index in 0..4 {
+        let machine = sleepless(&format!("vole-{index}"));
+        retried(async || lab.client(0).create(&machine).await).await;
+    }
+    let mut browse = browser(&lab, "dashboard_trouble.py");
+    let mut child = browse.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut actions = BufReader::new(child.stdout.take().unwrap()).lines();
+    while let Some(action) = actions.next_line().await.unwrap() {
+        match action.as_str() {
+            "restart host-1 with no slots" => {
+                lab.kill(1).await;
+                lab.set_args(1, ["--slots=0"]);
+                lab.restart(1).await.unwrap();
+            }
+            "add a host" => add_host(10).await,
+            "drain it" => drop(lab.client(0).drain(&lab.name(2)).await.unwrap()),
+            "stop the bucket" => lab.tap.set(Mode::Away),
+            "resume the bucket" => lab.tap.set(Mode::Normal),
+            "stop host-0" => lab.signal(0, Signal::STOP),
+            "resume host-0" => lab.signal(0, Signal::CONT),
+            other => panic!("{other}"),
+        }
+        child.stdin.as_mut().unwrap().write_all(b"\n").await.unwrap();
+    }
+    assert!(child.wait().await.unwrap().success());
 }

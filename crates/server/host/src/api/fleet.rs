@@ -26,6 +26,21 @@ pub struct Hosts {
     /// The fleet's identity, as `roost fleet show` reads it in the bucket.
     fleet: String,
     hosts: Vec<Host>,
+    /// The hosts that have died or left in the last day, and are no longer among `hosts`. Only those
+    /// that the answering host has seen since it started are here.
+    gone: Vec<GoneHost>,
+    /// How many machines have no live owner.
+    orphans: usize,
+    /// Whether the bucket is answering this host in time.
+    bucket_answers: bool,
+}
+
+/// A host that is no longer in the fleet.
+#[derive(Serialize, ToSchema)]
+struct GoneHost {
+    name: String,
+    /// By the bucket's clock, to within 10 s.
+    last_seen_unix_ms: u64,
 }
 
 /// One host, as last heard.
@@ -82,9 +97,16 @@ pub struct NamedHost {
 /// List hosts
 #[utoipa::path(get, path = "/v1/hosts", operation_id = "list_hosts", tag = "fleet",
     responses((status = 200, description = "As this host sees them", body = Hosts)))]
-pub async fn hosts(Call { node }: Call) -> Json<Hosts> {
-    let hosts = node.hosts().into_iter().map(Host::from).collect();
-    Json(Hosts { own: node.name().to_string(), fleet: node.fleet_id().to_owned(), hosts })
+pub async fn hosts(State(api): State<Arc<Api>>, Call { node }: Call) -> Json<Hosts> {
+    let hosts = node.hosts();
+    let gone = api.hosts_seen.note(&hosts, node.unix_time_ms()).into_iter();
+    Json(Hosts {
+        own: node.name().to_string(),
+        hosts: hosts.into_iter().map(Host::from).collect(),
+        gone: gone.map(|(it, at)| GoneHost { name: it.to_string(), last_seen_unix_ms: at }).collect(),
+        orphans: node.orphans(),
+        bucket_answers: node.is_bucket_answering(),
+    })
 }
 
 /// Move a host's machines away

@@ -6,6 +6,7 @@ mod document;
 mod e2b;
 mod extract;
 mod fleet;
+mod gone_hosts;
 mod images;
 mod limit;
 mod machines;
@@ -25,10 +26,12 @@ use roost_types::{Code, Env};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub use self::extract::ArrivedAt;
+use self::gone_hosts::LastSeen;
 use self::limit::CallLimit;
 pub use self::limit::CallRoom;
 use crate::auth::Tokens;
 use crate::error::{error_response, error_response_as};
+use crate::tuning::NOTE_HOSTS_EVERY;
 
 /// What the handlers share.
 pub struct Api {
@@ -39,6 +42,7 @@ pub struct Api {
     node: OnceLock<Node>,
     is_leaving: AtomicBool,
     calls: CallLimit,
+    hosts_seen: Arc<LastSeen>,
 }
 
 impl Api {
@@ -52,12 +56,20 @@ impl Api {
             node: OnceLock::new(),
             is_leaving: false.into(),
             calls: CallLimit::new(),
+            hosts_seen: Arc::default(),
         }
     }
 
     /// The host has a lease.
     pub fn open(&self, node: Node) {
-        self.node.get_or_init(|| node);
+        self.node.get_or_init(|| node.clone());
+        let (env, seen) = (self.env.clone(), self.hosts_seen.clone());
+        self.env.spawn(async move {
+            loop {
+                seen.note(&node.hosts(), node.unix_time_ms());
+                env.sleep(NOTE_HOSTS_EVERY).await;
+            }
+        });
     }
 
     /// Tells load balancers, through `/healthz`, to go elsewhere. Calls are still answered.
