@@ -30,7 +30,7 @@ fn a_machine_is_not_shown_as_paused_while_a_crash_would_bring_its_timeout_back()
             assert!(is_running() && world.until(seconds(5), || !is_running()).await);
             assert!(!has_timeout(world, name), "it is asleep, and still has its timeout");
         };
-        join(node.pause(name.into(), None), watch).await.0.expect("all is well");
+        join(node.pause(name.into()), watch).await.0.expect("all is well");
     });
 }
 
@@ -48,7 +48,7 @@ fn a_pause_that_a_reboot_overtakes_is_not_refused_once_it_has_removed_the_timeou
             };
             join(world.call_at(&world.hosts()[0], Ask::Reboot.of(name)), stall).await
         };
-        let (paused, _stalled) = join(node.pause(name.into(), None), overtake).await;
+        let (paused, _stalled) = join(node.pause(name.into()), overtake).await;
         assert_eq!(paused.map_err(|error| error.code), Err(Code::Interrupted));
     });
 }
@@ -179,7 +179,7 @@ fn a_timeout_that_nobody_waits_for_does_not_land_after_a_pause() {
             world.pass_ms(1000).await;
             node.set_timeout(name.into(), Timeout::In(30)).await
         };
-        let (paused, set) = join(node.pause(name.into(), None), set).await;
+        let (paused, set) = join(node.pause(name.into()), set).await;
         assert_eq!((paused, set.map_err(|error| error.code)), (Ok(()), Err(Code::Interrupted)));
         world.pass_ms(5000).await;
         assert!(!has_timeout(world, name), "the paused machine is going to be deleted");

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, FleetFormat, IncarnationId, Instant, LogName, MachineRow, Result, Row};
+use roost_types::{
+    Code, Epoch, FleetFormat, IncarnationId, Instant, LogName, MachineRow, Result, Row,
+};
 
 use super::create::NewFork;
 use super::saves::Unfinished;

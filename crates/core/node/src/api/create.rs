@@ -4,7 +4,7 @@ use roost_fence::record::{Machine, Receipt, Record, RequestId, Snapshot};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{
-    Code, Epoch, FleetFormat, IncarnationId, Instant, Kind, Life, LogName, Name, Profile, Purpose, Result,
+    Code, Epoch, IncarnationId, Instant, Kind, Life, LogName, Name, Profile, Purpose, Result,
     Settings,
 };
 use serde::Serialize;
@@ -235,10 +235,7 @@ impl Node {
             };
             let mut settings = Settings { volume: None, ..row.settings.clone() };
             let mut profile = extras.apply(&inherited, &mut settings, self.unix_time_ms())?;
-            if profile.purpose.is_sandbox()
-                && matches!(inherited.purpose, Purpose::SnapshotOf(_))
-                && self.env().formats().current() >= FleetFormat::SANDBOX_ORIGINS
-            {
+            if profile.purpose.is_sandbox() && matches!(inherited.purpose, Purpose::SnapshotOf(_)) {
                 profile.purpose = Purpose::SandboxFrom(parent.name.clone());
             }
             let create = naming.create(settings, profile, Some(*forked));

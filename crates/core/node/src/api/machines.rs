@@ -1,6 +1,6 @@
 //! The calls that change a machine. Each is a command that the machine's owner carries out.
 
-use roost_types::{Code, Epoch, FleetFormat, LogName, Profile, Result, Update};
+use roost_types::{Code, Epoch, LogName, Profile, Result, Update};
 
 use super::command::strange_answer;
 use super::status::MachineInfo;
@@ -28,23 +28,9 @@ impl Node {
         self.command_and_describe(target, Command::Suspend).await
     }
 
-    /// Suspends a machine and removes its timeout, which the caller has seen at `timeout_unix_ms`.
-    pub async fn pause(&self, target: Target<'_>, timeout_unix_ms: Option<u64>) -> Result<()> {
-        if self.env().formats().current() >= FleetFormat::PAUSES {
-            return self.command_and_describe(target, Command::Pause).await.map(drop);
-        }
-        // An owner may be too old for that. The timeout then goes first, since it could otherwise
-        // destroy the machine while that is being saved.
-        self.set_timeout(target, Timeout::Never).await?;
-        let Err(error) = self.suspend(target).await else { return Ok(()) };
-        if let Some(at) = timeout_unix_ms.filter(|_| error.code != Code::Interrupted) {
-            let left_s = at.saturating_sub(self.unix_time_ms()).div_ceil(1000);
-            let left = Timeout::InAtLeast(left_s.try_into().unwrap_or(u32::MAX));
-            if let Err(error) = self.set_timeout(target, left).await {
-                tracing::warn!(machine = %target.name, %error, "a failed pause has removed its timeout");
-            }
-        }
-        Err(if error.code == Code::NotFound { error } else { error.after_possible_effect() })
+    /// Suspends a machine and removes its timeout.
+    pub async fn pause(&self, target: Target<'_>) -> Result<()> {
+        self.command_and_describe(target, Command::Pause).await.map(drop)
     }
 
     /// Returns once the root disk is durable.

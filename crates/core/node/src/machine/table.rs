@@ -11,9 +11,7 @@ use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_gossip::{Gossip, Summary};
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{
-    Code, Drivers, Env, FleetFormat, IncarnationId, Instant, Life, LogName, Name, Row,
-};
+use roost_types::{Code, Drivers, Env, IncarnationId, Instant, Life, LogName, Name, Row};
 
 use super::gate::RequestGate;
 use super::mailbox::{self, Mailbox};
@@ -420,8 +418,7 @@ impl Machines {
         let was_asleep = status.is_asleep();
         let record = status.record.lock().clone().filter(|record| self.is_claimed(record))?;
         let profile = record.machine()?.profile.clone();
-        let may_say = self.env.formats().current() >= FleetFormat::TRANSITIONS;
-        let detail = match status.transition(record.epoch).filter(|_| may_say) {
+        let detail = match status.transition(record.epoch) {
             None if record.machine()?.keeps_running => Detail::ProfileOfRunning(profile),
             Some(transition) => Detail::Transition(profile, transition),
             None => Detail::Profile(profile),

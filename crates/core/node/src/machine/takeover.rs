@@ -105,15 +105,13 @@ impl ActorContext {
             machine.owner.as_ref().filter(|owner| owner.id != self.lease.incarnation().id)
         {
             machines.gossip().announce_ended(owner.id);
+            // The claim would begin an epoch in which the command could only be sent back.
+            if let Message::Command { envelope, .. } = message
+                && envelope.preconditions.last.is_some_and(|it| it <= last.epoch)
+            {
+                return Err(moved());
+            }
         }
-        // The claim would begin an epoch in which the command could only be sent back.
-        if let Message::Command { envelope, .. } = message
-            && envelope.preconditions.last.is_some_and(|it| it <= last.epoch)
-            && machine.owner.as_ref().is_some_and(|it| it.id != self.lease.incarnation().id)
-        {
-            return Err(moved());
-        }
-        let may_have_lost = self.may_have_lost_state(machine).await?;
         self.check_before_claim(message, machine, last.epoch)
             .await
             .inspect_err(|_| drop(moved()))?;
@@ -149,7 +147,7 @@ impl ActorContext {
         }
 
         let prefetched = self.prefetch_for(message, &machine.settings, &saved);
-        let state = self.claimed_state(machine, saved, may_have_lost);
+        let state = self.claimed_state(machine, saved, self.may_have_lost_state(machine).await?);
         // A claim cannot be dropped and made again, and requests may come to wait for it.
         let claimed = log.take_over(vacancy, state, Class::Waiting).await;
         if let Ok(writer) = &claimed {

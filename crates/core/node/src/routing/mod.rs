@@ -29,7 +29,10 @@ pub trait RoutedCall: Send {
 
     /// Comes before each attempt, with the incarnation that it is for. An error stands in for the
     /// attempt's own.
-    fn prepare(&mut self, _to: IncarnationId) -> impl Future<Output = Result<(), RouteError>> + Send {
+    fn prepare(
+        &mut self,
+        _to: IncarnationId,
+    ) -> impl Future<Output = Result<(), RouteError>> + Send {
         std::future::ready(Ok(()))
     }
 

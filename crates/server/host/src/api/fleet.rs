@@ -102,8 +102,11 @@ pub async fn hosts(State(api): State<Arc<Api>>, Call { node }: Call) -> Json<Hos
     let gone = api.hosts_seen.note(&hosts, node.unix_time_ms()).into_iter();
     Json(Hosts {
         own: node.name().to_string(),
+        fleet: node.fleet_id().to_owned(),
         hosts: hosts.into_iter().map(Host::from).collect(),
-        gone: gone.map(|(it, at)| GoneHost { name: it.to_string(), last_seen_unix_ms: at }).collect(),
+        gone: gone
+            .map(|(it, at)| GoneHost { name: it.to_string(), last_seen_unix_ms: at })
+            .collect(),
         orphans: node.orphans(),
         bucket_answers: node.is_bucket_answering(),
     })

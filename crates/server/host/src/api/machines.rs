@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use http::{HeaderMap, StatusCode};
 use roost_node::{Extras, MachineInfo, MachineState, Transition};
-use roost_types::{Code, Epoch, FleetFormat, Name, Ports, Settings, Update};
+use roost_types::{Code, Epoch, Name, Ports, Settings, Update};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
@@ -304,13 +304,12 @@ pub async fn show(
     headers: HeaderMap,
 ) -> Reply<Response> {
     let moved_from = epoch_in(&headers, "Roost-Moved-From")?.map(Epoch);
-    // An owner tells of a suspend that is under way only from this format on.
-    let tells_transitions = api.env.formats().current() >= FleetFormat::TRANSITIONS;
     let machine = call.node.machine(call.target()).await?;
     let is_suspended = match machine.state {
         _ if machine.transition == Some(Transition::Stopping) => Some(true),
-        MachineState::Running => machine.was_suspended.filter(|_| tells_transitions),
-        MachineState::Paused | MachineState::Asleep => machine.was_suspended,
+        MachineState::Running | MachineState::Paused | MachineState::Asleep => {
+            machine.was_suspended
+        }
         MachineState::Orphaned | MachineState::Unknown => None,
     };
     let header = is_suspended.map(|it| [("roost-suspended", it.to_string())]);

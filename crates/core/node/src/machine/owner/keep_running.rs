@@ -12,8 +12,6 @@
 
 use std::ops::ControlFlow::Continue;
 
-use roost_types::FleetFormat;
-
 use tokio::sync::oneshot;
 
 use super::execute::answer;
@@ -40,12 +38,10 @@ impl Owner<'_> {
         self.timer.idle_timeout(usual, now).is_none()
     }
 
-    /// The running guest's gate, unless this run has been marked or the fleet's format has no mark.
+    /// The running guest's gate, unless this run has been marked.
     fn unmarked_gate(&self) -> Option<&RequestGate> {
-        let can_be_said =
-            self.context.machines.env.formats().current() >= FleetFormat::KEEPS_RUNNING;
         match &self.guest {
-            Guest::Running { gate, is_marked: false, .. } if can_be_said => Some(gate),
+            Guest::Running { gate, is_marked: false, .. } => Some(gate),
             _ => None,
         }
     }

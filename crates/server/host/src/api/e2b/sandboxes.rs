@@ -348,7 +348,7 @@ pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Respo
         return Ok(error_response_as(StatusCode::CONFLICT, "paused", why, false).into_response());
     }
     // As in E2B, a paused sandbox is kept until it is killed.
-    node.pause(target, timeout_unix_ms).await?;
+    node.pause(target).await?;
     // It is paused even so, or its timeout might destroy what is left.
     node.refuse_if_gone_back(target.name, node.saved_after_going_back())?;
     Ok(StatusCode::NO_CONTENT.into_response())
