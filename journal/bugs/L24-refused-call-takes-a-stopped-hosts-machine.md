@@ -1,10 +1,8 @@
 # L24. A call that was refused took a stopped host's machine, and so ended its guest
 
-**State:** partly fixed
+**State:** assumed
 
 **Found by:** a tester of the core, on `6a99c521`.
-
-**Attacked:** yes
 
 ## How it showed
 
@@ -74,6 +72,16 @@ have been enough: the reservation would have to be refused with 507 while a slot
 `nor_does_a_fork_that_finds_no_slot_for_its_child` failed without that. The cost is that such a fork gets 503, or 502 if its call went unanswered, until its parent has
 returned or been rescued, and only then 507. `a_fork_of_a_dead_hosts_machine_is_made_at_once_or_gets_507_after_the_rescue` bounds that, and shows that two free slots are enough.
 
+## A fork that began before the host was missed
+
+The two sections above made their checks only if the parent's owner was silent already when the fork began. But the fork may be the very call that shows that.
+
+That hint is gone, and so is the naming of an epoch. A fork is sent to its parent's owner with no checks, but may act only in the epoch that the replica shows, and a host does not claim a machine for
+a command that could not act in the claim's epoch. Just before the first attempt that goes to any other host, the fork's name, its environment and the slots are checked. It stays one call, so a save that was
+cut off by the crash still fails. Two calls would have forgotten that.
+
+`a_refused_fork_that_begins_before_a_host_is_missed_does_not_take_its_machine` was expected to fail until then.
+
 ## What is left
 
 Some refusals cannot be told from any record, and come only after the claim.
@@ -82,16 +90,6 @@ Some refusals cannot be told from any record, and come only after the claim.
   saved, and a guest that boots opens all of them anew. To run it takes the claim, and a request that waited for the stopped host instead would break `failover`, since
   that host may be dead. So no fix is possible.
 - The count of slots is a hint, and another call may take the last slot or the child's name after the parent has been asked.
-- A fork that begins before its host has missed the parent's owner makes none of these checks, and it may be the very call that shows the owner to be silent.
-  `known_bug_nor_does_such_a_fork_that_begins_before_the_host_is_missed` shows that, and is expected to fail. Every fork could name its parent's epoch. But a call that
-  names an epoch is not repeated when its answer is lost, so healthy fleets that are half full would give 502 for forks that now succeed. That was not built.
 
-## Known issue
-
-A request for a port on which a Linux guest does not listen is refused only after it has taken an orphan over. So is a
-fork whose refusal could not be foreseen when it began, such as one that finds no slot and began before the orphan's
-host was missed. If the orphan's host was only stopped, the guest is lost, as it would be to any request. And since a
-call that names an orphan's last epoch no longer takes it over, such calls alone get 503 for about 22 s after a crash,
-as does a fork that would find no slot.
-
-Shown by `known_bug_nor_does_such_a_fork_that_begins_before_the_host_is_missed`.
+The first is an assumption: a host that has not run for the length of its lease has crashed, and any call that needs one of its guests may begin the failover. A call that names
+an orphan's last epoch does not, and so gets 503 for about 22 s after a crash, as does a fork that would find no slot.
