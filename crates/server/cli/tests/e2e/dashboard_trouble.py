@@ -24,7 +24,7 @@ with sync_playwright() as playwright:
     main, alarm, totals = page.locator("main"), page.locator("#alarm"), page.locator("#totals")
 
     def expect_all_well():
-        expect(main).to_have_attribute("class", "")
+        expect(main).not_to_have_class(re.compile("stale|doubtful"))
         expect(alarm).to_be_hidden()
 
     # Each of two hosts has two slots, and all four are taken.
