@@ -31,9 +31,12 @@ timeout, and the command names the loss that it accepts, so it cannot clear a la
 
 A flush is told, but does not start the 120 s. It may have no entry to write, and to be told again costs a flush nothing.
 
+The first version noted the telling in an entry after the sleep's own. The simulator's test that a sleep is one entry caught that, and the note now rides on the capture.
+
 ## What it costs
 
 No host knows whether a sleeping machine was woken, so a crash marks all the machines of its host. A sandbox that lost nothing then fails a pause, a snapshot or a fork until it
-has been connected to, and `is_running` fails for a minute for those that were paused. The first save after a loss may write one more entry.
+has been connected to, and `is_running` fails for a minute for those that were paused. The first save of a sleeping machine after a loss writes an entry, where it had
+nothing to write.
 
 Format 5 cannot store the mark. While a fleet still has hosts of that format, neither protection holds.

@@ -38,6 +38,9 @@ pub struct Capture {
     /// Whether the timeout goes in the same entry. A machine that is shown as paused must not be
     /// destroyed, and one that keeps running must not sleep at a timeout that came before its run.
     pub drops_timeout: bool,
+    /// Whether it is a sleep that a client asked for. That client is told if the machine went back,
+    /// which is noted in the same entry, so that a sleep stays one write.
+    pub is_asked_for: bool,
 }
 
 impl Capture {
@@ -62,6 +65,7 @@ impl Capture {
             is_sleep: false,
             keeps_running: false,
             drops_timeout: false,
+            is_asked_for: false,
         })
     }
 

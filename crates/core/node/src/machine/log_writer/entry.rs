@@ -147,6 +147,11 @@ impl WriterTask {
                 Arc::make_mut(&mut entry.machine.profile).timeout_unix_ms = None;
             }
         }
+        if capture.is_asked_for {
+            let now_unix_ms = self.machines.host.parts.bucket.unix_time_ms();
+            let went_back = &mut entry.machine.went_back;
+            *went_back = went_back.and_then(|it| it.after_a_save(now_unix_ms));
+        }
         Ok((entry, snapshot))
     }
 

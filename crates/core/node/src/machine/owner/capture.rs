@@ -69,6 +69,7 @@ impl Owner<'_> {
         let (mut capture, _pause) = captured.inspect_err(|_| gate.reopen())?;
         gate.close(NETWORK_DELAY).await;
         (capture.is_sleep, capture.drops_timeout) = (true, synced.purpose == SyncFor::Pause);
+        capture.is_asked_for = matches!(synced.purpose, SyncFor::Save | SyncFor::Pause);
         if synced.is_hung {
             self.mark_unsynced(&mut capture);
         }
