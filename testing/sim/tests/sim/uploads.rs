@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roost_fence::record::Machine;
-use roost_sim::{Ask, Failure, NarrowLink, Queue, Reply, Setup, Work, World, name};
+use roost_sim::{Ask, Failure, NarrowLink, Queue, Reply, Setup, Symptom, Work, World, name};
 use roost_types::{FleetFormat, LogName, Name, Settings};
 
 use crate::script::*;
@@ -93,6 +93,25 @@ fn the_flush_of_a_staged_disk_voids_saved_memory_though_it_uploads_no_page() {
         replace_the_host(world);
         assert!(!is_resumed(world, &machine).await);
     });
+}
+
+#[test]
+fn a_guest_that_writes_more_than_the_budget_is_served_through_an_outage() {
+    for symptom in [Symptom::Refused, Symptom::Swallowed] {
+        scenario_times(3, Setup { hosts: 3, ride_out: seconds(40), ..one_host() }, async |world| {
+            let machine = create_large(world, "m", 0).await;
+            world.pass_ms(20_000).await;
+            let outage = world.break_bucket(bucket(None, symptom));
+            for _ in 0..12 {
+                let began = world.now();
+                work(world, &machine, Work::FillDisk(3)).await;
+                assert!(world.now() - began < seconds(7), "a write waited for the outage to end");
+                world.pass_ms(1000).await;
+            }
+            drop(outage);
+            world.settle(false).await;
+        });
+    }
 }
 
 /// Runs `script`, and demands meanwhile that no write to these machines' disks gets a minute old.

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use metrics::counter;
@@ -183,7 +182,6 @@ impl PackWriter {
         while self.failure.is_none() && self.uploads.len() > leave {
             self.failure = (&mut self.uploads[0].1).await.unwrap_or(Err(StoreError::Busy)).err();
             self.uploads.pop_front();
-            self.chunks.0.packs_uploaded.fetch_add(self.failure.is_none().into(), Relaxed);
         }
         self.failure.clone().map_or(Ok(()), |error| Err(DraftError::Upload(error)))
     }

@@ -52,7 +52,6 @@ pub(crate) struct Inner {
     pub read_back_window: HostWindow,
     reads: Mutex<BTreeMap<PackId, Vec<InFlightRead>>>,
     held_reads: Mutex<HeldReads>,
-    pub packs_uploaded: AtomicU64,
 }
 
 struct InFlightRead {
@@ -119,14 +118,8 @@ impl Chunks {
             read_back_window: HostWindow::default(),
             reads: Mutex::default(),
             held_reads: Mutex::default(),
-            packs_uploaded: AtomicU64::new(0),
         };
         Self(Arc::new(inner), None)
-    }
-
-    /// How many side packs the bucket has taken from this host. It rises during a large commit.
-    pub fn packs_uploaded(&self) -> u64 {
-        self.0.packs_uploaded.load(Ordering::Relaxed)
     }
 
     /// Whether the bucket keeps up with this host's cold wakes, with room to spare.

@@ -41,7 +41,7 @@ enum Failures {
     #[default]
     None,
     Of(LogId),
-    /// Of several logs, which is an outage.
+    /// Of several logs, or it has fallen silent. That is an outage.
     OfMany,
 }
 
@@ -68,6 +68,7 @@ pub(super) enum Room {
 #[derive(Default)]
 pub(super) struct Budget {
     landed: Landed,
+    landed_at: Instant,
     failures: Failures,
     /// When something last landed over a full link, and the limit at that time.
     last_full: Option<(Instant, usize)>,
@@ -81,7 +82,7 @@ pub(super) struct Budget {
 impl Budget {
     pub fn note_landed(&mut self, bytes: usize, conditions: &Conditions) {
         self.landed.record(bytes, conditions.now);
-        self.failures = Failures::None;
+        (self.landed_at, self.failures) = (conditions.now, Failures::None);
         if conditions.link.is_full {
             self.last_full = Some((conditions.now, self.limit(conditions)));
         }
@@ -174,11 +175,18 @@ impl Budget {
         }
     }
 
-    /// Stops counting the disks that do not upload though the link has room.
+    /// Stops counting the disks that do not upload though the link has room. If the bucket has
+    /// answered nothing in that time, not even the lease, it is away.
     pub fn write_off_stuck(&mut self, conditions: &Conditions) {
         let is_late = |at: Instant| conditions.now - at > conditions.stretch(DISK_STUCK_AFTER);
         let is_stuck =
             |holder: &Holder| matches!(holder.standing, Standing::Asked(at) if is_late(at));
+        if conditions.link.is_silent
+            && is_late(self.landed_at)
+            && self.holders.values().any(is_stuck)
+        {
+            self.failures = Failures::OfMany;
+        }
         if self.asked_pages > 0 && !conditions.link.is_queueing {
             let stuck = self.holders.iter().filter(|(_, holder)| is_stuck(holder));
             for disk in stuck.map(|(disk, _)| *disk).collect::<Vec<_>>() {

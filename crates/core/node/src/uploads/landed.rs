@@ -15,6 +15,14 @@ use crate::tuning::uploads::{BUDGET_TIME, CALLS_ALLOWED_FOR, LANDED_SLOT, MAX_CA
 pub(super) struct Landed(VecDeque<(Instant, usize)>);
 
 impl Landed {
+    /// Records an upload that began at `began`. If nothing else has landed in the last `time` of that,
+    /// it counts only in proportion, or one slow pack would vouch for another of its size.
+    pub fn record_upload(&mut self, bytes: usize, began: Instant, time: Duration, now: Instant) {
+        let took = now - self.0.back().map_or(began, |(at, _)| began.max(*at));
+        let share = if took > time { time.div_duration_f64(took) } else { 1.0 };
+        self.record((bytes as f64 * share) as usize, now);
+    }
+
     pub fn record(&mut self, bytes: usize, now: Instant) {
         let kept_for = BUDGET_TIME + MAX_CALL_TIME * CALLS_ALLOWED_FOR;
         while self.0.pop_front_if(|(at, _)| now - *at > kept_for).is_some() {}

@@ -113,15 +113,17 @@ impl Uploads {
         self.change(|state, conditions| state.budget.limit(conditions))
     }
 
-    /// Notes that the bucket has taken so many `bytes`, in a turn of this `class` or in none. They
-    /// may be of a machine that has a root `disk`.
-    fn note_landed(&self, class: Option<TurnClass>, bytes: usize, disk: Option<DiskId>) {
+    /// Notes that the bucket has taken so many `bytes`, in a `turn` of some class that began at
+    /// some time, or in none. They may be of a machine that has a root `disk`.
+    fn note_landed(&self, turn: Option<(TurnClass, Instant)>, bytes: usize, disk: Option<DiskId>) {
         self.change(|state, conditions| {
             let now = conditions.now;
-            class.inspect(|&class| state.turns[class as usize].landed.record(bytes, now));
+            if let Some((class, began)) = turn {
+                state.turns[class as usize].note_landed(bytes, began, conditions);
+            }
             state.budget.note_landed(bytes, conditions);
             disk.inspect(|&disk| state.budget.note_recovered(disk));
-            if class.is_some() || bytes > FREE_PAGES * PAGE_BYTES {
+            if turn.is_some() || bytes > FREE_PAGES * PAGE_BYTES {
                 state.landed_at = now;
             }
         });

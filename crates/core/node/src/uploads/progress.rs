@@ -64,12 +64,13 @@ impl SaveProgress {
     pub fn begin_upload(&self, class: Option<TurnClass>, spaces: &[&Frozen]) -> Upload {
         let pages: usize = spaces.iter().map(|frozen| frozen.unsaved_pages()).sum();
         self.begin(if pages > FREE_PAGES { Activity::Sending } else { Activity::Idle });
-        Upload { progress: self.clone(), class, is_large: pages >= MIN_STEP_PAGES }
+        let turn = class.map(|class| (class, self.uploads.0.env.now()));
+        Upload { progress: self.clone(), turn, is_large: pages >= MIN_STEP_PAGES }
     }
 
-    fn note_landed(&self, class: Option<TurnClass>, bytes: usize, is_progress: bool) {
+    fn note_landed(&self, turn: Option<(TurnClass, Instant)>, bytes: usize, is_progress: bool) {
         let disk = self.own.lock().disk;
-        self.uploads.note_landed(class, bytes, disk);
+        self.uploads.note_landed(turn, bytes, disk);
         if is_progress {
             self.note_moved(self.uploads.0.env.now());
         }
@@ -102,7 +103,8 @@ impl SaveProgress {
 /// One entry and its side packs, on their way to the bucket.
 pub(crate) struct Upload {
     progress: SaveProgress,
-    class: Option<TurnClass>,
+    /// The class of its turn, if it has one, and when that began.
+    turn: Option<(TurnClass, Instant)>,
     /// Small entries are no progress, or a stream of them would keep a caller waiting for ever.
     is_large: bool,
 }
@@ -110,10 +112,10 @@ pub(crate) struct Upload {
 impl Upload {
     /// Hears of each attempt at a side pack, and of its bytes if it landed.
     pub fn observer(&self) -> impl Fn(Option<usize>) + use<> {
-        let (progress, class) = (self.progress.clone(), self.class);
+        let (progress, turn) = (self.progress.clone(), self.turn);
         move |landed_bytes| match landed_bytes {
             Some(bytes) => {
-                progress.note_landed(class, bytes, true);
+                progress.note_landed(turn, bytes, true);
                 progress.begin(Activity::Sending);
             }
             None => progress.note_failure(),
@@ -122,7 +124,7 @@ impl Upload {
 
     /// Notes that the entry has landed, with so many `bytes` of its own.
     pub fn landed(self, bytes: usize) {
-        self.progress.note_landed(self.class, bytes, self.is_large);
+        self.progress.note_landed(self.turn, bytes, self.is_large);
     }
 }
 

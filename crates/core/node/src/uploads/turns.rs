@@ -20,7 +20,7 @@ pub(super) type Ticket = (Instant, u64);
 /// The turns of one class.
 #[derive(Default)]
 pub(super) struct Turns {
-    pub landed: Landed,
+    landed: Landed,
     /// How many pages each wants. It is told how many a step may have.
     waiting: BTreeMap<Ticket, (usize, oneshot::Sender<usize>)>,
     /// How many pages each has in flight, and since when.
@@ -39,6 +39,10 @@ impl Turns {
     pub fn end(&mut self, ticket: Ticket) {
         self.waiting.remove(&ticket);
         self.pages_in_flight -= self.granted.remove(&ticket).map_or(0, |(pages, _)| pages);
+    }
+
+    pub fn note_landed(&mut self, bytes: usize, began: Instant, conditions: &Conditions) {
+        self.landed.record_upload(bytes, began, conditions.stretch(STEP_TIME), conditions.now);
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -117,6 +121,13 @@ mod tests {
         let mut turns = Turns::default();
         turns.landed.record(40 * MIB * PAGE_BYTES, at(1, FULL).now);
         assert_eq!([2, 3].map(|second| turns.step_pages(&at(second, FULL))), [40 * MIB, MIB]);
+    }
+
+    #[test]
+    fn a_step_that_was_one_slow_pack_is_followed_by_a_smaller_one() {
+        let mut turns = Turns::default();
+        turns.note_landed(8 * MIB * PAGE_BYTES, at(1, FULL).now, &at(5, FULL));
+        assert_eq!(turns.step_pages(&at(5, FULL)), 2 * MIB);
     }
 
     #[test]

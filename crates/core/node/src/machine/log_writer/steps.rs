@@ -20,8 +20,7 @@ use super::entry::Grant;
 use super::{Contents, Edit, Job, WriterTask};
 use crate::calls::Detail;
 use crate::machine::disks::{CommitError, FrozenDisk};
-use crate::tuning::machine::FLUSH_ALONE_AFTER;
-use crate::tuning::uploads::{FREE_PAGES, HANDICAP_PER_PAGE};
+use crate::tuning::uploads::{FREE_PAGES, HANDICAP_PER_PAGE, REVIEW_INTERVAL};
 use crate::uploads::{Activity, Turn, TurnClass};
 
 pub(super) enum Errand {
@@ -93,7 +92,10 @@ impl WriterTask {
             }
 
             // A job alternates with the staging of its disk, but waits for any other errand.
+            // The steps of a flush do all that an errand for its disk would, and in the same queue.
+            let is_flush = matches!(job.contents, Contents::Disk(_));
             let errand = self.errand(Some(job));
+            let errand = errand.filter(|it| !is_flush || matches!(it, Errand::ExpireMemory));
             let may_go = matches!(errand, None | Some(Errand::StageDisk));
             let own = own.filter(|_| may_go);
             if !(own.is_some() && has_staged_disk)
@@ -244,11 +246,10 @@ impl WriterTask {
         let (now, run) = (env.now(), self.run.as_ref().filter(|_| !self.must_roll_back));
         let of_the_run = async {
             let Some(run) = run else { return pending().await };
-            let disk_due_at = run.disk.dirty_since().map(|since| since + FLUSH_ALONE_AFTER);
-            // What is called for and cannot be done yet is looked at again and again.
-            let is_put_off = run.disk.account.is_asked() && !self.can_hold;
-            let times =
-                [disk_due_at.filter(|at| now < *at), memory_expires_at, is_put_off.then_some(now)];
+            // A disk that is queued may fall due, and one that cannot make room yet may become able to.
+            let may_be_called_for =
+                run.disk.is_being_flushed() || run.disk.account.is_asked() && !self.can_hold;
+            let times = [may_be_called_for.then(|| now + REVIEW_INTERVAL), memory_expires_at];
             let timer = async {
                 let Some(at) = times.into_iter().flatten().min() else { return pending().await };
                 env.sleep_until(at.max(now + SHORT_PAUSE)).await;
