@@ -121,7 +121,7 @@ groups:
           description: The host's log names them, and `roost logs` shows their consoles. Is it out of memory?
 
       - alert: RoostGuestsAreEmulated
-        expr: increase(roost_linux_starts_total{accel="tcg"}[1h]) > 0 and on () count(roost_linux_starts_total{accel="kvm"}) > 0
+        expr: increase(roost_linux_starts_total{accel="tcg"}[1h]) > 0 and on () sum(roost_linux_starts_total{accel="kvm"}) > 0
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has started guests under emulation, in a fleet that has KVM."

@@ -57,6 +57,9 @@ fn start_at_zero() {
     for why in ["crashed", "damaged", "killed", "taken", "unresumable", "unsaved", "unstarted"] {
         zero("roost_guests_lost_total", &[("why", why)]);
     }
+    for accel in ["kvm", "tcg"] {
+        zero("roost_linux_starts_total", &[("accel", accel)]);
+    }
     for reason in ["cut_off", "slow"] {
         zero("roost_resignations_total", &[("reason", reason)]);
     }

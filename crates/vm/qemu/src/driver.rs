@@ -78,8 +78,6 @@ impl QemuDriver {
             warm_guests: WarmPool::new(MAX_WARM_GUESTS),
             kernel_snapshots: KernelSnapshots::default(),
         });
-        // An alert sees the first emulated guest only if the count was there before it.
-        metrics::counter!("roost_linux_starts_total", "accel" => "tcg").increment(0);
         RUNTIME.spawn(watch_for_upgrades(Arc::downgrade(&shared)));
         Ok(Self(shared))
     }
