@@ -336,6 +336,8 @@ impl Node {
 
 fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
     let machine = MachineInfo {
+        platform: None,
+        unresumed: None,
         name: name.clone(),
         settings: receipt.settings.map_or(settings, |first| *first),
         state: MachineState::Asleep,

@@ -43,6 +43,10 @@ pub struct MachineInfo {
     pub life: Option<Life>,
     /// Its profile, if [`Node::machine`] could get it from the owner or the bucket.
     pub profile: Option<Arc<Profile>>,
+    /// The checkpoint that has memory which it had to boot without, if the same is true of that.
+    pub unresumed: Option<String>,
+    /// What its memory was last saved on, if it is a Linux machine that has saved any since its boot.
+    pub platform: Option<Platform>,
     /// In the answer to a fork or a restore, whether it will resume its memory and not boot.
     pub memory_kept: Option<bool>,
     /// When it may have gone back to saved state, if its clients may not know that yet. The replica
@@ -163,7 +167,8 @@ impl Node {
             let keeps_running = record.machine().is_some_and(|it| it.keeps_running);
             let went_back_unix_ms = self.date_if_news(record.machine().and_then(|it| it.went_back));
             let info = MachineInfo { life, profile, keeps_running, went_back_unix_ms, ..info };
-            MachineInfo { state, was_suspended, transition, ..info }
+            let unresumed = record.machine().and_then(crate::machine::set_aside::latest);
+            MachineInfo { state, was_suspended, transition, unresumed, ..info }
         }))
     }
 
@@ -211,6 +216,8 @@ impl Node {
             epoch: machine.epoch,
             life: None,
             profile: None,
+            unresumed: None,
+            platform: machine.platform,
             memory_kept: None,
             went_back_unix_ms: None,
         })
@@ -238,6 +245,8 @@ impl Node {
             host: report.host,
             epoch: report.epoch,
             life: report.life,
+            unresumed: report.unresumed,
+            platform: report.row.machine()?.platform,
             profile,
             transition,
             memory_kept: None,

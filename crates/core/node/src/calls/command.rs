@@ -209,6 +209,8 @@ tagged! {
         ignorable went_back: Option<WentBack>,
         /// After a restore, whether the saved memory goes with the machine's disks.
         ignorable has_memory: Option<bool>,
+        /// The checkpoint that has memory which the machine had to boot without.
+        ignorable unresumed: Option<String>,
     }
 }
 

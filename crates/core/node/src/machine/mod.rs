@@ -26,6 +26,7 @@ mod owner;
 mod ownership;
 mod restorable;
 mod sealed;
+pub mod set_aside;
 mod spare_slots;
 mod status;
 mod table;

@@ -153,6 +153,7 @@ impl MachineStatus {
             detail,
             went_back: record.machine().and_then(|machine| machine.went_back),
             has_memory: None,
+            unresumed: record.machine().and_then(super::set_aside::latest),
             unknown: Default::default(),
         }
     }

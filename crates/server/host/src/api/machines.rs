@@ -173,6 +173,14 @@ pub struct Machine {
     /// `connect`. Lists do not show it.
     #[serde(skip_serializing_if = "Option::is_none")]
     went_back_unix_ms: Option<u64>,
+    /// Whether its memory was last saved under software emulation, which does not isolate a guest. The
+    /// answer to a create or a fork leaves this out, and so does a machine with no saved Linux memory.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    emulated: Option<bool>,
+    /// If it had to boot because no host could resume its memory, the checkpoint that keeps that memory.
+    /// A list may leave this out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unresumed_checkpoint: Option<String>,
 }
 
 /// `asleep` means that the guest's process is gone and the machine's state is in the bucket.
@@ -238,6 +246,8 @@ impl Api {
             epoch: epoch.0,
             memory_kept: machine.memory_kept,
             went_back_unix_ms: machine.went_back_unix_ms,
+            emulated: machine.platform.map(|it| !it.has_kvm()),
+            unresumed_checkpoint: machine.unresumed,
         }
     }
 

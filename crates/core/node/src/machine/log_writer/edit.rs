@@ -8,6 +8,7 @@ use roost_fence::record::{Checkpoint, Machine, Origin, Share, Snapshot};
 use roost_types::{Code, Error, Incarnation, LogName, Name, Position, Update, WentBack};
 
 use crate::calls::{CheckpointInfo, Detail, ForkCleanup, Forked};
+use crate::machine::set_aside;
 use crate::tuning::machine::{MAX_CHECKPOINTS, MAX_SHARES};
 
 /// What an entry changes besides pages.
@@ -37,6 +38,8 @@ pub enum Edit {
     RollBack(Option<String>),
     /// Begin a new epoch from the saved root disk alone.
     ForgetMemory,
+    /// The same, after keeping the saved memory, which this host cannot resume, as a checkpoint.
+    SetMemoryAside,
     /// Begin a new epoch under this host's new lease, and change nothing else.
     Reclaim(Incarnation),
     Release,
@@ -45,12 +48,12 @@ pub enum Edit {
 
 impl Edit {
     pub(super) fn begins_epoch(&self) -> bool {
-        matches!(self, Self::RollBack(_) | Self::ForgetMemory | Self::Reclaim(_))
+        self.ends_run() || matches!(self, Self::Reclaim(_))
     }
 
     /// Whether the guest's spaces are opened afresh after it, from the saved state.
     pub(super) fn ends_run(&self) -> bool {
-        matches!(self, Self::RollBack(_) | Self::ForgetMemory)
+        matches!(self, Self::RollBack(_) | Self::ForgetMemory | Self::SetMemoryAside)
     }
 
     /// A checkpoint or a fork of the present takes `moment`, which the saved state may have left behind.
@@ -61,7 +64,7 @@ impl Edit {
         writer: &Writer,
         now_unix_ms: u64,
     ) -> Result<Detail, Error> {
-        if matches!(self, Self::StayAsleep { .. } | Self::RollBack(_) | Self::ForgetMemory) {
+        if self.ends_run() || matches!(self, Self::StayAsleep { .. }) {
             machine.keeps_running = false;
         }
         machine.went_back = self.went_back_after(machine.went_back, now_unix_ms);
@@ -102,6 +105,7 @@ impl Edit {
             Self::RollBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
             Self::RollBack(None) => machine.saved = machine.saved.usable(),
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
+            Self::SetMemoryAside => set_aside::memory(machine, writer.last().epoch, now_unix_ms),
             Self::Reclaim(owner) => machine.owner = Some(owner.clone()),
             Self::AcceptGoingBack(_) => {}
             Self::None | Self::StayAsleep { .. } | Self::Release | Self::Delete => {}
@@ -111,7 +115,7 @@ impl Edit {
 
     fn went_back_after(&self, before: Option<WentBack>, now_unix_ms: u64) -> Option<WentBack> {
         match self {
-            Self::RollBack(None) => Some(WentBack::at(now_unix_ms)),
+            Self::RollBack(None) | Self::SetMemoryAside => Some(WentBack::at(now_unix_ms)),
             // Its client has chosen what the machine is to hold.
             Self::RollBack(Some(_)) => None,
             Self::AcceptGoingBack(at) => before.filter(|it| it.at_unix_ms != *at),

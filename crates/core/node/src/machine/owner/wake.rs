@@ -138,7 +138,7 @@ impl Owner<'_> {
         let edit = match why {
             Unresumed::Memory => {
                 metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
-                Edit::ForgetMemory
+                Edit::SetMemoryAside
             }
             Unresumed::Image => Edit::ForgetMemory,
         };

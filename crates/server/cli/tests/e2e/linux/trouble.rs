@@ -103,7 +103,7 @@ async fn a_host_that_would_get_memory_from_another_qemu_is_passed_over() {
 }
 
 #[tokio::test]
-async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epoch() {
+async fn memory_from_another_qemu_is_kept_as_a_checkpoint_and_the_machine_boots_in_a_new_epoch() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "").await;
     lab.sh("vole", "echo disk >file; echo memory >/dev/shm/file").await;
@@ -115,6 +115,27 @@ async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epo
     assert_eq!(lab.sh("vole", "cat file; ls /dev/shm").await, "disk");
     assert_eq!(lab.client(other).machine("vole").await.unwrap().epoch, 3);
     assert!(lab.log_tail(other, 50).contains("not 99.0"));
+
+    let shown = async |name| {
+        let shown = succeeds(&mut lab.cli(&format!("show {name} --json"))).await;
+        serde_json::from_str::<serde_json::Value>(&shown).unwrap()["unresumed_checkpoint"].clone()
+    };
+    assert_eq!(shown("vole").await, "unresumed-2");
+    // A new machine loses nothing with its image's snapshot.
+    lab.create_linux("mole", "").await;
+    retried(async || lab.client(other).wake("mole").await).await;
+    assert!(shown("mole").await.is_null());
+    // To meet the same memory again keeps nothing more.
+    succeeds(&mut lab.cli("restore vole unresumed-2")).await;
+    retried(async || lab.client(other).wake("vole").await).await;
+    let listed = succeeds(&mut lab.cli("checkpoint ls vole")).await;
+    assert_eq!(listed.matches("unresumed-").count(), 1, "{listed}");
+
+    lab.restart(0).await.unwrap();
+    lab.acquainted().await;
+    succeeds(&mut lab.cli("fork vole pup --checkpoint unresumed-2")).await;
+    assert_eq!(lab.sh("pup", "cat /dev/shm/file").await, "memory");
+    assert!(succeeds(&mut lab.cli("show pup --json")).await.contains("emulated"));
 }
 
 #[tokio::test]

@@ -375,6 +375,8 @@ mod tests {
     fn a_sandbox_whose_owner_cannot_be_asked_is_not_called_running_on_a_guess() {
         let state_with = |timeout_unix_ms, was_suspended| {
             let machine = MachineInfo {
+                platform: None,
+                unresumed: None,
                 name: "vole".parse().unwrap(),
                 settings: Settings::default(),
                 state: MachineState::Unknown,
@@ -408,6 +410,8 @@ mod tests {
             ] {
                 let profile = Profile { timeout_unix_ms, on_timeout, ..Profile::default() };
                 let machine = MachineInfo {
+                    platform: None,
+                    unresumed: None,
                     name: "vole".parse().unwrap(),
                     settings: Settings::default(),
                     state,
