@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 256: 239 fixed, 7 partly fixed, 10 assumed.
+There are 261: 249 fixed, 1 partly fixed, 11 assumed.
 
 ## Lost data
 
@@ -44,7 +44,7 @@ There are 256: 239 fixed, 7 partly fixed, 10 assumed.
 | L22 | [A host that was starved of CPU lost its guests' memory](L22-starved-host-loses-its-lease.md) | assumed | yes |
 | L23a | [A thaw or a resume of over 30 s could lose the memory of a machine with a volume](L23a-slow-thaw-loses-memory.md) | fixed | yes |
 | L23b | [The lease depended on threads that may get no core](L23b-liveness-thread-waits-for-others.md) | fixed | yes |
-| L24 | [A call that was refused took a stopped host's machine, and so ended its guest](L24-refused-call-takes-a-stopped-hosts-machine.md) | partly fixed | yes |
+| L24 | [A call that was refused took a stopped host's machine, and so ended its guest](L24-refused-call-takes-a-stopped-hosts-machine.md) | assumed |  |
 | L25 | [A call on the volume of a machine whose log was lost took that volume, and hid the loss](L25-lost-logs-volume-is-taken.md) | fixed | by reading |
 | L26 | [While volume writes filled the link to the bucket, no periodic flush and no suspend landed](L26-busy-volumes-starve-flushes.md) | fixed | yes |
 | L27 | [On a throttling bucket, the commit that tidied up after a fork blocked every save of its machine](L27-fork-cleanup-blocks-saves.md) | fixed | by reading |
@@ -78,6 +78,7 @@ There are 256: 239 fixed, 7 partly fixed, 10 assumed.
 | L121 | [A throttled Linux guest went on answering while files that were 100 s old were unsaved](L121-throttled-guest-answers-past-the-minute.md) | fixed |  |
 | L130 | [Removing a template's tag deleted a snapshot named `tags`](L130-removing-a-tag-deletes-a-snapshot.md) | fixed |  |
 | L145 | [Guests had nested virtualization, under which trimming could lose a write](L145-nested-guest-loses-a-write.md) | fixed |  |
+| L147 | [Saved memory that no host could resume was thrown away](L147-unresumable-memory-is-thrown-away.md) | fixed |  |
 
 ## Security
 
@@ -123,7 +124,7 @@ There are 256: 239 fixed, 7 partly fixed, 10 assumed.
 | W8c | [`write_files` doubled a backslash in a file's name](W08c-backslash-doubled-in-a-form.md) | fixed | yes |
 | W8d | [E2B's list by a snapshot's name was empty](W08d-list-by-snapshot-is-empty.md) | fixed | yes |
 | W8e | [Input that paused for a minute failed, and the host was blamed](W08e-paused-input-blames-the-host.md) | fixed | yes |
-| W8f | [A living sandbox was reported as killed after its host crashed](W08f-living-sandbox-called-killed.md) | partly fixed | yes |
+| W8f | [A living sandbox was reported as killed after its host crashed](W08f-living-sandbox-called-killed.md) | fixed |  |
 | W8k | [`is_running` said yes just after a kill had cut the streams](W08k-running-just-after-a-kill.md) | fixed | yes |
 | W9 | [A host without the bucket gave a status from its frozen replica](W09-status-from-a-frozen-replica.md) | fixed | yes |
 | W10a | [A host that returned stopped listing what it had made](W10a-returning-host-forgets-its-writes.md) | fixed | yes |
@@ -161,11 +162,11 @@ There are 256: 239 fixed, 7 partly fixed, 10 assumed.
 | W43 | [Two uploads at once tore a file that has a hard link, and an upload dropped set-id bits](W43-two-uploads-tear-a-linked-file.md) | fixed | yes |
 | W44 | [A machine could sleep under a command that was to keep it awake](W44-machine-sleeps-as-its-lock-changes-hands.md) | fixed | yes |
 | W45 | [`roost export` took a machine that had lost its end for a whole one](W45-export-of-a-machine-behind-its-volume.md) | fixed | yes |
-| W46 | [An upload was cut short under a 2xx if its guest answered early and shut down its sending half](W46-half-closed-guest-cuts-an-upload.md) | partly fixed | yes |
+| W46 | [An upload was cut short under a 2xx if its guest answered early and shut down its sending half](W46-half-closed-guest-cuts-an-upload.md) | fixed |  |
 | W47 | [`write_files` wrote other files if a name had a tab, a newline or a quote](W47-escaped-name-writes-another-file.md) | fixed | yes |
 | W49 | [`roost image import` made an image from a tar file that was cut short](W49-cut-tar-makes-an-image.md) | fixed | yes |
 | W50 | [A date after 2038 wrapped in an imported image](W50-late-date-wraps.md) | fixed | yes |
-| W51 | [E2B's SDKs repeated a save whose owner had died under it, and so it succeeded without the files](W51-sdks-repeat-a-lost-save.md) | partly fixed | yes |
+| W51 | [E2B's SDKs repeated a save whose owner had died under it, and so it succeeded without the files](W51-sdks-repeat-a-lost-save.md) | fixed |  |
 | W52 | [With `Connection: close`, an upload that was accepted early was dropped after 85 s](W52-closing-cuts-an-accepted-upload.md) | fixed | yes |
 | W53 | [`roost doctor` passed a bucket whose `fleet.json` or leases no host could read](W53-doctor-passes-an-unreadable-fleet.md) | fixed |  |
 | W54 | [A volume whose first claim failed stayed unfenced, and its old owner's write was read back](W54-volume-left-unfenced.md) | fixed | yes |
@@ -181,7 +182,10 @@ There are 256: 239 fixed, 7 partly fixed, 10 assumed.
 | W125 | [A recursive watcher that could not watch a directory went on answering that nothing had changed](W125-deaf-watcher-answers-200.md) | fixed |  |
 | W126 | [E2B's SDKs gave wrong advice for some of the agent's errors](W126-agents-errors-get-wrong-advice.md) | fixed |  |
 | W128 | [Backspace in a machine's terminal erased one byte of a character](W128-terminal-erases-half-a-character.md) | fixed |  |
+| W131 | [A fork or a restore lost a machine's processes, and did not say so](W131-fork-and-restore-boot-without-saying.md) | fixed |  |
 | W132 | [A snapshot could be changed after it was taken](W132-snapshot-changes-after-it-was-taken.md) | fixed |  |
+| W133 | [A sandbox that had to stay awake was left asleep, if it was resumed just before a crash](W133-sandbox-left-asleep-after-a-resume.md) | fixed |  |
+| W134 | [The dashboard stayed green in an outage, forgot dead hosts, and miscounted](W134-dashboard-stays-green.md) | fixed |  |
 | W140 | [`roost image import --url` wrote to another fleet, and exited with 0](W140-image-goes-to-another-fleet.md) | fixed |  |
 | W142 | [The guide had balancers repeat requests that had taken effect](W142-guide-retries-a-guests-503.md) | fixed |  |
 
@@ -189,7 +193,7 @@ There are 256: 239 fixed, 7 partly fixed, 10 assumed.
 
 | Bug | What | State | Attacked |
 | --- | --- | --- | --- |
-| H1 | [On a bucket that was short of bandwidth, nothing was ever saved](H01-narrow-bucket-never-saves.md) | partly fixed | yes |
+| H1 | [On a bucket that was short of bandwidth, nothing was ever saved](H01-narrow-bucket-never-saves.md) | fixed |  |
 | H2 | [A fleet that was short of CPU collapsed at a fault](H02-fleet-short-of-cpu-collapses.md) | assumed | yes |
 | H3 | [A host that was killed during a Linux machine's cold wake never exited](H03-killed-host-never-exits.md) | fixed | by reading |
 | H4 | [Two refused suspends left a running Linux machine unreachable](H04-refused-suspends-close-network.md) | fixed | yes |
@@ -208,13 +212,13 @@ There are 256: 239 fixed, 7 partly fixed, 10 assumed.
 | H14 | [A damaged machine with many checkpoints could never be deleted](H14-damaged-machine-cannot-be-deleted.md) | fixed | yes |
 | H15 | [On a throttling bucket, a dead host's machine never answered once its rescue had begun](H15-background-takeover-blocks-requests.md) | fixed | by reading |
 | H16 | [A dead host's machines waited behind its tokens](H16-orphans-wait-behind-tokens.md) | fixed | yes |
-| H17 | [A connection in HTTP/2 was taken for idle while a stream was open](H17-idle-goaway-cuts-a-stream.md) | partly fixed | yes |
+| H17 | [A connection in HTTP/2 was taken for idle while a stream was open](H17-idle-goaway-cuts-a-stream.md) | fixed |  |
 | H18 | [Eight uploads to one machine could stop all its file calls](H18-uploads-deadlock-the-agent.md) | fixed | yes |
 | H19 | [In HTTP/2, one unread upload stopped every other body on its connection](H19-unread-upload-takes-the-window.md) | fixed | yes |
 | H20 | [In HTTP/2, a body in many small pieces ended its connection](H20-small-frames-end-the-connection.md) | fixed | yes |
 | H21 | [The command line hung when one of its hosts lost power](H21-command-line-hangs-on-a-dead-host.md) | fixed | yes |
 | H25 | [Unread bodies outlived their connection, and a stranger filled a host's memory with them](H25-unread-bodies-outlive-their-connection.md) | fixed | yes |
-| H26 | [One 503 from the bucket, on a link that had turned narrow, cost a host's guests their memory](H26-one-refusal-ends-the-wait-for-a-narrow-link.md) | fixed | yes |
+| H26 | [One 503 from the bucket, on a link that had turned narrow, cost a host's guests their memory](H26-one-refusal-ends-the-wait-for-a-narrow-link.md) | fixed |  |
 | H27 | [128 commands that had yet to read their input shut everyone out of the agent](H27-unread-input-shuts-the-agent.md) | fixed | by reading |
 | H28 | [A machine's own flushes overtook its saves and its move, with no bound](H28-flushes-overtake-saves.md) | fixed | by reading |
 | H29 | [A save that had moved data was answered over 10 s after it last did](H29-stalled-save-is-answered-late.md) | fixed | yes |
@@ -224,6 +228,7 @@ There are 256: 239 fixed, 7 partly fixed, 10 assumed.
 | H33 | [Linux guests hung on a host that ran Linux 6.18](H33-guests-hang-on-an-older-kernel.md) | fixed | yes |
 | H34 | [A stream that was not read outlived its timeout, and blocked its command](H34-unread-stream-outlives-its-timeout.md) | fixed | yes |
 | H35 | [A save whose entry kept failing was not answered for over a minute](H35-failing-entry-counts-as-waiting.md) | fixed | yes |
+| H111 | [A host that refused an upload unread closed the connection without saying so](H111-refused-upload-closes-without-saying.md) | fixed |  |
 
 ## Other broken promises
 
