@@ -25,15 +25,6 @@ impl FleetFormat {
     /// all that a host of format 5 cannot read.
     pub const V6: Self = Self(6);
 
-    /// From here on a log entry can say that its machine is to be woken by whoever takes it.
-    pub const KEEPS_RUNNING: Self = Self(3);
-    /// From here on a sandbox's record can name the snapshot that it was made from.
-    pub const SANDBOX_ORIGINS: Self = Self(3);
-    /// From here on a machine's status can say that its guest is being stopped, or was cut off.
-    pub const TRANSITIONS: Self = Self(3);
-    /// From here on one command can suspend a machine and remove its timeout.
-    pub const PAUSES: Self = Self(3);
-
     /// The format after this one.
     pub const fn next(self) -> Self {
         Self(self.0 + 1)
