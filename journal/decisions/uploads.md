@@ -46,10 +46,17 @@ Those marked *by reasoning* were not built.
 - **That only sleeps show a bucket to be behind.** A sleep that waited behind its disk's failing step was not counted, and one more guest than allowed went to sleep.
 - **That a Linux guest could run on beside a long capture.** It stopped answering after 55 s, because that capture might land and be resumed. A capture now counts only once its last entry is sent,
   and one that is too old by then is saved without becoming resumable.
+- **That a job and its errand could each wait for a turn.** A flush that was due held its class's only turn while its own errand asked for another, and on a link that volumes kept full it never landed.
+  A test on real processes found that. The simulator's volumes wrote pages that compress, so its link was never full for long.
+- **That counting what has landed shrinks a step by itself.** The step that has just landed is always within the last second, however long it took. On 2 MiB/s the steps crept up from 1 to 2.2 MiB. A slow pack now counts in proportion.
+
+## On real processes
+
+All six scripts held, in one run each of a development build. The suspend whose packs vanish got its 502 after 9.0 s, and the SIGTERM refused none of 224 requests.
 
 ## What it costs
 
 - A save of over 8 MiB is several entries. So is a burst of writes to a root disk, which must also wait while the budget doubles.
 - A host whose root disks together hold over 4 MiB stages the fullest, however wide its link is, unless it has just landed much more. That is more writes than one in 20 s for each disk.
 - Beside volumes that fill the link, a checkpoint gets the share of sleeps, a ninth, where it had a part of the volumes'.
-- A SIGTERM can take up to 30 s longer, for a guest that rewrites its memory.
+- A SIGTERM can take up to 30 s longer, for a guest that rewrites its memory. And staged memory is worth fetching ahead, for which a move waits up to 20 s: with 200 MiB on 8 MiB/s the exit took 45 s, and not 27 s.

@@ -60,6 +60,8 @@ pub enum Work {
     VolumeUnsynced,
     /// Writes several mebibytes of the volume, and waits until that is durable.
     VolumeBulk,
+    /// Writes a mebibyte of the volume that does not compress, and waits until that is durable.
+    FillVolume,
     /// Writes so many mebibytes of memory, with new pages that do not compress.
     FillMemory(u32),
     /// Writes so many mebibytes of such pages to the root disk, one at a time.
@@ -380,8 +382,14 @@ impl GuestIo {
         if matches!(work, Work::Bulk | Work::VolumeBulk) {
             (page_write.first, page_write.count) = (page_write.first % HOT_PAGES + 1, BULK_PAGES);
         }
+        if work == Work::FillVolume {
+            page_write = PageWrite { first: 1, ..self.noise(0, 1) };
+        }
         match (work, &self.launch.volume) {
-            (Work::Volume | Work::VolumeUnsynced | Work::VolumeBulk, Some(volume)) => {
+            (
+                Work::Volume | Work::VolumeUnsynced | Work::VolumeBulk | Work::FillVolume,
+                Some(volume),
+            ) => {
                 let disks = &mut moment.disks;
                 disks.volume = self.write(&**volume, disks.volume, page_write).await?;
                 done.synced = (work != Work::VolumeUnsynced).then_some(disks.volume);

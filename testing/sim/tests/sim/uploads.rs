@@ -212,15 +212,55 @@ fn a_guest_goes_on_answering_while_a_capture_that_it_has_left_behind_is_uploaded
     });
 }
 
-/// Five machines write, sleep, flush and are checkpointed at random for three minutes, beside one that
-/// writes to its volume. They may ask for far more than the link carries.
+/// Runs `script` over the narrowest link, while eight machines write to their volumes without a pause.
+async fn beside_busy_volumes(world: &World, queue: Queue, script: impl Future<Output = ()>) {
+    let writers = Vec::from_iter((0..8).map(|number| name(format!("w{number}"))));
+    for writer in &writers {
+        world.call(Ask::CreateVolume.of(writer)).await.expect("all is well");
+        let volume = Some(writer.clone());
+        let settings = Settings { volume, idle_timeout_ms: 0, ..Settings::default() };
+        world.call(Ask::Create { settings, is_named: true }.of(writer)).await.expect("it is free");
+    }
+    let (narrow, is_done) =
+        (world.narrow_link(&world.hosts()[0], the_floor(queue)), Cell::new(false));
+    let write = async |writer| {
+        while !is_done.get() {
+            drop(patiently(world, Ask::Request(Work::FillVolume), writer).await);
+            world.pass_ms(1).await;
+        }
+    };
+    let script = async {
+        world.pass_ms(6000).await;
+        script.await;
+        drop(narrow);
+        is_done.set(true);
+    };
+    futures::join!(join_all(writers.iter().map(write)), script);
+}
+
+#[test]
+fn flushes_of_several_steps_land_in_a_minute_while_volumes_keep_the_link_full() {
+    scenario_times(2, one_host(), async |world| {
+        let mut machines = Vec::new();
+        for text in ["a", "b", "c"] {
+            machines.push(create_large(world, text, 0).await);
+        }
+        let writes = async {
+            join_all(machines.iter().map(|it| work(world, it, Work::FillDisk(24)))).await;
+            world.pass_ms(60_000).await;
+        };
+        let writes = within_the_minute(world, &machines, writes);
+        beside_busy_volumes(world, Queue::LargeInOrder, writes).await;
+    });
+}
+
+/// Five machines write, sleep, flush and are checkpointed at random for three minutes. They may ask for
+/// far more than the link carries, whether or not busy volumes share it.
 async fn fill_the_link_at_random(world: &World, queue: Queue, saves: &[Ask]) {
     let mut machines = Vec::new();
     for number in 0..5 {
         machines.push(create_large(world, &format!("m{number}"), number % 2 * 2000).await);
     }
-    let with_volume = create_with_volume(world).await;
-    let narrow = world.narrow_link(&world.hosts()[0], the_floor(queue));
     let (until, written_mib) = (world.now() + seconds(180), Cell::new(0));
     let mib = |most| world.chance.within(1..most) as u32;
     let write = async |machine| {
@@ -243,17 +283,18 @@ async fn fill_the_link_at_random(world: &World, queue: Queue, saves: &[Ask]) {
             drop(patiently(world, save, machine).await);
         }
     };
-    let write_volume = async {
-        while world.now() < until {
-            drop(patiently(world, Ask::Request(Work::VolumeBulk), &with_volume).await);
-            world.pass_ms(3000).await;
-        }
+    let load = async {
+        let (writes, saves) = (machines.iter().map(write), machines.iter().map(save));
+        futures::join!(join_all(writes), join_all(saves));
         world.pass_ms(60_000).await;
-        drop(narrow);
     };
-    let (writes, saves) = (machines.iter().map(write), machines.iter().map(save));
-    let load = async { futures::join!(join_all(writes), join_all(saves), write_volume) };
-    within_the_minute(world, &machines, load).await;
+    let load = within_the_minute(world, &machines, load);
+    if world.chance.percent(50) {
+        beside_busy_volumes(world, queue, load).await;
+    } else {
+        let _narrow = world.narrow_link(&world.hosts()[0], the_floor(queue));
+        load.await;
+    }
     assert!(written_mib.get() > 30, "only {} MiB were let in", written_mib.get());
     replace_the_host(world);
     for machine in &machines {

@@ -91,20 +91,18 @@ impl WriterTask {
                 return Box::pin(self.finish(job, own_place.grant(&need, pages))).await;
             }
 
-            // A job alternates with the staging of its disk, but waits for any other errand.
             // The steps of a flush do all that an errand for its disk would, and in the same queue.
             let is_flush = matches!(job.contents, Contents::Disk(_));
             let errand = self.errand(Some(job));
             let errand = errand.filter(|it| !is_flush || matches!(it, Errand::ExpireMemory));
-            let may_go = matches!(errand, None | Some(Errand::StageDisk));
-            let own = own.filter(|_| may_go);
-            if !(own.is_some() && has_staged_disk)
-                && self.try_errand(errand, &mut errands_place).await?
-            {
-                has_staged_disk = may_go;
-            } else if let Some(pages) = own {
-                has_staged_disk = false;
+            // A job alternates with the staging of its disk, but waits for any other errand.
+            let is_staging = matches!(errand, Some(Errand::StageDisk));
+            if let Some(pages) = own.filter(|_| errand.is_none() || is_staging && has_staged_disk) {
+                // A disk's turn that came during this step would keep the other disks waiting for it.
+                (errands_place, has_staged_disk) = (Place::default(), false);
                 Box::pin(self.step(job, own_place.grant(&need, pages))).await?;
+            } else if self.try_errand(errand, &mut errands_place).await? {
+                has_staged_disk = is_staging;
             } else {
                 self.status.progress.begin(match &volume {
                     Some((volume, _)) => Activity::AwaitingVolume(volume.uploads.clone()),
