@@ -111,7 +111,7 @@ impl Machines {
         };
 
         let moved_at = || match self.status(name) {
-            Some(it) if it.is_syncing() || vacates && it.is_finishing_requests() => self.env.now(),
+            Some(it) if it.is_staging() || vacates && it.is_finishing_requests() => self.env.now(),
             status => status.map(|it| it.progress.moved_at()).unwrap_or_default(),
         };
         // A call that has had its time already goes on only as long again after its last progress.

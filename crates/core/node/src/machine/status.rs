@@ -46,7 +46,7 @@ pub(super) struct MachineStatus {
     /// The copying that a move is waiting for, if one is.
     pub copy_ahead: Mutex<Weak<CopyAhead>>,
     /// Each save holds a clone while the staging of its memory takes it past its deadline.
-    pub long_syncs: Arc<()>,
+    pub long_stagings: Arc<()>,
     /// The owner holds a clone while a reboot, a restore or a delete would have to wait for a sync
     /// that is under way, or for a guest that is being resumed and owes one.
     pub last_syncs: Arc<()>,
@@ -79,7 +79,7 @@ impl MachineStatus {
             progress,
             long_calls: LongCalls::default(),
             copy_ahead: Mutex::default(),
-            long_syncs: Arc::default(),
+            long_stagings: Arc::default(),
             last_syncs: Arc::default(),
             request_waits: Arc::default(),
             put_off_until: Mutex::default(),
@@ -98,9 +98,9 @@ impl MachineStatus {
         has_guest || self.commits.has_sleeps() || self.is_epoch_ending.load(SeqCst)
     }
 
-    /// Whether a call is taking longer because the guest has much to write to its disks.
-    pub fn is_syncing(&self) -> bool {
-        Arc::strong_count(&self.long_syncs) > 1
+    /// Whether a call is taking longer because its guest's memory is being staged.
+    pub fn is_staging(&self) -> bool {
+        Arc::strong_count(&self.long_stagings) > 1
     }
 
     /// See [`MachineStatus::last_syncs`].

@@ -23,8 +23,8 @@ use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, MEMORY_STEP_PAGES, SYNC_CHECK_I
 pub(super) struct Room {
     /// When the guest must have paused. Each pack that is uploaded puts that off.
     pub by: Instant,
-    /// See [`MachineStatus::long_syncs`](crate::machine::status::MachineStatus::long_syncs).
-    pub _long_sync: Option<Arc<()>>,
+    /// See [`MachineStatus::long_stagings`](crate::machine::status::MachineStatus::long_stagings).
+    pub _long_staging: Option<Arc<()>>,
 }
 
 impl Owner<'_> {
@@ -63,7 +63,7 @@ impl Owner<'_> {
         purpose: SyncFor,
         by: Instant,
     ) -> Result<Room, Uncaptured> {
-        let (mut room, memory) = (Room { by, _long_sync: None }, &self.spaces.memory);
+        let (mut room, memory) = (Room { by, _long_staging: None }, &self.spaces.memory);
         let mut pages_left = 2 * memory.pages() as usize;
         let staging = async {
             while let Some(pages) = most().filter(|_| pages_left > 0) {
@@ -106,7 +106,7 @@ impl Owner<'_> {
             env.sleep(SYNC_CHECK_INTERVAL).await;
             if progress.moved_at() > moved_at {
                 room.by = room.by.max(env.now() + IDLE_PAUSE_TIMEOUT);
-                room._long_sync = Some(self.context.status.long_syncs.clone());
+                room._long_staging = Some(self.context.status.long_stagings.clone());
             }
             if purpose != SyncFor::Idleness {
                 self.take_timeouts();
