@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roost_fence::record::Machine;
-use roost_sim::{Ask, Failure, NarrowLink, Queue, Reply, Setup, Symptom, Work, World, name};
+use roost_sim::{Ask, Failure, Fault, NarrowLink, Queue, Reply, Setup, Symptom, Work, World, name};
 use roost_types::{FleetFormat, LogName, Name, Settings};
 
 use crate::script::*;
@@ -326,5 +326,60 @@ fn a_fleet_of_format_5_flushes_in_a_minute_during_a_long_checkpoint_of_a_running
         let restore = Ask::Restore(record(world, &machine).checkpoints[0].id.clone());
         patiently(world, restore, &machine).await.expect("it is whole");
         assert!(is_resumed(world, &machine).await);
+    });
+}
+
+/// Three hosts on links of 8 MiB/s, the first of which has so many machines with `mib` of new memory.
+async fn with_much_to_move(world: &World, machines: u32, mib: u32) -> (Vec<Name>, Vec<Fault>) {
+    let mut names = Vec::new();
+    for number in 0..machines {
+        names.push(create_large(world, &format!("m{number}"), 0).await);
+        work(world, &names[number as usize], Work::FillMemory(mib)).await;
+    }
+    world.add_host();
+    world.add_host();
+    world.gather().await;
+    let narrow = |host: &_| world.narrow_link(host, NarrowLink::new(8 << 10, Queue::InTurns));
+    (names, world.hosts().iter().map(|host| narrow(host)).collect())
+}
+
+#[test]
+fn a_sigterm_refuses_no_request_while_the_memory_of_several_machines_is_uploaded() {
+    scenario_times(2, one_host(), async |world| {
+        let (machines, _narrow) = with_much_to_move(world, 6, 32).await;
+        let (hosts, has_left) = (world.hosts(), Cell::new(false));
+        let ask = async |machine| {
+            while !has_left.get() {
+                count_at(world, &hosts[1], machine).await.expect("the request is served");
+                world.pass_ms(200).await;
+            }
+        };
+        let leave = async {
+            assert!(world.terminate(&hosts[0]).await);
+            has_left.set(true);
+        };
+        futures::join!(join_all(machines.iter().map(ask)), leave);
+    });
+}
+
+#[test]
+fn a_guest_that_rewrites_its_memory_faster_than_the_link_carries_it_puts_no_exit_off_for_long() {
+    scenario_times(1, one_host(), async |world| {
+        let (machines, _narrow) = with_much_to_move(world, 1, 160).await;
+        let (hosts, began) = (world.hosts(), world.now());
+        let rewrite = async {
+            loop {
+                let fill = Ask::Request(Work::FillMemory(160)).of(&machines[0]);
+                drop(world.call_at(&hosts[1], fill).await);
+                world.pass_ms(5000).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            has_saved = world.terminate(&hosts[0]) => assert!(has_saved),
+            never = rewrite => never,
+        }
+        // Copying ahead, the taker's fetch and the last upload have 30 s, 20 s and 20 s.
+        assert!(world.now() - began < seconds(75), "it took {:?}", world.now() - began);
     });
 }
