@@ -72,7 +72,7 @@ the agent saw no stall, and an SDK that attached again did not get that output o
 the SDK talked to was stopped, the command ended, and the owner was stopped for 8 s just afterwards. The SDK then found no such command.
 
 The agent still took silence for confirmation. The owner now says how many bytes of the stream's body have reached the client's computer, each time that it
-learns so (`crates/server/host/src/ingress/delivery.rs`). Output that has waited 1 s for that word counts as a stall until the word comes, so no time that
+learns so (`crates/server/host/src/connection/guessing/delivery.rs`). Output that has waited 1 s for that word counts as a stall until the word comes, so no time that
 passes makes it count as received. An answer that the owner reads only after a stall of its own is not passed on, and it asks again.
 
 The owner offers confirmations in a header of the request, and the agent accepts them in a header of the answer. So an older agent is sent none, and a new

@@ -56,11 +56,11 @@ Output was taken for received 2 s after the client's host had it, although the c
 meanwhile could not be attached to.
 
 The question of [W19](W19-crashed-entry-host-skips-output.md) now goes one hop further. The client's host confirms output only when the client's
-TCP has acknowledged all that was written to it (`crates/server/host/src/connection/watched_client.rs`), also when that host is the owner. The client's
+TCP has acknowledged all that was written to it (`crates/server/host/src/connection/guessing/watched_client.rs`), also when that host is the owner. The client's
 response ends at once, and the agent's connection stays out of the pool until that end has been confirmed. A client that closes its socket with
 something unread resets the connection, and that is a doubt too, so its last 2 s come again.
 
-The tests are `linux::silent_clients::output_and_an_end_that_a_clients_network_lost_are_sent_again` and those in `connection::watched_client`.
+The tests are `linux::silent_clients::output_and_an_end_that_a_clients_network_lost_are_sent_again` and those in `connection::guessing::watched_client`.
 
 The cost is that a command's request counts as in flight, and keeps its connection to the agent, for 50 ms or more after its end. While output flows, its
 client's socket is looked at 20 times a second. A client whose acknowledgement takes over 0.7 s once may get again all that its stream has carried since.

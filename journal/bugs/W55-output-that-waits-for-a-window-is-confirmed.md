@@ -19,7 +19,7 @@ and asks for the next. So the rest of that piece lay in h2's queue while TCP was
 ## Fix
 
 Each piece of a command's output now tells when hyper lets go of it, and the socket is looked at only after that
-(`crates/server/host/src/connection/watched_client.rs`). A piece that waits for over 0.75 s is doubted, like any other that is not confirmed.
+(`crates/server/host/src/connection/guessing/watched_client.rs`). A piece that waits for over 0.75 s is doubted, like any other that is not confirmed.
 
 ## Tests
 

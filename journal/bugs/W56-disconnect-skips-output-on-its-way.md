@@ -1,6 +1,6 @@
 # W56. An SDK that disconnected over a long round trip skipped output that had not reached its computer
 
-**State:** partly fixed
+**State:** assumed
 
 **Found by:** a tester of the fix for P17
 
@@ -18,7 +18,7 @@ in HTTP/2 there is no reset at all. So no doubt was sent, and the agent believed
 ## Fix
 
 The packet with which a client leaves acknowledges all that its computer has. The host now notes how far into the connection the stream's last piece must end, at least.
-If less has been acknowledged when the client leaves, that client is lost, and the agent is sent a doubt (`crates/server/host/src/connection/watched_client.rs`).
+If less has been acknowledged when the client leaves, that client is lost, and the agent is sent a doubt (`crates/server/host/src/connection/guessing/watched_client.rs`).
 
 The mark is the stream's own, so other streams on the same connection cause no doubt. A client that leaves with nothing on its way still gets nothing again.
 
@@ -91,14 +91,16 @@ The mark can lie beyond the piece by the other streams' frames in the same write
 
 In HTTP/2 the connection outlives the stream. A piece that reaches the client's computer just after the client has reset its stream is thrown away there, and still acknowledged. If that
 acknowledgement comes before the host has acted on the reset, the piece is taken for received. The window is the host's own delay, and no round trip.
-`known_bug_output_that_arrives_before_its_host_has_read_that_the_client_left_is_in_doubt`, in `roost-host`, shows it. No try above met it.
+A test showed it, and no try above met it.
 
 The kernel does not say how much the packet with the reset had acknowledged, so TCP cannot settle this. A PING behind each piece could, if every client answered it before its program
-could leave. One that answered later would get again the line that it had just read. That has not been tried.
+could leave. One that answered later would get again the line that it had just read. That has not been tried, since it is one more guess.
+This is now [an assumption](../decisions/guessing-output.md).
 
 ## Known issue
 
 In HTTP/2, an SDK that disconnects can miss output that reaches its computer just afterwards, if that is acknowledged
 before its host has acted on the disconnect. The window is as long as the host takes to read a frame.
 
-Shown by `known_bug_output_that_arrives_before_its_host_has_read_that_the_client_left_is_in_doubt`.
+What comes later is sent again:
+`all_output_is_in_doubt_that_comes_after_its_host_has_read_that_the_client_left`.

@@ -5,7 +5,6 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
-use rustix::net::sockopt::set_tcp_quickack;
 use rustix::net::{SendFlags, Shutdown, sendmsg, shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
@@ -52,9 +51,8 @@ impl AsyncRead for Socket<'_> {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
                 length => length?,
             };
-            if length >= PAGE_BYTES / 2 && !self.1.window.widen() {
-                // The host can send no more until it hears, and the kernel would wait 40 ms for more.
-                let _ = set_tcp_quickack(self.0, true);
+            if length >= PAGE_BYTES / 2 {
+                self.1.window.widen();
             }
             let taken = self.1.reports.take_reports(&read[..length]);
             buffer.put_slice(&read[taken..length]);

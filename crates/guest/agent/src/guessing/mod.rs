@@ -10,7 +10,7 @@
 //!
 //! The rule is that output counts as read, unless it was sent shortly before its connection was
 //! [`Reset`], or behind more than a client's computer has room for. Where it is in doubt it is sent
-//! again. The host's half is `roost_host::guessing`.
+//! again. The host's half is its module `connection::guessing`.
 
 mod reports;
 mod reset;

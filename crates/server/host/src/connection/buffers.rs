@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::guessing::{WatchedClient, WatchedPiece};
 use super::limit::Connection;
-use super::watched_client::{WatchedClient, WatchedPiece};
 use crate::body::{Body, BoxError, is_open_ended};
 use crate::tuning::{
     BODY_READ_BYTES, CUT_ONE_PART_IN, HEADER_BYTES, MAX_RECEIVED_BYTES, MAX_UNREAD_BYTES,

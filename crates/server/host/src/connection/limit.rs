@@ -26,7 +26,7 @@ use rustix::net::sockopt::set_socket_linger;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::watched_client::Unflushed;
+use super::guessing::Unflushed;
 use crate::auth::Caller;
 use crate::body::Body;
 use crate::tuning::RANKINGS_PER_TURNOVER;

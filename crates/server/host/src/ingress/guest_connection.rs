@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::forward::Framing;
 use super::http1::{Head, InvalidResponse, Rest};
+use crate::connection::guessing::Hearer;
 use crate::tuning::{BODY_READ_BYTES, CLIENT_STALL_TIMEOUT, HALF_CLOSE_TIMEOUT, HEAD_READ_BYTES};
 
 /// Why there is no response.
@@ -234,23 +235,6 @@ impl GuestConnection {
         }
     }
 
-    /// Tells an agent, once, that the stream which it sends may not be reaching its client.
-    pub fn send_doubt(&mut self) {
-        if std::mem::take(&mut self.may_keep) {
-            // The agent has read the whole request, so there is room.
-            let _ = self.socket.write(&[DOUBT][..]).now_or_never();
-        }
-    }
-
-    /// Tells an agent that so many `bytes` of the body which it sends have reached its client's computer.
-    pub fn send_confirmation(&mut self, bytes: u64) {
-        if self.may_keep {
-            // Nothing may follow a part of one. The agent then doubts the rest by itself.
-            let report = [&[CONFIRMATION][..], &bytes.to_be_bytes()].concat();
-            self.may_keep = self.socket.write(&report[..]).now_or_never() == Some(true);
-        }
-    }
-
     /// Whether all of the response has been taken.
     pub fn is_done(&self) -> bool {
         self.rest == Rest::NOTHING
@@ -264,6 +248,23 @@ impl GuestConnection {
         }
         let is_clean = self.is_done() && self.upload.is_none() && self.input.is_empty();
         (is_clean && self.may_keep).then_some(self)
+    }
+}
+
+impl Hearer for GuestConnection {
+    fn send_doubt(&mut self) {
+        if std::mem::take(&mut self.may_keep) {
+            // The agent has read the whole request, so there is room.
+            let _ = self.socket.write(&[DOUBT][..]).now_or_never();
+        }
+    }
+
+    fn send_confirmation(&mut self, bytes: u64) {
+        if self.may_keep {
+            // Nothing may follow a part of one. The agent then doubts the rest by itself.
+            let report = [&[CONFIRMATION][..], &bytes.to_be_bytes()].concat();
+            self.may_keep = self.socket.write(&report[..]).now_or_never() == Some(true);
+        }
     }
 }
 
@@ -494,6 +495,21 @@ mod tests {
         assert!(connection.input.capacity() < 100);
         guest.write_all(b"\nyou").await.unwrap();
         assert!(matches!(connection.next().await, Ok(Some(Piece::Data(bytes))) if bytes == "you"));
+    }
+
+    #[tokio::test]
+    async fn an_agent_hears_confirmations_until_a_doubt_and_nothing_after_it() {
+        let (near, mut agent) = UnixStream::pair().unwrap();
+        near.writable().await.unwrap();
+        let mut connection = GuestConnection::new(Box::new(near));
+        for bytes in [3, 4] {
+            connection.send_confirmation(bytes);
+            connection.send_doubt();
+        }
+        drop(connection);
+        let mut heard = Vec::new();
+        agent.read_to_end(&mut heard).await.unwrap();
+        assert_eq!(heard, [&[CONFIRMATION][..], &3u64.to_be_bytes(), &[DOUBT]].concat());
     }
 
     #[tokio::test]

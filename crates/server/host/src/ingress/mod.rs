@@ -9,7 +9,6 @@
 pub mod agent;
 mod backlog;
 mod cut_off;
-mod delivery;
 mod forward;
 mod grant;
 mod guest_connection;

@@ -19,12 +19,12 @@ use roost_peer::{Broken, Content, Piece, RECEIPT_AHEAD, Receipt, Recipient, Requ
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Env, Instant};
 
-use super::delivery::{Delivery, Unanswered};
 use super::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use super::guest_connection::{Failure, GuestConnection, UploadState};
 use super::http1::{Head, Rest};
 use super::pool::GuestPool;
 use super::{agent, grant};
+use crate::connection::guessing::{Delivery, Hearer, Unanswered};
 use crate::tuning::{
     CONFIRM_TIMEOUT, FINISH_STREAMS_FOR, MAX_CONNECT_BACKOFF, MIN_CONNECT_BACKOFF,
 };

@@ -13,7 +13,7 @@ use roost_peer::{Broken, Recipient};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{sleep, timeout};
 
-use super::limit::Connection;
+use crate::connection::Connection;
 use crate::tuning::{ACK_CHECK_INTERVAL, CONFIRM_TIMEOUT};
 
 /// The client of one request.
@@ -25,7 +25,7 @@ pub struct WatchedClient {
 
 /// The pieces of a response's body that hyper has been given.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Pieces {
+pub struct Pieces {
     given: u64,
     /// How many are in the socket. In HTTP/2 a piece may wait for a window, while other streams flow.
     flushed: u64,
@@ -34,7 +34,7 @@ pub(super) struct Pieces {
 }
 
 /// Has an entry for each piece that hyper has read to its end, and that is not yet in the socket.
-pub(super) type Unflushed = Vec<Arc<Mutex<Pieces>>>;
+pub type Unflushed = Vec<Arc<Mutex<Pieces>>>;
 
 /// A piece as hyper is given it. One that is dropped unread, with its stream, never counts as flushed.
 pub struct WatchedPiece {
@@ -274,18 +274,23 @@ mod tests {
         }
     }
 
-    /// W56: in HTTP/2 the connection goes on, and so do its acknowledgements.
+    /// In HTTP/2 the connection goes on, and so do its acknowledgements. So what crosses a client's
+    /// reset of its stream looks like what that client has read, and only that much can be skipped.
     #[tokio::test]
-    #[should_panic(expected = "the piece is taken for received")]
-    async fn known_bug_output_that_arrives_before_its_host_has_read_that_the_client_left_is_in_doubt()
-     {
+    async fn all_output_is_in_doubt_that_comes_after_its_host_has_read_that_the_client_left() {
         const RST_STREAM: &[u8] = b"\0\0\x04\x03\0\0\0\0\x01\0\0\0\x08";
         let (mut client, connection, watched) = connect().await;
         let late = piece(&watched).await;
         client.write_all(RST_STREAM).await.unwrap();
         write(&connection, late).await;
         while watched.confirm().await.is_err() {}
-        assert!(watched.is_lost(), "the piece is taken for received");
+        assert!(!watched.is_lost(), "a client that has all that was sent would get it again");
+        // hyper reads the reset, and drops the next piece with its stream.
+        drop(piece(&watched).await);
+        send(&connection);
+        WatchedStream::new(sink(), connection.clone()).flush().await.unwrap();
+        watched.confirm().await.unwrap_err();
+        assert!(watched.is_lost());
     }
 
     /// The buffer stands for that of TLS, before a socket that is full.

@@ -10,8 +10,16 @@ use futures::future::BoxFuture;
 use roost_peer::{Piece, Recipient};
 use roost_types::Env;
 
-use super::guest_connection::GuestConnection;
 use crate::tuning::CONFIRM_TIMEOUT;
+
+/// The connection on which an agent sends a command's stream.
+pub trait Hearer {
+    /// Tells the agent, once, that the stream may not be reaching its client.
+    fn send_doubt(&mut self);
+
+    /// Tells the agent that so many `bytes` of the stream's body have reached its client's computer.
+    fn send_confirmation(&mut self, bytes: u64);
+}
 
 /// What is known of a command's stream.
 pub struct Delivery {
@@ -74,7 +82,7 @@ impl Delivery {
     }
 
     /// Tells the agent as much of a report as it can hear.
-    pub fn pass_on(&self, report: Report, connection: &mut GuestConnection) {
+    pub fn pass_on(&self, report: Report, connection: &mut impl Hearer) {
         match report {
             Report::Confirmed(bytes) if self.confirms => connection.send_confirmation(bytes),
             Report::Confirmed(_) | Report::Stale => {}
@@ -84,7 +92,7 @@ impl Delivery {
 
     /// The stream is given up. A client that has only left has all that was sent from here, and the
     /// agent is told how much that is, since it may have sent more.
-    pub fn abandon(&self, connection: &mut GuestConnection) {
+    pub fn abandon(&self, connection: &mut impl Hearer) {
         let is_lost = self.recipient.is_lost();
         let last = if is_lost { Report::Doubted } else { Report::Confirmed(self.sent_bytes) };
         self.pass_on(last, connection);
@@ -112,11 +120,8 @@ mod tests {
     use std::future::pending;
 
     use futures::FutureExt;
-    use roost_agent::protocol::{CONFIRMATION, DOUBT};
     use roost_peer::Broken;
     use roost_types::TokioTimeRuntime;
-    use tokio::io::AsyncReadExt;
-    use tokio::net::UnixStream;
 
     use super::*;
 
@@ -163,19 +168,27 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn an_agent_is_told_at_last_how_much_a_client_has_that_has_left() {
-        let confirmation = [&[CONFIRMATION][..], &3u64.to_be_bytes()].concat();
-        for (is_lost, confirms, expected) in
-            [(false, true, confirmation), (false, false, vec![]), (true, true, vec![DOUBT])]
-        {
-            let (near, mut agent) = UnixStream::pair().unwrap();
-            near.writable().await.unwrap();
-            let mut delivery = Delivery::new(Arc::new(Gone { is_lost }), confirms);
+    impl Hearer for Vec<Report> {
+        fn send_doubt(&mut self) {
+            self.push(Report::Doubted);
+        }
+
+        fn send_confirmation(&mut self, bytes: u64) {
+            self.push(Report::Confirmed(bytes));
+        }
+    }
+
+    #[test]
+    fn an_agent_is_told_at_last_how_much_a_client_has_that_has_left() {
+        for (is_lost, confirms, expected) in [
+            (false, true, vec![Report::Confirmed(3)]),
+            (false, false, vec![]),
+            (true, true, vec![Report::Doubted]),
+        ] {
+            let (mut delivery, mut heard) =
+                (Delivery::new(Arc::new(Gone { is_lost }), confirms), Vec::new());
             delivery.note_piece(Some(&Piece::Data("abc".into())));
-            delivery.abandon(&mut GuestConnection::new(Box::new(near)));
-            let mut heard = Vec::new();
-            agent.read_to_end(&mut heard).await.unwrap();
+            delivery.abandon(&mut heard);
             assert_eq!(heard, expected);
         }
     }
