@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 261: 249 fixed, 1 partly fixed, 11 assumed.
+There are 261: 249 fixed, 12 assumed.
 
 ## Lost data
 
@@ -171,7 +171,7 @@ There are 261: 249 fixed, 1 partly fixed, 11 assumed.
 | W53 | [`roost doctor` passed a bucket whose `fleet.json` or leases no host could read](W53-doctor-passes-an-unreadable-fleet.md) | fixed |  |
 | W54 | [A volume whose first claim failed stayed unfenced, and its old owner's write was read back](W54-volume-left-unfenced.md) | fixed | yes |
 | W55 | [In HTTP/2, a pause lost output that was still waiting for the client's window](W55-output-that-waits-for-a-window-is-confirmed.md) | fixed | yes |
-| W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | partly fixed | yes |
+| W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | assumed | yes |
 | W57 | [A restore that met a drain or a rescue blamed a call that was never made](W57-restore-blames-a-call-never-made.md) | fixed | yes |
 | W58 | [Two exports that overlapped both reported one number](W58-two-exports-share-a-number.md) | fixed | yes |
 | W59 | [`roost exec` exited with 0 though its input was lost, if another client had attached](W59-viewer-ends-the-input.md) | fixed |  |

@@ -49,6 +49,7 @@ The changes were not measured apart; the last column is from which memory fell, 
 ## What was guessed wrong
 
 An upload beside 160 unread downloads took 49 s for 4 MiB, which looked like one delayed acknowledgement for each window. It was the downloads, which were still filling the host's buffers and left it a 160th of the guest's processor.
+Beside ten that had stalled, 512 KiB took 0.21 s with `TCP_QUICKACK` after each read and 0.23 s without, so that was taken out again.
 
 ## What is not counted
 

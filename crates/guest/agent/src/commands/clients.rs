@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::guessing::Reset;
 use crate::protocol::process::Which;
-use crate::tuning::{MAX_ABSENT_CLIENTS, RETURN_TIMEOUT};
+use crate::tuning::{DELIVERY_TIME, MAX_ABSENT_CLIENTS, RETURN_TIMEOUT};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Name {
@@ -64,6 +64,8 @@ struct Client {
     left_at: Instant,
     /// Whether it has said that it is going, or has been replaced.
     is_done: bool,
+    /// Older clients count as one, so a stream that ends long after this is another's.
+    said_leaving_at: Option<Instant>,
     acknowledged: u64,
     input: Giving,
     has_fed: bool,
@@ -121,6 +123,7 @@ impl Clients {
             streams: 0,
             left_at: Instant::now(),
             is_done: true,
+            said_leaving_at: None,
             acknowledged: offset,
             input: Giving::Nothing,
             has_fed: false,
@@ -137,6 +140,7 @@ impl Clients {
             client.acknowledged = offset;
         }
         client.acknowledged = client.acknowledged.min(offset);
+        client.said_leaving_at = None;
         (client.streams, client.is_done, client.end) = (client.streams + 1, false, None);
         if has_input && client.input == Giving::Nothing && !self.is_input_closed {
             client.input = Giving::Open;
@@ -147,6 +151,9 @@ impl Clients {
     pub fn depart(&mut self, name: Name) {
         let client = self.records.get_mut(&name).expect("a client with a stream is kept");
         (client.streams, client.left_at) = (client.streams - 1, Instant::now());
+        let is_leaving =
+            client.said_leaving_at.take().is_some_and(|at| at.elapsed() < DELIVERY_TIME);
+        client.is_done |= is_leaving && client.streams == 0;
         let absent = self.records.iter().filter(|(_, client)| client.streams == 0);
         if absent.clone().count() > MAX_ABSENT_CLIENTS
             && let Some((&name, _)) = absent.min_by_key(|(_, it)| (it.is_starter, it.left_at))
@@ -158,7 +165,10 @@ impl Clients {
     pub fn acknowledge(&mut self, name: Name, offset: u64, is_leaving: bool) {
         if let Some(client) = self.records.get_mut(&name) {
             client.acknowledged = client.acknowledged.max(offset);
-            client.is_done = is_leaving || client.is_done && name != Name::ByPid;
+            if is_leaving {
+                client.is_done = name != Name::ByPid || client.streams == 0;
+                client.said_leaving_at = Some(Instant::now());
+            }
         }
     }
 

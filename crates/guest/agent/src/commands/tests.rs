@@ -370,14 +370,27 @@ async fn output_is_kept_for_the_starter_whatever_a_viewer_has_said() {
 
 #[tokio::test(start_paused = true)]
 async fn output_is_kept_for_a_viewer_though_another_has_left() {
-    for pause in [std::time::Duration::ZERO, DELIVERY_TIME] {
-        let shared = Shared::new(true);
+    for (are_named, pause) in [(true, SHORT_PAUSE), (true, DELIVERY_TIME), (false, DELIVERY_TIME)] {
+        let shared = Shared::new(are_named);
         let first = shared.attach(VIEWER);
         drop(shared.attach(OTHER));
         shared.acknowledge(OTHER, 0, true);
         tokio::time::sleep(pause).await;
         drop(first);
         assert!(!shared.flood());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_viewer_that_says_it_is_leaving_is_not_waited_for_whether_its_stream_ends_before_or_after()
+ {
+    for ends_before in [false, true] {
+        for shared in Shared::of_both_kinds() {
+            let stream = (!ends_before).then_some(shared.attach(VIEWER));
+            shared.acknowledge(VIEWER, 0, true);
+            drop(stream);
+            assert!(shared.flood());
+        }
     }
 }
 
