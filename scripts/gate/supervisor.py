@@ -53,7 +53,8 @@ def supervise(parent: int, command: list[str]) -> int:
     prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
     if os.getppid() != parent:
         return 1
-    child = subprocess.Popen(command, start_new_session=True)
+    # Linux shares the cores equally between sessions, so in a new one `nice` would count for nothing.
+    child = subprocess.Popen(command, process_group=0)
     deadline = None
     try:
         while deadline is None or time.monotonic() < deadline:
