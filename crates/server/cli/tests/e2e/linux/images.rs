@@ -11,9 +11,12 @@ async fn image_bytes(lab: &Lab) -> u64 {
 /// `scripts/test` runs this first, to make the image that the other tests copy.
 #[tokio::test]
 async fn the_base_image_is_built_and_listed_as_ready() {
-    let lab = Lab::start(0).await;
+    // The host founds the fleet, which a copy of the image does not do.
+    let lab = Lab::start(1).await;
+    lab.kill(0).await;
     lab.add_base_image().await;
-    let client = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
+    lab.restart(0).await.unwrap();
+    let client = lab.client(0);
     let listed: Value = retried(async || client.call_json(&get("/v1/images")).await).await;
     let [base] = &listed["images"].as_array().unwrap()[..] else { panic!("{listed}") };
     assert_eq!((&base["name"], &base["ready"]), (&json!("base"), &json!(true)));
