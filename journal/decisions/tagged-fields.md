@@ -44,3 +44,9 @@ An open format has none, and must read what it writes. Format 5's bytes must sti
 ## Data from real builds
 
 An image is some 170 MiB, which is too much to commit. So `scripts/old-build` builds the old commits, and the tests have those make their data afresh. The gate does it for format 5, and a named stage for 2 to 4.
+
+## Random faults at format 5, and across the rise
+
+A required field in an entry of format 5 ends the host, and no random seed runs at that format. So we tried them once, with a change to the simulator that was not kept.
+With every host held to format 5, 180 seeds passed. With only the first hosts held, so that the nemesis upgraded them by replacing them, 336 of 340 passed; the format rose in 18 of the 60 that we looked into.
+In the other four an old host had lost its lease, the format rose, and the record rightly refused it a new one. A real host then exits, which the simulator does not model. That is what a lasting test needs first.
