@@ -124,6 +124,11 @@ impl Backend for Routed {
         }
     }
 
+    /// A peer would make a checksum of its own, so only this host's own way is tested.
+    async fn put_spoilt(&self, key: &str) -> Option<Result<ETag, StoreError>> {
+        self.direct.put_spoilt(key).await
+    }
+
     fn counting_in(&self, progress: &Progress) -> Option<Arc<dyn Backend>> {
         Some(Arc::new(Self { direct: self.direct.counting_in(progress)?, ..self.clone() }))
     }
