@@ -18,6 +18,8 @@ impl Group {
         let own = fs::read_to_string("/proc/self/cgroup").unwrap();
         let own = own.lines().find_map(|line| line.strip_prefix("0::")).unwrap();
         let path = PathBuf::from(format!("/sys/fs/cgroup{own}/roost-{}", std::process::id()));
+        let controllers = fs::read_to_string(path.with_file_name("cgroup.subtree_control"));
+        assert!(controllers.is_ok_and(|it| it.contains("memory")), "run `scripts/test kvm` here");
         fs::create_dir(&path).unwrap();
         let group = Self(path);
         fs::write(group.0.join("memory.max"), format!("{LIMIT_MIB}M")).unwrap();
