@@ -39,4 +39,5 @@ No host knows whether a sleeping machine was woken, so a crash marks all the mac
 has been connected to, and `is_running` fails for a minute for those that were paused. The first save of a sleeping machine after a loss writes an entry, where it had
 nothing to write.
 
-Format 5 cannot store the mark. While a fleet still has hosts of that format, neither protection holds.
+Format 5 cannot store the mark. While a fleet still has hosts of that format, neither protection holds. Nor is a machine marked that is taken from a host of format 5, since that ended
+its lease alike at a crash and at a SIGTERM. At first it was, and a separate check found that every pause failed after a stopped fleet had been upgraded.

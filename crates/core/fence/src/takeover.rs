@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use roost_store::Class;
-use roost_types::{Epoch, IncarnationId, Position};
+use roost_types::{Epoch, FleetFormat, IncarnationId, Position};
 
 use crate::index::Intent;
-use crate::lease::{Lease, PREFIX};
+use crate::lease::{Lease, LeaseRecord, PREFIX};
 use crate::listing::fence_entries;
 use crate::log::{Fenced, Log, Writer};
 use crate::record::{Machine, Record, State};
@@ -23,6 +23,8 @@ use crate::{Fence, FenceError};
 pub struct LeaseEnd {
     incarnation: IncarnationId,
     is_handed_over: bool,
+    /// The newest format that its holder read, unless the lease had been removed.
+    max_format: Option<FleetFormat>,
 }
 
 impl LeaseEnd {
@@ -35,31 +37,39 @@ impl LeaseEnd {
     pub fn is_handed_over(self) -> bool {
         self.is_handed_over
     }
+
+    /// Whether its holder may have crashed, as far as its format can say. One of format 5 did not
+    /// hand over at a SIGTERM, so each of its clean exits would otherwise be taken for a crash.
+    pub fn tells_of_a_crash(self) -> bool {
+        !self.is_handed_over && self.max_format.is_none_or(|format| format >= FleetFormat::V6)
+    }
 }
 
 /// Proof that no other host can answer for the machine in a record.
 #[derive(Debug)]
 pub struct Vacancy<'a>(&'a Record);
 
-/// The leases that this host has itself read or written as ended. An end is final. Each has its
-/// [`LeaseEnd::is_handed_over`].
+/// The leases that this host has itself read or written as ended. An end is final.
 #[derive(Default)]
-pub(crate) struct SeenEnds(Mutex<BTreeMap<IncarnationId, bool>>);
+pub(crate) struct SeenEnds(Mutex<BTreeMap<IncarnationId, LeaseEnd>>);
 
 impl SeenEnds {
-    pub fn insert(&self, incarnation: IncarnationId, is_handed_over: bool) {
+    /// Notes an end, with the `last` version of its lease unless that has been removed.
+    pub fn insert(&self, incarnation: IncarnationId, last: Option<&LeaseRecord>) {
         let mut ends = self.0.lock();
         if ends.len() >= MAX_ENDS_REMEMBERED {
             ends.pop_first();
         }
-        *ends.entry(incarnation).or_default() |= is_handed_over;
+        let unread = LeaseEnd { incarnation, is_handed_over: false, max_format: None };
+        let end = ends.entry(incarnation).or_insert(unread);
+        if let Some(last) = last {
+            end.is_handed_over |= last.is_handed_over;
+            end.max_format = Some(last.max_format);
+        }
     }
 
     fn proof(&self, incarnation: IncarnationId) -> Option<LeaseEnd> {
-        self.0
-            .lock()
-            .get(&incarnation)
-            .map(|&is_handed_over| LeaseEnd { incarnation, is_handed_over })
+        self.0.lock().get(&incarnation).copied()
     }
 }
 

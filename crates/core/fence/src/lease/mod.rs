@@ -173,7 +173,7 @@ impl Fence {
         let key = format!("{PREFIX}{incarnation}");
         let object = match self.bucket.get(&key, Part::Whole, class).await {
             Err(StoreError::NotFound) => {
-                self.seen_ends.insert(incarnation, false);
+                self.seen_ends.insert(incarnation, None);
                 return Ok(None);
             }
             object => object?,
@@ -187,7 +187,7 @@ impl Fence {
     /// Every version that this host reads or writes passes through here.
     fn note_version(&self, record: LeaseRecord, etag: ETag) -> LeaseVersion {
         if record.state == LeaseState::Ended {
-            self.seen_ends.insert(record.incarnation.id, record.is_handed_over);
+            self.seen_ends.insert(record.incarnation.id, Some(&record));
         }
         LeaseVersion { record, etag }
     }

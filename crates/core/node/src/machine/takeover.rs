@@ -188,7 +188,7 @@ impl ActorContext {
             return Ok(true);
         }
         let end = self.machines.fence.lease_end(owner.id, Class::Waiting).await?;
-        Ok(end.is_none_or(|end| !end.is_handed_over()))
+        Ok(end.is_none_or(|end| end.tells_of_a_crash()))
     }
 
     /// Sends the call to the live owner, if there is one, in a row that is `ahead` of its log. The
@@ -279,8 +279,11 @@ impl ActorContext {
     /// Whether the last owner of a vacant `machine` may still have its guest, and claim it again.
     async fn may_be_reclaimed(&self, machine: &Machine) -> Result<bool, RouteError> {
         let here = self.lease.incarnation().address;
-        let is_elsewhere = machine.owner.as_ref().is_some_and(|it| it.address != here);
-        Ok(is_elsewhere && self.may_have_lost_state(machine).await?)
+        let Some(owner) = machine.owner.as_ref().filter(|it| it.address != here) else {
+            return Ok(false);
+        };
+        let end = self.machines.fence.lease_end(owner.id, Class::Waiting).await?;
+        Ok(end.is_none_or(|end| !end.is_handed_over()))
     }
 
     /// Prefetches what a waiting request's wake will need, while the claim is being written. This
