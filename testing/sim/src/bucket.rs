@@ -1,11 +1,13 @@
 //! A bucket that keeps what it acknowledges, and is otherwise as unhelpful as it may be.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::maybe_done;
 use roost_chunks::PackId;
 use roost_store::{
     Backend, Condition, ETag, Object, Page, Part, Relay, Reply, Request, StoreError,
@@ -195,11 +197,8 @@ impl Remote {
             Some(Symptom::Busy | Symptom::Refused) => {
                 world.executor.sleep(there).await;
                 let refused = StoreError::Unreachable("connection refused".into());
-                return Err(if symptom == Some(Symptom::Busy) {
-                    StoreError::Busy
-                } else {
-                    refused
-                });
+                let is_busy = symptom == Some(Symptom::Busy);
+                return Err(if is_busy { StoreError::Busy } else { refused });
             }
             Some(Symptom::Swallowed) => return std::future::pending().await,
             Some(Symptom::Slow(ms)) if world.chance.percent(50) => {
@@ -232,20 +231,27 @@ impl Remote {
                 return;
             }
             world.executor.sleep(there + lateness.unwrap_or_default()).await;
-            drop(sender.send(effect(&world)));
+            let outcome = effect(&world);
+            if waits_for_link {
+                world.executor.sleep(back).await;
+            }
+            drop(sender.send(outcome));
             drop(trouble);
         });
-        answered.await;
+        let is_lost = matches!(symptom, Some(Symptom::AnswerLost | Symptom::Late(_)));
+        // The caller wakes once either way, since on a starved host each wake takes long.
+        let mut outcome = pin!(maybe_done(outcome));
+        if waits_for_link && !is_lost {
+            outcome.as_mut().await
+        } else {
+            answered.await
+        }
         spend(costs::bucket_call(bytes) / 2).await;
-        let unknown = || Err(StoreError::Unknown("connection reset".into()));
-        if matches!(symptom, Some(Symptom::AnswerLost | Symptom::Late(_))) {
-            return unknown();
+        if !is_lost {
+            outcome.as_mut().await;
         }
-        let outcome = outcome.await.unwrap_or_else(|_| unknown());
-        if waits_for_link {
-            self.world.executor.sleep(back).await;
-        }
-        outcome
+        let outcome = outcome.take_output().and_then(Result::ok);
+        outcome.unwrap_or_else(|| Err(StoreError::Unknown("connection reset".into())))
     }
 }
 

@@ -31,6 +31,7 @@ mod versions;
 mod workload;
 mod world;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
@@ -53,6 +54,10 @@ pub use world::{Fault, Host, Outcome, Setup, World, ways};
 
 /// The values of `--ride-out-s` that seeds take in turn.
 const RIDE_OUTS_S: [u64; 7] = [6, 0, 6, 55, 6, 3, 20];
+
+/// One of these seeds in ten has large guests and narrow links. Fresh seeds are far higher, and get
+/// them only if asked, since too few have been run to know how often one fails.
+const SEEDS_WITH_LARGE_GUESTS: Range<u64> = 0..1_000_000;
 
 /// What to use whatever a seed draws.
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,7 +89,8 @@ pub fn simulate(seed: u64, removed: Option<Safeguard>) -> Outcome {
 pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard>) -> Outcome {
     let chance = Chance::new(seed);
     let is_crowded = chance.percent(15);
-    let has_large_guests = overrides.has_large_guests;
+    let has_large_guests =
+        overrides.has_large_guests || SEEDS_WITH_LARGE_GUESTS.contains(&seed) && seed % 10 == 9;
     // Large uploads meet each other only if they are on the same host.
     let most_hosts = if has_large_guests { 3 } else { usize::MAX };
     let hosts = overrides.hosts.unwrap_or(draw_fleet_size(&chance).min(most_hosts));

@@ -38,7 +38,7 @@ struct Args {
     /// Start every fleet with this many hosts [default: each seed draws 1 to 40]
     #[arg(long, value_name = "N")]
     hosts: Option<NonZero<usize>>,
-    /// Have large guests and narrow links in every seed
+    /// Have large guests and narrow links in every seed [default: in one of ten below 1000000]
     #[arg(long)]
     large: bool,
     /// Plant a bug, to see it caught

@@ -32,11 +32,11 @@ impl PageWrite {
         Some(if self.word == 0 { 0 } else { self.word + offset })
     }
 
-    /// The pages that are worth reading back: the first few, and of noise some from all over.
+    /// The pages that are worth reading back: the first few, or of noise a few from all over.
     pub fn samples(&self) -> impl Iterator<Item = u64> + use<> {
         let pages = self.first..self.first + self.count;
-        let noise = if self.word >= NOISE { pages.clone() } else { 0..0 };
-        pages.take(8).chain(noise.rev().step_by(509))
+        let (first, noise) = if self.word >= NOISE { (0..0, pages) } else { (pages, 0..0) };
+        first.take(8).chain(noise.rev().step_by(509))
     }
 
     /// The pages.

@@ -92,6 +92,8 @@ pub struct Ledger {
     /// Each time that a machine's data moved: its guest did that, or the bucket took a large
     /// entry or one of the packs of a commit that has several, or first told the pack's writer so.
     pub moves: BTreeMap<Name, Vec<Duration>>,
+    /// Each time that the bucket took a pack which had to wait for its turn, of any log.
+    pub uploads: Vec<Duration>,
     /// Those packs whose writers have yet to be told.
     pub unacknowledged: BTreeSet<(PackId, ProcessId)>,
     /// Each checkpoint ever made: machine, id, epoch and contents.

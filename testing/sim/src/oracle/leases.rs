@@ -99,10 +99,14 @@ impl Oracle {
             let had_narrow_link = [Trouble::NarrowLink(holder), Trouble::Network]
                 .into_iter()
                 .all(|trouble| self.troubles.any_since(since, |it| it == trouble));
+            // A link that is below the floor is one, where no peer may relay.
+            let was_below_floor =
+                self.troubles.any_since(since, |it| it == Trouble::BelowFloor(holder));
             // A host that is told to exit does not wait for a lease that it has only just asked for.
             let is_excused = is_unused && (was_too_starved || self.ended_hosts.contains(&holder))
                 || (self.was_kept_from_bucket(before, is_witness) || had_narrow_link)
                     && !self.had_relay(before)
+                || was_below_floor && !self.has_relays
                 || self.troubles.any_since(since, |it| {
                     it.hinders(holder) && (is_abandoned || !matches!(it, Trouble::Bucket(_)))
                 });

@@ -18,6 +18,9 @@ use crate::versions::Version;
 /// An entry of this size is data that moves, even if it is all of its commit.
 const LARGE_ENTRY_BYTES: u64 = 1 << 20;
 
+/// One of over this size has waited for its turn.
+const FREE_ENTRY_BYTES: u64 = 16 << 10;
+
 /// An entry that extended its log.
 pub struct Commit {
     /// Counts the commits of all logs.
@@ -81,6 +84,9 @@ impl Oracle {
         self.objects.entry(pack.clone()).or_insert(false);
         let side = |side| PackId { side: Some(side), ..pack.clone() };
         let has_side_packs = self.objects.range(side(0)..=side(u64::MAX)).any(|it| !is_mark(it.0));
+        if bytes > FREE_ENTRY_BYTES && !existed {
+            self.ledger.uploads.push(self.now());
+        }
         let is_large = has_side_packs || bytes >= LARGE_ENTRY_BYTES;
         if is_large && !is_mark(&pack) && !existed && pack.log.kind == Kind::Machine {
             let now = self.now();

@@ -56,7 +56,8 @@ impl Oracle {
         let idle = match attempt.call.ask {
             // Over a narrow link a save may have to wait its turn, for as long as others' data moves.
             _ if moves_data && had_narrow_link => {
-                let everyones = Vec::from_iter(self.ledger.moves.values().flatten().copied());
+                let everyones = self.ledger.moves.values().flatten().chain(&self.ledger.uploads);
+                let everyones = Vec::from_iter(everyones.copied());
                 self.time_without_progress(attempt, Some(&everyones))
             }
             _ if moves_data => self.time_without_progress(attempt, self.ledger.moves.get(name)),
