@@ -31,7 +31,10 @@ async fn keep_extending(env: &Env, socket: &OsStr) {
         {
             tracing::warn!(%error, ?socket, "cannot ask the supervisor for more time to stop");
         }
-        env.sleep(EXTEND_STOP_EVERY).await;
+        // The threads that commit can hang by themselves, and then nothing more will be saved.
+        let (ran, has_run) = tokio::sync::oneshot::channel();
+        let _task = env.spawn_aside(async move { ran.send(()).unwrap_or(()) });
+        let _ = tokio::join!(has_run, env.sleep(EXTEND_STOP_EVERY));
     }
 }
 
