@@ -128,6 +128,20 @@ fn one_healthy_peer_is_enough_though_the_others_are_out_of_reach_or_have_lost_th
 }
 
 #[test]
+fn nothing_is_lost_or_refused_when_half_of_a_fleet_loses_the_bucket() {
+    scenario_times(2, hosts(20), async |world| {
+        let (names, hosts) = (populate(world, "m", 100, 0).await, world.hosts());
+        let (lost, healthy) = hosts.split_at(10);
+        let lose = |host| world.break_bucket(bucket(Some(host), Symptom::Swallowed));
+        let _faults: Vec<_> = lost.iter().map(|host| lose(host)).collect();
+        let outcomes = traffic(world, &hosts[9..11], &names, seconds(30)).await;
+        assert_eq!(outcomes.iter().find(|it| it.is_err()), None);
+        assert_eq!(owned_by_any(world, &names, healthy), names);
+        demand_nothing_lost(world, &names);
+    });
+}
+
+#[test]
 fn a_host_turns_to_another_peer_when_its_relay_stops() {
     scenario(hosts(3), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
