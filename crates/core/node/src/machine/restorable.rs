@@ -103,6 +103,8 @@ impl Machines {
             let outcome = check.as_ref().and_then(|check| check.outcome.lock().clone());
             seen = seen.max(epoch());
             if first_epoch.is_some() && epoch().is_none() {
+                // An epoch may have begun, and the machine have been released, since the last look.
+                seen = seen.max(self.last_epoch_here(name));
                 let is_overtaken = is_overtaken(seen, check.as_ref());
                 return Err(if is_overtaken { overtaken() } else { RouteError::Moved(None) });
             }
@@ -131,6 +133,13 @@ impl Machines {
             }
             Some(outcome) => outcome,
         }
+    }
+
+    /// The epoch in which this host let go of the machine, unless the replica shows its next owner.
+    fn last_epoch_here(&self, name: &Name) -> Option<Epoch> {
+        let (row, here) =
+            (self.gossip().get(&LogName::machine(name))?, self.lease().incarnation().id);
+        row.machine().filter(|it| it.owner.is_none_or(|owner| owner == here)).map(|it| it.epoch)
     }
 
     /// Joins or begins the check of checkpoint `id`, unless its machine has too many under way.
