@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_store::{Class, Work};
+use roost_types::tuning::TICK;
 use roost_types::{Code, IncarnationId, Instant, Name, Position, Row, Task};
 
 use super::reconciler::{Lookup, Reconciler};
@@ -266,7 +267,13 @@ async fn rescue(
         && !is_being_claimed_again(local, delays, &row).await
     {
         let take = Command::Take { from: None, even_if_awake: false };
-        if let Err(error) = node.command(row.name().into(), take).await {
+        // The call would follow the machine to a later owner, and take it at once if that stopped.
+        let outcome = tokio::select! {
+            biased;
+            outcome = node.command(row.name().into(), take) => outcome.map(drop),
+            () = until_it_has_another_owner(local, &row) => Ok(()),
+        };
+        if let Err(error) = outcome {
             tracing::debug!(machine = %row.name(), %error, "cannot rescue yet");
             if error.code == Code::Damaged {
                 damaged.lock().insert(id, local.env.now() + REPAIR_DELAY);
@@ -277,6 +284,13 @@ async fn rescue(
     // The row is read from the bucket first, because its author may have deleted it before dying.
     if is_current(local, &row) {
         reconciler.enqueue([row.key]);
+    }
+}
+
+async fn until_it_has_another_owner(local: &LocalIncarnation, row: &Row) {
+    let owner = || local.gossip().get(&row.key).as_ref().and_then(owner_of);
+    while owner().is_none_or(|owner| Some(owner) == owner_of(row)) {
+        local.env.sleep_coarsely(TICK).await;
     }
 }
 
