@@ -546,7 +546,19 @@ impl World {
             pairs.sort_unstable();
         }
         tracing::info!(?how, "breaking the network");
-        let fault = self.trouble(Trouble::Network);
+        let is_unheard = |host: &Arc<Host>| match &how {
+            NetworkFault::Cut(pairs) | NetworkFault::Deaf(pairs) => {
+                pairs.iter().any(|&(from, to)| [from, to].contains(&host.address()))
+            }
+            NetworkFault::DeafToGossip(_) => false,
+            NetworkFault::Lossy { .. } => true,
+        };
+        let mut fault = self.trouble(Trouble::Network);
+        for host in self.hosts().into_iter().filter(is_unheard) {
+            let mut unheard = self.trouble(Trouble::Unheard(host.process.id()));
+            unheard.besides = fault.besides.take();
+            fault.besides = Some(Box::new(unheard));
+        }
         self.network_faults.lock().insert(fault.id, how);
         fault
     }

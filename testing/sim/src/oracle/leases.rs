@@ -80,7 +80,8 @@ impl Oracle {
         let (holder, is_taken) = (before.holder, !is_holders);
         let is_witness = self.witnesses_of(before).any(|it| it.holder == writer);
         if is_taken {
-            tracing::info!(%host, %incarnation, ?state, by = writer.0, "a lease is taken away");
+            let (number, ride_out, by) = (lease.number, lease.ride_out(), writer.0);
+            tracing::info!(%host, %incarnation, ?state, number, ?ride_out, by, "a lease is taken away");
             let since = before.changed_at.saturating_sub(AFTERMATH);
             // An outage may keep a host that exits from ending its lease, or make one give up a lease
             // whose creation has got no answer.
@@ -96,7 +97,7 @@ impl Oracle {
             let was_too_starved =
                 self.troubles.any_since(since, |it| it == Trouble::SlowerThanATerm(holder));
             // A narrow link alone is no excuse, since a host must not fill it with its own uploads.
-            let had_narrow_link = [Trouble::NarrowLink(holder), Trouble::Network]
+            let had_narrow_link = [Trouble::NarrowLink(holder), Trouble::Unheard(holder)]
                 .into_iter()
                 .all(|trouble| self.troubles.any_since(since, |it| it == trouble));
             // A link that is below the floor is one, where no peer may relay.

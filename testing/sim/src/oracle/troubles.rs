@@ -25,6 +25,8 @@ pub enum Trouble {
     BelowFloor(ProcessId),
     /// The network is unwell.
     Network,
+    /// That affects the heartbeats of this host, or their answers.
+    Unheard(ProcessId),
     /// Some guest has crashed or hung.
     Guest,
     /// This one has.
@@ -40,7 +42,8 @@ impl Trouble {
             Self::Killed(it) | Self::Paused(it) | Self::Starved(it) => Some(it),
             Self::SlowerThanATerm(it) | Self::NarrowLink(it) | Self::BelowFloor(it) => Some(it),
             Self::Bucket(host) => host,
-            Self::Network | Self::Guest | Self::OneGuest(_) | Self::Shortage => None,
+            Self::Network | Self::Unheard(_) => None,
+            Self::Guest | Self::OneGuest(_) | Self::Shortage => None,
         }
     }
 
@@ -51,7 +54,8 @@ impl Trouble {
             Self::Bucket(None) => true,
             Self::Starved(_) | Self::SlowerThanATerm(_) => false,
             Self::NarrowLink(_) | Self::BelowFloor(_) => false,
-            Self::Network | Self::Guest | Self::OneGuest(_) | Self::Shortage => false,
+            Self::Network | Self::Unheard(_) => false,
+            Self::Guest | Self::OneGuest(_) | Self::Shortage => false,
         }
     }
 }

@@ -40,6 +40,13 @@ pub fn scenario_times(schedules: u64, setup: Setup, script: impl AsyncFn(&World)
     }
 }
 
+/// Runs `script` so many times on a fleet whose hosts relay calls to the bucket, and on one whose
+/// hosts do not.
+pub fn with_and_without_relays(schedules: u64, setup: Setup, script: impl AsyncFn(&World)) {
+    scenario_times(schedules, setup.clone(), &script);
+    scenario_times(schedules, setup.without_relays(), &script);
+}
+
 pub fn create(idle_timeout_ms: u64) -> Ask {
     let settings = Settings { memory_mib: 8, disk_mib: 8, idle_timeout_ms, ..Settings::default() };
     Ask::Create { settings, is_named: true }

@@ -33,7 +33,7 @@ fn a_host_whose_every_call_is_slow_keeps_its_lease_and_goes_on_answering() {
 #[test]
 fn a_host_whose_bucket_is_too_slow_to_keep_its_lease_live_hands_its_machines_over() {
     for (there_ms, back_ms) in [(2500, 2500), (0, 5000)] {
-        scenario_times(3, hosts(3).without_relays(), async |world| {
+        with_and_without_relays(3, hosts(3), async |world| {
             let names = populate(world, "m", 6, 0).await;
             world.pass_ms(3000).await;
             let (owner, others) = owner_and_others(world, &names[0]);
@@ -50,7 +50,7 @@ fn a_host_whose_bucket_is_too_slow_to_keep_its_lease_live_hands_its_machines_ove
 #[test]
 fn a_host_whose_lease_is_never_live_hands_over_even_if_most_hosts_are_not_prompt() {
     for count in [2, 3] {
-        scenario_times(3, hosts(count).without_relays(), async |world| {
+        with_and_without_relays(3, hosts(count), async |world| {
             let names = populate(world, "m", 6, 0).await;
             world.pass_ms(3000).await;
             let (_, others) = owner_and_others(world, &names[0]);
@@ -216,7 +216,7 @@ fn a_leaving_host_waits_for_the_commits_of_a_machine_that_it_comes_to_own_late()
 
 #[test]
 fn machines_are_handed_over_while_only_one_host_in_five_is_prompt() {
-    scenario(hosts(5).without_relays(), async |world| {
+    with_and_without_relays(8, hosts(5), async |world| {
         let names = populate(world, "m", 6, 0).await;
         world.pass_ms(3000).await;
         let (_, others) = owner_and_others(world, &names[0]);

@@ -54,7 +54,7 @@ fn a_host_that_was_away_until_a_revocation_was_forgotten_does_not_bring_the_toke
 #[test]
 fn a_host_that_is_cut_off_in_any_way_accepts_a_revoked_token_for_under_a_minute() {
     for (lacks_bucket, lacks_peers) in [(true, false), (false, true), (true, true)] {
-        scenario_times(2, hosts(3).without_relays(), async |world| {
+        with_and_without_relays(2, hosts(3), async |world| {
             let all = world.hosts();
             make_tokens(world, &all[1]).await;
             let faults = [
