@@ -150,6 +150,7 @@ async fn a_host_that_has_deadlocked_stops_renewing_but_not_at_once() {
     let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
     let deadlock = move || lock.recv().unwrap_or(());
     let held = fence.acquire_lease(host, address, DEFAULT_RIDE_OUT, deadlock).await;
+    held.set_candidates(Vec::new(), false);
     let read = async || fence.read_lease(held.incarnation().id, Class::Lease).await.unwrap();
     let first = read().await;
     sleep(roost_fence::tuning::MAX_STALL + TERM).await;

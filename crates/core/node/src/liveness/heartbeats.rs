@@ -76,7 +76,7 @@ impl Heartbeats {
     /// Keeps the candidates to witness the lease, and to relay its renewals, in step with gossip.
     /// This alone runs among the requests.
     async fn choose_witnesses(self: Arc<Self>, env: Env, relays: Arc<Relays>) {
-        let mut chosen = (Vec::new(), false);
+        let mut chosen = (Vec::new(), true);
         loop {
             let candidates = self.membership.candidates_to_witness();
             let has_peers = !candidates.is_empty() || self.membership.misses_a_peer();

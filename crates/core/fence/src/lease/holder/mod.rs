@@ -74,7 +74,8 @@ pub(super) struct Holder {
     ride_out: Duration,
     /// The peers that should be witnesses, best first.
     candidates: Vec<(IncarnationId, SocketAddr)>,
-    /// Whether any other host may be alive, in reach or not.
+    /// Whether any other host may be alive, in reach or not. That is assumed until the host has
+    /// looked, which takes a starved one longer than a term.
     has_peers: bool,
     peers: BTreeMap<IncarnationId, Peer>,
     has_stopped: bool,
@@ -92,7 +93,7 @@ impl Holder {
             needed: BTreeSet::new(),
             ride_out: TERM,
             candidates: Vec::new(),
-            has_peers: false,
+            has_peers: true,
             peers: BTreeMap::new(),
             has_stopped: false,
         }

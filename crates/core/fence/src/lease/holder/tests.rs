@@ -34,6 +34,7 @@ fn rounds(holder: &mut Holder, ms: std::ops::RangeInclusive<u64>, silent: &[u64]
 /// A holder whose last write, at 1 s, names the witnesses 1 to 4.
 fn witnessed() -> Holder {
     let mut holder = Holder::new(ME, at(0), RIDE_OUT);
+    holder.set_has_peers(false);
     offer(&mut holder, &[1, 2, 3, 4, 5, 6]);
     rounds(&mut holder, 750..=1000, &[]);
     assert_eq!(holder.begin_write(at(1000)).witnesses, ids(&[1, 2, 3, 4]));
@@ -44,6 +45,7 @@ fn witnessed() -> Holder {
 #[test]
 fn without_witnesses_a_write_lasts_a_term_and_grants_add_nothing() {
     let mut holder = Holder::new(ME, at(0), RIDE_OUT);
+    holder.set_has_peers(false);
     assert_eq!(holder.begin_write(at(600)).ride_out, TERM);
     holder.on_landed(holder.last_number);
     offer(&mut holder, &[1]);
@@ -161,4 +163,14 @@ fn a_holder_that_reaches_none_of_its_peers_rides_out_on_its_writes_alone() {
     assert_eq!((write.ride_out, holder.live_until()), (Duration::from_millis(7500), at(2400)));
     holder.on_landed(write.number);
     assert_eq!((holder.live_until(), holder.write_due()), (at(7800), at(1200)));
+}
+
+/// A starved host renews its lease several times before it has looked for its peers.
+#[test]
+fn a_holder_records_only_a_term_once_it_knows_that_it_is_alone_and_not_before() {
+    let start = Instant::default();
+    let mut holder = Holder::new(IncarnationId(1), start, MAX_UNWITNESSED_RIDE_OUT);
+    assert_eq!(holder.begin_write(start).ride_out, MAX_UNWITNESSED_RIDE_OUT);
+    holder.set_has_peers(false);
+    assert_eq!(holder.begin_write(start).ride_out, TERM);
 }
