@@ -35,7 +35,10 @@ nothing during the wait, and a host that had really lost the bucket was replaced
 ## Beside a build of format 5
 
 Relaying does not wait for the fleet's format, or a fleet in the middle of an upgrade would have neither it nor the wait that it replaces. Nothing of it is stored. An old host drops the new datagram unread, and calls go only to a peer that has answered one.
-A new host grants to the old held-up heartbeat as to any other, and ignores vouches. So an old host whose link narrows in a burst has only its ride-out, if a new one watches it.
+
+We first deleted the wait altogether. A check on real processes then lost a guest's memory in six runs of six, on a link that narrowed to 1.5 MiB/s, whenever the holder was new and all its peers old, or the other way round.
+That is the first and the last host of every upgrade. So while the format is 5, a holder whose renewal is late within 8 s of an upload's landing sends the held-up heartbeat, and witnesses wait for it as they did (`crates/core/fence/src/held_up.rs`).
+Vouches were not brought back, so a new watcher that is cut off from such a holder does not wait.
 
 ## What it costs
 

@@ -20,6 +20,7 @@ mod evidence;
 pub mod fleet;
 pub mod fork;
 pub mod gc;
+mod held_up;
 mod image;
 pub mod index;
 mod inheritance;

@@ -225,8 +225,8 @@ fn a_sigterm_refuses_no_request_while_much_memory_is_uploaded() {
 /// In the middle of a large suspend, a host's link drops to `kib_per_s`, with calls in order of
 /// arrival. A neighbour on that host is asked through `other_hosts` for 45 s, and must never boot
 /// unless its host `is_cut_off` from them.
-fn narrow_in_a_burst(kib_per_s: u64, other_hosts: usize, is_cut_off: bool) {
-    scenario_times(SCHEDULES, one_host(50), async |world| {
+fn narrow_in_a_burst(setup: Setup, kib_per_s: u64, other_hosts: usize, is_cut_off: bool) {
+    scenario_times(SCHEDULES, setup, async |world| {
         let (host, big) = (the_host(world), create_large(world, "big", 1024, 0).await);
         let neighbour = create_large(world, "neighbour", 1024, 0).await;
         let others: Vec<_> = (0..other_hosts).map(|_| world.add_host()).collect();
@@ -257,17 +257,24 @@ fn narrow_in_a_burst(kib_per_s: u64, other_hosts: usize, is_cut_off: bool) {
 
 #[test]
 fn a_host_keeps_its_lease_when_its_link_narrows_in_a_burst() {
-    narrow_in_a_burst(1536, 4, false);
+    narrow_in_a_burst(one_host(50), 1536, 4, false);
 }
 
 /// H1.
 #[test]
 fn a_host_keeps_its_lease_when_its_link_all_but_stops_in_a_burst() {
-    narrow_in_a_burst(256, 2, false);
+    narrow_in_a_burst(one_host(50), 256, 2, false);
 }
 
 /// Such a host looks just like a dead one, and may be replaced.
 #[test]
 fn a_host_whose_link_narrows_while_it_is_cut_off_from_every_peer_gives_no_wrong_answer() {
-    narrow_in_a_burst(1536, 4, true);
+    narrow_in_a_burst(one_host(50), 1536, 4, true);
+}
+
+/// As beside a build of that format, which relays nothing.
+#[test]
+fn in_a_fleet_of_format_5_witnesses_wait_for_a_host_whose_link_narrows_in_a_burst() {
+    let setup = Setup { max_format: Some(roost_types::FleetFormat(5)), ..one_host(50) };
+    narrow_in_a_burst(setup.without_relays(), 1536, 2, false);
 }

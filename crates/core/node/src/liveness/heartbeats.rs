@@ -93,7 +93,10 @@ impl Heartbeats {
         let from = self.me().address;
         loop {
             for (to, heartbeat) in self.lease.heartbeats() {
-                self.send(to, Message::Heartbeat { from, heartbeat });
+                match self.lease.is_held_up() {
+                    true => self.send(to, Message::HeldUp { from, heartbeat }),
+                    false => self.send(to, Message::Heartbeat { from, heartbeat }),
+                }
             }
             self.lease.heartbeats_are_due().await;
         }
@@ -127,8 +130,11 @@ impl Heartbeats {
     /// Handles a datagram. If it is an observer's report, that is returned.
     pub(super) fn on_datagram(&self, datagram: &[u8]) -> Option<(IncarnationId, Verdict)> {
         match Message::decode(datagram).ok()? {
-            Message::Heartbeat { from, heartbeat } | Message::HeldUp { from, heartbeat } => {
+            Message::Heartbeat { from, heartbeat } => {
                 self.send(from, Message::Grant(self.watches.on_heartbeat(heartbeat)?));
+            }
+            Message::HeldUp { from, heartbeat } => {
+                self.send(from, Message::Grant(self.watches.on_held_up(heartbeat)?));
             }
             Message::Grant(grant) => self.lease.on_grant(grant),
             Message::Missed { from, peer } => {
