@@ -44,6 +44,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [Checks from outside](runs/outside-checks.md) | Every run of the check of [the frozen promises](promises.md) on real processes, with its build, seed and verdict. |
 | [What the fixes cost](runs/cost-of-the-fixes.md) | Wakes of probes and of Linux guests, in turn with `8c13f9e`. |
 | [The soak](runs/soak.md) | Half an hour of churn, to see whether anything grows without end. |
+| [Breaking format 6](runs/breaking-format-6.md) | Uploads, upgrades, leaving, relays and `force` on real processes, checked separately. |
 
 ## Earlier names
 

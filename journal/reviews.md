@@ -1291,3 +1291,28 @@ A tester who had written none of them read `5b602419`, `68a5a851`, `6bddd7cd`, `
 | The test replaced for P58 | Read. | The old one required the connection to stay open, which was the fault. The new one is as strict about a refusal that comes at once, and requires the header and the close. It no longer makes a next call, and the host's new test sees no answer with the status 200. So neither shows that the next call succeeds, as the runs above did. |
 | The test replaced for P54 | Read. | The old one was not wrong. It went with the fix that was undone, and its case is kept as a script that is expected to fail. The new one asserts the opposite for the second process and the same for the first, and depends on no timing. |
 | The test changed for W59 | Read. | It is as strict. Its viewer now has a stream, as a real one has, and no assertion or time was changed. A viewer whose stream has gone has a new test. None has a client that gives input before it asks for the end. |
+
+## The tests that changed with format 6
+
+Every test that was changed or removed from `90e4309c` to `09b53b24` was checked separately, by a tester who had changed none of them. They were read, and
+not run, unless it says so. [The runs on real processes](runs/breaking-format-6.md) have a page of their own.
+
+| Tests | Verdict |
+| --- | --- |
+| Fourteen scenarios that now have `without_relays` | **Milder in part.** They were run with relays. Five need the switch, since their fault no longer happens. Nine pass either way, and now leave the fleet that ships untested. Those that matter are the revoked token at a host that is cut off, and three hand-overs in `slow_bucket`. |
+| The script of H1 for a holder that is cut off from every witness | **Milder.** It demanded that memory is kept, and its replacement allows the loss. The assumption names only a host that reaches neither the bucket nor a peer, and this one has a narrow link. |
+| The oracle's excuse for a narrow link in a partition | **Wider than it need be.** Any fault of the network counts, even one that spares the holder. Its demand that a relay saves a lease is new, and stricter. |
+| The tests of the wait for a held-up holder, and of vouching | They went with their code. Nothing replaced them for a fleet of both builds, where memory is now lost. |
+| The oracle's partial writes to a disk | Right. Only a write that was held back may be partial, and once it has ended a new version demands all of it. |
+| The oracle's overtaken captures | Right. A checkpoint or a fork must still be one capture, no older than its call, and a suspend is excused only if a later disk has landed or its memory has expired. |
+| What the oracle counts as progress | An entry of 1 MiB is right. **The wait for a turn is wider than it need be:** any host's narrow link lets any host's uploads count, where only the owner's should. That can hide a late answer, but no loss. |
+| A delete of a fork's child as an excuse for its 502 | Right. It is the rule for a create, with the same window. |
+| Two tests in `full_link` that looked into the bucket | As strict. They now wait out the minute, and still cut the power and read. The second leans on the host's own refusal at 55 s for each write's deadline. |
+| The unit tests of giving way, the commit queue, starvation and the agent's budgets | They went with their code. The scenarios of `uploads`, `narrow_links` and `last_sync` demand the outcomes. |
+| `last_sync`, `syncing`, `flushing` and the Linux reboots | Changed as `force` requires, and stricter about files. Each refusal must still come within 10 s. |
+| Expected failures that became assumptions | Each now asserts what still holds, such as a retryable refusal or kept memory. |
+| `is_running` and `pause` after a crash | Changed as intended: a host that cannot know now refuses. |
+| The agent's other tests | As strict, with two exceptions that are small. Input that needs neither room nor a disk is 4,000 bytes and was 8,000, and a stream that is cut short has another code. |
+| Formats, backups, fixtures and the rolling mix | Only the writers and messages of formats 1 to 4 have gone. The mix raises the format once, where it did twice. |
+| The trial `stale-owner` without namespaces | It pauses the owner, since its peers would now renew its lease. |
+| The stages of the gate and its runner's settings | No seed, limit or retry count has changed. The simulator now runs on the debug build. |
