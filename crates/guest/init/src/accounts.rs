@@ -4,6 +4,8 @@
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
+use crate::defaults::Defaults;
+
 /// Who a request acts for, or a command runs as.
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "the fields are those of `/etc/passwd` and `/etc/group`")]
@@ -40,6 +42,8 @@ impl User {
 pub struct Accounts {
     passwd: String,
     group: String,
+    /// The image's `USER`.
+    usual: Option<String>,
 }
 
 /// The lines of either file: a name, a number, and the fields after it.
@@ -50,32 +54,53 @@ fn lines(file: &str) -> impl Iterator<Item = (&str, u32, Vec<&str>)> {
     })
 }
 
+/// A user that `/etc/passwd` does not have.
+fn unlisted(name: &str, uid: u32) -> User {
+    let (home, shell) = ("/".into(), "/bin/sh".into());
+    User { name: name.into(), uid, gid: 0, groups: Vec::new(), home, shell }
+}
+
 fn name_in(file: &str, id: u32) -> String {
     let line = lines(file).find(|(_, number, _)| *number == id);
     line.map_or_else(|| id.to_string(), |(name, ..)| name.to_owned())
 }
 
 impl Accounts {
+    /// From the texts of both files, and the image's `USER` if it has one.
+    pub fn new(passwd: String, group: String, usual: Option<String>) -> Self {
+        Self { passwd, group, usual }
+    }
+
     /// Reads both. A file that cannot be read counts as empty.
     pub fn read() -> Self {
         let read = |path| String::from_utf8_lossy(&std::fs::read(path).unwrap_or_default()).into();
-        Self { passwd: read("/etc/passwd"), group: read("/etc/group") }
+        Self::new(read("/etc/passwd"), read("/etc/group"), Defaults::read().user)
     }
 
     /// The user of this name, or the usual one. There is always a root.
     pub fn user(&self, name: Option<&str>) -> Option<User> {
-        match (self.find(name.unwrap_or(crate::USER)), name) {
-            (Some(user), _) => Some(user),
-            (None, None | Some("root")) => Some(self.find("root").unwrap_or_else(|| User {
-                name: "root".into(),
-                uid: 0,
-                gid: 0,
-                groups: Vec::new(),
-                home: "/".into(),
-                shell: "/bin/sh".into(),
-            })),
-            (None, Some(_)) => None,
+        match (name, &self.usual) {
+            (Some("root"), _) => Some(self.find("root").unwrap_or_else(|| unlisted("root", 0))),
+            (Some(name), _) => self.find(name),
+            (None, Some(usual)) => self.as_in_docker(usual),
+            (None, None) => self.find(crate::USER).or_else(|| self.user(Some("root"))),
         }
+    }
+
+    /// `USER` or `USER:GROUP`. A number needs no account, and a group replaces all the user's own.
+    fn as_in_docker(&self, text: &str) -> Option<User> {
+        let (user, group) = text.split_once(':').unwrap_or((text, ""));
+        let user = match user.parse() {
+            Ok(uid) => self.find(&self.user_name(uid)).unwrap_or_else(|| unlisted(user, uid)),
+            Err(_) => self.user(Some(if user.is_empty() { "root" } else { user }))?,
+        };
+        let named = || lines(&self.group).find(|(name, ..)| *name == group).map(|(_, id, _)| id);
+        let user = match group {
+            "" => user,
+            _ => User { gid: group.parse().ok().or_else(named)?, groups: Vec::new(), ..user },
+        };
+        // To the kernel this number means "stay as you are", which is root.
+        (user.uid != u32::MAX && user.gid != u32::MAX).then_some(user)
     }
 
     fn find(&self, wanted: &str) -> Option<User> {
@@ -109,6 +134,7 @@ mod tests {
         let accounts = Accounts {
             passwd: "junk\nuser:x:1000:100::/home/user:/bin/bash\n".into(),
             group: "sudo:x:27:other,user\nusers:x:100:\nelse:x:5:username\n".into(),
+            usual: None,
         };
         let user = accounts.user(None).unwrap();
         assert_eq!((user.uid, user.gid, &user.groups[..]), (1000, 100, &[27][..]));
@@ -118,10 +144,29 @@ mod tests {
         assert_eq!(accounts.user(Some("nobody")), None);
     }
 
+    #[test]
+    fn an_images_user_is_a_name_or_a_number_and_may_have_a_group() {
+        let ids = |usual: &str, asked| {
+            let (passwd, group) = ("app:x:5:6::/app:/bin/sh", "staff:x:50:\nwheel:x:10:app");
+            let user = Accounts::new(passwd.into(), group.into(), Some(usual.into())).user(asked);
+            user.map(|user| (user.uid, user.gid, user.groups))
+        };
+        for usual in ["app", "5", "app:"] {
+            assert_eq!(ids(usual, None), Some((5, 6, vec![10])));
+        }
+        assert_eq!(ids("app:staff", None), Some((5, 50, vec![])));
+        assert_eq!(ids("77", None), Some((77, 0, vec![])));
+        assert_eq!(ids("77:88", None), Some((77, 88, vec![])));
+        assert_eq!(ids("app", Some("root")), Some((0, 0, vec![])));
+        for usual in ["nobody", "app:nobody", "4294967295", "5:4294967295"] {
+            assert_eq!(ids(usual, None), None);
+        }
+    }
+
     proptest! {
         #[test]
         fn there_is_a_root_whatever_the_files_hold(passwd in "(root|:|0|\n|.){0,40}", group: String) {
-            let accounts = Accounts { passwd, group };
+            let accounts = Accounts::new(passwd, group, None);
             prop_assert_eq!(accounts.user(Some("root")).unwrap().name, "root");
         }
     }

@@ -9,6 +9,7 @@
 pub mod accounts;
 pub mod cgroups;
 mod console;
+pub mod defaults;
 mod hosts;
 mod oom;
 mod parking;

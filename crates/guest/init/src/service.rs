@@ -1,6 +1,5 @@
 //! Keeps the machine's service running: the shell command that its user has declared.
 
-use std::path::Path;
 use std::process::Stdio;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
@@ -11,6 +10,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatu
 
 use crate::accounts::Accounts;
 use crate::cgroups::{self, SERVICE};
+use crate::defaults::Defaults;
 use crate::tuning::{MAX_RESTART_DELAY, MIN_RESTART_DELAY, STOP_CHECK_INTERVAL, STOP_TIMEOUT};
 use crate::{console, report};
 
@@ -99,12 +99,14 @@ impl Supervisor {
     fn spawn(&self, script: &str) -> io::Result<Pid> {
         let user = Accounts::read().user(None).ok_or(io::ErrorKind::NotFound)?;
         let mut command = crate::command("/bin/sh");
-        command.args(["-c", script]).envs(user.environment()).stdin(Stdio::null());
+        command.args(["-c", script]).stdin(Stdio::null());
+        let image = Defaults::read();
+        command.envs(user.environment()).envs(&image.environment);
         // Root may have removed the device, and the service then writes where init would.
         if let Ok(console) = console::open() {
             command.stdout(console.try_clone()?).stderr(console);
         }
-        command.current_dir(if user.home.is_dir() { &user.home } else { Path::new("/") });
+        command.current_dir(image.directory_for(&user));
         // If the agent removes the cgroup while it is still empty, this fails and is tried again.
         cgroups::confine_to(&mut command, SERVICE.as_ref())?;
         crate::become_on_exec(&mut command, &user);

@@ -10,6 +10,7 @@ use anyhow::Context;
 use roost_types::PAGE_BYTES;
 use rustix::mount::MountFlags;
 
+use crate::defaults::Defaults;
 use crate::protocol::{GUEST, HOST};
 use crate::{hosts, report, sys, volume};
 
@@ -144,6 +145,7 @@ fn prepare_image() -> anyhow::Result<()> {
     symlink("/proc/sys/kernel/hostname", "/etc/hostname")?;
     fs::write("/etc/resolv.conf", format!("nameserver {HOST}\n"))?;
     add_accounts().context("cannot add the accounts")?;
+    Defaults::read().prepare()?;
     Ok(fs::write(done, "")?)
 }
 

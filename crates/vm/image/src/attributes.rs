@@ -1,28 +1,25 @@
 //! Carries an archive's extended attributes, such as file capabilities, into its filesystem.
 //!
-//! `tar --xattrs` cannot: under `fakeroot` the files that have any are left without a type. Nor can
-//! the `tar` crate, which ends a value at its first newline. So they are read here, and `debugfs`
-//! sets them in the finished filesystem. So are dates after 2038, which `mke2fs` would wrap.
+//! `tar --xattrs` cannot: under `fakeroot` the files that have any are left without a type. So they
+//! are read here, and `debugfs` sets them in the finished filesystem. So are dates after 2038,
+//! which `mke2fs` would wrap.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs;
-use std::io::{self, BufReader, Read};
+use std::io::Read;
 use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Stdio;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use roost_init::HOME;
 
-use crate::tuning::{MAX_ATTRIBUTE_BYTES, MAX_TAR_HEADER_BYTES};
+use crate::members::{self, Member, Members, Records};
+use crate::tools::read_archive;
+use crate::tuning::MAX_ATTRIBUTE_BYTES;
 
-const DECOMPRESS: &str = r#"for program in gzip zstd xz bzip2 lzip lzop; do
-    $program -t </archive >/dev/null 2>&1 && exec $program -dc </archive
-done
-exec cat /archive"#;
-const BLOCK_BYTES: u64 = 512;
 /// The names that ext4 can hold begin with one of these.
 const NAMESPACES: [&str; 4] = ["user.", "trusted.", "security.", "system.posix_acl_"];
 /// `debugfs` would store a part of a longer name.
@@ -34,17 +31,10 @@ const MAX_PATH_BYTES: usize = 3072;
 const LATE_TIMES: RangeInclusive<u64> = 1 << 31..=(7 << 31) - 1;
 const MTIME: &[u8] = b"mtime";
 
-/// The keys and values of a pax header.
-type Records = BTreeMap<Vec<u8>, Vec<u8>>;
-
 /// Sets the attributes of `archive` in `disk`, which are both in `workspace`. Returns a warning
 /// about any that Linux has no place for. This blocks.
 pub fn copy(workspace: &Path) -> anyhow::Result<Option<String>> {
-    let mut decompress = roost_qemu::jailed("sh", workspace);
-    decompress.args(["-c", DECOMPRESS]).stdin(Stdio::null()).stdout(Stdio::piped());
-    let mut child = decompress.spawn()?;
-    let files = read(BufReader::new(child.stdout.take().context("it has no pipe")?));
-    child.wait()?;
+    let files = read_archive(workspace, |archive| read(archive))?;
 
     let folder = workspace.join("attributes");
     fs::create_dir(&folder)?;
@@ -100,85 +90,26 @@ fn quoted(text: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
 }
 
 /// The attributes, access lists and late date of each file that has any, by its absolute path.
-fn read(mut archive: impl Read) -> anyhow::Result<BTreeMap<Vec<u8>, Records>> {
-    let (mut files, mut records, mut total_bytes) = (BTreeMap::new(), Records::new(), 0);
-    let mut header = tar::Header::new_old();
-    loop {
-        match archive.read_exact(header.as_mut_bytes()) {
-            Ok(()) if header.as_bytes().iter().any(|&byte| byte != 0) => {}
-            Ok(()) => return Ok(files),
-            // GNU tar takes this for the end.
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                bail!("it is not a whole tar file, since it lacks the zeros that end one")
-            }
-            Err(error) => return Err(error.into()),
+fn read(archive: impl Read) -> anyhow::Result<BTreeMap<Vec<u8>, Records>> {
+    let (mut members, mut files, mut total_bytes) = (Members::new(archive), BTreeMap::new(), 0);
+    while let Some(Member { header, path, mut records, .. }) = members.advance()? {
+        let (path, mtime) = (absolute(&path), members::mtime(&header, &records));
+        records.retain(|key, _| members::is_attribute(key));
+        if let Some(mtime) = mtime.filter(|it| LATE_TIMES.contains(it)) {
+            records.insert(MTIME.into(), mtime.to_string().into());
         }
-        let (kind, mut size) = (header.entry_type(), header.entry_size()?);
-        let mut data = Vec::new();
-        if kind.is_pax_local_extensions() || kind.is_gnu_longname() {
-            ensure!(size <= MAX_TAR_HEADER_BYTES, "a header is too long");
-            archive.by_ref().take(size).read_to_end(&mut data)?;
+        // A later member replaces an earlier one of its name.
+        files.remove(&path);
+        if !records.is_empty() && !Path::new(OsStr::from_bytes(&path)).starts_with(HOME) {
+            total_bytes +=
+                path.len() + records.iter().map(|(k, v)| k.len() + v.len()).sum::<usize>();
+            ensure!(total_bytes <= MAX_ATTRIBUTE_BYTES, "there are too many");
+            files.insert(path, records);
         }
-        if kind.is_pax_local_extensions() {
-            records = parse(&data).context("a header is malformed")?;
-        } else if kind.is_gnu_longname() {
-            let name = data.split(|&byte| byte == 0).next().unwrap_or_default();
-            records.insert(b"path".into(), name.into());
-        } else if !kind.is_gnu_longlink() && !kind.is_pax_global_extensions() {
-            let mut records = std::mem::take(&mut records);
-            let mut take = |key: &str| records.remove(key.as_bytes());
-            size = take("size").map_or(Some(size), |it| number(&it)).context("a size is odd")?;
-            let path = take("GNU.sparse.name").or(take("path"));
-            let path = absolute(path.as_deref().unwrap_or(&header.path_bytes()));
-            let seconds = |time: Vec<u8>| number(time.split(|&byte| byte == b'.').next()?);
-            let mtime = take("mtime").map_or(header.mtime().ok(), seconds);
-            records.retain(|key, _| {
-                key.starts_with(b"SCHILY.xattr.") || key.starts_with(b"SCHILY.acl.")
-            });
-            if let Some(mtime) = mtime.filter(|it| LATE_TIMES.contains(it)) {
-                records.insert(MTIME.into(), mtime.to_string().into());
-            }
-            // A later member replaces an earlier one of its name.
-            files.remove(&path);
-            if !records.is_empty() && !Path::new(OsStr::from_bytes(&path)).starts_with(HOME) {
-                total_bytes +=
-                    path.len() + records.iter().map(|(k, v)| k.len() + v.len()).sum::<usize>();
-                ensure!(total_bytes <= MAX_ATTRIBUTE_BYTES, "there are too many");
-                files.insert(path, records);
-            }
-            let mut has_more =
-                kind.is_gnu_sparse() && header.as_gnu().is_some_and(|it| it.is_extended());
-            while has_more {
-                let mut map = tar::GnuExtSparseHeader::new();
-                archive.read_exact(map.as_mut_bytes())?;
-                has_more = map.is_extended();
-            }
-            // These have no data, whatever size they state.
-            if kind.is_dir() || kind.is_hard_link() {
-                size = 0;
-            }
-        }
-        let rest = size.checked_next_multiple_of(BLOCK_BYTES).context("a size is odd")?
-            - data.len() as u64;
-        io::copy(&mut archive.by_ref().take(rest), &mut io::sink())?;
     }
-}
-
-/// Each record is its whole length, a space, `key=value` and a newline.
-fn parse(mut data: &[u8]) -> Option<Records> {
-    let mut records = Records::new();
-    while let Some(space) = data.iter().position(|&byte| byte == b' ') {
-        let (record, rest) = data.split_at_checked(number(&data[..space])? as usize)?;
-        let record = record.get(space + 1..)?.strip_suffix(b"\n")?;
-        let equals = record.iter().position(|&byte| byte == b'=')?;
-        records.insert(record[..equals].into(), record[equals + 1..].into());
-        data = rest;
-    }
-    Some(records)
-}
-
-fn number(digits: &[u8]) -> Option<u64> {
-    str::from_utf8(digits).ok()?.parse().ok()
+    // GNU tar does not mind.
+    ensure!(members.is_whole, "it is not a whole tar file, since it lacks the zeros that end one");
+    Ok(files)
 }
 
 fn absolute(path: &[u8]) -> Vec<u8> {

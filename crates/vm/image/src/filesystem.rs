@@ -1,17 +1,18 @@
 //! From a tar file to an ext4 filesystem with Roost's own programs in it. This needs no privilege.
 
 use std::fs::{self, DirBuilder, File, Permissions};
-use std::io;
+use std::io::{self, BufWriter};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, ensure};
+use roost_init::defaults::{self, Defaults};
 use roost_init::{HOME, LOADER};
 use tokio::process::Command;
 
-use crate::attributes;
-use crate::tools::{Progress, run, tool};
+use crate::tools::{Progress, read_archive, run, tool};
+use crate::{attributes, oci};
 
 /// Under `fakeroot`, so that owners and modes reach the filesystem and not this computer.
 const UNPACK_AND_FORMAT: &str = r#"set -e
@@ -24,7 +25,8 @@ mke2fs -q -t ext4 -b 4096 -m 1 -E lazy_itable_init=1,lazy_journal_init=1 -d /roo
     { echo "it may need a larger --disk-mib" >&2; exit 1; }
 "#;
 
-/// Makes a filesystem of `size_mib` in a sparse file under `scratch`.
+/// Makes a filesystem of `size_mib` in a sparse file under `scratch`. The archive holds its files,
+/// or a container image.
 ///
 /// An archive can lead `tar` to read and write outside its directory, by links that change as it
 /// goes. So it is unpacked in a jail, where there is nothing else to reach.
@@ -44,9 +46,18 @@ pub async fn make(
     let source = archive.to_owned();
     let copying = move || io::copy(&mut File::open(source)?, &mut File::create(copy)?);
     tokio::task::spawn_blocking(copying).await?.with_context(unusable)?;
+    let place = workspace.clone();
+    let flattening = tokio::task::spawn_blocking(move || flatten_if_image(&place, size_mib));
+    let defaults = flattening.await?.with_context(unusable)?;
     File::create(&disk)?;
     // First, since the archive's links could lead later writes out of the directory.
-    add_own_programs(&root.join(HOME.trim_start_matches('/'))).await?;
+    let home = root.join(HOME.trim_start_matches('/'));
+    add_own_programs(&home).await?;
+    if let Some(defaults) = defaults {
+        let file = home.join(defaults::FILE);
+        fs::write(&file, serde_json::to_vec(&defaults)?)?;
+        fs::set_permissions(file, Permissions::from_mode(0o644))?;
+    }
     fs::set_permissions(&root, Permissions::from_mode(0o755))?;
 
     let mut command = Command::from(roost_qemu::jailed("fakeroot", &workspace));
@@ -60,6 +71,18 @@ pub async fn make(
         step.suspend(|| eprintln!("warning: {warning}"));
     }
     Ok(disk)
+}
+
+/// If the workspace's archive is a container image, replaces it with one of that image's files.
+fn flatten_if_image(workspace: &Path, size_mib: u32) -> anyhow::Result<Option<Defaults>> {
+    let flat = tempfile::NamedTempFile::new_in(workspace)?;
+    let (output, disk_bytes) = (BufWriter::new(flat.as_file()), u64::from(size_mib) << 20);
+    let defaults =
+        read_archive(workspace, |input| oci::flatten(input, output, disk_bytes, workspace))??;
+    if defaults.is_some() {
+        flat.persist(workspace.join("archive"))?;
+    }
+    Ok(defaults)
 }
 
 /// Copies this very program and `mke2fs`, with their libraries, so that they run in any image.

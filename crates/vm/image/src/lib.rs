@@ -1,11 +1,14 @@
 //! Makes the images that Linux machines start from.
 //!
 //! An image is a root disk and a snapshot of a machine that has booted from it. [`debian`] fetches
-//! packages, [`filesystem`] makes the disk, and [`snapshot`] boots it and puts both in the bucket.
+//! packages, [`oci`] flattens a container image, [`filesystem`] makes the disk, and [`snapshot`]
+//! boots it and puts both in the bucket.
 
 mod attributes;
 mod debian;
 mod filesystem;
+mod members;
+mod oci;
 mod snapshot;
 mod tools;
 mod tuning;
@@ -37,7 +40,8 @@ pub enum Make {
         #[command(flatten)]
         flags: Flags,
     },
-    /// Make an image from a root filesystem in a tar file, such as `docker export` writes
+    /// Make an image from an OCI archive, the output of `docker save`, or a root filesystem in a tar
+    /// file
     Import {
         /// What to call it
         name: Name,

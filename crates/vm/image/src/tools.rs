@@ -1,5 +1,7 @@
 //! Running other programs, and telling what is going on.
 
+use std::io::{self, Read};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -9,6 +11,13 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
 use crate::tuning::ERROR_LINES;
+
+/// The first program that makes a byte of it is the right one.
+const DECOMPRESS: &str = r#"for program in gzip zstd xz bzip2 lzip lzop; do
+    bytes=$($program -dc </archive 2>/dev/null | head -c 1 | wc -c)
+    [ "$bytes" = 0 ] || exec $program -dc </archive
+done
+exec cat /archive"#;
 
 /// On a terminal a spinner for each step; elsewhere a line.
 #[derive(Default)]
@@ -35,6 +44,16 @@ pub fn tool(program: &str) -> Command {
     let path = std::env::var("PATH").unwrap_or_default();
     command.env("PATH", format!("{path}:/usr/sbin:/sbin")).stdin(Stdio::null()).kill_on_drop(true);
     command
+}
+
+/// Gives `read` the file `archive` of `workspace`, which is decompressed in a jail. This blocks.
+pub fn read_archive<T>(workspace: &Path, read: impl FnOnce(&mut dyn Read) -> T) -> io::Result<T> {
+    let mut decompress = roost_qemu::jailed("sh", workspace);
+    decompress.args(["-c", DECOMPRESS]).stdin(Stdio::null()).stdout(Stdio::piped());
+    let mut child = decompress.spawn()?;
+    let pipe = child.stdout.take().ok_or(io::ErrorKind::BrokenPipe)?;
+    let result = read(&mut io::BufReader::new(pipe));
+    child.wait().map(|_| result)
 }
 
 /// Runs `command`, showing what it says as the progress of `step`.

@@ -22,3 +22,17 @@ pub const ERROR_LINES: usize = 3;
 pub const MAX_TAR_HEADER_BYTES: u64 = 16 << 20;
 /// How much the extended attributes of all an archive's files may take, with their paths.
 pub const MAX_ATTRIBUTE_BYTES: usize = 256 << 20;
+
+/// A container image's archive, and all its layers together, may each unpack to this many times the
+/// disk's size. It is more than one since layers replace files, and an archive has other platforms.
+pub const UNPACKED_DISKS: u64 = 4;
+/// How many files an image's archive may have. These are layers and manifests, not the image's own.
+pub const MAX_ARCHIVE_MEMBERS: usize = 10_000;
+/// The longest manifest, configuration or list of accounts in an image. Registries take 4 MiB.
+pub const MAX_TEXT_BYTES: u64 = 4 << 20;
+/// The longest path in an image, which is Linux's limit.
+pub const MAX_IMAGE_PATH_BYTES: usize = 4095;
+/// How many symbolic links a path may lead through, which is Linux's limit.
+pub const MAX_LINKS_FOLLOWED: usize = 40;
+/// How much memory the names and attributes in all an image's layers may take: a million files.
+pub const MAX_TREE_BYTES: usize = 384 << 20;

@@ -22,6 +22,7 @@ use crate::protocol::process::{Size, Start};
 use crate::protocol::{Code, RpcError};
 use crate::tuning::PIPE_READ_BYTES;
 use roost_init::accounts::User;
+use roost_init::defaults::{Defaults, OWN_PATH};
 
 /// The agent's end of a pipe or a terminal.
 #[derive(Clone)]
@@ -78,7 +79,11 @@ pub struct Pipes {
 /// Starts what `start` asks for. `environment` is the machine's.
 pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, Pipes), RpcError> {
     let program = &start.process;
-    let directory = user.resolve(program.cwd.as_deref().unwrap_or_default());
+    let image = Defaults::read();
+    let directory = match program.cwd.as_deref() {
+        None | Some("") => image.directory_for(user).to_owned(),
+        Some(asked) => user.resolve(asked),
+    };
     let reached = follow(user, &directory);
     if !reached.is_dir() {
         let why = format!("there is no directory {} to start in", directory.display());
@@ -86,7 +91,11 @@ pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, 
     }
     let mut command = Command::new(&program.cmd);
     command.args(&program.args).current_dir(reached).env_clear();
-    command.envs(user.environment()).envs(environment).envs(&program.envs);
+    command.envs(user.environment()).envs(&image.environment).envs(environment).envs(&program.envs);
+    let own_path = program.envs.get("PATH").or(environment.get("PATH"));
+    if let Some(path) = own_path.filter(|_| image.environment.contains_key("PATH")) {
+        command.env(OWN_PATH, path);
+    }
     roost_init::cgroups::confine(command.as_std_mut())
         .map_err(|error| RpcError::own("cannot make a command's cgroup", error))?;
     become_on_exec(&mut command, user, start.pty.is_some());

@@ -16,10 +16,10 @@ use crate::client::yes_or_no;
 pub struct Shell {
     /// The machine's name
     machine: Name,
-    /// Who to run as [default: user, or root in an image with no such user]
+    /// Who to run as [default: the image's USER, or user, or root in an image with neither]
     #[arg(long, short, env = "ROOST_USER")]
     user: Option<String>,
-    /// Where to start [default: the user's home]
+    /// Where to start [default: the image's WORKDIR, or the user's home]
     #[arg(long, env = "ROOST_CWD", value_name = "DIR")]
     cwd: Option<String>,
     /// A variable to set; may be repeated

@@ -284,3 +284,66 @@ async fn an_import_keeps_capabilities_and_other_attributes_or_says_which_it_cann
     assert!(said.contains("left out, such as SCHILY.acl.access of /secret"), "{said}");
     assert!(said.contains(" 3 attribute(s)"), "{said}");
 }
+
+/// Writes `app.tar.xz`, an OCI archive of `root.tar` and a second layer.
+const MAKE_CONTAINER_IMAGE: &str = r#"
+import gzip, hashlib, io, json, tarfile
+def add(tar, name, data=b"", **fields):
+    member = tarfile.TarInfo(name)
+    for field, value in {"size": len(data), **fields}.items():
+        setattr(member, field, value)
+    tar.addfile(member, io.BytesIO(data))
+upper = io.BytesIO()
+with tarfile.open(fileobj=upper, mode="w") as tar:
+    add(tar, ".wh.gone")
+    add(tar, "opaque/.wh..wh..opq")
+    add(tar, "opaque/né", uid=3000000, mode=0o4711)
+    add(tar, "linked", type=tarfile.LNKTYPE, linkname="opaque/né")
+    add(tar, "etc/passwd", b"app:x:5:6::/nonexistent:/bin/sh\n")
+    add(tar, "etc/profile", b'PATH=/bin; for it in /etc/profile.d/*.sh; do . "$it"; done\n')
+    add(tar, "secret", b"secret", mode=0o600)
+    capable = {"SCHILY.xattr.security.capability": "\1\0\0\2\n" + 15 * "\0"}
+    add(tar, "opt/bin/peek", open("/bin/cat", "rb").read(), mode=0o755, pax_headers=capable)
+layers = [open("root.tar", "rb").read(), upper.getvalue()]
+digest = lambda data: "sha256:" + hashlib.sha256(data).hexdigest()
+text = lambda **fields: json.dumps(fields).encode()
+with tarfile.open("app.tar.xz", "w:xz", preset=0) as tar:
+    def blob(kind, data):
+        add(tar, "blobs/" + digest(data).replace(":", "/"), data)
+        return {"mediaType": "application/vnd.oci.image." + kind, "digest": digest(data), "size": len(data)}
+    settings = {"Env": ["PATH=/opt/bin:/bin", "WORD=it's"], "WorkingDir": "/srv/app", "User": "app"}
+    rootfs = {"type": "layers", "diff_ids": [digest(it) for it in layers]}
+    config = blob("config.v1+json", text(os="linux", architecture="amd64", config=settings, rootfs=rootfs))
+    layers = [blob("layer.v1.tar+gzip", gzip.compress(it, 1)) for it in layers]
+    manifest = blob("manifest.v1+json", text(schemaVersion=2, config=config, layers=layers))
+    add(tar, "index.json", text(schemaVersion=2, manifests=[manifest]))
+    add(tar, "oci-layout", text(imageLayoutVersion="1.0.0"))
+"#;
+
+#[tokio::test]
+async fn a_container_image_runs_with_its_layers_env_workdir_and_user() {
+    let lab = Lab::with_linux(1).await;
+    let tools = "cp -nL --parents /bin/stat $(ldd /bin/stat | grep -o '/[^ ]*') .";
+    make_tar(&lab, &format!("{tools}; mkdir opaque; touch gone opaque/old")).await;
+    let mut python = tokio::process::Command::new("python3");
+    succeeds(python.args(["-c", MAKE_CONTAINER_IMAGE]).current_dir(lab.dir())).await;
+    succeeds(&mut lab.image_command("import app app.tar.xz --memory-mib 128 --disk-mib 200")).await;
+    succeeds(&mut lab.cli("create vole --image app")).await;
+
+    let files = "stat -c '%n %u %a %h' /opaque/*; echo /gon?; peek /secret";
+    assert_eq!(lab.sh("vole", files).await, "/opaque/né 3000000 4711 2\n/gon?\nsecret");
+    let show = "echo $(stat -c %u:%g /proc/$$) $PWD $WORD $PATH";
+    let expected = "5:6 /srv/app it's /opt/bin:/bin";
+    let login = async |flags: &str| {
+        succeeds(lab.cli(&format!("exec vole {flags} -- sh -l -c")).arg(show)).await
+    };
+    assert_eq!(lab.sh("vole", show).await, expected);
+    assert_eq!(login("").await.trim(), expected);
+    let own = login("--user root --cwd /opt --env WORD=own --env PATH=/own:/bin").await;
+    assert_eq!(own.trim(), "0:0 /opt own /own:/bin");
+
+    succeeds(lab.cli("service set vole").arg(format!("{show} >/tmp/shown"))).await;
+    let shown = async || lab.sh("vole", "peek /tmp/shown; true").await;
+    until("the service has run", async || !shown().await.is_empty()).await;
+    assert_eq!(shown().await, expected);
+}

@@ -1,0 +1,95 @@
+//! What a container image says of the programs that run in it: its `ENV`, `WORKDIR` and `USER`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use roost_types::Pairs;
+use serde::{Deserialize, Serialize};
+
+use crate::accounts::User;
+
+/// The file in [`HOME`](crate::HOME) that holds the [`Defaults`], as JSON. It is only ever read by
+/// the `roost` that wrote it, since an image keeps its init and agent.
+pub const FILE: &str = "defaults.json";
+/// The variable that brings a command's own `PATH` past `/etc/profile`, in place of the image's.
+pub const OWN_PATH: &str = "ROOST_PATH";
+/// It sorts first, so that the image's own scripts add to the `PATH` that it sets.
+const PROFILE_SCRIPT: &str = "00-roost-path.sh";
+
+/// What commands and the service get, unless they ask for something else.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Defaults {
+    /// Variables, which replace those of the account.
+    pub environment: Pairs,
+    /// Where to start, in place of the account's home.
+    pub directory: Option<PathBuf>,
+    /// `USER` or `USER:GROUP`, each a name or a number.
+    pub user: Option<String>,
+}
+
+impl Defaults {
+    /// This guest's. An image that was made from a plain filesystem has none.
+    pub fn read() -> Self {
+        let json = fs::read(Path::new(crate::HOME).join(FILE)).ok();
+        json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
+    }
+
+    /// Where a program of `user` starts. Many accounts, such as `nobody`, have no home.
+    pub fn directory_for<'a>(&'a self, user: &'a User) -> &'a Path {
+        match &self.directory {
+            Some(directory) => directory,
+            None if user.home.is_dir() => &user.home,
+            None => Path::new("/"),
+        }
+    }
+
+    /// Makes the directory, as Docker would, and keeps the `PATH` in login shells, where
+    /// `/etc/profile` replaces it.
+    pub(crate) fn prepare(&self) -> anyhow::Result<()> {
+        if let Some(directory) = &self.directory {
+            fs::create_dir_all(directory).context("cannot make the image's WORKDIR")?;
+        }
+        if let Some(path) = self.environment.get("PATH") {
+            let scripts = Path::new("/etc/profile.d");
+            fs::create_dir_all(scripts)
+                .and_then(|()| fs::write(scripts.join(PROFILE_SCRIPT), profile_script(path)))
+                .context("cannot keep the image's PATH for login shells")?;
+        }
+        Ok(())
+    }
+}
+
+fn profile_script(path: &str) -> String {
+    let path = path.replace('\'', r"'\''");
+    format!("PATH='{path}'\nPATH=${{{OWN_PATH}:-$PATH}}\nexport PATH\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_starts_in_the_workdir_or_else_at_home_or_else_at_the_root() {
+        let start = |directory: Option<&str>, home: &str| {
+            let passwd = format!("user:x:5:6::{home}:/bin/sh");
+            let user = crate::accounts::Accounts::new(passwd, String::new(), None).user(None);
+            let defaults = Defaults { directory: directory.map(Into::into), ..Defaults::default() };
+            defaults.directory_for(&user.unwrap()).display().to_string()
+        };
+        assert_eq!(start(Some("/srv"), "/etc"), "/srv");
+        assert_eq!(start(None, "/etc"), "/etc");
+        assert_eq!(start(None, "/proc/nonexistent"), "/");
+    }
+
+    #[test]
+    fn a_login_shell_gets_the_images_path_as_plain_text() {
+        let path = "/it's here:$(echo no):`echo no`\n\\:\"";
+        let script = format!("{}printf %s \"$PATH\"", profile_script(path));
+        let mut shell = std::process::Command::new("/bin/sh");
+        assert_eq!(
+            shell.args(["-c", &script]).env_clear().output().unwrap().stdout,
+            path.as_bytes()
+        );
+    }
+}

@@ -1,0 +1,66 @@
+//! Turns a container image into one tar file of a root filesystem.
+//!
+//! [`archive`] finds an image in what `docker save` or an OCI tool wrote. [`layers`] applies its
+//! layers to a tree in memory, wherever they come from. No name in an image ever becomes a path on
+//! this computer: all data goes into unnamed scratch files.
+
+mod archive;
+mod layers;
+mod streams;
+#[cfg(test)]
+mod tests;
+
+use std::io::{Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use oci_spec::image::Config;
+use roost_init::accounts::Accounts;
+use roost_init::defaults::Defaults;
+
+use self::archive::Archive;
+use self::layers::Layers;
+
+/// If the uncompressed tar file `input` holds a container image, writes its files to `output` and
+/// returns its settings. They must fit a disk of `disk_bytes`. This blocks.
+pub fn flatten(
+    input: impl Read,
+    output: impl Write,
+    disk_bytes: u64,
+    scratch: &Path,
+) -> anyhow::Result<Option<Defaults>> {
+    let Some(archive) = Archive::read(input, disk_bytes, scratch)? else { return Ok(None) };
+    let image = archive.choose_image()?;
+    let digests = image.configuration.rootfs().diff_ids();
+    let (count, listed) = (image.layers.len(), digests.len());
+    ensure!(count == listed, "it has {count} layer(s), but its configuration lists {listed}");
+    let mut layers = Layers::new(disk_bytes, scratch)?;
+    for (index, (name, digest)) in image.layers.iter().zip(digests).enumerate() {
+        let applied = archive.open(name).and_then(|layer| layers.apply(layer, digest));
+        applied.with_context(|| format!("layer {} of {count}", index + 1))?;
+    }
+    drop(archive);
+
+    let defaults = defaults(&image.configuration.config().clone().unwrap_or_default())?;
+    if let Some(user) = &defaults.user {
+        let (passwd, group) = (layers.text("etc/passwd")?, layers.text("etc/group")?);
+        let accounts = Accounts::new(passwd, group, Some(user.clone()));
+        ensure!(accounts.user(None).is_some(), "its USER, {user:?}, is not among its accounts");
+    }
+    layers.write(output)?;
+    Ok(Some(defaults))
+}
+
+fn defaults(config: &Config) -> anyhow::Result<Defaults> {
+    let given = |text: &Option<String>| text.clone().filter(|text| !text.is_empty());
+    let variables = config.env().iter().flatten();
+    let mut texts = variables.clone().chain(config.working_dir()).chain(config.user());
+    ensure!(!texts.any(|text| text.contains('\0')), "its ENV, WORKDIR or USER has a zero byte");
+    // A name with no value stands for a variable that is not set.
+    let pairs = variables.filter_map(|variable| variable.split_once('='));
+    Ok(Defaults {
+        environment: pairs.map(|(name, value)| (name.into(), value.into())).collect(),
+        directory: given(config.working_dir()).map(|path| Path::new("/").join(path)),
+        user: given(config.user()),
+    })
+}
