@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 261: 249 fixed, 12 assumed.
+There are 264: 252 fixed, 12 assumed.
 
 ## Lost data
 
@@ -75,6 +75,7 @@ There are 261: 249 fixed, 12 assumed.
 | L58 | [Watchers that nobody polled killed a guest's programs](L58-unread-changes-fill-a-guest.md) | fixed |  |
 | L100 | [The notes that show a lost log were dropped in a burst of creates](L100-notes-of-birth-are-dropped-in-a-burst.md) | fixed |  |
 | L110 | [An upload that was spoilt on its way was acknowledged](L110-spoilt-upload-is-acknowledged.md) | fixed |  |
+| L117 | [A machine that had just moved was rescued at once from a host that was only stopped](L117-rescue-takes-a-machine-that-had-just-moved.md) | fixed |  |
 | L121 | [A throttled Linux guest went on answering while files that were 100 s old were unsaved](L121-throttled-guest-answers-past-the-minute.md) | fixed |  |
 | L130 | [Removing a template's tag deleted a snapshot named `tags`](L130-removing-a-tag-deletes-a-snapshot.md) | fixed |  |
 | L145 | [Guests had nested virtualization, under which trimming could lose a write](L145-nested-guest-loses-a-write.md) | fixed |  |
@@ -178,6 +179,7 @@ There are 261: 249 fixed, 12 assumed.
 | W60 | [`roost cp FILE m:dir/.` wrote the file `dir`](W60-copy-to-a-dot-writes-a-file.md) | fixed | yes |
 | W61 | [After two directories were exchanged, a watcher was silent about one of them](W61-exchanged-directory-is-not-watched.md) | fixed | yes |
 | W62 | [An upload to `/proc/sys` got 400, and had taken effect](W62-upload-to-proc-is-refused-and-takes-effect.md) | fixed | yes |
+| W116 | [A restore missed a reboot that came just before a move, and undid it](W116-restore-misses-a-reboot-just-before-a-move.md) | fixed |  |
 | W120 | [A fork had its parent's name in an `/etc/hosts` that `sed -i` had edited](W120-fork-keeps-its-parents-name-in-etc-hosts.md) | fixed |  |
 | W125 | [A recursive watcher that could not watch a directory went on answering that nothing had changed](W125-deaf-watcher-answers-200.md) | fixed |  |
 | W126 | [E2B's SDKs gave wrong advice for some of the agent's errors](W126-agents-errors-get-wrong-advice.md) | fixed |  |
@@ -293,6 +295,7 @@ There are 261: 249 fixed, 12 assumed.
 | P55 | [A host that began to leave alone refuses a request that a newcomer could serve](P55-lone-leaver-refuses-beside-a-newcomer.md) | fixed |  |
 | P58 | [After a stream of input was refused, the next call failed](P58-refused-input-fails-the-next-call.md) | fixed | yes |
 | P101 | [What an abandoned import had uploaded stayed in the bucket for ever](P101-abandoned-import-is-never-collected.md) | fixed |  |
+| P115 | [A starved host took itself for alone, and lost its new lease](P115-starved-host-takes-itself-for-alone.md) | fixed |  |
 | P127 | [An upload could not replace a program that was running](P127-upload-over-running-program-fails.md) | fixed |  |
 | P141 | [A token with a line ending shut everyone out of a healthy host](P141-secret-with-a-line-ending.md) | fixed |  |
 | P143 | [`roost dev` dropped `ROOST_OUTBOUND_ALLOW`](P143-dev-drops-hosts-variables.md) | fixed |  |
