@@ -1316,3 +1316,7 @@ not run, unless it says so. [The runs on real processes](runs/breaking-format-6.
 | Formats, backups, fixtures and the rolling mix | Only the writers and messages of formats 1 to 4 have gone. The mix raises the format once, where it did twice. |
 | The trial `stale-owner` without namespaces | It pauses the owner, since its peers would now renew its lease. |
 | The stages of the gate and its runner's settings | No seed, limit or retry count has changed. The simulator now runs on the debug build. |
+
+By `2374dea2` the first four rows had been answered, and those changes were read too. The four scenarios that matter run with and without relays, a narrow link is an excuse only if its own host
+is unheard, the assumption names that link, and a scenario of format 5 demands the wait. The oracle has also come to excuse a lease whose link is below the floor where no peer may relay, and to count any upload of over 16 KiB
+as progress over a narrow link. The first is wider than a fleet of format 5 needs now that the wait is back. The second has the fault of the row on progress.

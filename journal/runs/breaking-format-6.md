@@ -13,6 +13,8 @@ builds of `99ae79e2` and `97923dc1`, and of `e7f33df3` for relays and `went_back
 | A restore, at `99ae79e2`. | Its answer had no `memory_kept`. That came with `6e60333f`, and then agreed with what was resumed. |
 
 At `4b989263` the second was mended, and the pause got 204. The first was still there, in a fourth run with a new holder.
+At `2374dea2` that was mended too: it held in 3 runs of 3 each way, and once with new hosts alone. A random run with relays and crashes then held, and so did an upgrade
+with a roll-back, but for the last complaint below.
 
 ## What held
 
@@ -47,6 +49,8 @@ was made under load. A checkpoint or a fork that was repeated across a crash, an
 - Two runs of `force` looked for a program that a reboot of their own had ended. A third, and one of the agent's, stopped at a status that named no host during a move.
 - The first run of the agent gave input to a detached command, which has none.
 - In the first run of uploads one request never reached the guest, whose server had just closed a connection without notice. With a second's pause before it, all held.
+- The last upgrade called a machine older than its flush, because it resumed the memory of the suspend before that. The same seed showed the same again, with its writes listed:
+  the one write to the disk in between had the contents that were there, so the disk was the flushed one. The model now compares the disks. In two runs that aimed at this, 128 flushes after an outage were all kept.
 
 ## Not tried
 
