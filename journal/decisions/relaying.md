@@ -21,7 +21,8 @@ nothing during the wait, and a host that had really lost the bucket was replaced
 ## What each part gains
 
 - **A renewal goes by datagram.** It fits one, and so waits behind no pack and no request at either end.
-- **A peer says at once that it has taken a call up.** A witness that is cut off may end the lease 2.5 s after its last grant, and the first relayed write leaves at 1.6 s. That leaves no time to wait a second for a dead peer, but enough to try nine.
+- **A peer is first asked whether it is willing.** A witness that is cut off may end the lease 2.5 s after its last grant, and the first relayed write leaves at 1.6 s. That leaves no time to wait a second for a dead peer, but enough to try several.
+  At first the question carried the write, which could then land unheard ([P118](../bugs/P118-relayed-renewal-lands-unheard.md)).
 - **A peer declines while its own writes are late.** In simulated outages of 60 s for eight hosts, under six symptoms, at most four writes for each host are relayed, and no other call.
 - **The writes of the lease go on directly too,** and nothing else decides the way. So the host needs no probe to find that its own way is back.
 

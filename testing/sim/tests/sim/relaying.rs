@@ -141,6 +141,20 @@ fn nothing_is_lost_or_refused_when_half_of_a_fleet_loses_the_bucket() {
     });
 }
 
+/// P118. Each write that the peer made would land unheard, and cost the holder a read as well.
+#[test]
+fn a_slow_host_keeps_its_lease_beside_a_peer_that_hears_it_and_is_not_heard() {
+    scenario(roost_sim::Setup { ride_out: seconds(0), ..hosts(2) }, async |world| {
+        let hosts = world.hosts();
+        let _slow = world.break_bucket(bucket(Some(&hosts[0]), Symptom::Delayed(1300, 0)));
+        let one_way = roost_sim::ways(&hosts[1..], &hosts[..1]);
+        let _cut = world.break_network(roost_sim::NetworkFault::Cut(one_way));
+        world.pass_ms(60_000).await;
+        assert_eq!(world.oracle().counted("writes sent for others' leases"), 0);
+        assert_eq!(leases_given_up(world), 0);
+    });
+}
+
 #[test]
 fn a_host_turns_to_another_peer_when_its_relay_stops() {
     scenario(hosts(3), async |world| {

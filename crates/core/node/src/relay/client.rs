@@ -79,15 +79,19 @@ impl Relay for Client {
         let (sender, mut news) = mpsc::channel(2 * CANDIDATES);
         self.waiting.lock().insert(id, sender);
         let _asked = Asked(&self.waiting, id);
-        for peer in self.peers() {
-            self.network.send_liveness(peer, ask.clone());
-            let mut until = env.now() + RELAY_TAKES_WITHIN;
-            // A peer that was passed over for its silence may still be the first to answer.
+        let probe = Bytes::from(Datagram::Probe { from: self.address, id }.encode());
+        for mut peer in self.peers() {
+            self.network.send_liveness(peer, probe.clone());
+            let (mut until, mut has_asked) = (env.now() + RELAY_TAKES_WITHIN, false);
             while let Ok(Some((from, news))) = env.timeout_at(until, news.recv()).await {
                 match news {
-                    News::Taken if from == peer => until = env.now() + LEASE_CALL_TIMEOUT,
+                    // This may be a peer that was passed over for its silence.
+                    News::Willing if !has_asked => {
+                        (peer, until, has_asked) = (from, env.now() + LEASE_CALL_TIMEOUT, true);
+                        self.network.send_liveness(peer, ask.clone());
+                    }
                     News::Declined if from == peer => break,
-                    News::Taken | News::Declined => {}
+                    News::Willing | News::Declined => {}
                     News::Answered(reply) => {
                         if *self.relay.read() != Some(from) {
                             *self.relay.write() = Some(from);

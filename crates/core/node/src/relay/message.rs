@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// Any of these may be lost, late or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Datagram {
+    /// Asks whether the receiver would make a call. A write that lands unheard costs its holder a
+    /// read, and perhaps its lease, so no call goes to a peer that has not just been heard.
+    Probe { from: SocketAddr, id: u64 },
     /// Asks for a call on the sender's lease.
     Ask { from: SocketAddr, id: u64, request: Request },
     /// Says what has become of the call with this id.
@@ -17,8 +20,8 @@ pub(super) enum Datagram {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum News {
-    /// It is being made, so no other peer need be asked.
-    Taken,
+    /// This peer would make it.
+    Willing,
     /// This peer cannot get it answered. It may have tried.
     Declined,
     Answered(Reply),

@@ -51,7 +51,8 @@ impl Relays {
     /// Takes a datagram on the liveness thread, if it is one of these. `own` is this host's lease.
     pub fn on_datagram(&self, datagram: &[u8], own: &Lease) {
         match Datagram::decode(datagram) {
-            Ok(Datagram::Ask { from, id, request }) => self.server.on_ask(from, id, request, own),
+            Ok(Datagram::Probe { from, id }) => self.server.on_probe(from, id, own),
+            Ok(Datagram::Ask { from, id, request }) => self.server.on_ask(from, id, request),
             Ok(Datagram::Tell { from, id, news }) => self.client.on_news(from, id, news),
             Err(_) => {}
         }

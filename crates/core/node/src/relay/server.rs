@@ -12,7 +12,9 @@ use tokio::sync::Semaphore;
 
 use super::message::{Answer, Call, Datagram, News};
 use crate::host::Parts;
-use crate::tuning::liveness::{RELAYED_CALL_BYTES, RELAYED_CALLS, RELAYED_RENEWALS};
+use crate::tuning::liveness::{
+    RELAYED_ANSWER_COPIES, RELAYED_CALL_BYTES, RELAYED_CALLS, RELAYED_RENEWALS,
+};
 
 pub(super) struct Server {
     env: Env,
@@ -36,19 +38,24 @@ impl Server {
         }
     }
 
-    /// Makes a call on the lease of `peer`. A host whose `own` has lapsed may have deadlocked, and
-    /// declines, since the peer would go on to send it all its calls.
-    pub fn on_ask(self: &Arc<Self>, peer: SocketAddr, id: u64, request: Request, own: &Lease) {
-        let is_able = own.is_live() && self.bucket.may_relay(&request);
-        let Some(permit) = self.renewals.clone().try_acquire_owned().ok().filter(|_| is_able)
-        else {
+    /// A host whose `own` lease has lapsed may have deadlocked. It declines, since `peer` would go
+    /// on to send it all its calls.
+    pub fn on_probe(&self, peer: SocketAddr, id: u64, own: &Lease) {
+        let is_willing = own.is_live() && self.bucket.can_relay();
+        self.tell(peer, id, if is_willing { News::Willing } else { News::Declined });
+    }
+
+    /// Makes a call on the lease of `peer`.
+    pub fn on_ask(self: &Arc<Self>, peer: SocketAddr, id: u64, request: Request) {
+        let permit = self.renewals.clone().try_acquire_owned().ok();
+        let Some(permit) = permit.filter(|_| self.bucket.may_relay(&request)) else {
             return self.tell(peer, id, News::Declined);
         };
-        self.tell(peer, id, News::Taken);
         let server = self.clone();
         self.env.liveness().spawn(async move {
             let reply = server.bucket.relay_for_lease(request).await;
-            server.tell(peer, id, reply.map_or(News::Declined, News::Answered));
+            let news = reply.map_or(News::Declined, News::Answered);
+            (0..RELAYED_ANSWER_COPIES).for_each(|_| server.tell(peer, id, news.clone()));
             drop(permit);
             server.env.spawn(async { relayed("lease").increment(1) });
         });

@@ -61,8 +61,10 @@ pub const CRASH_CHECKS: Rate = Rate { per_s: 1, burst: 2 * CRASH_CHECK_PAUSES_MS
 
 // Relaying calls to the bucket.
 
-/// The next peer is asked for a renewal if one has not taken it up within this time.
+/// The next peer is probed if one has not said within this time whether it would relay a renewal.
 pub const RELAY_TAKES_WITHIN: Duration = fraction(LEASE_TERM, 1, 25);
+/// The answer is sent so many times, since its loss costs more than that of the question.
+pub const RELAYED_ANSWER_COPIES: usize = 3;
 /// The bucket's client gives a call up long before this, unless it is very large.
 pub const RELAYED_CALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// How many calls on its peers' leases a host makes at once.

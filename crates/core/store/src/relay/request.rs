@@ -77,10 +77,15 @@ impl Request {
 
 /// What a host does for its peers.
 impl Bucket {
-    /// Whether this host should make a peer's call. It makes none while its own are late, so an
-    /// outage for all brings the bucket no second copy of every call.
+    /// Whether this host makes calls for peers. It makes none while its own are late, so an outage
+    /// for all brings the bucket no second copy of every call.
+    pub fn can_relay(&self) -> bool {
+        !self.routes.is_late()
+    }
+
+    /// Whether it makes this one.
     pub fn may_relay(&self, request: &Request) -> bool {
-        !self.routes.is_late() && request.stays_in_prefix()
+        self.can_relay() && request.stays_in_prefix()
     }
 
     /// Makes one attempt at a call on a peer's lease, at once. None if the bucket gave no answer.
