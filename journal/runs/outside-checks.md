@@ -716,3 +716,46 @@ one showed nothing. No run lost data that was promised to be kept, or read a wro
 `drain`, `stream-ends`, `linux-network` and `bucket-sound`. The mix has not been changed, and was not run again.
 
 `linux` noted one failover of over 10 s, which it does not count as a breach. It followed a `kill -9` and needed a boot, and took 12 s (bug P7).
+
+## `09b53b24`
+
+This is the first build with format 6, the new upload path and relays. Of the 47 mixes, 31 ended and 29 held. The run was then stopped to free
+its cores, so the last 16 have no verdict. The later fixes to leases and to `went_back` are not in this build.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `linux-gentle` | 708280976 | held |  |
+| `disks` | 934974031 | held |  |
+| `linux-cache` | 899013710 | held |  |
+| `commands` | 897546130 | held |  |
+| `saves` | 341542726 | held |  |
+| `commands-moves` | 745595833 | held |  |
+| `streams-moves` | 717713669 | held |  |
+| `streams` | 856206800 | **broken** | `drain` (1). Requests of up to 7 s overlapped throughout a SIGTERM, which found no quiet moment in its 45 s and then cut an answer (P2). With SIGTERMs alone and the same seed, `90e4309c` held twice and this build once. Their exits took 10 to 32 s and 9 to 28 s. |
+| `interruptions` | 438568198 | held |  |
+| `linux` | 981920015 | held |  |
+| `deadlines` | 114103150 | held |  |
+| `awake` | 871480372 | held |  |
+| `linux-with-backup` | 848056493 | held |  |
+| `storm` | 203062577 | held |  |
+| `crashes` | 550011370 | held |  |
+| `bucket` | 734274746 | held |  |
+| `sandboxes` | 187540252 | held |  |
+| `zombies` | 448928408 | held |  |
+| `gentle` | 825664838 | held |  |
+| `moves` | 549024034 | held |  |
+| `slow-link` | 445195408 | held |  |
+| `single` | 713783370 | held |  |
+| `sick-cache` | 206738463 | held |  |
+| `starve` | 570566757 | held |  |
+| `narrow-link` | 372816915 | held |  |
+| `cache` | 39858275 | held |  |
+| `clocks` | 566675464 | held |  |
+| `rolling` | 769333692 | held |  |
+| `short-of-cpu` | 533613114 | **broken** | `answer-in-time` (58). The three that the verdict prints were retryable refusals, after 12 to 13 s, by a host beside 16 busy loops (H2). |
+| `minute` | 353461026 | held |  |
+| `tight` | 876184219 | held |  |
+
+The 125 reproductions of earlier bugs ran on the same build, on two cores each, and 122 held. `failover-with-a-boot-is-late` took 12.6 s, which is P7.
+`late-delete-takes-a-new-image` and `own-commit-taken-for-a-takeover` could not be set up, because each takes the bucket from one host, which now goes
+through a peer. Both held when that host was cut from its peers too.
