@@ -647,3 +647,16 @@ The requests that got no answer were [H111](../bugs/H111-refused-upload-closes-w
 | --- | --- | ---: | --- |
 | 1955094974 | paused | 134,785 | held |
 | 3506819461 | killed | 134,360 | held: back in 0.56 s |
+
+## The stampede on four cores
+
+One run of a development build shortly before `c1b7dc88`, with all five hosts, the bucket and the clients on four cores, **missed**: other machines' warm wakes had a p99 of 5.5 ms before and 84 ms during it.
+
+| Seconds after the kill | What happens | Others' warm wakes |
+| --- | --- | --- |
+| 2.7 to 3.0 | The held requests are released, and each survivor begins 32 takeovers at once. | median 28 ms, worst 128 ms, most of it before the guest is started |
+| 3.0 to 9.0 | Machines are rescued at the bucket's pace, about 140 a second. | median 4 to 8 ms, worst 48 ms |
+| 9.9 | The 77 requests that were refused at 9 s are sent again together. | worst 64 ms |
+
+The p99 is the third worst of about 200 wakes, and the middle stretch alone has more than ten over the limit of 11 ms. So to pace the release and to spread the retries would not be enough on four cores. The takeovers would have to be paced on each
+survivor, which slows a failover on a bucket that has no limit. Nothing was changed, and the trial is not in CI.

@@ -575,3 +575,10 @@ fn a_console_can_be_read_at_any_moment_of_a_move() {
         assert!(is_on(world, name, &others[0]));
     });
 }
+
+/// H119. This one is not scripted, so another seed must be found if a change moves its schedule.
+#[test]
+#[should_panic(expected = "answer-in-time")]
+fn known_bug_a_flush_that_stalls_behind_a_roll_back_is_answered_in_time() {
+    assert_eq!(roost_sim::simulate(114_556_145_009_842, None).violation, None);
+}
