@@ -2,7 +2,7 @@
 
 **State:** partly fixed
 
-**Found by:** the simulator, in seed 100786630105519 on `97560b59`.
+**Found by:** the simulator, in seed 100786630105519 on `2374dea2`.
 
 ## How it showed
 

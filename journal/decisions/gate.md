@@ -67,3 +67,15 @@ The release binary was 243 MB, of which 187 MB was debug information.
 
 The first plan was one unit for every release build, since it keeps the names. That would have added minutes to a newcomer's first `scripts/dev`, and to
 every benchmark. So `cargo build --release` takes the second row, and `scripts/release` takes the last and keeps the names and lines in a file of their own.
+
+## The whole, on 32 cores
+
+Each run was of a fresh clone with no `target` folder, with `bash .ci/run`, and with the incremental caches in memory. The clone then took 9 GB of disk.
+
+| Commit | Beside it | Time | What failed |
+| --- | --- | --- | --- |
+| `baa9e501` | eight other builds | 19 min 22 s | A fresh seed (P115), a test of checksums that met the relay's wrapper, the new test of the base image, and a stale reference. |
+| `92ddd6b1` | 30,000 seeds at the lowest priority | 16 min 1 s | A stale reference. |
+
+The first run showed that `nice` counted for nothing. Each stage had a session of its own, and Linux shares the cores equally between sessions. In the second, clippy waited
+for the product's build to release cargo's lock, and the tests waited for clippy, which cost a minute. Both are mended.

@@ -660,3 +660,13 @@ One run of a development build shortly before `c1b7dc88`, with all five hosts, t
 
 The p99 is the third worst of about 200 wakes, and the middle stretch alone has more than ten over the limit of 11 ms. So to pace the release and to spread the retries would not be enough on four cores. The takeovers would have to be paced on each
 survivor, which slows a failover on a bucket that has no limit. Nothing was changed, and the trial is not in CI.
+
+## Fresh seeds with relays
+
+| Build | Seeds | Failed |
+| --- | ---: | --- |
+| `baa9e501` | 1,000 | 138139978116039, which is P115. |
+| `2374dea2`, before its last rebase | 8,000 | 100786630105519, 93425535563959 and 93425535564110. A relayed renewal landed unheard, which is P118. |
+| `631d080a`, before its last rebase | 30,000 | 72979342754809, which looks like what is left of P118, and 114556145009842, which is H119. |
+
+So about one run of `scripts/test` in 15 meets a fresh seed that fails, where it was one in 100 before relays and the new upload path.
