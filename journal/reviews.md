@@ -1320,3 +1320,7 @@ not run, unless it says so. [The runs on real processes](runs/breaking-format-6.
 By `2374dea2` the first four rows had been answered, and those changes were read too. The four scenarios that matter run with and without relays, a narrow link is an excuse only if its own host
 is unheard, the assumption names that link, and a scenario of format 5 demands the wait. The oracle has also come to excuse a lease whose link is below the floor where no peer may relay, and to count any upload of over 16 KiB
 as progress over a narrow link. The first is wider than a fleet of format 5 needs now that the wait is back. The second has the fault of the row on progress.
+
+The API's fuzzer then failed once, with seed 104537185906451470699634630178430363041: its check `use_after_free` demands a 404 of a service that has been removed, where the
+reference has always said null. For that one call a check of our own replaces it. A separate reading agreed that the check was wrong, and found that the replacement
+read the service only once. It now judges every later read too, and fails if its expected answer is changed. That seed and 19 fresh ones pass. The last form was not read separately.

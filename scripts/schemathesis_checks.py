@@ -2,6 +2,7 @@
 
 import re
 
+import requests
 import schemathesis
 
 
@@ -30,3 +31,30 @@ def a_valid_new_machine_is_a_bad_request_only_if_its_name_is_an_address(ctx, res
     name = case.body.get("name") if isinstance(case.body, dict) else None
     is_address = isinstance(name, str) and (name == "api" or has_port(name))
     assert is_address and "it is the address of" in response.text, f"400 for {case.body}"
+
+
+# What each service must read as, by its URL, until a call may have given it a command again.
+REMOVED = {}
+
+
+def check_removed(url, read):
+    is_right = read.status_code == 404 or REMOVED[url] == "null" and read.status_code == 200 and read.json() == {"command": None}
+    assert is_right, f"{url} was removed, and reads as {read.status_code} {read.text}"
+
+
+@schemathesis.check
+def a_removed_service_is_null_and_a_deleted_machine_has_none(ctx, response, case):
+    """This stands in for the check `use_after_free`, which would demand a 404 of both."""
+    if response.status_code not in (200, 201, 204):
+        return
+    url, call = response.request.url.partition("?")[0], f"{case.method.upper()} {case.operation.path}"
+    if call in ("POST /v1/machines", "POST /v1/machines/{name}/fork"):
+        REMOVED.pop(f"{url.partition('/v1/')[0]}/v1/machines/{response.json()['name']}/service", None)
+    elif call == "PUT /v1/machines/{name}/service":
+        REMOVED.pop(url, None)
+    elif call == "GET /v1/machines/{name}/service" and url in REMOVED:
+        check_removed(url, response)
+    elif call in ("DELETE /v1/machines/{name}", "DELETE /v1/machines/{name}/service"):
+        url, reads_as = (url, "null") if call.endswith("/service") else (f"{url}/service", "missing")
+        REMOVED[url] = reads_as
+        check_removed(url, requests.get(url, headers={"Authorization": response.request.headers["Authorization"]}, timeout=30))

@@ -86,3 +86,8 @@ woke gives way to newer ones, which [about halves](../decisions/linux-guests.md#
 
 Machines of `base` share its 174 MiB in the bucket, and its 322 MiB in a host's cache. They share no guest
 memory while they run: with twenty running, each QEMU took 53 MiB (PSS).
+
+## First wakes of 300 forks of 4 GiB
+
+One such fork had once given no 200 within 30 s. With format 6, on 28 cores and a bucket of 25 and 50 ms, 300 forks of a Python server were first woken 16 at a time on two hosts.
+All answered their first request, in 1.5 s at p50 and 2.2 s at worst. It was one run, with emulated guests, so the fault is neither reproduced nor explained.
