@@ -280,3 +280,66 @@ fn a_guest_keeps_itself_awake_only_for_as_long_after_a_request_as_its_project_al
         assert_eq!(world.oracle().counted("boots"), 2);
     });
 }
+
+#[test]
+fn a_guest_that_sleeps_while_it_waits_cannot_pass_that_cap_through_its_own_connections() {
+    // The first is never idle, and the second is paused between messages.
+    for gap_ms in [500, 4000] {
+        scenario_times(2, hosts(1), async |world| {
+            let (host, vole) = (world.hosts().remove(0), name("vole"));
+            make_project(&host, "alpha", Quotas { keep_awake_s: Some(60), ..Quotas::default() })
+                .await;
+            ask_as(world, &host, "alpha", create(1000).of(&vole)).await.unwrap();
+            let wish =
+                Update { sleep_while_waiting: Some(true), pause: Some(true), ..Update::default() };
+            let update =
+                |node: Node| async move { node.update((&name("vole")).into(), wish).await };
+            call_as(&host, "alpha", update).await.unwrap();
+            for _ in 0..2 {
+                count(world, &vole).await.expect("all is well");
+                let (guest, mut ran_until_ms) = (world.guests().remove(0), 0);
+                let asked_at = host.env.now();
+                guest.connection.set_open(true);
+                for ms in (0..120_000).step_by(250) {
+                    if ms % gap_ms == 0 {
+                        guest.connection.send();
+                    }
+                    world.pass_ms(250).await;
+                    let machine = host.node().unwrap().machine((&vole).into()).await.unwrap();
+                    if machine.state == roost_node::MachineState::Running {
+                        ran_until_ms = (host.env.now() - asked_at).as_millis();
+                    }
+                }
+                assert!((59_000..67_000).contains(&ran_until_ms), "{gap_ms}: {ran_until_ms}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_dead_hosts_machines_count_once_while_only_some_have_been_taken() {
+    scenario_times(4, roost_sim::Setup { slots: 8, ..hosts(2) }, async |world| {
+        let all = world.hosts();
+        all.iter().for_each(|host| host.env.spawn(host.node().unwrap().meter_usage()));
+        make_project(&all[0], "alpha", Quotas::default()).await;
+        burst(world, &all, "m", 6).await;
+        let mut orphans = Vec::new();
+        for machine in world.living(Kind::Machine) {
+            count(world, &machine).await.expect("all is well");
+            world.call(Ask::Suspend.of(&machine)).await.expect("all is well");
+            if Arc::ptr_eq(&owner_and_others(world, &machine).0, &all[1]) {
+                orphans.push(machine);
+            }
+        }
+        world.pass_ms(120_000).await;
+        let before = usage(&all[0]).await.held;
+        assert!(before.machines == 12 && world.kill(&all[1]));
+        world.pass_ms(30_000).await;
+        count(world, &orphans[0]).await.expect("there is a slot");
+        world.pass_ms(120_000).await;
+        let after = usage(&all[0]).await.held;
+        assert_eq!((after.machines, after.memory_mib), (12, before.memory_mib));
+        let error = after.stored_bytes.abs_diff(before.stored_bytes);
+        assert!(error < before.stored_bytes / 24, "{before:?} {after:?}");
+    });
+}

@@ -101,6 +101,8 @@ struct Activity {
     /// Whether those let the guest be idle.
     do_connections_wait: bool,
     last: Instant,
+    /// The same, without the guest's own work.
+    last_wanted: Instant,
     /// What admission control gave the wake, until the guest has done what it was woken for.
     wake_permit: Option<ExpiringPermit>,
 }
@@ -128,6 +130,9 @@ impl RequestGate {
             });
         let mut inside = activity.lock();
         (inside.is_open, inside.last, inside.wake_permit) = (true, opened, wake_permit);
+        if holding.is_none() {
+            inside.last_wanted = opened;
+        }
         drop(inside);
         Arc::new(Self {
             guest,
@@ -195,6 +200,18 @@ impl RequestGate {
     /// Restarts the idle timeout.
     pub fn touch(&self) {
         self.change_activity(|_| {});
+    }
+
+    /// Restarts the idle timeout for work that the guest does by itself.
+    pub fn note_own_work(&self) {
+        let now = self.ownership.env.now();
+        self.change(false, |activity| (activity.last, activity.wake_permit) = (now, None));
+    }
+
+    /// Whether no client has had a request or a connection here for so long.
+    pub fn is_unwanted_for(&self, time: Duration) -> bool {
+        let activity = self.activity.lock();
+        activity.long_lived == 0 && self.ownership.env.now() >= activity.last_wanted + time
     }
 
     /// Says whether the guest may be idle while long-lived requests are inside.
@@ -302,6 +319,7 @@ impl RequestGate {
         if is_activity {
             activity.wake_permit = None;
             activity.last = self.ownership.env.now();
+            activity.last_wanted = activity.last;
         }
         if !activity.is_open || activity.move_wanted.is_some() {
             self.left.notify_waiters();

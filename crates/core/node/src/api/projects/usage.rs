@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::usage::{Held, HostUsage, Spent};
+use roost_gossip::{Gossip, Status};
 use roost_store::{Class, ETag};
 use roost_types::{HostName, Instant, Kind, Name, Result};
 
@@ -95,14 +96,38 @@ impl Node {
             for (project, &spent) in &record.spent {
                 sums.entry(project.clone()).or_default().spent += spent;
             }
-            // A dead host's word for its machines counts until others have taken them.
-            if record.holder.is_some_and(|holder| gossip.owned_by(holder) > 0) {
-                for (project, &held) in &record.held {
-                    sums.entry(project.clone()).or_default().held += held;
-                }
+            for (project, held) in still_held(gossip, record) {
+                sums.entry(project).or_default().held += held;
             }
         }
         (known.sums, known.until) = (sums.into(), until);
         Ok(())
     }
+}
+
+/// What the writer of `record` still has. A dead one cannot say which machines others have taken, so the replica
+/// does. The record has only each project's sum of bytes, of which each machine then counts for an equal part.
+fn still_held(gossip: &Gossip, record: &HostUsage) -> BTreeMap<Name, Held> {
+    let has_any = |holder: &_| !record.held.is_empty() && gossip.owned_by(*holder) > 0;
+    let Some(holder) = record.holder.filter(has_any) else { return BTreeMap::new() };
+    if gossip.member(holder).is_some_and(|it| it.status != Status::Dead) {
+        return record.held.clone();
+    }
+    // A machine whose row another host has written may be any project's.
+    let (mut unseen, mut left) = (gossip.owned_by(holder) as u64, BTreeMap::<_, u64>::new());
+    for row in gossip.rows_by(holder) {
+        if let Some(machine) = row.machine().filter(|it| it.owner == Some(holder)) {
+            *left.entry(machine.project.clone()).or_default() += 1;
+            unseen = unseen.saturating_sub(1);
+        }
+    }
+    let mut held = record.held.clone();
+    for (project, held) in &mut held {
+        let all = held.machines.max(1);
+        let count = all.min(unseen + left.get(&Some(project.clone())).unwrap_or(&0));
+        for amount in [&mut held.machines, &mut held.memory_mib, &mut held.stored_bytes] {
+            *amount = (u128::from(*amount) * u128::from(count) / u128::from(all)) as u64;
+        }
+    }
+    held
 }

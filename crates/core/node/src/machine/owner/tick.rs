@@ -123,7 +123,8 @@ async fn admit_sleep(
         permit = Some(waited.ok().flatten().ok_or(env.now())?.expiring_after(SLEEP_PERMIT_TIME));
     }
     gate.check_idle(timeout)?;
-    if gate.guest.is_busy().await && awake_cap().is_none_or(|cap| gate.check_idle(cap).is_err()) {
+    let is_within = |cap| gate.check_idle(cap).is_err() && !gate.is_unwanted_for(cap);
+    if gate.guest.is_busy().await && awake_cap().is_none_or(is_within) {
         return Err(Wakeful::Busy);
     }
     gate.check_idle(timeout)?;

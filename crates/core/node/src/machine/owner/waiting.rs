@@ -6,6 +6,8 @@
 //!
 //! They live only as long as the frozen process. So such a pause is saved with the mark that has the
 //! machine keep running: if the process is lost, the guest is woken, and finds its connections reset.
+//!
+//! A guest could so keep itself awake for ever. Past its project's cap on that, it sleeps as any other does.
 
 use std::future::pending;
 use std::time::Duration;
@@ -40,7 +42,13 @@ impl Owner<'_> {
         gate: &'a RequestGate,
     ) -> Option<&'a dyn LastingConnections> {
         let waits = machine_of(&self.record()).profile.sleep_while_waiting && self.may_pause();
-        gate.guest.lasting_connections().filter(|_| waits)
+        gate.guest.lasting_connections().filter(|_| waits && !self.is_past_awake_cap(gate))
+    }
+
+    fn is_past_awake_cap(&self, gate: &RequestGate) -> bool {
+        let (machines, project) = (&self.context.machines, self.ownership.profile.project.as_ref());
+        let cap = project.and_then(|it| machines.awake_caps.get(&self.env, &machines.fence, it));
+        cap.is_some_and(|cap| gate.is_unwanted_for(cap))
     }
 
     /// Restarts the idle timeout if the guest has done more than wait since the last tick. No request
@@ -56,7 +64,7 @@ impl Owner<'_> {
         let earlier = std::mem::replace(&mut run.work, work.map(Box::new));
         run.gate.let_connections_wait(work.is_some());
         if work.is_some_and(|work| earlier.is_none_or(|it| work.has_grown_since(&it))) {
-            run.gate.touch();
+            run.gate.note_own_work();
             self.mark();
         }
     }
