@@ -15,7 +15,7 @@ These were argued, and only the last was built.
 | put events in machines' logs | a wake writes no entry, old entries are collected, and a reader would have to read every log |
 | each host writes its events to the bucket in batches | with one batch a second, 600 hosts pay some $8,000 a month, and each reader fetches 600 objects a second. A crash still loses the last batch |
 | one host collects them | there is no leader |
-| **each host keeps its own in memory, and readers ask all hosts** | chosen. Events do not outlive their host |
+| **each host keeps its own in memory, and readers ask all hosts** | chosen. Events do not outlive a crash of their host |
 
 ## How it works
 
@@ -27,6 +27,9 @@ These were argued, and only the last was built.
   with each answer up to when it has given all. The least of those is safe whatever hosts' clocks differ by.
 - **Each host posts its own events to webhooks.** It reads a project's webhooks once a minute while it keeps events of that project,
   and at once when it is told of a change. The events wait in its log meanwhile, so a lost message only delays them.
+- **A host that exits leaves what it has not delivered in the bucket,** as one object. To send it to a peer would lose it in a fleet of one
+  host, or when all stop together. Each host lists those objects when it starts, and the one with the lowest id does so for two minutes
+  after any has gone, so a steady fleet makes no such call. The object is deleted only once its events are queued: at worst, they come twice.
 
 ## What it costs a wake
 

@@ -14,6 +14,7 @@
 //! | `secrets/keys`, `secrets/of/<project>/<name>` | the fleet's data keys, and a project's secret | [`secret`] |
 //! | `usage/<host>` | what each project's machines have used on the hosts of one name | [`usage`] |
 //! | `webhooks/<project>` | where a project's events are sent | [`webhooks`] |
+//! | `undelivered/<id>` | the events that an exiting host had yet to send | [`undelivered`] |
 //!
 //! [`gc`] removes what none of them needs any longer, and [`damage`] notices what was lost.
 
@@ -44,6 +45,7 @@ pub mod shard_snapshot;
 mod sweep;
 pub mod takeover;
 pub mod tuning;
+pub mod undelivered;
 pub mod usage;
 pub mod volume_copy;
 pub mod watch;

@@ -98,3 +98,40 @@ fn a_host_that_is_not_told_of_a_webhook_misses_no_event_and_stops_within_a_minut
         assert_eq!(receiver.heard.lock().of(vole), [Woke, Slept]);
     });
 }
+
+/// Has a host that has no machines exit.
+async fn exit(world: &World, host: &Arc<Host>) {
+    let node = host.node().expect("it has started");
+    host.process.run(async move { node.finish_deliveries().await }).await.expect("it lives");
+    assert!(world.terminate(host).await);
+}
+
+#[test]
+fn events_that_await_a_retry_outlive_the_planned_exits_of_some_hosts_or_of_all() {
+    for exits in [1, 2, 3] {
+        scenario_times(4, hosts(3), async |world| {
+            let (receiver, vole) = (receive(world), name("vole"));
+            make(&world.hosts()[0], "not for vole").await;
+            world.call(create(2000).of(&vole)).await.expect("all is well");
+            count(world, &vole).await.expect("all is well");
+            world.pass_ms(10_000).await;
+            let (owner, others) = owner_and_others(world, &vole);
+            world.call(Ask::Delete.of(&vole)).await.expect("all is well");
+            for host in [&owner, &others[0], &others[1]].into_iter().take(exits) {
+                exit(world, host).await;
+                world.pass_ms(4000).await;
+            }
+            let mut last = others[1].clone();
+            if exits == 3 {
+                last = world.add_host();
+                assert!(world.until(seconds(10), || last.node().is_some()).await);
+                last.env.spawn(last.node().unwrap().deliver_events(receiver.clone()));
+            }
+            world.pass_ms(200_000).await;
+            call(&last, async |node, name| node.update_webhook(&name, |it| it.url.clear()).await)
+                .await;
+            world.pass_ms(62_000).await;
+            assert_eq!(receiver.heard.lock().of(&vole), [Created, Woke, Slept, Deleted], "{exits}");
+        });
+    }
+}

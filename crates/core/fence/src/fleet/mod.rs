@@ -266,6 +266,7 @@ fn folders() -> impl Iterator<Item = String> {
             "notices",
             "projects",
             "secrets",
+            "undelivered",
             "usage",
             "webhooks",
         ]

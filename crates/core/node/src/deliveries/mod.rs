@@ -3,9 +3,12 @@
 //! A host reads the webhooks only of projects that have events there, and in the background. An event
 //! stays in the log meanwhile, so a webhook of which the host learns late misses nothing.
 
+mod hand_over;
 mod sender;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use futures::{StreamExt, stream};
@@ -21,7 +24,9 @@ use self::sender::Sender;
 use crate::event_log::EventLog;
 use crate::fair_limit::FairLimit;
 use crate::tuning::api::PROJECT_READS_AT_ONCE;
-use crate::tuning::events::{FINISH_POSTS_FOR, POSTS, REVIEW_INTERVAL, WEBHOOKS_READ_EVERY};
+use crate::tuning::events::{
+    FINISH_POSTS_FOR, LAST_READ_FOR, POSTS, REVIEW_INTERVAL, WEBHOOKS_READ_EVERY,
+};
 
 /// Carries events to the world outside.
 #[async_trait::async_trait]
@@ -63,7 +68,11 @@ pub(crate) struct Deliveries {
     posts: FairLimit<Option<Name>>,
     /// By project. The operator is None.
     subscribers: Mutex<BTreeMap<Option<Name>, Subscriber>>,
+    has_handed_over: AtomicBool,
 }
+
+/// Another host's events, by the webhook that they are for.
+type Inheritance = BTreeMap<Name, Vec<Arc<Event>>>;
 
 #[derive(Default)]
 struct Subscriber {
@@ -74,8 +83,16 @@ struct Subscriber {
 
 impl Deliveries {
     pub fn new(env: Env, fence: Fence, log: Arc<EventLog>) -> Arc<Self> {
-        let (courier, subscribers) = Default::default();
-        Arc::new(Self { env, fence, log, courier, posts: FairLimit::new(POSTS), subscribers })
+        let (courier, subscribers, has_handed_over) = Default::default();
+        Arc::new(Self {
+            env,
+            fence,
+            log,
+            courier,
+            posts: FairLimit::new(POSTS),
+            subscribers,
+            has_handed_over,
+        })
     }
 
     /// Delivers for as long as the host runs.
@@ -83,54 +100,77 @@ impl Deliveries {
         self.courier.get_or_init(|| courier);
         loop {
             let _ = self.env.timeout(REVIEW_INTERVAL, self.log.has_new_project.notified()).await;
-            self.log.expire();
-            let (mut projects, now) = (self.log.projects(), self.env.now());
-            {
-                let mut subscribers = self.subscribers.lock();
-                subscribers.retain(|project, _| projects.contains(project));
-                let is_due = |it: &_| subscribers.get(it).is_none_or(|it| it.read_again_at <= now);
-                projects.retain(|it| is_due(it) && self.env.formats().has_v6());
-            }
-            stream::iter(projects)
-                .for_each_concurrent(PROJECT_READS_AT_ONCE, |it| self.read_webhooks(it))
-                .await;
+            self.review().await;
         }
+    }
+
+    /// Drops what is too old, and reads the webhooks that are due.
+    async fn review(self: &Arc<Self>) {
+        self.log.expire();
+        let (mut projects, now) = (self.log.projects(), self.env.now());
+        {
+            let mut subscribers = self.subscribers.lock();
+            subscribers.retain(|project, it| {
+                projects.contains(project)
+                    || it.senders.values().any(|it| it.0.backlog().pending > 0)
+            });
+            projects.extend(subscribers.keys().cloned());
+            let is_due = |it: &_| subscribers.get(it).is_none_or(|it| it.read_again_at <= now);
+            projects.retain(|it| is_due(it) && self.env.formats().has_v6());
+        }
+        stream::iter(projects)
+            .for_each_concurrent(PROJECT_READS_AT_ONCE, |it| self.read_webhooks(it))
+            .await;
     }
 
     /// Reads a project's webhooks, and goes by them from now on. If that fails, a review does it again.
     pub async fn read_webhooks(self: &Arc<Self>, project: Option<Name>) {
+        self.read_and_inherit(project, &Inheritance::new()).await;
+    }
+
+    /// The same, which also gives them the events that another host has left. Returns whether it has.
+    async fn read_and_inherit(self: &Arc<Self>, project: Option<Name>, left: &Inheritance) -> bool {
         let read = self.fence.read_webhooks(project.as_ref(), Class::Flush).await;
         let mut subscribers = self.subscribers.lock();
+        if self.has_handed_over.load(SeqCst) {
+            return false;
+        }
         let subscriber = subscribers.entry(project.clone()).or_default();
         subscriber.read_again_at =
             self.env.now() + if read.is_ok() { WEBHOOKS_READ_EVERY } else { REVIEW_INTERVAL };
-        let Ok(read) = read else { return };
+        let Ok(read) = read else { return false };
         // Another read may have overtaken this one. A record that is gone has been deleted by hand.
         let Webhooks { revision, by_name } = read.map(|it| it.0).unwrap_or_default();
         if std::mem::replace(&mut subscriber.revision, revision) > revision {
             subscriber.read_again_at = self.env.now();
-            return;
+            return false;
         }
         let mut old = std::mem::take(&mut subscriber.senders);
         for (name, webhook) in by_name.into_iter().filter(|it| it.1.settings.is_enabled) {
-            let sender = old.remove(&name).filter(|it| it.0.adopt(&webhook)).unwrap_or_else(|| {
+            let events = left.get(&name).map_or(&[][..], Vec::as_slice);
+            let kept = old.remove(&name).filter(|it| it.0.adopt(&webhook));
+            let sender = kept.inspect(|it| it.0.inherit(events)).unwrap_or_else(|| {
                 let sender = Arc::new(Sender::new(project.clone(), name.clone(), webhook));
+                sender.inherit(events);
                 (sender.clone(), self.env.spawn_owned(sender.run(self.clone())))
             });
             subscriber.senders.insert(name, sender);
         }
+        true
     }
 
     pub fn backlog(&self, project: &Option<Name>, name: &Name) -> Backlog {
         let subscribers = self.subscribers.lock();
         let sender = subscribers.get(project).and_then(|it| it.senders.get(name));
-        sender.map(|it| it.0.backlog.lock().clone()).unwrap_or_default()
+        sender.map(|it| it.0.backlog()).unwrap_or_default()
     }
 
-    /// Waits a little for the events that webhooks have yet to get, unless those are failing.
-    pub async fn finish(&self) {
+    /// Waits a little for the events that webhooks have yet to get, unless those are failing, and leaves
+    /// the rest for another host.
+    pub async fn finish(self: &Arc<Self>) {
+        let _ = self.env.timeout(LAST_READ_FOR, self.review()).await;
         let is_moving = |(sender, _): &(Arc<Sender>, Task)| {
-            let backlog = sender.backlog.lock();
+            let backlog = sender.backlog();
             backlog.pending > 0 && backlog.failure.is_none()
         };
         let by = self.env.now() + FINISH_POSTS_FOR;
@@ -139,5 +179,6 @@ impl Deliveries {
         {
             self.env.sleep(SHORT_PAUSE).await;
         }
+        self.hand_over().await;
     }
 }

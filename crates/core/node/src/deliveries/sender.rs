@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 use roost_fence::webhooks::Webhook;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Event, Name};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use super::{Backlog, Deliveries};
-use crate::event_log::{EventFilter, Span};
+use crate::event_log::{EventFilter, EventLog, Span};
 use crate::tuning::events::{
     FIRST_RETRY_AFTER, MAX_RETRY_AFTER, PENDING_BYTES, POST_TIMEOUT, POSTS_PER_WEBHOOK,
 };
@@ -22,14 +22,73 @@ pub(super) struct Sender {
     project: Option<Name>,
     name: Name,
     webhook: Mutex<Arc<Webhook>>,
-    pub backlog: Mutex<Backlog>,
+    progress: Mutex<Progress>,
+    has_inherited: Notify,
     posts: Semaphore,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The events that are being delivered, in the order in which they were taken.
+    pending: VecDeque<Arc<Event>>,
+    /// What other hosts have left. It is taken next.
+    inherited: VecDeque<Arc<Event>>,
+    /// The number after which this host's own events have yet to be taken.
+    number: u64,
+    given_up: u64,
+    failure: Option<(u64, String)>,
 }
 
 impl Sender {
     pub fn new(project: Option<Name>, name: Name, webhook: Webhook) -> Self {
         let (webhook, posts) = (Mutex::new(webhook.into()), Semaphore::new(POSTS_PER_WEBHOOK));
-        Self { project, name, webhook, backlog: Mutex::default(), posts }
+        let (progress, has_inherited) = Default::default();
+        Self { project, name, webhook, progress, has_inherited, posts }
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        let Progress { pending, inherited, given_up, failure, .. } = &*self.progress.lock();
+        let pending = (pending.len() + inherited.len()) as u64;
+        Backlog { pending, given_up: *given_up, failure: failure.clone() }
+    }
+
+    /// Takes on another host's events, unless they were for an earlier webhook of this name.
+    pub fn inherit(&self, events: &[Arc<Event>]) {
+        let since_unix_ms = self.webhook.lock().since_unix_ms;
+        let own = events.iter().filter(|it| it.unix_ms >= since_unix_ms);
+        self.progress.lock().inherited.extend(own.cloned());
+        self.has_inherited.notify_one();
+    }
+
+    pub fn inherited_bytes(&self) -> usize {
+        self.progress.lock().inherited.iter().map(|it| it.bytes()).sum()
+    }
+
+    /// All that the webhook has yet to get, for a sender that is being stopped.
+    pub fn undelivered(&self, log: &EventLog) -> VecDeque<Arc<Event>> {
+        while !self.take(log, usize::MAX).is_empty() {}
+        self.progress.lock().pending.clone()
+    }
+
+    /// Makes about so many `bytes` of events pending, and gives those.
+    fn take(&self, log: &EventLog, mut bytes: usize) -> Vec<Arc<Event>> {
+        let (filter, mut progress, mut events) = (self.filter(), self.progress.lock(), Vec::new());
+        while bytes > 0
+            && let Some(event) = progress.inherited.pop_front()
+        {
+            bytes = bytes.saturating_sub(event.bytes());
+            events.push(event);
+        }
+        if bytes > 0 {
+            let batch = log.read(&filter, Span::After { number: progress.number, bytes });
+            let is_first = std::mem::replace(&mut progress.number, batch.next) == 0;
+            if batch.has_gap && !is_first {
+                progress.give_up();
+            }
+            events.extend(batch.events);
+        }
+        progress.pending.extend(events.iter().cloned());
+        events
     }
 
     /// Takes new settings, unless the webhook has been replaced or disabled in between.
@@ -53,38 +112,30 @@ impl Sender {
         let has_grown = all.log.has_grown(self.project.as_ref());
         // For each machine that has an event on its way, those that wait behind it.
         let mut queues = BTreeMap::<Name, VecDeque<Arc<Event>>>::new();
-        let (mut delivering, mut number, mut pending_bytes) = (FuturesUnordered::new(), 0, 0);
+        let (mut delivering, mut pending_bytes) = (FuturesUnordered::new(), 0);
         loop {
-            let (has_grown, bytes) =
-                (has_grown.notified(), PENDING_BYTES.saturating_sub(pending_bytes));
-            if bytes > 0 {
-                let batch = all.log.read(&self.filter(), Span::After { number, bytes });
-                let is_first = std::mem::replace(&mut number, batch.next) == 0;
-                self.backlog.lock().pending += batch.events.len() as u64;
-                if batch.has_gap && !is_first {
-                    self.give_up();
-                }
-                for event in batch.events {
-                    pending_bytes += event.bytes();
-                    if let Some(queue) = queues.get_mut(&event.machine) {
-                        queue.push_back(event);
-                    } else {
-                        queues.insert(event.machine.clone(), VecDeque::new());
-                        delivering.push(self.deliver(&all, event));
-                    }
+            let has_grown = has_grown.notified();
+            for event in self.take(&all.log, PENDING_BYTES.saturating_sub(pending_bytes)) {
+                pending_bytes += event.bytes();
+                if let Some(queue) = queues.get_mut(&event.machine) {
+                    queue.push_back(event);
+                } else {
+                    queues.insert(event.machine.clone(), VecDeque::new());
+                    delivering.push(self.deliver(&all, event));
                 }
             }
             tokio::select! {
                 biased;
                 Some(done) = delivering.next() => {
                     pending_bytes -= done.bytes();
-                    self.backlog.lock().pending -= 1;
+                    self.progress.lock().finish(&done);
                     match queues.get_mut(&done.machine).and_then(VecDeque::pop_front) {
                         Some(next) => delivering.push(self.deliver(&all, next)),
                         None => drop(queues.remove(&done.machine)),
                     }
                 }
                 () = has_grown => {}
+                () = self.has_inherited.notified() => {}
             }
         }
     }
@@ -97,7 +148,7 @@ impl Sender {
             let failure = Box::pin(self.post(all, &event)).await.err();
             let outcome = if failure.is_none() { "delivered" } else { "failed" };
             metrics::counter!("roost_webhook_posts_total", "outcome" => outcome).increment(1);
-            self.backlog.lock().failure = failure.clone().map(|why| (all.log.now_unix_ms(), why));
+            self.progress.lock().failure = failure.clone().map(|why| (all.log.now_unix_ms(), why));
             if failure.is_none() {
                 return event;
             }
@@ -107,7 +158,7 @@ impl Sender {
             all.env.sleep(pause - FIRST_RETRY_AFTER).await;
             pause = MAX_RETRY_AFTER.min(pause * 2);
         }
-        self.give_up();
+        self.progress.lock().give_up();
         event
     }
 
@@ -124,9 +175,16 @@ impl Sender {
             all.env.timeout(POST_TIMEOUT, courier.post(&self.name, &webhook.settings, event)).await;
         posted.map_err(|_| format!("it did not answer in {} s", POST_TIMEOUT.as_secs()))?
     }
+}
 
-    fn give_up(&self) {
-        self.backlog.lock().given_up += 1;
+impl Progress {
+    fn finish(&mut self, event: &Arc<Event>) {
+        let position = self.pending.iter().position(|it| Arc::ptr_eq(it, event));
+        self.pending.remove(position.expect("it was pending"));
+    }
+
+    fn give_up(&mut self) {
+        self.given_up += 1;
         metrics::counter!("roost_webhook_events_given_up_total").increment(1);
     }
 }

@@ -74,12 +74,17 @@ impl Node {
         Ok(list)
     }
 
-    /// Delivers this host's events to webhooks, for as long as it runs.
+    /// Delivers this host's events to webhooks, and those that others have left, for as long as it runs.
     pub async fn deliver_events(self, courier: impl Courier) {
-        self.host.deliveries.clone().run(Box::new(courier)).await;
+        let fleet = || {
+            let alive = self.hosts_with_events().into_iter().filter(|it| it.status != Status::Dead);
+            (self.incarnation_id(), alive.map(|it| it.incarnation.id).collect())
+        };
+        let deliveries = &self.host.deliveries;
+        futures::join!(deliveries.clone().run(Box::new(courier)), deliveries.take_over(fleet));
     }
 
-    /// Gives that a few seconds to catch up, before the host exits.
+    /// Gives that a few seconds to catch up, before the host exits. Another host delivers the rest.
     pub async fn finish_deliveries(&self) {
         self.host.deliveries.finish().await;
     }

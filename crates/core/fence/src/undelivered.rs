@@ -1,0 +1,63 @@
+//! The events that a host had yet to deliver when it exited. They are here until another host takes them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roost_store::{Class, StoreError};
+use roost_types::{Event, Name};
+use serde::{Deserialize, Serialize};
+
+use crate::{Fence, FenceError};
+
+const PREFIX: &str = "undelivered/";
+
+/// What one host has left.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undelivered {
+    /// Each event once, however many webhooks it is for.
+    pub events: Vec<Arc<Event>>,
+    /// Whom they are for.
+    pub owed: Vec<Owed>,
+}
+
+/// What one project's webhooks have yet to get.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owed {
+    /// The operator is None.
+    pub project: Option<Name>,
+    /// Positions in [`Undelivered::events`], in the order in which those are to be sent.
+    pub by_webhook: BTreeMap<Name, Vec<u32>>,
+}
+
+impl Fence {
+    /// Leaves events under a new `id`. After any error they may have landed.
+    pub async fn leave_undelivered(&self, id: u64, left: &Undelivered) -> Result<(), StoreError> {
+        self.write_document(format!("{PREFIX}{id:016x}"), left, None, Class::Waiting)
+            .await
+            .map(drop)
+    }
+
+    /// The keys of all that has been left.
+    pub async fn list_undelivered(&self) -> Result<Vec<String>, StoreError> {
+        Ok(self.bucket.list_all(PREFIX, Class::Flush).await?.into_iter().map(|it| it.key).collect())
+    }
+
+    /// What is at one of those, unless another host has taken it.
+    pub async fn read_undelivered(&self, key: &str) -> Result<Option<Undelivered>, FenceError> {
+        let read = self.read_document(key.into(), "undelivered events", Class::Flush).await?;
+        Ok(read.map(|it| it.0))
+    }
+
+    /// Removes it, once it has been taken.
+    pub async fn delete_undelivered(&self, key: String) -> Result<(), StoreError> {
+        self.bucket.delete(&[key], Class::Flush).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn fixtures() {
+        roost_fixtures::check_json::<super::Undelivered>("undelivered");
+    }
+}
