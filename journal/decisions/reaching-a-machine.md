@@ -63,6 +63,19 @@ Bulk data goes at a fifth of a tunnel's rate, because the cipher is emulated. AE
 a processor with no instructions for it. Ending SSH in the client's proxy would avoid that, but needs a second protocol for
 sessions, signals and listening ports, to gain what KVM should gain anyway. It was not built.
 
+The cipher later proved to be only part of the cause. In an emulated guest `ring`'s ChaCha20 does 61 MB/s with SSSE3 and 199 with scalar code, so we tried
+linking the guest's program to the scalar one. That was not kept, since it leans on `ring`'s private names. A processor with AVX2 uses neither. These are three runs of `scripts/time-tunnels` for each, in turn, with
+development builds of the hosts, on a computer so busy that HTTP's own rate ranged from 48 to 126 MB/s:
+
+| SSH, MB/s | SSSE3 | scalar |
+| --- | --- | --- |
+| into the guest | 14, 23, 13 | 19, 18, 18 |
+| out of it | 15, 14, 20 | 19, 16, 23 |
+
+**That is about 0.3 of HTTP's rate, and still not half.** The guest's one processor also carries the network and copies each byte through a pipe: for 64 MiB, the
+server spent 0.7 to 1.3 s in its own code and 0.5 to 1.2 s in the kernel. Pipes and socket buffers of 256 KiB and 1 MiB, packets of 64 KiB, and a heap that is
+never trimmed were each tried twice. None gained what could be told from noise, and none was kept.
+
 `roost ssh m true` first took 2.2 to 2.3 times as long as `roost exec m true`, in a debug build. It starts a server and a shell where that
 starts one program. With a spare server, started when the last one ends, it took 1.6 and 1.9 times (121 against 76 ms, and 139
 against 72). A machine's first login has no spare. OpenSSH's own `ControlPersist` was rejected, since it would keep the machine
@@ -75,7 +88,7 @@ each call two handshakes. A shared connection would need its own limits, and one
 Python's `grpcio` at both ends: all of a stream of 5,000 one-byte messages to a late reader, 3 MiB each way, cancellation, binary trailers, and
 1,000 calls from 50 threads.
 
-Roost's own errors keep their HTTP status and their JSON, so a gRPC client maps the status and loses the message. A stream that is cut ends as `INTERNAL`.
+Roost's own errors first kept their HTTP status and their JSON, which gRPC clients [misread](../bugs/W422-grpc-clients-misread-errors.md).
 
 ## `roost cp`
 

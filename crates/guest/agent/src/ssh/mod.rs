@@ -4,6 +4,7 @@
 //! command anyway. It is a process of its own, in a command's cgroup, so its buffers are not the agent's,
 //! and what it starts is limited as one command is.
 
+mod closed_output;
 mod connection;
 mod forwarding;
 mod hand_over;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use roost_init::accounts::Accounts;
 use roost_types::Pairs;
 use russh::keys::ssh_key::private::Ed25519Keypair;
-use russh::{MethodKind, server};
+use russh::{MethodKind, SshId, server};
 use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::unix::pipe;
@@ -68,6 +69,7 @@ fn config() -> io::Result<server::Config> {
     let mut seed = [0; 32];
     getrandom(&mut seed, GetRandomFlags::empty())?;
     let mut config = server::Config::default();
+    config.server_id = SshId::Standard(closed_output::SERVER_ID.into());
     config.keys = vec![Ed25519Keypair::from_seed(&seed).into()];
     config.methods = [MethodKind::None][..].into();
     config.window_size = SSH_WINDOW_BYTES;

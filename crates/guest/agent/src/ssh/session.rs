@@ -14,6 +14,7 @@ use russh::server::{Handle, Msg};
 use russh::{Channel, ChannelMsg, ChannelReadHalf, ChannelWriteHalf, Sig};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::process::{Child, Command};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::commands::{Channel as Output, Pipe, Pipes, spawn_as};
@@ -83,7 +84,8 @@ impl Session {
         let (child, pipes) = spawn_as(command, &start, user, environment)?;
         let (group, terminal) =
             (child.id().and_then(|id| Pid::from_raw(id as i32)), pipes.terminal.clone());
-        let serving = tokio::spawn(serve(self.channel, child, pipes, transport));
+        let unread = super::closed_output::watch();
+        let serving = tokio::spawn(serve(self.channel, child, pipes, transport, unread));
         Ok(Running { group, terminal, serving: AbortOnDropHandle::new(serving) })
     }
 }
@@ -122,12 +124,18 @@ fn command_for(task: Task, user: &User) -> std::io::Result<Command> {
     Ok(command)
 }
 
-async fn serve(channel: Channel<Msg>, child: Child, mut pipes: Pipes, transport: Handle) {
+async fn serve(
+    channel: Channel<Msg>,
+    child: Child,
+    mut pipes: Pipes,
+    transport: Handle,
+    unread: CancellationToken,
+) {
     let (id, (from_client, to_client)) = (channel.id(), channel.split());
     let feeding = feed(from_client, pipes.input.take());
     let status = tokio::select! {
         never = async { feeding.await; pending().await } => never,
-        status = until_end(child, &pipes, &to_client) => status,
+        status = until_end(child, pipes, &to_client, &unread) => status,
     };
     // Each of these fails only once the client has gone.
     let _ = to_client.eof().await;
@@ -153,23 +161,27 @@ async fn feed(mut from_client: ChannelReadHalf, input: Option<Pipe>) -> Option<(
     }
 }
 
-/// As with OpenSSH, pipes are read until nothing holds them, and a terminal until its shell exits.
+/// As with OpenSSH, pipes are read until nothing holds them, and a terminal until its shell exits. Standard
+/// output is closed once it is `unread`.
 async fn until_end(
     mut child: Child,
-    pipes: &Pipes,
+    pipes: Pipes,
     to_client: &ChannelWriteHalf<Msg>,
+    unread: &CancellationToken,
 ) -> std::io::Result<ExitStatus> {
     let Some(terminal) = &pipes.terminal else {
         let pass_on = |(output, pipe): (Output, Pipe)| async move {
-            while send(to_client, output, pipe.read().await).await {}
+            let is_wanted = || matches!(output, Output::Stderr) || !unread.is_cancelled();
+            while is_wanted() && send(to_client, output, pipe.read().await).await {}
         };
-        join_all(pipes.outputs.iter().cloned().map(pass_on)).await;
+        join_all(pipes.outputs.into_iter().map(pass_on)).await;
         return child.wait().await;
     };
     loop {
         let bytes = tokio::select! {
             bytes = terminal.read() => bytes,
             _ = child.wait() => break,
+            () = unread.cancelled() => return Err(std::io::ErrorKind::BrokenPipe.into()),
         };
         if !send(to_client, Output::Pty, bytes).await {
             break;

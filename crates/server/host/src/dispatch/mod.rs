@@ -26,7 +26,7 @@ use crate::auth::{Caller, is_public};
 use crate::body::{Body, boxed, is_open_ended, keep_until_end, whole};
 use crate::error::{Reason, error_response, spread_retries, starting};
 use crate::ingress::{
-    Client, Entrance, Ingress, SignedUrl, TOKEN, agent, claims_tls, deadline_of_request,
+    Client, Entrance, Ingress, SignedUrl, TOKEN, agent, claims_tls, deadline_of_request, grpc,
     machine_addressed, may_have_link, secret_in,
 };
 use crate::tuning::{MAX_CALL_HEADERS, READING_CALL_GRACE};
@@ -61,6 +61,7 @@ impl Handler for Dispatcher {
         // The agent may refuse this with a 200 before the body has ended, and the connection is then
         // closed. A client that had not been told would have put it to another call.
         let is_input = has_http1_body && request.uri().path() == "/process.Process/StreamInput";
+        let is_grpc = grpc::is_call(request.version(), request.headers());
         let counted = self.finite_requests.token();
         let mut response = self.dispatch(request, self.entrance.client_at(from), arrived).await;
         if !is_open_ended(&response) {
@@ -76,7 +77,7 @@ impl Handler for Dispatcher {
         if is_input {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        response
+        if is_grpc { grpc::reword(response) } else { response }
     }
 }
 

@@ -4,8 +4,8 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use http::header::{
-    CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, EXPECT, HOST, PROXY_AUTHENTICATE,
-    PROXY_AUTHORIZATION, TE, TRANSFER_ENCODING, UPGRADE,
+    CONNECTION, CONTENT_LENGTH, COOKIE, EXPECT, HOST, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE,
+    TRANSFER_ENCODING, UPGRADE,
 };
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, Version};
@@ -79,7 +79,7 @@ pub fn write_request_head(
         head.add("te", b"trailers");
     }
     let framing = match length {
-        _ if *version == Version::HTTP_2 && is_grpc(headers) => Framing::Http2,
+        _ if super::grpc::is_call(*version, headers) => Framing::Http2,
         // Only WebSockets: after an upgrade to HTTP/2, say, headers would pass unseen.
         Some(0) if *version == Version::HTTP_11 && is_websocket(headers) => Framing::WebSocket,
         Some(length) => Framing::Length(length),
@@ -239,13 +239,6 @@ fn is_coded<'a>(codings: impl Iterator<Item = &'a [u8]>) -> bool {
     let mut codings = codings.filter(|it| !it.is_empty() && !it.eq_ignore_ascii_case(b"identity"));
     codings.next().is_some_and(|it| !it.eq_ignore_ascii_case(b"chunked"))
         || codings.next().is_some()
-}
-
-/// gRPC-Web is another protocol, which needs no HTTP/2.
-fn is_grpc(headers: &HeaderMap) -> bool {
-    let rest =
-        headers.get(CONTENT_TYPE).and_then(|it| it.as_bytes().strip_prefix(b"application/grpc"));
-    matches!(rest, Some([] | [b'+' | b';', ..]))
 }
 
 fn is_websocket(headers: &HeaderMap) -> bool {

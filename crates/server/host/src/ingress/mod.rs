@@ -12,6 +12,7 @@ mod client;
 mod cut_off;
 mod forward;
 mod grant;
+pub mod grpc;
 mod guest_connection;
 mod guest_socket;
 mod headers;

@@ -47,7 +47,7 @@ impl Default for Searches {
 fn refused() -> Error {
     Code::Unauthorized.because(
         "the URL's signature is wrong; it must be made for a sandbox that E2B's API created, \
-         by a client that has the operator's token",
+         by a client that has the operator's token or a project's",
     )
 }
 

@@ -86,4 +86,25 @@ async fn a_grpc_call_reaches_its_guest_in_http2_with_its_streams_and_trailers() 
     for _ in 0..2 {
         join_all((0..4).map(converse)).await;
     }
+
+    lab.client(0).make("wren").await;
+    let others = lab.client(0).create_token(&["wren"], 600).await.unwrap().token;
+    for (address, token, status) in [
+        ("50051-nobody", &*lab.spec().token, "5"),
+        ("50051-vole", "wrong", "16"),
+        ("50051-vole", &others, "7"),
+    ] {
+        let request = http::Request::post(format!("http://{address}.localhost/echo"))
+            .header("content-type", "application/grpc")
+            .header("roost-token", token);
+        let request = request.body(StreamBody::new(mpsc::channel(0).1)).unwrap();
+        let (head, body) = channel.clone().send_request(request).await.unwrap().into_parts();
+        assert_eq!(head.headers["grpc-status"], status);
+        assert!(head.status == 200 && head.headers.contains_key("grpc-message"));
+        assert!(body.is_end_stream());
+    }
+
+    let (_messages, response) = call("echo").await;
+    succeeds(&mut lab.cli("suspend vole")).await;
+    assert_eq!(response.collect().await.unwrap().trailers().unwrap()["grpc-status"], "14");
 }

@@ -1,5 +1,7 @@
 //! A project's sandboxes, snapshots and images.
 
+use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
+
 use super::*;
 use crate::projects::project;
 
@@ -23,6 +25,11 @@ async fn a_projects_sandboxes_snapshots_and_images_are_its_own_and_it_may_use_th
     let for_sandbox = alpha.with_token(made["envdAccessToken"].as_str().unwrap());
     assert_eq!(refusal(for_sandbox.machines().await), 401);
     as_alpha(format!("exec {sandbox} -- touch private")).await;
+    let signed = format!("private:read::{}", for_sandbox.token().unwrap());
+    let hash = ring::digest::digest(&ring::digest::SHA256, signed.as_bytes());
+    let signature = BASE64_STANDARD_NO_PAD.encode(hash).replace('+', "%2B");
+    let download = get(format!("/files?path=private&signature=v1_{signature}"));
+    alpha.without_token().call(&download).await.unwrap();
     let snapshot = post(format!("/sandboxes/{sandbox}/snapshots")).json(&json!({"name": "kept"}));
     let keyed = snapshot.clone().header("idempotency-key", "key");
     retried(async || alpha.call(&keyed).await).await;
