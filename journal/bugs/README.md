@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 288: 273 fixed, 3 open, 12 assumed.
+There are 297: 278 fixed, 7 open, 12 assumed.
 
 ## Lost data
 
@@ -199,12 +199,18 @@ There are 288: 273 fixed, 3 open, 12 assumed.
 | W201 | [An image seemed to be missing while it was being replaced](W201-replaced-image-seems-missing.md) | fixed |  |
 | W203 | [`COPY --from` and `ADD` dropped file capabilities and large owners](W203-copy-drops-capabilities.md) | fixed |  |
 | W204 | [A repeated fork could give one machine's epoch with another's `memory_kept`](W204-repeated-fork-describes-a-successor.md) | fixed |  |
-| W207 | [A project's stored bytes can be counted twice during a rescue](W207-partial-rescue-counts-twice.md) | open |  |
+| W207 | [A project's stored bytes could be counted twice during a rescue](W207-partial-rescue-counts-twice.md) | fixed |  |
 | W230 | [A repeated fork got 503 when its child was deleted twice during the call](W230-fork-whose-child-is-deleted-twice.md) | fixed |  |
 | W250 | [Hosts that were cut off with the caller of the roll resigned late](W250-cut-off-hosts-follow-a-lost-caller.md) | fixed |  |
 | W251 | [After two minutes of deletes, their sweeps crowded out their collection](W251-sweeps-crowd-out-collection.md) | fixed |  |
 | W270 | [A new project could use a secret of the deleted project whose name it took](W270-namesake-project-uses-a-remembered-secret.md) | fixed |  |
 | W280 | [A download that broke off left part of a new file under its name](W280-broken-download-leaves-part-of-a-new-file.md) | fixed |  |
+| W380 | [A project's usage can fall between two readings](W380-usage-falls-between-two-readings.md) | open |  |
+| W381 | [A suspend can end a probe's tunnel as if its data had ended](W381-suspend-ends-a-probes-tunnel-cleanly.md) | open |  |
+| W420 | [A planned restart dropped the events that awaited a webhook](W420-planned-restart-drops-webhook-events.md) | fixed |  |
+| W421 | [A guest with `sleep_while_waiting` could stay awake past its project's cap](W421-waiting-guest-passes-its-awake-cap.md) | fixed |  |
+| W422 | [gRPC clients misread Roost's own errors](W422-grpc-clients-misread-errors.md) | fixed |  |
+| W423 | [`ssh vole yes` never ended after its reader had](W423-ssh-command-outlives-its-reader.md) | fixed |  |
 
 ## Hangs
 
@@ -324,3 +330,6 @@ There are 288: 273 fixed, 3 open, 12 assumed.
 | P205 | [A host with a flaky path to the bucket can lose its lease, though one peer could relay for it](P205-flaky-host-loses-its-lease.md) | open |  |
 | P206 | [A starved host can refuse a create slightly late](P206-starved-host-refuses-late.md) | open |  |
 | P260 | [A machine that had only been paused learnt no working set from its thaws](P260-thaws-teach-no-working-set.md) | fixed |  |
+| P382 | [A boot can leave a Linux machine's commands far too little memory](P382-boot-gives-commands-too-little-memory.md) | open |  |
+| P383 | [An event stream can skip the events of a host that was cut off](P383-stream-skips-events-of-a-cut-off-host.md) | open |  |
+| P384 | [A starting host leaves no audit line for a project's call](P384-starting-host-writes-no-audit-line.md) | open |  |

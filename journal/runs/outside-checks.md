@@ -759,3 +759,53 @@ its cores, so the last 16 have no verdict. The later fixes to leases and to `wen
 The 125 reproductions of earlier bugs ran on the same build, on two cores each, and 122 held. `failover-with-a-boot-is-late` took 12.6 s, which is P7.
 `late-delete-takes-a-new-image` and `own-commit-taken-for-a-takeover` could not be set up, because each takes the bucket from one host, which now goes
 through a peer. Both held when that host was cut from its peers too.
+
+## `4f9b157d`
+
+Thirteen mixes were added for [the newer promises](../promises-added.md). Of 38 runs, 30 held, 5 broke and 3 showed nothing.
+Up to three runs shared a pair of cores, and the computer's load average was 37 to 80. The mixes that are not listed were not run.
+No run lost an acknowledged write to a volume or a saved disk, or had two writers.
+
+| Mix | Seed | Verdict | What broke, and how often |
+| --- | --- | --- | --- |
+| `streams-moves` | 713531852 | held |  |
+| `sandboxes` | 843450461 | held |  |
+| `awake` | 220980913 | held |  |
+| `lineage` | 171807559 | showed nothing | The script did not connect before a snapshot after a crash, which `e2b-crash` now requires. It does now. |
+| `linux-damage` | 528646502 | held |  |
+| `deadlines` | 724641442 | held |  |
+| `interruptions` | 18100956 | held |  |
+| `commands-moves` | 628785459 | held |  |
+| `linux-with-backup` | 505244356 | **broken** | `nothing-lost` (2) and `back-only-on-crash` (1). One guest's server died three times, most likely of [P382](../bugs/P382-boot-gives-commands-too-little-memory.md). |
+| `saves` | 51677203 | held |  |
+| `linux-cache` | 978788458 | held |  |
+| `streams` | 693642557 | held |  |
+| `retries` | 938727469 | held |  |
+| `breakages` | 654308773 | held |  |
+| `damage` | 631924687 | held |  |
+| `floods` | 279348507 | held |  |
+| `imports` | 295303712 | held |  |
+| `backups` | 35086928 | held |  |
+| `last-resorts` | 343011308 | held |  |
+| `rolling-crashes` | 146508540 | held |  |
+| `in-place` | 361855401 | held |  |
+| `restarts` | 397537807 | held |  |
+| `zones` | 962733144 | held |  |
+| `zones-long-ride-out` | 486488525 | held |  |
+| `bursts-calm` | 211870710 | **broken** | N1 (2). A fork of 300 lost its slots to creates and got 502, as the API says it may. The verdict was wrong, and now allows that one case. |
+| `schedules` | 549058478 | held |  |
+| `bursts` | 251549490 | showed nothing | Nothing broke, but the verdict counted `deleted-stays` only when that broke. It now counts each check. |
+| `projects` | 892670211 | **broken** | `usage` (7), which is W380. |
+| `access` | 113703283 | **broken** | `tunnels` (23), which is W381. |
+| `builds` | 909516175 | held | After a power cut and a SIGTERM, builds failed in 19.7 and 18.8 s. The mix has since been made longer, to reach its other two faults. |
+| `flushes` | 3073310 | held | The oldest disk was 30 s behind. |
+| `linux-restarts` | 323070937 | held |  |
+| `bursts` | 67513916 | held |  |
+| `tight` | 764899160 | held |  |
+| `lineage` | 20228260 | held |  |
+| `listings` | 381375226 | held |  |
+| `http2` | 427530291 | showed nothing | Python lacked `hpack`. |
+| `projects-moves` | 199884478 | **broken** | `usage` (8), `events` (1) and N5 (2), which are W380, P383 and P384. |
+
+`selftest.py` caught 120 of 120 spoilings of the histories of `zones`, `restarts` and `in-place`. With `--selftest`, the six new programs caught 60 of 60.
+The verdict on events was changed after that, to follow the guide: an exit now excuses no webhook's loss, and order is judged within an epoch.

@@ -1,15 +1,18 @@
 """Faults that any workload can use. Each is a method that takes a host, lasts some seconds, and writes itself down.
 
-Only `kill`, `power` and `cache_gone` may cost a guest its unsaved state. The promises excuse no loss for the others.
+Only a crash, `cache_gone` and `zone_cut_off` may cost a guest its unsaved state. The promises excuse no loss for the others.
+Restarts are in restarts.py.
 """
 import contextlib, os, random, shutil, signal, subprocess, time
 from pathlib import Path
 from clock import Clock
 from link import Link
-from rig import SECRETS, descendants, given, now, send_signal
+from restarts import Restarts
+from rig import SECRETS, descendants, given, in_parallel, now, send_signal
 
 UNPRIVILEGED = ["setpriv", "--bounding-set=-sys_nice", "--inh-caps=-sys_nice"]
 NEED_LINKS = {"slow_link", "narrow_link", "slow_split", "slow_listings", "bad_listings"}
+ZONES = 3
 OLD_KEY, NEW_KEY = SECRETS["ROOST_CLUSTER_KEY"], "rig-second-cluster-key-0123456789abcdef012345"
 PASSES = ({}, {"ROOST_CLUSTER_KEY_ALSO": NEW_KEY}, {"ROOST_CLUSTER_KEY": NEW_KEY, "ROOST_CLUSTER_KEY_ALSO": OLD_KEY}, {"ROOST_CLUSTER_KEY": NEW_KEY})
 FORMATS = {"ROOST_MAX_FORMAT": "5"}, {"ROOST_MAX_FORMAT": "5"}, {}, {}  # The passes of a rotation of the key are upgrades too.
@@ -23,7 +26,7 @@ def threads_of(root):
     return found
 
 
-class Faults:
+class Faults(Restarts):
     def __init__(self, fleet, write_down, seed, hosts, kinds, proxied=False):
         """`kinds` names the faults that will be used, since some need hosts that were started in a special way."""
         self.fleet, self.write_down, self.random, self.hosts, self.kinds = fleet, write_down, random.Random(seed), range(hosts), set(kinds)
@@ -57,7 +60,9 @@ class Faults:
         env = dict(self.clocks[host].env if self.clocks else (), **self.secrets)
         if "roll" in self.kinds:  # A host that crashes in an upgrade comes back upgraded, since the format may rise while it is away.
             env.update(**PASSES[self.passes[host]], **FORMATS[max(self.passes)])
-        return self.fleet.start_host(host, endpoint=self.proxied and self.links[host].endpoint, env=env,
+        if any(kind.startswith("zone_") for kind in self.kinds):
+            env["ROOST_ZONE"] = f"z{host % ZONES}"
+        return self.fleet.start_host(host, endpoint=self.proxied and self.links[host].endpoint, env=env, binary=self.binary(host),
                                      prefix=UNPRIVILEGED if self.kinds & {"starve_hard", "starve_all"} else ())
 
     def start(self, host):
@@ -118,6 +123,45 @@ class Faults:
                     guests.append(pid)
         with self.fault("guest_stop", [host]):
             send_signal(guests, signal.SIGSTOP), self.wait(6, 14), send_signal(guests, signal.SIGCONT)
+
+    def wipe(self, _=None):
+        """Every host loses its power and its cache."""
+        with self.fault("power", self.hosts):
+            in_parallel(lambda host: self.fleet.kill(host, power_cut=True), self.hosts)
+        in_parallel(self.start, self.hosts)
+
+    # Zones
+
+    def zone_and_rest(self, host):
+        zone = [other for other in self.hosts if other % ZONES == host % ZONES]
+        return zone, [other for other in self.hosts if other not in zone]
+
+    def stay_lost(self, zone, since):
+        self.wait(15, 25)
+        self.write_down(note="zone-lost", hosts=zone, start=since, end=now())
+
+    def zone_silent(self, host):
+        """The host's zone loses its power, so that not even a reset comes from there."""
+        zone, rest = self.zone_and_rest(host)
+        with contextlib.ExitStack() as stack:
+            with self.fault("power", zone):
+                stack.enter_context(self.fleet.cut(zone, [*rest, "bucket"]))
+                since = now()
+                in_parallel(lambda host: self.fleet.kill(host, power_cut=True), zone)
+            self.stay_lost(zone, since)
+        in_parallel(self.start, zone)
+
+    def zone_cut_off(self, host):
+        """The host's zone runs on, and its clients reach it, but it reaches neither the bucket nor another zone."""
+        zone, rest = self.zone_and_rest(host)
+        with self.fault("cut_bucket", zone), self.fault("split", zone), self.fleet.cut(zone, [*rest, "bucket"]):
+            self.stay_lost(zone, now())
+
+    def zone_split(self, host):
+        """The host's zone reaches the bucket, but no other zone."""
+        zone, rest = self.zone_and_rest(host)
+        with self.fault("split", zone), self.fleet.cut(zone, rest):
+            self.wait(6, 14)
 
     # The way to the bucket
 

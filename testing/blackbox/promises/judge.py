@@ -85,7 +85,7 @@ class Judge:
             [check(epoch) for epoch in sorted(self.epoch.values(), key=lambda epoch: epoch.first)]
         for name in self.epochs:
             self.order(name), self.names(name), self.settings(name), self.checkpoints(name)
-        self.volumes(), self.tokens(), self.lists(), self.answers(), self.fleet()
+        self.volumes(), self.tokens(), self.lists(), self.answers(), self.zones(), self.lingering(), self.fleet()
 
     def expect(self, promise, held, *evidence):
         self.checked[promise] += 1
@@ -512,12 +512,32 @@ class Judge:
             promise = "ride-out"
         else:
             return
-        ends = op.status in (-1, 502, 503) and any(x.sent < op.done and x.until > op.sent for x in self.of(op.name, "restore", "reboot", "delete", "create", "fork"))
-        self.expect(promise, op.status not in (-1, 502, 503) or ends or self.during(op.sent, op.done, {"start"}, op.via), op, faults)
+        self.expect(promise, not self.failed(op) or self.during(op.sent, op.done, {"start"}, op.via), op, faults)
+
+    def failed(self, op):
+        """Whether a request was refused or broken off, though no call was ending its guest."""
+        return op.status in (-1, 502, 503) and not any(
+            x.sent < op.done and x.until > op.sent for x in self.of(op.name, "restore", "reboot", "delete", "create", "fork"))
+
+    def visits(self, since, until):
+        return [op for op in self.ops if op.guest and op.bearer is None and not op.abort and since < op.sent and op.done < until]
+
+    def zones(self):
+        """From 10 s after a zone is lost, the other zones serve every machine, and hold no request from the first 5 s."""
+        for lost in self.notes["zone-lost"]:
+            for op in self.visits(lost.start, lost.end):
+                if op.via not in lost.hosts and op.done > lost.start + 10 + SLACK:
+                    self.expect("zone-loss", not self.failed(op) and op.sent > lost.start + 5, op, lost)
+
+    def lingering(self):
+        flags = self.notes["run"][0].host_flags.split()
+        for fault in self.during(-INF, INF, {"term"}) if "--linger-s" in flags else ():
+            for op in self.visits(fault.start, fault.start + int(flags[flags.index("--linger-s") + 1])):
+                op.via in fault.hosts and self.expect("linger", op.status != 0 and not self.failed(op), op, fault)
 
     def fleet(self):
+        judge_restarts(self)
         for fault in self.faults:
-            fault.fault == "term" and self.expect("drain", fault.status == 0, fault)
             fault.fault == "start" and self.expect("host-survives", True)
         for save in self.notes["ballast"]:  # It was given four times as long as its data needs.
             self.expect("I9", save.status == 200, "a save over a narrow link did not end", save)
@@ -536,6 +556,18 @@ class Judge:
         print(f"{len(self.ops)} requests, {sum(f.fault != 'start' for f in self.faults)} faults, {len(self.epoch)} epochs;", self.notes["end"], self.notes["bug"][:1],
               "broken:", {promise: len(cases) for promise, cases in self.broken.items()})
         return 1 if self.broken else 0 if whole else 2
+
+
+def judge_restarts(verdict):
+    """What any history says of hosts that were told to leave or to restart."""
+    for fault in verdict.during(-INF, INF, {"term"}):
+        fault.in_place or verdict.expect("drain", fault.status == 0, "a host that got SIGTERM did not leave in good order", fault)
+    for note in verdict.notes["upgraded"]:
+        verdict.expect("restart-in-place", note.runs == {"good": "new", "junk": "old", "dying": None}[note.binary] and not note.strays, note)
+    for note in verdict.notes["sleeper"]:
+        verdict.expect("memory-resumed", note.after == note.before, "a machine that slept through a restart has other memory", note)
+        if not note.spoilt and note.away_s < 10 - 2:  # Its host has 10 s to come back and claim it.
+            verdict.expect("cache-kept", (note.woke_on, note.wake) == (f"h{note.host}", "warm"), note)
 
 
 def load(path):

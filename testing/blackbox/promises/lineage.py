@@ -41,6 +41,14 @@ class Lineage(Trial):
         key = {"Idempotency-Key": f"key{next(self.numbers)}"}
         return self.insist(lambda: self.call(op, name, method, path, body, key))
 
+    def snapshot(self, name):
+        """After a crash, E2B's saves fail until a client has connected (`e2b-crash`)."""
+        def attempt(key={"Idempotency-Key": f"key{next(self.numbers)}"}):
+            if b"may have gone back" in (reply := self.call("snapshot", name, "POST", f"/sandboxes/{name}/snapshots", {}, key)).body:
+                self.call("connect", name, "POST", f"/sandboxes/{name}/connect", {"timeout": 30})
+            return reply
+        return self.insist(attempt)
+
     def generation(self, line):
         """No fault begins between the write and its flush, so the file must last."""
         parent, child, how = self.living[line], f"{line}{next(self.numbers)}", self.faults.deal("fork", "checkpoint", "snapshot")
@@ -49,7 +57,7 @@ class Lineage(Trial):
             self.insist(lambda: self.shell("write", parent, f"head -c 300000 /dev/urandom > from-{parent}; md5sum from-{parent}", family=line))
             self.ask("flush", parent, "POST", f"{path}/flush")
         if how == "snapshot":
-            doomed.append(snapshot := self.ask(how, parent, "POST", f"/sandboxes/{parent}/snapshots", {}).json["snapshotID"])
+            doomed.append(snapshot := self.snapshot(parent).json["snapshotID"])
             self.ask("delete", parent, "DELETE", path)
             child = self.ask("child", parent, "POST", "/sandboxes", {"templateID": snapshot, "timeout": 30}).json["sandboxID"]
         else:

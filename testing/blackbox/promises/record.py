@@ -29,6 +29,9 @@ MIXES = {  # name: (faults at once, pause between them in seconds, faults)
     "tight": (1, 3, "kill power term drain minority guest_kill"),  # One host at a time, since two have room for all machines.
     "last-resorts": (1, 6, "term_twice set_key"),
     "rolling": (1, 3, "roll"), "rolling-crashes": (1, 2, "roll roll roll kill power minority"),
+    "zones": (1, 10, "zone_silent zone_silent zone_cut_off zone_cut_off zone_split"),
+    "restarts": (1, 3, "restart restart_spoilt restart_spoilt restart_killed restart_killed_and_spoilt"),
+    "in-place": (1, 3, "upgrade upgrade failed_upgrade"),
     "short-of-cpu": (1, 4, "starve_hard"), "all-short-of-cpu": (1, 8, "starve_all")}
 
 

@@ -3,7 +3,8 @@
 
 A stream may be cut aloud by a suspend or a crash. One that ends cleanly has all its bytes, and a move lets a request finish.
 """
-import contextlib, http.client, itertools, json, random, shlex, socket, subprocess, sys
+import contextlib, http.client, itertools, json, random, shlex, socket
+from outside import serve_outside
 from rig import PORT, TOKEN, given, now
 from trial import Trial, Verdict, main
 
@@ -46,11 +47,7 @@ class Streams(Trial):
 
     def clients(self):
         self.numbers = itertools.count(1)
-        sink = subprocess.Popen(["unshare", "--net", sys.executable, "-c", SINK], stdout=self.history, stderr=subprocess.PIPE)
-        sink.stderr.readline()
-        subprocess.run(f"""set -e; ip link add near type veth peer name far netns {sink.pid}
-            ip address add 203.0.113.1/24 dev near; ip link set near up
-            nsenter --net -t {sink.pid} sh -c 'ip address add 203.0.113.2/24 dev far; ip link set far up'""", shell=True, check=True)
+        serve_outside(SINK, self.history)
         body = {"name": "web", "image": "base", "idle_timeout_ms": 0, "outbound": True, "service": "python3 -c " + shlex.quote(SERVER)}
         given(self.fleet.insist("POST", "/v1/machines", body).status == 201 and self.fleet.insist("GET", "/length/0", to="web").status == 200, "no server")
         self.fleet.insist("POST", "/v1/machines/web/flush")

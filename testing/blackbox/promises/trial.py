@@ -5,14 +5,14 @@ A check is a subclass of `Trial`, which makes requests, and one of `Verdict`, wh
 import argparse, base64, collections, json, os, random, shutil, struct, sys, threading, time, traceback
 from pathlib import Path
 from faults import Faults
-from judge import INF, Line, group, load
-from rig import Fleet, in_parallel, now
+from judge import INF, Line, group, judge_restarts, load
+from rig import TOKEN, Fleet, in_parallel, now
 
 CRASHES = {"kill", "power", "cache"}
 
 
 class Trial:
-    LINUX, HOSTS, FAULTS, PAUSE_S = True, 3, "", 10
+    LINUX, HOSTS, FAULTS, PAUSE_S, HOST_FLAGS = True, 3, "", 10, ""
 
     @staticmethod
     def add_options(parser):
@@ -51,15 +51,15 @@ class Trial:
         except ValueError:
             pass
         self.write_down(op=op, name=name, via=reply.via, sent=reply.sent, done=reply.done, status=reply.status, epoch=reply.epoch,
-                        host=reply.host, wake=reply.wake, **facts)
+                        host=reply.host, wake=reply.wake, request_id=reply.headers.get("roost-request-id"), **facts)
         return reply
 
     def via(self):
         return random.choice(self.fleet.hosts or [0])
 
-    def call(self, op, name, method, path, body=None, headers=(), via=None, **facts):
-        """One try at the API."""
-        reply = self.fleet.call(method, path, body, via=self.via() if via is None else via, headers=headers, timeout=90)
+    def call(self, op, name, method, path, body=None, headers=(), via=None, token=TOKEN, to=None, **facts):
+        """One try at the API, or at the address of the machine `to`."""
+        reply = self.fleet.call(method, path, body, to, self.via() if via is None else via, token, headers, timeout=90)
         return self.record(op, name, reply, **facts)
 
     def insist(self, attempt, seconds=90):
@@ -77,6 +77,16 @@ class Trial:
         if reply.status == 200 and reply.exit is None:
             reply.status, reply.unknown, reply.retryable = -1, True, True
         return self.record(op, name, reply, output=reply.output, exit=reply.exit, wall=time.time() - now(), **facts)
+
+    def list_all(self, op, name, query="", via=None, token=TOKEN, limit=1000, **facts):
+        """Reads every page of a list of machines from one host, and writes them down as one answer. Its `rows` are None if it failed."""
+        via, sent, rows, after = self.via() if via is None else via, now(), [], ""
+        while after is not None:
+            reply = self.fleet.call("GET", f"/v1/machines?limit={limit}&after={after}{query}", via=via, token=token)
+            rows, after = (rows + reply.json["machines"], reply.json["next"]) if reply.status == 200 else (None, None)
+        reply.sent, reply.rows = sent, rows
+        return self.record(op, name, reply, **facts, **({} if rows is None else {
+            "json": None, "names": [row["name"] for row in rows], "projects": list({row.get("project") for row in rows})}))
 
     def owner(self, name):
         reply = self.fleet.insist("GET", f"/v1/machines/{name}", via=self.via(), seconds=5)
@@ -132,8 +142,7 @@ class Verdict:
             op.ok, op.unknown = 200 <= op.status < 300, op.status in (-1, 502)
         self.checked, self.broken = collections.Counter(), collections.defaultdict(list)
         self.judge()
-        for fault in self.during(-INF, INF, {"term"}):
-            self.expect("drain", fault.status == 0, "a host that got SIGTERM did not leave in good order", fault)
+        judge_restarts(self)
         for note in self.notes["exit"]:
             self.expect("host-survives", False, note)
         for note in self.notes["fsck"]:
@@ -141,6 +150,10 @@ class Verdict:
 
     def judge(self):
         raise NotImplementedError
+
+    def spoilings(self):
+        """Yields ways to spoil this history, each as (what, the promise that must break, [(line, new fields)])."""
+        return ()
 
     def expect(self, promise, held, *evidence):
         self.checked[promise] += 1
@@ -174,6 +187,20 @@ class Verdict:
         return 1 if self.broken else 0 if whole else 2
 
 
+def selftest(verdict, lines):
+    """Spoils the history in one way at a time. Returns 0 if the verdict caught each, and each promise that it needs was among them."""
+    good, caught = verdict(lines), {}
+    for what, promise, changes in good.spoilings():
+        if (what, promise) not in caught:
+            changes = {id(line.line): fields for line, fields in changes}
+            spoilt = verdict([{**line, **changes.get(id(line), {})} for line in lines])
+            caught[what, promise] = len(spoilt.broken[promise]) > len(good.broken[promise])
+            print("caught" if caught[what, promise] else "MISSED", f"{what} ({promise})", flush=True)
+    untried = sorted(set(verdict.NEEDS) - {promise for _, promise in caught})
+    print(f"{sum(caught.values())} of {len(caught)} caught; not tried: {untried}")
+    return int(bool(untried) or not all(caught.values()))
+
+
 def main(trial, verdict):
     parser = argparse.ArgumentParser(description=sys.modules["__main__"].__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
@@ -181,11 +208,14 @@ def main(trial, verdict):
     parser.add_argument("--faults", default=trial.FAULTS, help="methods of faults.py, with spaces between")
     parser.add_argument("--out", type=Path, default="runs/last", help="where the history and the hosts' logs go")
     parser.add_argument("--judge", action="store_true", help="run nothing, and judge the history that is there")
+    parser.add_argument("--selftest", action="store_true", help="run nothing, and show that the verdict catches that history when it is spoilt")
     trial.add_options(parser)
     options = parser.parse_args()
+    if options.selftest:
+        sys.exit(selftest(verdict, load(options.out / "history.jsonl")))
     if not options.judge:
         options.out.mkdir(parents=True, exist_ok=True)
-        with Fleet(linux=trial.LINUX) as fleet:
+        with Fleet(linux=trial.LINUX, host_flags=trial.HOST_FLAGS.split()) as fleet:
             running = trial(options, fleet, os.open(options.out / "history.jsonl", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644))
             try:
                 running.run()
