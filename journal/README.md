@@ -22,7 +22,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | what is stored | [the chunk layout](decisions/chunk-layout.md), [a Linux machine's sleeps](decisions/linux-sleeps.md), [the cache](decisions/cache.md), [keeping the cache](decisions/kept-cache.md), [collection and forks](decisions/collection.md), [forks with volumes](decisions/forks-with-volumes.md), [erasing a deleted machine](decisions/redaction.md), [compression](decisions/compression.md), [damage](decisions/damage.md), [backups](decisions/backups.md), [patches](decisions/patches.md) |
 | the bucket | [the limiter](decisions/limiter.md), [uploads](decisions/uploads.md), [prefetching](decisions/prefetch.md), [chunks from other hosts](decisions/shared-packs.md), [a host's budget](decisions/bucket-budget.md), [mass recovery](decisions/mass-recovery.md), [a wipe at the peak](decisions/wipe-at-peak.md), [the data path in an outage](decisions/riding-out.md), [volume writes](decisions/volume-writes.md), [checksums on uploads](decisions/upload-checksums.md), [its keys](decisions/bucket-keys.md), [the local server](decisions/bucket-server.md) |
 | guests | [paging](decisions/paging.md), [starting guests](decisions/starting-guests.md), [busy guests](decisions/busy-guests.md), [hung guests and `force`](decisions/force.md), [files in a guest's cache](decisions/cached-files.md), [Linux guests](decisions/linux-guests.md), [container images](decisions/container-images.md), [pulls and builds](decisions/image-builds.md), [flushing memory](decisions/flushing-memory.md), [limits inside a guest](decisions/guest-limits.md), [noisy neighbours](decisions/neighbours.md), [several processors](decisions/processors.md), [testing KVM](decisions/kvm.md), [packages](decisions/packages.md), [hosts that are not alike](decisions/platforms.md), [what every image has](decisions/any-image.md), [E2B](decisions/e2b.md), [its interpreter and frameworks](decisions/e2b-frameworks.md), [the agent's memory](decisions/agent-memory.md), [a command's clients](decisions/named-clients.md), [guessing what an SDK has read](decisions/guessing-output.md), [sealed snapshots](decisions/sealed-snapshots.md), [telling of a loss](decisions/telling-of-a-loss.md), [sleeping while waiting](decisions/sleeping-while-waiting.md) |
-| speed | [measuring](decisions/measuring.md), [paused guests](decisions/paused.md), [their memory](decisions/paused-memory.md), [warm wakes](decisions/warm-wakes.md), [cold wakes](decisions/cold-wakes.md), [restores of Linux guests](decisions/linux-restores.md), [their cold wakes](decisions/linux-cold-wakes.md), [hops](decisions/hops.md), [overload](decisions/overload.md), [admission control](decisions/admission.md), [backlogs](decisions/backlogs.md), [bursts of creates and deletes](decisions/create-bursts.md), [dormant machines](decisions/dormant-machines.md), [their cycles](decisions/cheap-cycles.md), [the rest of their pages](decisions/fetching-the-rest.md), [freed memory](decisions/freed-memory.md) |
+| speed | [measuring](decisions/measuring.md), [paused guests](decisions/paused.md), [their memory](decisions/paused-memory.md), [warm wakes](decisions/warm-wakes.md), [cold wakes](decisions/cold-wakes.md), [restores of Linux guests](decisions/linux-restores.md), [their cold wakes](decisions/linux-cold-wakes.md), [hops](decisions/hops.md), [overload](decisions/overload.md), [admission control](decisions/admission.md), [backlogs](decisions/backlogs.md), [the stampede](decisions/stampede.md), [bursts of creates and deletes](decisions/create-bursts.md), [dormant machines](decisions/dormant-machines.md), [their cycles](decisions/cheap-cycles.md), [the rest of their pages](decisions/fetching-the-rest.md), [freed memory](decisions/freed-memory.md) |
 | checking | [the model](decisions/model.md), [the simulator](decisions/simulator.md), [its links](decisions/simulated-links.md), [simulated CPU](decisions/simulated-cpu.md), [end-to-end tests](decisions/end-to-end-tests.md), [checking records](decisions/checking-records.md), [the test harness](decisions/test-harness.md), [faults by the clock](decisions/scheduled-faults.md), [a shorter `scripts/test`](decisions/gate.md) |
 | running it | [the fleet record and formats](decisions/fleet-record.md), [tagged fields](decisions/tagged-fields.md), [tokens](decisions/tokens.md), [links, tunnels and SSH](decisions/reaching-a-machine.md), [projects and quotas](decisions/projects.md), [egress rules](decisions/egress.md), [secrets](decisions/secrets.md), [dates and clocks](decisions/clocks.md), [keeping strangers out](decisions/strangers.md), [watching a fleet](decisions/watching.md), [a host's memory](decisions/memory.md), [keeping the documents true](decisions/documents.md), [events](decisions/events.md) |
 | the code | [the restructuring](decisions/restructuring.md), [the owner's phases](decisions/owner-phases.md), [the dashboard and MCP](decisions/dashboard-and-mcp.md) |
@@ -32,6 +32,8 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | Entry | What it records |
 | --- | --- |
 | [Recorded benchmarks](runs/benchmarks/README.md) | The data from which the page of benchmarks is made. |
+| [The version with format 6](runs/format-6-in-turn.md) | Every run behind that page, in turn with `90e4309c` and `ea8e327`. |
+| [Figures of earlier builds](runs/earlier-figures.md) | What that page held before. |
 | [The baseline](runs/baseline.md) | The first version that ran the reference load, `ea8e327`. Data files and plots label it "baseline". |
 | [Performance](runs/performance.md) | Wakes, failovers and overload with test guests, over several builds. |
 | [Linux guests](runs/linux.md) | The Linux reference load in turn with `ebe6d54`, and a small machine against QEMU alone. |
@@ -39,10 +41,11 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [A fleet of Linux machines](runs/linux-fleet.md) | Sixteen hosts with real guests, through lost hosts and a rolling restart. |
 | [Scale](runs/scale.md) | A run of 400 hosts with its misses, the S3 bill, and how to repeat it. |
 | [Running 400 hosts](runs/running-400-hosts.md) | The runs before that one, and what broke in each. |
+| [600 hosts](runs/600-hosts.md) | A run that ended before it measured anything, with its rehearsal and its baseline. |
 | [Wrong digests](runs/wrong-digests.md) | Why the checker judged 1,001 answers wrong on 400 hosts, and why a load generator stalled. |
 | [Faults at the peak](runs/faults-at-peak.md) | Six runs of 400 hosts through every fault, with witnesses, and what is still open. |
 | [Trials](runs/trials.md) | Every fault trial, with its seed and its verdict. |
-| [Checks from outside](runs/outside-checks.md) | Every run of the check of [the frozen promises](promises.md) on real processes, with its build, seed and verdict. |
+| [Checks from outside](runs/outside-checks.md) | Every run of the check of [the frozen promises](promises.md), and [those added since](promises-added.md), on real processes, with its build, seed and verdict. |
 | [A check of sharing and reaching machines](runs/sharing-and-reaching-check.md) | Forks with volumes, tunnels, links, egress, events and restarts in place, checked separately under faults, with what was found. |
 | [What the fixes cost](runs/cost-of-the-fixes.md) | Wakes of probes and of Linux guests, in turn with `8c13f9e`. |
 | [Wakes of separate Linux machines](runs/linux-wakes.md) | 48 machines with default flags, beside QEMU alone and in turn with `90e4309c`, with each target. |

@@ -23,3 +23,13 @@ A `roost mcp` that only passed messages on to `/mcp` would be shorter. It was no
 version and on each message, so the bridge would have had to understand them anyway.
 
 Answers are event streams and not plain JSON. Their keep-alives hold a load balancer's connection open through a long command.
+
+Each tool was timed 40 times on `/mcp`, in turn with the call that it makes, on one kept connection. That was a development build
+of `4f9b157d` with an emulated guest, on a busy computer. A tool adds 0.3 to 3 ms.
+
+| median ms (range) | the call | the tool |
+| --- | --- | --- |
+| list two machines | 0.3 (0.2 to 2.6) | 0.6 (0.6 to 8.0) |
+| read 4 KiB | 3.5 (2.6 to 15) | 5.0 (3.1 to 11) |
+| write 4 KiB | 15.4 (11 to 85) | 17.5 (11 to 50) |
+| run `true` in a login shell | 67.5 (52 to 119) | 70.3 (52 to 122) |

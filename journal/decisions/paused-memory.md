@@ -111,7 +111,7 @@ and was not tried, but nothing saves that memory. Private was kept.
 ## What it comes to
 
 These are runs of `roost-test bench --guest linux --load 2`, *apart*, with every answer right. Other
-programs kept 22 and 28 cores busy. [The benchmarks](../../docs/benchmarks.md) have the runs at full size.
+programs kept 22 and 28 cores busy. [The earlier figures](../runs/earlier-figures.md) include the runs at full size.
 
 | | `c992c2c`: 100 forks of 4 | `f81abe2`: 170 forks of 6 | Target |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Sixteen hosts ran on a computer each, of 4 cores and 16 GiB, with 100 Linux machines a host and
 `--paused-mib 10000`. The guests were emulated, and were forks of 16 parents. The load was
-[the Linux reference load](../../docs/benchmarks.md) at its usual rate for each machine: 267 requests
+[the Linux reference load](earlier-figures.md) at its usual rate for each machine: 267 requests
 a second, of which 27 were wakes. The computers' network is tunnelled, and their processors differ.
 [Running a large fleet](../../docs/internals/running-at-scale.md#with-linux-machines) has the
 commands.

@@ -2,7 +2,7 @@
 
 ## The reference load, in turn with `ebe6d54`
 
-All guests were emulated, and no answer was wrong. [The benchmarks](../../docs/benchmarks.md) have
+All guests were emulated, and no answer was wrong. [The earlier page of benchmarks](earlier-figures.md) has
 every figure. The runs in turn are in [their record](benchmarks/15-linux.toml), and the others in
 [linux.tsv](linux.tsv). The build is `ca8f602`, on a quiet computer with 32 AMD cores and Linux 6.18.
 **Its first run of three was stopped after 800 s, and gave nothing.** The others took 617 and 637 s.

@@ -11,13 +11,13 @@ There were three builds: **A** of `3be02673`, **B** of about `786f63fc`, and **C
 | Finding | How to see it | State |
 | --- | --- | --- |
 | **A project's server got the secret of a deleted project of the same name.** | Use a secret, delete the project, make it again, and name that secret in a rule. On B, only if the host that had used it was stopped during the delete. | [W270](../bugs/W270-namesake-project-uses-a-remembered-secret.md). Gone on C, also when the new project has its own secret of that name. |
-| **A planned restart loses the events that wait for a webhook,** which is not told. | Answer 500 to a quarter of posts, at random, through three SIGUSR2 and a SIGTERM. Of 381 events 14 never arrived, and 6 of those were never tried. | Open, on B. [The guide](../../docs/guide/events.md) allows it. |
+| **A planned restart loses the events that wait for a webhook,** which is not told. | Answer 500 to a quarter of posts, at random, through three SIGUSR2 and a SIGTERM. Of 381 events 14 never arrived, and 6 of those were never tried. | Seen on B. Since fixed: [W420](../bugs/W420-planned-restart-drops-webhook-events.md). |
 | A guest with 128 long polls takes no other request, and no document said so. | Of 200 polls of 25 s, 72 got 503, and so did 54 of 80 quick requests beside them. | Now in [the limits](../../docs/limits.md). |
 | A directory's copy that broke off left part of a new file under its real name. | Suspend the machine during `roost cp vole:dir new`. | Gone on C. |
 | MCP said that a tool may have had effect, when nothing had begun. | `run` with a missing `cwd`, `user` or machine. | Gone on C. |
 | A create waited 9 s and blamed the bucket, while slots were kept for orphans. | Kill one of 3 hosts that have 20 slots each and 51 sleepers in all. | Gone on B. |
-| Roost's own failures have misleading gRPC codes. | A stream that a move cuts is `INTERNAL`, not `UNAVAILABLE`. A missing machine is `UNIMPLEMENTED`, without Roost's message. | Open, on A. |
-| A directory's copy onto a full local disk names the wrong cause. | Copy over a file that exists. It says "No such file or directory", and keeps the old file. | Open, on C. |
+| Roost's own failures have misleading gRPC codes. | A stream that a move cuts is `INTERNAL`, not `UNAVAILABLE`. A missing machine is `UNIMPLEMENTED`, without Roost's message. | Seen on A. Since fixed: [W422](../bugs/W422-grpc-clients-misread-errors.md). |
+| A directory's copy onto a full local disk names the wrong cause. | Copy over a file that exists. It says "No such file or directory", and keeps the old file. | Seen on C. At `4f9b157d` it said "No space left on device", for small and large files, on a tmpfs without room or without inodes. |
 | Four small things | `roost cp` brings a directory of mode 555 out as 755, and makes a missing `dir/` only in a machine. `write_file` to `dir/` makes a file. The dashboard offers a project Delete on the operator's image, which the API refuses. | Seen on A, and not tried again. |
 
 ## What held

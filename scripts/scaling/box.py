@@ -93,6 +93,7 @@ class Box:
             flags.append(f"--{name.replace('_', '-')}={getattr(args, name)}")
         # Here the caches share one disk, of which each role would take most.
         flags.append(f"--cache-mib={args.cache_mib or max(128, 3 * args.machines_per_host)}")
+        flags += [f"--at-once={args.at_once}"] if args.at_once else []
         flags += [f"--host-arg={it}" for it in args.host_arg]
         flags += [f"--bucket-arg={it}" for it in args.bucket_arg]
         flags += [f"--host-cores={','.join(map(str, args.host_cores))}"] if args.host_cores else []

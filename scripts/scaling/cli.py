@@ -87,6 +87,7 @@ def fleet_flags(flag, size, machines_per_host):
     flag("--traffic", choices=TRAFFIC, default="reference", help="a machine is asked every 6 s, or every 40")
     flag("--zones", type=int, default=1, help="divide the computers among so many")
     flag("--guest", choices=("probe", "linux"), default="probe", help="linux needs QEMU, and 100 MB for each machine")
+    flag("--at-once", type=int, help="how many machines each generator makes at a time; by default, by the hosts")
     flag("--load", type=float, default=1, help="times the peak")
     flag("--spread", action="store_true", help="harm a few hosts on each computer, not whole computers")
     flag("--binary", type=absolute, default="target/release/roost", help="taken at first and at a `restart`")

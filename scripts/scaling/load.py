@@ -102,7 +102,7 @@ class Load(Role):
             *("--machines", fleet.size * args.machines_per_host, "--load", args.load),
             *("--traffic", args.traffic, "--burst", self.scratch / "burst"),
             *("--guest", args.guest, "--name-prefix", "load", "--parents", parents, "--keep-machines"),
-            *("--binary", args.binary, "--at-once", at_once, "--generator-threads", threads),
+            *("--binary", args.binary, "--at-once", args.at_once or at_once, "--generator-threads", threads),
             *("--warm-up-s", 0, "--seconds", 86400, "--timeout-s", 30, "--retry-pause-s", 0.5),
             *("--timeline", self.timeline, "--out-of-service", self.scratch / "out-of-service"),
         ]
