@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
+use roost_types::Name;
+
 use super::arena::Index;
 use super::signature::Signature;
 
@@ -13,6 +15,8 @@ use super::signature::Signature;
 const BLOCK_ITEMS: usize = 192;
 /// A block grows by this many, where a `Vec` would double.
 const SPARE_ITEMS: usize = 16;
+/// The longest key: its kind, and a name that is qualified with its project.
+const KEY_BYTES: usize = 1 + Name::MAX_CHARS;
 
 /// A kind and a name. They sort as a [`roost_types::LogName`] does.
 pub type Key<'a> = (u8, &'a [u8]);
@@ -20,13 +24,13 @@ pub type Item = (Index, Signature);
 
 /// A key in place: its kind, its name, and zeros.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Bound([u8; 64]);
+struct Bound([u8; KEY_BYTES]);
 
 impl Bound {
-    const END: Self = Self([u8::MAX; 64]);
+    const END: Self = Self([u8::MAX; KEY_BYTES]);
 
     fn of((kind, name): Key) -> Self {
-        let mut bytes = [0; 64];
+        let mut bytes = [0; KEY_BYTES];
         bytes[0] = kind;
         bytes[1..=name.len()].copy_from_slice(name);
         Self(bytes)

@@ -302,10 +302,14 @@ mod tests {
 
     use super::*;
 
-    /// Numbers of every length, and names of three.
+    /// Numbers of every length, and names from the shortest to the longest.
     fn any_row(random: &mut Xoshiro256PlusPlus) -> Row {
         let mut number = || random.random::<u64>() >> random.random_range(0..64);
-        let name = |it: u64| format!("{:x>1$}", it % 1500, [1, 20, 63][it as usize % 3]).parse();
+        let name = |it: u64| {
+            let plain = format!("{:x>1$}", it % 1500, [1, 20, 63][it as usize % 3]);
+            let project = "p".repeat(Name::MAX_PROJECT_CHARS);
+            if it.is_multiple_of(2) { plain } else { format!("{project}__{plain}") }.parse()
+        };
         let settings = Settings {
             volume: name(number()).ok().filter(|_| number() % 2 == 0),
             sketch: Sketch::of_snapshots(name(number()).ok().as_ref()),
