@@ -19,12 +19,14 @@
 //!
 //! [`witnesses`] stands apart. It models one lease with its witnesses and its ride-out, which the
 //! leases above leave out. So does [`volume_copies`], in which a fork and its volume are born together,
+//! [`projects`], in which a project is deleted under its calls,
 //! and [`lease_keys`], which models where leases are kept during an upgrade.
 
 mod bucket;
 mod host;
 mod lease;
 pub mod lease_keys;
+pub mod projects;
 mod promise;
 #[allow(missing_docs, reason = "roost_fence::record explains each field")]
 mod record;

@@ -107,11 +107,20 @@ impl Log {
         state: impl FnOnce(Birth) -> State,
         class: Class,
     ) -> Result<Result<Writer, Fenced>, FenceError> {
+        let birth = self.announce_birth(last, class).await?;
+        Ok(self.claim(last, Epoch::default(), state(birth), class).await)
+    }
+
+    /// The first half of that: writes the intent record.
+    pub async fn announce_birth(
+        &self,
+        last: Option<&Record>,
+        class: Class,
+    ) -> Result<Birth, FenceError> {
         assert!(last.and_then(Record::birth).is_none(), "{} is alive", self.name());
         let position = last.map(Record::next).unwrap_or_default();
         self.fence.write_intent(&Intent { log: self.name().clone(), position }, class).await?;
-        let state = state(Birth { position, nonce: self.fence.env.random() });
-        Ok(self.claim(last, Epoch::default(), state, class).await)
+        Ok(Birth { position, nonce: self.fence.env.random() })
     }
 
     /// Ends the life of the volume or the token in `last`.

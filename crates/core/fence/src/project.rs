@@ -8,6 +8,7 @@ use roost_types::{Kind, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::record::RequestId;
+use crate::tuning::CLAIM_ATTEMPTS;
 use crate::{Fence, FenceError};
 
 /// What the keys of projects' records begin with.
@@ -22,6 +23,10 @@ pub struct Project {
     pub revision: u64,
     /// Whether it still exists.
     pub stage: Stage,
+    /// A random number, from when a delete began to look whether it is empty. Whoever makes something in
+    /// it takes this off, and the delete then has to look again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delete_mark: Option<u64>,
     /// Its limits.
     pub quotas: Quotas,
     /// The memory of its machines. This is kept only while it has a quota.
@@ -31,6 +36,24 @@ pub struct Project {
     /// When a project of this name was last deleted, or else 0.
     #[serde(default)]
     pub freed_unix_ms: u64,
+}
+
+impl Project {
+    /// Which of the projects that have had its name it is, or else the next will be.
+    pub fn life(&self) -> ProjectLife {
+        ProjectLife(self.freed_unix_ms)
+    }
+}
+
+/// Tells apart the projects that have had one name. It rises, and the first has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProjectLife(u64);
+
+impl ProjectLife {
+    /// Whether the project before it may still have existed at that date.
+    pub fn began_after(self, unix_ms: u64) -> bool {
+        self.0 > unix_ms
+    }
 }
 
 /// How far a project's deletion has got.
@@ -110,6 +133,20 @@ impl Fence {
     ) -> Result<ETag, StoreError> {
         let project = Project { revision: project.revision + 1, ..project };
         self.write_document(format!("{PREFIX}{name}"), &project, read, Class::Waiting).await
+    }
+
+    /// Reads the record of the project `name`, and takes off the mark of any delete.
+    pub async fn keep_project(&self, name: &Name) -> Result<Option<Project>, FenceError> {
+        for _ in 0..CLAIM_ATTEMPTS {
+            let Some((mut project, etag)) = self.read_project(name, Class::Waiting).await? else {
+                return Ok(None);
+            };
+            let is_marked = project.stage == Stage::Open && project.delete_mark.take().is_some();
+            if !is_marked || self.write_project(name, project.clone(), Some(etag)).await.is_ok() {
+                return Ok(Some(project));
+            }
+        }
+        Err(StoreError::Busy.into())
     }
 
     /// The names that projects have had, in order.

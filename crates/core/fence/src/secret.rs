@@ -68,6 +68,9 @@ struct SecretRecord {
     /// Tells each write from every other, so that its writer can see whether it has landed.
     write: u64,
     secret: Option<Secret>,
+    /// Makes the record of a secret that is about to be made long enough to be listed.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    padding: String,
 }
 
 /// Whether a secret's name may have `letter`.
@@ -116,22 +119,41 @@ impl Fence {
     }
 
     /// Replaces the secret at `key` with what `change` makes of it, and returns that.
-    pub async fn change_secret(
+    ///
+    /// `check` is run between the read and the write, and by then the record exists. So whoever makes
+    /// `check` fail, and then writes every record that is listed, has shut this write out.
+    pub async fn change_secret<F: Future<Output = Result<(), Error>>>(
         &self,
         key: &str,
         deadline: Instant,
+        check: impl Fn() -> F,
         change: impl Fn(Option<Secret>) -> Result<Option<Secret>, Error>,
     ) -> Result<Option<Secret>, Error> {
-        let (write, mut attempts) = (self.env.random(), 0);
+        let (write, mut attempts, class) = (self.env.random(), 0, Class::Waiting);
         let changing = async {
             loop {
-                let (last, etag) = self.read_secret_record(key, Class::Waiting).await?.unzip();
-                let next = match last {
+                let (last, mut etag) = self.read_secret_record(key, class).await?.unzip();
+                let is_listed =
+                    last.as_ref().is_some_and(|it| it.secret.is_some() || !it.padding.is_empty());
+                let last = match last {
                     Some(own) if own.write == write => return Ok(own.secret),
-                    _ => SecretRecord { write, secret: change(last.and_then(|it| it.secret))? },
+                    last => last.and_then(|it| it.secret),
                 };
+                check().await?;
+                let next = SecretRecord { write, secret: change(last)?, padding: String::new() };
                 attempts += 1;
-                if self.write_document(key.into(), &next, etag, Class::Waiting).await.is_ok() {
+                if !is_listed && next.secret.is_some() {
+                    let padding = " ".repeat(EMPTY_RECORD_BYTES as usize);
+                    let intent = SecretRecord { write: self.env.random(), secret: None, padding };
+                    let Ok(written) = self.write_document(key.into(), &intent, etag, class).await
+                    else {
+                        self.back_off(attempts).await;
+                        continue;
+                    };
+                    etag = Some(written);
+                    check().await?;
+                }
+                if self.write_document(key.into(), &next, etag, class).await.is_ok() {
                     return Ok::<_, Error>(next.secret);
                 }
                 self.back_off(attempts).await;
@@ -172,9 +194,14 @@ impl Fence {
     }
 
     /// Deletes the secrets of a project that is closing, so that the next of its name has none.
-    pub async fn delete_secrets_of(&self, project: &Name, deadline: Instant) -> Result<(), Error> {
+    pub async fn delete_secrets_of<F: Future<Output = Result<(), Error>>>(
+        &self,
+        project: &Name,
+        deadline: Instant,
+        check: impl Fn() -> F + Copy,
+    ) -> Result<(), Error> {
         let delete = |key: String| async move {
-            self.change_secret(&key, deadline, |_| Ok(None)).await.map(drop)
+            self.change_secret(&key, deadline, check, |_| Ok(None)).await.map(drop)
         };
         let keys = self.secrets_of(Some(project), "", usize::MAX).await?;
         stream::iter(keys).map(delete).buffer_unordered(SECRET_CALLS_AT_ONCE).try_collect().await

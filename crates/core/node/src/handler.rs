@@ -156,6 +156,10 @@ pub(crate) async fn execute(
         Call::WebhookBacklog(project, name) => {
             Ok(Answer::Backlog(local.host.deliveries.backlog(&project, &name)))
         }
+        Call::ReadTokens(project) => {
+            let read = Box::pin(crate::api::tokens::read_again(local, &project, deadline)).await;
+            read.map(|()| Answer::Done).map_err(RouteError::Failed)
+        }
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
     }
 }

@@ -19,6 +19,7 @@ use crate::deliveries::Deliveries;
 use crate::event_log::EventLog;
 use crate::fair_limit::FairLimit;
 use crate::pack_homes::Homes;
+use crate::project_checks::ProjectChecks;
 use crate::recent::Recent;
 use crate::relay::Relays;
 use crate::replica::Replica;
@@ -77,6 +78,7 @@ pub(crate) struct Host {
     pub relays: Arc<Relays>,
     pub events: Arc<EventLog>,
     pub deliveries: Arc<Deliveries>,
+    pub project_checks: ProjectChecks,
     /// The clients' calls that peers have sent here, by machine and priority.
     pub forwarded_calls: FairLimit<(Name, Priority)>,
     /// When a kill was first tried, for each life of a name whose guest has to sync before it.

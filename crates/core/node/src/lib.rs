@@ -43,6 +43,7 @@
 //! | `liveness` | whether another host is dead |
 //! | `host`, `relay`, `pack_homes`, `lenders`, `share_checks`, `standing` | what a host is given and keeps for life: its way to the bucket through a peer, its share of the packs that many machines read, its machines' last hosts, and whether it is cut off or slow |
 //! | `replica`, `gc` | lookups in the bucket, and collecting what was deleted |
+//! | `project_checks` | keeping a project from being deleted under a create |
 //! | `calls` | the messages between hosts |
 //! | `deliveries`, `event_log` | sending this host's events to webhooks, and keeping them |
 //! | `tuning`, `rate_limit`, `fair_limit`, `recent` | durations, limits and rates, the limiters, and a map whose entries expire |
@@ -63,6 +64,7 @@ mod local;
 mod machine;
 mod node;
 mod pack_homes;
+mod project_checks;
 mod ranking;
 mod rate_limit;
 mod recent;
@@ -90,7 +92,7 @@ pub use fair_limit::{FairLimit, Portion, Quota};
 pub use host::{Config, Parts};
 pub use machine::{Permit, Wake};
 pub use rate_limit::RateLimit;
-pub use roost_fence::project::Quotas;
+pub use roost_fence::project::{ProjectLife, Quotas};
 pub use roost_fence::webhooks::{Webhook, WebhookSettings};
 pub use roost_gossip::Query;
 pub use roost_types::tuning::REQUEST_DEADLINE;

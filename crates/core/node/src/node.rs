@@ -63,6 +63,7 @@ impl Node {
             homes,
             relays,
             forwarded_calls: FairLimit::new(FORWARDED_CALLS),
+            project_checks: Default::default(),
             secret_changes: Default::default(),
             kills: Recent::new(FORGET_KILL_AFTER),
             left_behind: Recent::new(LEAVE_BEHIND_FOR),

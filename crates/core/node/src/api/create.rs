@@ -405,8 +405,11 @@ impl Node {
         let (project, copied_mib) =
             (create.profile.project.as_ref(), create.volume.as_ref().map_or(0, |it| it.size_mib));
         let copy = (Kind::Volume, create.settings.volume.as_slice(), copied_mib);
-        let placing = Box::pin(self.place(&naming.name, &create, deadline));
-        let placing = Box::pin(self.within_quotas(project, copy, placing, |_| true));
+        let placing = |project_life| {
+            let create = Create { project_life, ..create.clone() };
+            let place = Box::pin(async move { self.place(&naming.name, &create, deadline).await });
+            Box::pin(self.within_quotas(project, copy, |_| place, |_| true))
+        };
         let Placed { settings, receipt, is_repeat } =
             self.within_quotas(project, want, placing, |_| true).await?;
         let (mut machine, parent_epoch) =

@@ -38,8 +38,10 @@ impl Node {
         };
         // Room is reserved for all at once, so that a call which would pass a quota makes none.
         let names = Vec::from_iter(rest.iter().chain([&first]).map(|it| it.name().clone()));
-        let node = Self { reserved_mib: memory_mib, ..self.clone() };
-        let forking = Box::pin(node.fork_all(parent, checkpoint, extras, first, rest));
+        let forking = |reserved_in| {
+            let node = Self { reserved_mib: memory_mib, reserved_in, ..self.clone() };
+            Box::pin(async move { node.fork_all(parent, checkpoint, extras, first, rest).await })
+        };
         let is_certain = |(made, _): &(Vec<Result<MachineInfo>>, Epoch)| {
             !made.iter().any(|it| it.as_ref().is_err_and(|error| error.code == Code::Interrupted))
         };

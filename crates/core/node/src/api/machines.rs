@@ -99,7 +99,7 @@ impl Node {
         self.within_quotas(
             project.as_ref(),
             want,
-            self.command_and_describe(target, command),
+            |_| self.command_and_describe(target, command),
             |_| true,
         )
         .await

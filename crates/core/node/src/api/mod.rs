@@ -36,6 +36,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use roost_fence::project::ProjectLife;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 
@@ -73,13 +74,18 @@ pub struct Node {
     call: Option<Arc<Mutex<ClientCall>>>,
     /// The project that this handle is confined to, if any.
     project: Option<Name>,
+    /// The id of that project's token, if a client's call came with one.
+    token: Option<Name>,
     /// The memory that has been reserved already, within its project's quotas, for each machine that
     /// this handle makes.
     reserved_mib: u32,
+    /// The life of the project in which that was done.
+    reserved_in: Option<ProjectLife>,
 }
 
 /// What the steps of one call share.
 struct ClientCall {
+    began_unix_ms: u64,
     deadline: Instant,
     /// See [`Node::saved_after_going_back`].
     went_back_unix_ms: Option<u64>,
@@ -134,14 +140,23 @@ impl Node {
             images: KnownImages::default(),
             deleted_images: DeletedImages::default(),
         };
-        Self { host, state: Arc::new(state), call: None, project: None, reserved_mib: 0 }
+        Self {
+            host,
+            state: Arc::new(state),
+            call: None,
+            project: None,
+            token: None,
+            reserved_mib: 0,
+            reserved_in: None,
+        }
     }
 
     /// A handle for one call of a client. Every step that is taken through it shares `deadline`,
     /// which is put off only while the call's data is moving. Each step leaves the
     /// [`time_to_refuse`] that the host needs when that step begins.
     pub fn for_call(&self, deadline: Instant) -> Self {
-        let call = ClientCall { deadline, went_back_unix_ms: None };
+        let call =
+            ClientCall { began_unix_ms: self.unix_time_ms(), deadline, went_back_unix_ms: None };
         Self { call: Some(Arc::new(call.into())), ..self.clone() }
     }
 

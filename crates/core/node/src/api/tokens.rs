@@ -11,9 +11,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::log::{Log, Tail};
+use roost_fence::project::ProjectLife;
 use roost_fence::record::{State, Token};
 use roost_gossip::Status;
 use roost_store::Class;
@@ -49,6 +51,8 @@ pub(crate) struct TokenLookups {
     /// The tokens that the bucket has shown to be valid, and until when that counts outside that
     /// time. None of them is read again.
     confirmed: Mutex<BTreeMap<Name, Instant>>,
+    /// Which project of its name each token has been found to be for, if there have been several.
+    lives: Mutex<BTreeMap<Name, ProjectLife>>,
 }
 
 impl Node {
@@ -80,18 +84,45 @@ impl Node {
         let id = token.id.clone();
         let create = self.see_through(create_token(self.local(), token, machines));
         let Some(project) = id.project() else { return create.await };
-        let request = self.open_project(&project).await?.request;
+        let life = self.open_project(&project).await?.life();
         create.await?;
         // A delete of the project that has begun meanwhile may have missed this token.
         let refusal = match self.open_project(&project).await {
-            Ok(now) if now.request == request => return Ok(()),
+            Ok(now) if now.life() == life => return Ok(()),
             Ok(_) => Code::Unavailable.because(format!("project {project} has been made anew")),
             Err(refusal) => refusal,
         };
-        Err(match self.revoke_token(&id).await {
-            Err(error) if error.code != Code::NotFound => refusal.after_possible_effect(),
-            _ => refusal,
+        Err(match self.revoke_if_standing(id).await {
+            Ok(()) => refusal,
+            Err(_) => refusal.after_possible_effect(),
         })
+    }
+
+    pub(super) async fn revoke_if_standing(&self, id: Name) -> Result<()> {
+        let revoking = revoke_token(self.local(), LogName::token(&id), Class::Waiting);
+        match self.see_through(revoking).await {
+            Err(error) if error.code == Code::NotFound => Ok(()),
+            revoked => revoked,
+        }
+    }
+
+    /// Refuses the caller's token unless it stands, and is for the `life` that its project's record has
+    /// just shown. A name is free only once its project's tokens have been revoked, so a token that the
+    /// bucket has after that read is for no earlier life.
+    pub(super) async fn check_token_is_of(&self, life: ProjectLife) -> Result<()> {
+        let Some(id) = &self.token else { return Ok(()) };
+        let (lives, deadline) = (&self.state.token_lookups.lives, self.deadline());
+        let ended = || Code::Unauthorized.because("this call's token has been revoked");
+        if life != ProjectLife::default() && lives.lock().get(id) != Some(&life) {
+            let read = Box::pin(self.host.replica.read(&LogName::token(id), deadline)).await;
+            read.map_err(|error| if error.code == Code::NotFound { ended() } else { error })?;
+            let mut lives = lives.lock();
+            if lives.len() >= MAX_REMEMBERED_TOKENS {
+                lives.clear();
+            }
+            lives.insert(id.clone(), life);
+        }
+        self.token_stands(id, true, deadline).await?.then_some(()).ok_or_else(ended)
     }
 
     /// Revokes a token, durably. Other hosts hear of it by gossip.
@@ -239,6 +270,24 @@ impl Node {
 pub(crate) fn info(row: &Row) -> Option<TokenInfo> {
     let Value::Token { expires_unix_ms } = row.value else { return None };
     Some(TokenInfo { id: row.name().clone(), expires_unix_ms })
+}
+
+/// Brings the replica up to the revocations of a deleted project's tokens.
+pub(crate) async fn read_again(
+    local: &LocalIncarnation,
+    project: &Name,
+    deadline: Instant,
+) -> Result<()> {
+    let mut after = project.space();
+    loop {
+        let mut rows = local.gossip().list(Kind::Token, Some(&after), TOKEN_LOOKUPS_AT_ONCE);
+        rows.retain(|row| row.name().project().as_ref() == Some(project));
+        let Some(last) = rows.last() else { return Ok(()) };
+        after = last.name().clone();
+        let reads = join_all(rows.iter().map(|row| local.replica.read(&row.key, deadline))).await;
+        let mut errors = reads.into_iter().filter_map(Result::err);
+        errors.find(|error| error.code != Code::NotFound).map_or(Ok(()), Err)?;
+    }
 }
 
 async fn create_token(

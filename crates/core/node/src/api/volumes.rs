@@ -7,9 +7,12 @@ use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use roost_fence::log::Fenced;
+use roost_fence::project::ProjectLife;
 use roost_fence::record::{RequestId, State, Volume};
 use roost_store::Class;
-use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Result, Row, Settings, Value};
+use roost_types::{
+    Code, Env, Epoch, Error, Instant, Kind, LogName, Name, Result, Row, Settings, Value,
+};
 
 use super::Node;
 use crate::gc::collect_deleted;
@@ -40,9 +43,11 @@ impl Node {
         let request = self.request_id(idempotency_key, &("volume", &name, size_mib));
         let (stored, deadline) = (self.stored_name(&name)?, self.deadline());
         let (local, log) = (self.local(), LogName::volume(&stored));
-        let create = self.see_through(create_volume(local, log, size_mib, request, deadline));
+        let create = |life| {
+            Box::pin(self.see_through(create_volume(local, log, life, size_mib, request, deadline)))
+        };
         let want = (Kind::Volume, std::slice::from_ref(&stored), size_mib);
-        self.within_quotas(self.project(), want, Box::pin(create), |()| true).await?;
+        self.within_quotas(self.project(), want, create, |()| true).await?;
         self.show_volume(&stored, None, deadline).await;
         Ok(VolumeInfo { name, size_mib, machine: None })
     }
@@ -124,6 +129,7 @@ pub(super) fn check_in_time(env: &Env, deadline: Instant) -> Result<()> {
 async fn create_volume(
     local: Arc<LocalIncarnation>,
     log: LogName,
+    project_life: Option<ProjectLife>,
     size_mib: u32,
     request: RequestId,
     deadline: Instant,
@@ -146,7 +152,11 @@ async fn create_volume(
         let data = Default::default();
         let volume = |birth| Volume::new(birth, request, size_mib, None, data, 0);
         let state = |birth| State::Volume(Box::new(volume(birth)));
-        let claimed = log.claim_for_birth(last.as_ref(), state, class).await?;
+        let birth = log.announce_birth(last.as_ref(), class).await?;
+        if let Some(project) = log.name().name.project() {
+            local.host.project_checks.keep(&local.fence, &project, project_life).await?;
+        }
+        let claimed = log.claim(last.as_ref(), Epoch::default(), state(birth), class).await;
         Ok(claimed.map(|writer| local.gossip().publish(writer.last().row(log.name()))))
     })
     .await

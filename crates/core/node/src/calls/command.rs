@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use roost_fence::project::ProjectLife;
 use roost_fence::record::{Birth, Origin, Receipt, RequestId, Snapshot};
 use roost_fence::volume_copy::VolumeCopy;
 use roost_types::{
@@ -119,6 +120,8 @@ tagged! {
         required image: Option<ImageEntry>,
         /// What the volume in `settings` is to be made from, together with the machine.
         required volume: Option<Box<VolumeCopy>>,
+        /// The life of the project in `profile` that it is to be made in.
+        ignorable project_life: Option<ProjectLife>,
     }
 }
 

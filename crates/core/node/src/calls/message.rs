@@ -76,6 +76,8 @@ pub(crate) enum Call {
     ReadWebhooks(Option<Name>),
     /// Asks what it has yet to deliver to one of those.
     WebhookBacklog(Option<Name>, Name),
+    /// Has a host check the tokens that it knows of this project against the bucket.
+    ReadTokens(Name),
 }
 
 /// What a machine uses.

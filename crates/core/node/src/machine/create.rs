@@ -118,6 +118,10 @@ impl ActorContext {
                 volume = Some(Box::new(reserved.await?));
             }
         }
+        if let Some(project) = &create.profile.project {
+            let checks = &machines.host.project_checks;
+            Box::pin(checks.keep(&machines.fence, project, create.project_life)).await?;
+        }
         // The deadline is checked on every attempt. Once the caller has given up, it may create the
         // machine elsewhere and delete it again. A birth whose position was chosen before then will
         // find that position taken.

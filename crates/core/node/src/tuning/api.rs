@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, is_shorter};
 
+use super::reconcile::SCAN_INTERVAL;
 use super::routing::NETWORK_DELAY;
 
 /// How long a call may go on past its deadline while its machine's data is being uploaded.
@@ -46,7 +47,12 @@ pub const MAX_REMEMBERED_TOKENS: usize = 1 << 16;
 /// again once it has been for this long, which is time for the replica to catch up. In between it
 /// refuses tokens while it has no live lease, and believes each look in the bucket for this long.
 pub const TOKEN_TRUST: Duration = Duration::from_secs(20);
-/// How often a host notes that its lease is live, for that purpose.
+/// By then a host refuses a revoked token even if it hears from no other: a scan of the index has found
+/// the revocation, or else the host has lost the bucket too.
+pub const REVOCATION_KNOWN_WITHIN: Duration = Duration::from_secs(50);
+const _: () =
+    assert!(is_shorter(SCAN_INTERVAL.saturating_add(TOKEN_TRUST), REVOCATION_KNOWN_WITHIN));
+/// How often a host notes that its lease is live, for [`TOKEN_TRUST`].
 pub const LEASE_NOTED_EVERY: Duration = Duration::from_secs(1);
 /// A host that has not got round to that for this long was stopped, and may have missed gossip.
 pub const IN_TOUCH_FOR: Duration = Duration::from_secs(5);

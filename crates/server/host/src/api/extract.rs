@@ -144,7 +144,9 @@ async fn admit(
         WithinDeadline::from_request_parts(parts, api).await?;
     }
     let node = node.ok_or_else(starting)?.for_call(latest_deadline(api, &parts.extensions));
-    Ok((node.for_project(caller.project()), caller))
+    let token = caller.project().and_then(|_| api.tokens.info(bearer(&parts.headers)?));
+    let node = node.for_project(caller.project());
+    Ok((if let Some(token) = token { node.for_token(token.id) } else { node }, caller))
 }
 
 pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
@@ -357,9 +359,15 @@ impl<T: DeserializeOwned, const MAX_BYTES: usize> FromRequest<Arc<Api>> for Inpu
 
     async fn from_request(request: Request, api: &Arc<Api>) -> Reply<Self> {
         let deadline = deadline(api, request.extensions());
-        let body = gather(Limited::new(request.into_body(), MAX_BYTES));
-        match api.env.timeout_at(deadline, body).await {
-            Ok(Ok(body)) => parse(&body).map(Self),
+        let (head, body) = request.into_parts();
+        match api.env.timeout_at(deadline, gather(Limited::new(body, MAX_BYTES))).await {
+            // A client can hold its body back until its token has been revoked.
+            Ok(Ok(body)) => {
+                match api.tokens.identify(bearer(&head.headers), api.node.get(), deadline).await? {
+                    Caller::Stranger => Err(Caller::Stranger.refused(BEARER_HEADER).into()),
+                    _ => parse(&body).map(Self),
+                }
+            }
             Ok(Err(error)) if error.is::<LengthLimitError>() => {
                 Err(Code::TooLarge.because(format!("a body may have {MAX_BYTES} bytes")).into())
             }

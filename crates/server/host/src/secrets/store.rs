@@ -111,10 +111,6 @@ impl Vault {
             created_unix_ms: now_unix_ms,
             updated_unix_ms: now_unix_ms,
         };
-        // This host may not have heard yet that the project's tokens were revoked with it.
-        if let Some(project) = node.project() {
-            node.quotas(project).await?;
-        }
         let taken = || {
             Code::NameTaken
                 .because(format!("there is already a secret {name}: update it, or delete it first"))
@@ -195,7 +191,8 @@ impl Vault {
         key: &str,
         change: impl Fn(Option<Secret>) -> Result<Option<Secret>>,
     ) -> Result<Option<Secret>> {
-        let outcome = self.fence.change_secret(key, node.deadline(), change).await;
+        let check = || async { node.project_life().await.map(drop) };
+        let outcome = self.fence.change_secret(key, node.deadline(), check, change).await;
         if outcome.as_ref().err().is_none_or(|error| error.code == Code::Interrupted) {
             node.announce_secret_change(Some(cache::hash_of(key))).await;
         }

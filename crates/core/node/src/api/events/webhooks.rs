@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::StreamExt;
+use roost_fence::project::ProjectLife;
 use roost_fence::webhooks::{Webhook, WebhookSettings, Webhooks};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
@@ -58,7 +59,7 @@ impl Node {
         let (created_unix_ms, since_unix_ms) =
             (self.unix_time_ms(), self.start_of_new_events().await?);
         let new = Webhook { request, created_unix_ms, since_unix_ms, settings };
-        self.change_webhooks(|all, _| {
+        self.change_webhooks(None, |all, _| {
             match all.entry(name.clone()).or_insert_with(|| new.clone()).clone() {
                 other if other.request != request => {
                     Err(Code::NameTaken.because(format!("there is already a webhook {name}")))
@@ -86,7 +87,7 @@ impl Node {
         change: impl Fn(&mut WebhookSettings),
     ) -> Result<Webhook> {
         let since_unix_ms = self.start_of_new_events().await?;
-        self.change_webhooks(|all, _| {
+        self.change_webhooks(None, |all, _| {
             let webhook = all.get_mut(name).ok_or_else(|| no_webhook(name))?;
             let was_enabled = webhook.settings.is_enabled;
             change(&mut webhook.settings);
@@ -100,20 +101,24 @@ impl Node {
 
     /// Deletes a webhook.
     pub async fn delete_webhook(&self, name: &Name) -> Result<()> {
-        self.change_webhooks(|all, is_repeat| {
+        self.change_webhooks(None, |all, is_repeat| {
             if all.remove(name).is_some() || is_repeat { Ok(()) } else { Err(no_webhook(name)) }
         })
         .await
     }
 
-    /// Deletes them all.
-    pub(crate) async fn delete_webhooks(&self) -> Result<()> {
-        self.change_webhooks(|all, _| Ok(std::mem::take(all))).await.map(drop)
+    /// Deletes them all, for a project that is closing in this `life`.
+    pub(crate) async fn delete_webhooks(&self, life: ProjectLife) -> Result<()> {
+        self.change_webhooks(Some(life), |all, _| Ok(std::mem::take(all))).await.map(drop)
     }
 
     /// Makes a `change`, which is told whether it may be given its own result. Then it tells all hosts.
+    ///
+    /// The project is checked between the read and the write, and one that is `closing` writes even if
+    /// nothing changes. So no write lands after a project's delete.
     async fn change_webhooks<T>(
         &self,
+        closing: Option<ProjectLife>,
         change: impl Fn(&mut ByName, bool) -> Result<T>,
     ) -> Result<T> {
         let (env, fence, mut has_written) = (self.env(), &self.host.fence, false);
@@ -121,11 +126,16 @@ impl Node {
             loop {
                 let (last, etag) =
                     fence.read_webhooks(self.project(), Class::Waiting).await?.unzip();
+                match self.project().zip(closing) {
+                    Some((project, life)) => self.check_closing(project, life).await?,
+                    None => drop(self.project_life().await?),
+                }
                 let last: Webhooks = last.unwrap_or_default();
                 let mut next = last.clone();
                 let outcome = change(&mut next.by_name, has_written)?;
                 has_written |= next != last;
-                if next == last || fence.write_webhooks(self.project(), next, etag).await.is_ok() {
+                let is_done = next == last && closing.is_none();
+                if is_done || fence.write_webhooks(self.project(), next, etag).await.is_ok() {
                     return Ok::<_, Error>(outcome);
                 }
                 env.sleep(env.jitter(SHORT_PAUSE)).await;

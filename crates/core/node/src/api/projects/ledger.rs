@@ -1,7 +1,7 @@
 //! The arithmetic of quotas. It does no I/O.
 
 use roost_fence::project::{Account, Ledger, Project, Reservation};
-use roost_types::{Code, Kind, Name, Result};
+use roost_types::{Code, Kind, LogName, Name, Result};
 
 /// What a call needs room for.
 #[derive(Clone, Debug)]
@@ -87,4 +87,33 @@ impl Totals {
 pub(super) fn settle(account: &mut Account, has_ended: impl Fn(&Reservation) -> bool) {
     let ended = account.reservations.extract_if(.., |it| has_ended(it));
     account.mib = ended.map(|it| it.mib).fold(account.mib, u32::max);
+}
+
+/// Ends the reservations of `call`. One that has had no effect leaves no trace.
+pub(super) fn end_call(project: &mut Project, want: &Want, call: u64, has_had_effect: bool) {
+    let ledger = ledger_of(project, want.kind);
+    for name in &want.names {
+        let Some(account) = ledger.get_mut(name) else { continue };
+        if has_had_effect {
+            settle(account, |it| it.call == call);
+        } else {
+            account.reservations.retain(|it| it.call != call);
+        }
+        if *account == Account::default() {
+            ledger.remove(name);
+        }
+    }
+}
+
+/// Those names in `wants` that count for something already, apart from calls that are under way.
+pub(super) fn with_accounts(project: &mut Project, wants: &[&Want]) -> Vec<LogName> {
+    let mut found = Vec::new();
+    for &Want { kind, names, .. } in wants {
+        let ledger = ledger_of(project, *kind);
+        let counted = names.iter().filter(|&name| ledger.get(name).is_some_and(|it| it.mib > 0));
+        found.extend(counted.map(|name| LogName { kind: *kind, name: name.clone() }));
+    }
+    found.sort();
+    found.dedup();
+    found
 }

@@ -5,27 +5,24 @@
 //! and tokens are stored under [qualified names](Name::within), so it cannot name another's.
 //! `journal/decisions/projects.md` gives the reasons.
 
+mod in_use;
 mod ledger;
+mod lives;
 mod meter;
 mod quotas;
 mod usage;
 
-use std::time::Duration;
-
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_fence::image::{HIDDEN, is_hidden};
 use roost_fence::project::{Project, Quotas, Stage};
-use roost_gossip::Query;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Kind, LogName, Name, Result, Row};
 
 pub use self::usage::ProjectUsage;
 use super::Node;
-use super::tokens::revoke_token;
 use crate::admission::Credential;
+use crate::project_checks::no_project;
 use crate::tuning::api::PROJECT_READS_AT_ONCE;
-use crate::tuning::events::CLOCK_SKEW_MS;
 
 /// What a host keeps about projects.
 #[derive(Default)]
@@ -44,14 +41,15 @@ pub struct ProjectInfo {
     pub quotas: Quotas,
 }
 
-fn no_project(name: &Name) -> Error {
-    Code::NotFound.because(format!("there is no project {name}; `roost project create` makes one"))
-}
-
 impl Node {
     /// The same handle, confined to `project` if that is given.
     pub fn for_project(self, project: Option<Name>) -> Self {
         Self { project, ..self }
+    }
+
+    /// The same handle, for a call that came with the project's token that has this `id`.
+    pub fn for_token(self, id: Name) -> Self {
+        Self { project: id.project(), token: Some(id), ..self }
     }
 
     /// The project that this handle is confined to. None for the operator's.
@@ -97,48 +95,6 @@ impl Node {
         rows
     }
 
-    /// Makes a project.
-    pub async fn create_project(
-        &self,
-        name: &Name,
-        quotas: Quotas,
-        idempotency_key: Option<&str>,
-    ) -> Result<()> {
-        name.validate_for_project()?;
-        if is_hidden(name) {
-            return Err(Code::NameTaken
-                .because(format!("names that begin with {HIDDEN} are kept for builds")));
-        }
-        self.env().formats().require_v6("a project")?;
-        let request = self.request_id(idempotency_key, &("project", name, quotas));
-        let create = |last: Option<Project>| match last {
-            Some(last) if last.stage == Stage::Open && last.request == request => Ok(last),
-            Some(last) if last.stage != Stage::Deleted => {
-                Err(Code::NameTaken.because(format!("there is already a project {name}")))
-            }
-            _ => {
-                let (revision, freed_unix_ms) =
-                    last.map_or((0, 0), |it| (it.revision, it.freed_unix_ms));
-                let (machines, volumes) = Default::default();
-                Ok(Project {
-                    request,
-                    revision,
-                    stage: Stage::Open,
-                    quotas,
-                    machines,
-                    volumes,
-                    freed_unix_ms,
-                })
-            }
-        };
-        let freed_unix_ms = self.change_project(name, create).await?.freed_unix_ms;
-        // Until then, its events would be taken for those of the last project of this name.
-        if let early_ms @ 1.. = freed_unix_ms.saturating_sub(self.unix_time_ms()) {
-            self.env().sleep(Duration::from_millis(early_ms.min(2 * CLOCK_SKEW_MS))).await;
-        }
-        Ok(())
-    }
-
     /// A project's quotas, as the bucket has them.
     pub async fn quotas(&self, name: &Name) -> Result<Quotas> {
         Ok(self.read_project(name).await?.quotas)
@@ -174,74 +130,6 @@ impl Node {
             Ok(next)
         };
         Ok(self.change_project(name, update).await?.quotas)
-    }
-
-    /// Deletes a project that has no machines, volumes or images, with its tokens and its secrets.
-    pub async fn delete_project(&self, name: &Name) -> Result<()> {
-        let request = self.read_project(name).await?.request;
-        self.refuse_if_in_use(name).await?;
-        // Its last events may have been dated by a clock that is ahead of this one.
-        let freed_unix_ms = self.unix_time_ms() + CLOCK_SKEW_MS + 1;
-        let advance = |stage| {
-            move |last: Option<Project>| match last.ok_or_else(|| no_project(name))? {
-                last if last.request != request || last.stage == Stage::Deleted => Ok(last),
-                last => Ok(Project {
-                    stage,
-                    machines: [].into(),
-                    volumes: [].into(),
-                    freed_unix_ms,
-                    ..last
-                }),
-            }
-        };
-        self.change_project(name, advance(Stage::Closing)).await?;
-        // The name comes free only once no token is left that would open the next project to have it.
-        let finished: Result<_> = async {
-            self.revoke_tokens_of(name).await?;
-            self.clone().for_project(Some(name.clone())).delete_webhooks().await?;
-            self.in_time(self.host.fence.delete_secrets_of(name, self.deadline())).await?;
-            self.announce_secret_change(None).await;
-            self.change_project(name, advance(Stage::Deleted)).await
-        }
-        .await;
-        finished.map(drop).map_err(Error::after_possible_effect)
-    }
-
-    async fn refuse_if_in_use(&self, name: &Name) -> Result<()> {
-        let own = self.clone().for_project(Some(name.clone()));
-        let query = Query { project: own.project.clone(), ..Query::default() };
-        let machine = self.off_thread(|node| node.host.gossip.search(query, None).next()).await?;
-        let left = match machine.or_else(|| own.rows_in_space(Kind::Volume, None, 1).pop()) {
-            Some(row) => Some(row.key),
-            None => self
-                .stored_images(name.space().as_str(), |_| true)
-                .await?
-                .first()
-                .map(|it| LogName::image(&it.name)),
-        };
-        let why =
-            |left| format!("project {name} is not empty: delete {left}, and any others, first");
-        left.map_or(Ok(()), |left| Err(Code::ProjectInUse.because(why(left))))
-    }
-
-    async fn revoke_tokens_of(&self, name: &Name) -> Result<()> {
-        let revoke = |id: Name| async move {
-            match self
-                .see_through(revoke_token(self.local(), LogName::token(&id), Class::Waiting))
-                .await
-            {
-                Err(error) if error.code == Code::NotFound => Ok(()),
-                revoked => revoked,
-            }
-        };
-        let tokens = self.in_time(self.local().fence.tokens_of(name)).await?;
-        stream::iter(tokens).map(revoke).buffer_unordered(PROJECT_READS_AT_ONCE).try_collect().await
-    }
-
-    /// Refuses a project that does not exist, or is being deleted.
-    pub(super) async fn open_project(&self, name: &Name) -> Result<Project> {
-        let project = self.read_project(name).await?;
-        if project.stage == Stage::Open { Ok(project) } else { Err(no_project(name)) }
     }
 
     async fn read_project(&self, name: &Name) -> Result<Project> {

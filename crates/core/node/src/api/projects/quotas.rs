@@ -14,14 +14,14 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use roost_fence::project::{Project, Reservation, Stage};
+use roost_fence::project::{Project, ProjectLife, Reservation, Stage};
 use roost_gossip::Query;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Kind, LogName, Name, Result, Row, Value};
 use tokio::sync::oneshot;
 
-use super::ledger::{Totals, Want, ledger_of, settle};
+use super::ledger::{Totals, Want, end_call, ledger_of, settle, with_accounts};
 use super::{Node, no_project};
 use crate::tuning::api::{MAX_QUEUED_RESERVATIONS, PROJECT_READS_AT_ONCE, RESERVATION_LASTS};
 use crate::tuning::reconcile::ROWS_PER_PAGE;
@@ -33,37 +33,52 @@ pub(super) struct Change {
     step: Step,
     want: Arc<Want>,
     reservation: Reservation,
-    /// Is told whether the project keeps a ledger.
-    done: oneshot::Sender<Result<bool>>,
+    done: oneshot::Sender<Result<Seen>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
     Reserve,
     Settle,
+    /// Drops the reservation of a call that has had no effect.
+    Release,
+}
+
+/// What a project's record has shown.
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    life: ProjectLife,
+    exists: bool,
+    keeps_ledger: bool,
 }
 
 impl Node {
     /// Runs `work`, which gives each of `names` a size of `mib`, unless `project` has no room for that.
-    pub(in crate::api) async fn within_quotas<T>(
+    /// It is told the life of the project that has the room.
+    pub(in crate::api) async fn within_quotas<T, F: Future<Output = Result<T>>>(
         &self,
         project: Option<&Name>,
         (kind, names, mib): (Kind, &[Name], u32),
-        work: impl Future<Output = Result<T>>,
+        work: impl FnOnce(Option<ProjectLife>) -> F,
         is_certain: impl FnOnce(&T) -> bool,
     ) -> Result<T> {
-        let Some(project) = project.filter(|_| self.reserved_mib < mib) else { return work.await };
+        let Some(project) = project.filter(|_| self.reserved_mib < mib) else {
+            return work(self.reserved_in).await;
+        };
         let (want, reservation) =
             (Arc::new(Want { kind, names: names.into(), mib }), self.reservation(mib));
         let change = |step| self.change_ledger(project, step, want.clone(), reservation);
-        if !change(Step::Reserve).await? {
-            return work.await;
-        }
-        let outcome = work.await;
-        // What may yet land keeps its room until the reservation expires. So does what cannot be settled.
-        if outcome.as_ref().map_or_else(|error| error.code != Code::Interrupted, is_certain) {
-            drop(change(Step::Settle).await);
-        }
+        let seen = change(Step::Reserve).await?;
+        let outcome = async { work(self.life_to_act_in(project, seen).await?).await }.await;
+        let step = match &outcome {
+            _ if !seen.keeps_ledger => return outcome,
+            Ok(done) if is_certain(done) => Step::Settle,
+            Err(error) if error.code != Code::Interrupted => Step::Release,
+            // What may yet land keeps its room until the reservation expires.
+            _ => return outcome,
+        };
+        // If this fails, the reservation expires.
+        drop(change(step).await);
         outcome
     }
 
@@ -71,7 +86,24 @@ impl Node {
     pub async fn check_storage(&self, project: Option<&Name>) -> Result<()> {
         let Some(project) = project else { return Ok(()) };
         let want = Arc::new(Want { kind: Kind::Machine, names: Vec::new(), mib: 0 });
-        self.change_ledger(project, Step::Reserve, want, self.reservation(0)).await.map(drop)
+        let seen = self.change_ledger(project, Step::Reserve, want, self.reservation(0)).await?;
+        self.life_to_act_in(project, seen).await.map(drop)
+    }
+
+    /// Refuses a call that began in an earlier project than the one that it has now `seen`.
+    async fn life_to_act_in(&self, project: &Name, seen: Seen) -> Result<Option<ProjectLife>> {
+        let began_unix_ms = self.call.as_ref().map(|call| call.lock().began_unix_ms);
+        match self.project {
+            Some(_) if !seen.exists => return Err(no_project(project)),
+            Some(_) => Box::pin(self.check_token_is_of(seen.life)).await?,
+            None if began_unix_ms.is_some_and(|it| seen.life.began_after(it)) => {
+                let why = format!("a project {project} was deleted a moment ago");
+                return Err(Code::Unavailable.because(why));
+            }
+            // After an import, the operator may fork a machine whose project has yet to be made again.
+            None => {}
+        }
+        Ok(seen.exists.then_some(seen.life))
     }
 
     fn reservation(&self, mib: u32) -> Reservation {
@@ -85,7 +117,7 @@ impl Node {
         step: Step,
         want: Arc<Want>,
         reservation: Reservation,
-    ) -> Result<bool> {
+    ) -> Result<Seen> {
         let (done, outcome) = oneshot::channel();
         let change = Change { step, want, reservation, done };
         match self.state.projects.queues.lock().entry(project.clone()) {
@@ -119,7 +151,11 @@ impl Node {
                 }
             }
             // A write with no clear answer may have reserved room for a caller that has given up since.
-            batch.iter_mut().filter(|it| it.done.is_closed()).for_each(|it| it.step = Step::Settle);
+            for change in
+                batch.iter_mut().filter(|it| it.step == Step::Reserve && it.done.is_closed())
+            {
+                change.step = Step::Release;
+            }
             let outcomes = match self.in_time(self.try_changes(&name, &batch)).await {
                 Ok(outcomes) => outcomes,
                 Err(error) if error.code == Code::Damaged => vec![Err(error); batch.len()],
@@ -139,23 +175,28 @@ impl Node {
     }
 
     /// Reads the project's record, and writes it back with the changes for which there is room.
-    async fn try_changes(&self, name: &Name, batch: &[Change]) -> Result<Vec<Result<bool>>> {
+    async fn try_changes(&self, name: &Name, batch: &[Change]) -> Result<Vec<Result<Seen>>> {
         let fence = self.local().fence.clone();
         let (stored, etag) = match fence.read_project(name, Class::Waiting).await? {
             Some((it, _)) if it.stage == Stage::Closing => {
                 return Ok(vec![Err(no_project(name)); batch.len()]);
             }
             Some((it, etag)) if it.stage == Stage::Open && it.quotas.need_ledgers() => (it, etag),
-            // After an import, the operator may fork a machine whose project has yet to be made again.
-            _ => return Ok(vec![Ok(false); batch.len()]),
-        };
-        let (mut project, mut doubted, mut saved_mib) = (stored.clone(), Vec::new(), 0);
-        for Change { want, reservation, .. } in batch.iter().filter(|it| it.step == Step::Settle) {
-            for name in &want.names {
-                if let Some(account) = ledger_of(&mut project, want.kind).get_mut(name) {
-                    settle(account, |it| it.call == reservation.call);
-                }
+            other => {
+                let seen = other.map_or_else(Seen::default, |(it, _)| Seen {
+                    life: it.life(),
+                    exists: it.stage == Stage::Open,
+                    keeps_ledger: false,
+                });
+                return Ok(vec![Ok(seen); batch.len()]);
             }
+        };
+        let seen = Seen { life: stored.life(), exists: true, keeps_ledger: true };
+        let (mut project, mut doubted, mut saved_mib) = (stored.clone(), Vec::new(), 0);
+        for Change { step, want, reservation, .. } in
+            batch.iter().filter(|it| it.step != Step::Reserve)
+        {
+            end_call(&mut project, want, reservation.call, *step == Step::Settle);
         }
         if batch.iter().any(|it| it.step == Step::Reserve) {
             let node = self.clone();
@@ -165,20 +206,27 @@ impl Node {
                 saved_mib = self.saved_bytes(name).await? >> 20;
             }
         }
-        // Checks are also made while there is room, or a ledger far below its quota would only grow.
+        // A name that has an account needs no more room, but what it was opened for may have been deleted.
+        let wants =
+            Vec::from_iter(batch.iter().filter(|it| it.step == Step::Reserve).map(|it| &*it.want));
+        let wanted: usize = wants.iter().map(|it| it.names.len()).sum();
+        let reused = with_accounts(&mut project, &wants);
+        self.check_accounts(&mut project, reused).await?;
+        // Checks are also made while there is room, and outnumber the new names. Otherwise a ledger far
+        // below its quota would only grow.
         let mut is_check_due = doubted.len() > PROJECT_READS_AT_ONCE;
         loop {
             if is_check_due {
-                let some = doubted
-                    .split_off(doubted.len().saturating_sub(PROJECT_READS_AT_ONCE + batch.len()));
+                let some =
+                    doubted.split_off(doubted.len().saturating_sub(PROJECT_READS_AT_ONCE + wanted));
                 self.check_accounts(&mut project, some).await?;
             }
             let (mut next, mut totals) = (project.clone(), Totals::of(&project, saved_mib));
             let outcomes = Vec::from_iter(batch.iter().map(|it| match it.step {
                 Step::Reserve => {
-                    totals.reserve((name, &mut next), &it.want, it.reservation).map(|()| true)
+                    totals.reserve((name, &mut next), &it.want, it.reservation).map(|()| seen)
                 }
-                Step::Settle => Ok(true),
+                Step::Settle | Step::Release => Ok(seen),
             }));
             is_check_due = !doubted.is_empty() && outcomes.iter().any(Result::is_err);
             if !is_check_due {
