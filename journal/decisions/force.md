@@ -24,7 +24,7 @@ The command is begun only after the sync. A caller that stops waiting has theref
 
 A forced command has the highest priority, so it cuts short any wait, even that of an unforced one.
 
-E2B's `kill` and a kill at a timeout have no flag, and must end a hung sandbox. They become forced 60 s after their first attempt. The host keeps that time, and not the machine's owner, which gives up a damaged
+E2B's `kill` and a kill at a timeout have no flag, and must end a hung sandbox. They become forced once the guest [has had 60 s](../bugs/L620-kill-drops-a-healthy-guests-files.md) since their first attempt. The host keeps that time, and not the machine's owner, which gives up a damaged
 machine after each refusal. To start the minute again whenever a sync ends was considered. A guest could then put its timeout off for ever, with syncs that each just miss their attempt.
 
 A new init also freezes the commands and syncs again, which keeps what they write during the first sync. The freeze is a lease: it ends 2 s after the host's last call. So there is no thaw to be lost, and no

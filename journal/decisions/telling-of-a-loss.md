@@ -13,7 +13,8 @@ host can know the right answer. But a host that does not know can refuse.
 | Hints: the last owner's load report, sent at once at each Linux wake, and each host's memory of calls that were cut off. | They left a gap of 38 ms with three hosts and 5 s with 400, and did nothing for saves. They came with "Answer E2B's lists and is_running truly after a snapshot, a kill, a crash or a broken link, and give joiners more running machines", and are now deleted. |
 | Refuse only the first save after a loss. | That answer can be lost too, and its repeat would succeed. Not built. |
 | Refuse saves for a fixed time after the loss. | It stops repeats. But a client that pauses five minutes after a crash is never told. Not built. |
-| Refuse saves until a client has connected, or until 120 s after the first refusal. | Chosen. |
+| Refuse saves until a client has connected, or until 120 s after the first refusal. | A client that only repeats its call [outlasted that](../bugs/L622-retried-snapshot-saves-the-older-state.md). |
+| Refuse E2B's saves until a client has connected. Tell Roost's own for 120 s after the first. | Chosen. |
 
 ## How it works
 

@@ -30,6 +30,8 @@ pub const MAX_WRITES_IN_DOUBT: usize = 64;
 /// A holder's bucket is too slow for it once its lease has lapsed in so many late renewals in a row.
 /// An outage explains two.
 pub const MAX_LAPSED_RENEWALS: u32 = 3;
+/// How many of its lapses a lease remembers, so that timeouts can allow for them.
+pub const REMEMBERED_LAPSES: usize = 32;
 /// A holder gives its machines to others once its lease has depended on its peers for this long.
 /// They are served meanwhile, so this leaves a narrow link time to drain of the holder's own uploads.
 pub const MAX_RELAYED: Duration = fraction(LEASE_TERM, 3, 1);

@@ -12,7 +12,7 @@ use roost_fence::fleet::FleetMember;
 use roost_fence::gc::DeleteQueue;
 use roost_gossip::Gossip;
 use roost_store::Bucket;
-use roost_types::{Env, Epoch, HostName, Instant, Name, Network, Zone};
+use roost_types::{Env, Epoch, HostName, Name, Network, Zone};
 
 use crate::calls::Priority;
 use crate::deliveries::Deliveries;
@@ -81,8 +81,8 @@ pub(crate) struct Host {
     pub project_checks: ProjectChecks,
     /// The clients' calls that peers have sent here, by machine and priority.
     pub forwarded_calls: FairLimit<(Name, Priority)>,
-    /// When a kill was first tried, for each life of a name whose guest has to sync before it.
-    pub kills: Recent<(Name, Epoch), Instant>,
+    /// How far a kill has got, for each life of a name whose guest has to sync before it.
+    pub kills: Recent<(Name, Epoch), crate::machine::KillClock>,
     /// Whether it has released a machine as it exits, for its next process to take back.
     pub left_behind: Recent<Name, bool>,
     /// For each group of secrets, how often this host has been told that one of them has changed.

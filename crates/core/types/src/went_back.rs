@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 /// Says that a machine may have gone back to saved state, though no client asked for that.
 ///
 /// A host cannot know whether anything was lost, nor tell the repeat of a save that was cut off from
-/// a new one. So every save tells of this, for as long as its client may not have heard.
+/// a new one. So every save tells of this, for as long as its client may not have heard. E2B's saves can tell
+/// only by failing, which a client may repeat unread, so they fail until a client has accepted it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WentBack {
     /// When, by the bucket's clock.
@@ -17,8 +18,7 @@ pub struct WentBack {
 }
 
 impl WentBack {
-    /// For how long after the first save later ones are told. This is twice as long as E2B's SDKs
-    /// repeat a call by default.
+    /// For how long after the first save later ones of Roost's own API are told.
     pub const TELL_FOR: Duration = Duration::from_secs(120);
 
     /// It has just happened.
@@ -32,9 +32,8 @@ impl WentBack {
         self.told_unix_ms.is_none_or(|told| since(told) < Self::TELL_FOR)
     }
 
-    /// What is left of it after a save, whose client is told unless nothing is.
-    pub fn after_a_save(self, now_unix_ms: u64) -> Option<Self> {
-        let told_unix_ms = self.told_unix_ms.or(Some(now_unix_ms));
-        self.is_news(now_unix_ms).then_some(Self { told_unix_ms, ..self })
+    /// Notes a save, whose client is told.
+    pub fn after_a_save(self, now_unix_ms: u64) -> Self {
+        Self { told_unix_ms: self.told_unix_ms.or(Some(now_unix_ms)), ..self }
     }
 }

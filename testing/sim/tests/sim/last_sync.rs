@@ -1,5 +1,5 @@
 //! A reboot, a restore and a delete drop no file that the guest has not synced, unless they are
-//! forced. A kill becomes forced after a minute.
+//! forced. A kill becomes forced once its guest has had a minute.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -20,6 +20,7 @@ mod lease_hints;
 mod leaving;
 mod lists;
 mod long_requests;
+mod lost_time;
 mod narrow_links;
 mod outages;
 mod patches;

@@ -1,8 +1,9 @@
 //! Saves whose owner is lost, or whose machine moves, before they are answered.
 
 use futures::future::join;
+use roost_node::Extras;
 use roost_sim::{Ask, BucketFault, Call, NetworkFault, Symptom, World, name, ways};
-use roost_types::{Code, LogName, Name};
+use roost_types::{Code, LogName, Name, Purpose};
 
 use crate::script::*;
 
@@ -171,6 +172,31 @@ fn saves_are_told_of_a_loss_for_two_minutes_and_a_fork_does_not_inherit_it() {
             }
         }
     });
+}
+
+/// L622.
+#[test]
+fn e2bs_saves_fail_until_a_loss_is_accepted_however_long_they_are_repeated() {
+    for purpose in [Purpose::Sandbox, Purpose::SnapshotOf(name("m0"))] {
+        scenario_times(2, hosts(1), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let node = world.hosts()[0].node().expect("it has started");
+            let extras = Extras { purpose: purpose.clone(), ..Extras::default() };
+            world.guests()[0].crash();
+            for _ in 0..20 {
+                world.pass_ms(20_000).await;
+                let forked = node.fork_with(name.into(), None, None, &extras, None).await;
+                assert_eq!(forked.err().map(|it| it.code), Some(Code::Interrupted));
+            }
+            for is_refused in [true, false] {
+                let call = node.for_call(world.hosts()[0].env.now() + seconds(9));
+                call.pause(name.into()).await.expect("all is well");
+                assert_eq!(call.saved_with_unaccepted_loss().is_some(), is_refused);
+                let woken = node.wake(name.into()).await.expect("all is well");
+                node.accept_going_back(name.into(), &woken).await.expect("all is well");
+            }
+        });
+    }
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 mod renewal;
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -20,7 +22,7 @@ use crate::Fence;
 use crate::tuning::{
     COMMIT_STALL_CHECK_INTERVAL, GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_COMMIT_STALL_CHECKS,
     MAX_LAPSED_RENEWALS, MAX_RECORDED_RIDE_OUT, MAX_RELAYED, MAX_STALL, NEAR_STALL, PROBE_INTERVAL,
-    recorded_ride_out,
+    REMEMBERED_LAPSES, recorded_ride_out,
 };
 
 /// How well the bucket takes a holder's renewals.
@@ -49,6 +51,8 @@ struct Shared {
     /// Only the liveness thread takes this lock. The others read `live_until_nanos`.
     state: Mutex<State>,
     live_until_nanos: AtomicU64,
+    /// The latest lapses that are over. It is locked while `live_until_nanos` changes.
+    lapses: Mutex<VecDeque<Range<Instant>>>,
     /// When a write was last found to have landed.
     renewed_at_nanos: AtomicU64,
     /// When the renewal that made that write began.
@@ -114,6 +118,7 @@ impl Lease {
             bucket: fence.bucket.clone(),
             incarnation,
             live_until_nanos: live_until.as_nanos().into(),
+            lapses: Mutex::new(std::iter::once(now..now).collect()),
             renewed_at_nanos: now.as_nanos().into(),
             stood_at_nanos: sent.as_nanos().into(),
             is_bucket_away: AtomicBool::new(false),
@@ -186,6 +191,11 @@ impl Lease {
     /// When the lease lapses, or did, unless a renewal or a grant comes.
     pub fn live_until(&self) -> Instant {
         Instant::from_nanos(self.0.live_until_nanos.load(SeqCst))
+    }
+
+    /// The latest lapses that are over, oldest first. The lease's beginning counts as the end of one.
+    pub fn lapses(&self) -> VecDeque<Range<Instant>> {
+        self.0.lapses.lock().clone()
     }
 
     /// Waits out a lapse. False if the lease is over instead.
@@ -376,12 +386,17 @@ impl Lease {
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let (shared, mut state) = (&self.0, self.0.state.lock());
         let output = change(&mut state);
-        let until = state.holder.live_until();
+        let (until, mut lapses) = (state.holder.live_until(), shared.lapses.lock());
         let before = Instant::from_nanos(shared.live_until_nanos.swap(until.as_nanos(), SeqCst));
         drop(state);
         // The clock is read last, so that whoever has seen the lapse is sure to be woken.
         let now = shared.env.now();
         if before <= now && now < until {
+            if lapses.len() == REMEMBERED_LAPSES {
+                lapses.pop_front();
+            }
+            lapses.push_back(before..now);
+            drop(lapses);
             shared.lapse_is_over.notify_waiters();
             shared.env.spawn(async move {
                 metrics::counter!("roost_lease_lapses_total").increment(1);

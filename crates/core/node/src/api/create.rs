@@ -292,7 +292,7 @@ impl Node {
             let report = self.share(parent, checkpoint.clone(), fork, share_by).await?;
             // E2B's answers have no place to tell of that.
             if extras.purpose != Purpose::General {
-                self.refuse_if_gone_back(parent.name, self.date_if_news(report.went_back))?;
+                self.refuse_if_gone_back(parent.name, self.date_if_unaccepted(report.went_back))?;
             }
             let row = report.row.machine().ok_or_else(strange_answer)?;
             let (forked, inherited, copy) = match report.detail {
@@ -441,6 +441,7 @@ fn first_answer(name: &Name, settings: Settings, profile: &Profile, receipt: Rec
         profile: None,
         memory_kept: None,
         went_back_unix_ms: None,
+        unaccepted_loss_unix_ms: None,
     };
     (machine, receipt.parent_epoch.unwrap_or_default())
 }

@@ -88,7 +88,7 @@ struct ClientCall {
     began_unix_ms: u64,
     deadline: Instant,
     /// See [`Node::saved_after_going_back`].
-    went_back_unix_ms: Option<u64>,
+    went_back: Option<roost_types::WentBack>,
 }
 
 pub(crate) struct NodeState {
@@ -155,8 +155,7 @@ impl Node {
     /// which is put off only while the call's data is moving. Each step leaves the
     /// [`time_to_refuse`] that the host needs when that step begins.
     pub fn for_call(&self, deadline: Instant) -> Self {
-        let call =
-            ClientCall { began_unix_ms: self.unix_time_ms(), deadline, went_back_unix_ms: None };
+        let call = ClientCall { began_unix_ms: self.unix_time_ms(), deadline, went_back: None };
         Self { call: Some(Arc::new(call.into())), ..self.clone() }
     }
 

@@ -25,22 +25,31 @@ pub(super) struct Unfinished {
 }
 
 impl Node {
-    /// When a machine went back, if its clients may not know. Format 5 can neither store that nor
-    /// clear it, so there it counts for nothing.
+    /// When a machine went back, unless a client has accepted that. Format 5 can neither store that
+    /// nor clear it, so there it counts for nothing.
+    pub(super) fn date_if_unaccepted(&self, went_back: Option<WentBack>) -> Option<u64> {
+        Some(went_back.filter(|_| self.env().formats().has_v6())?.at_unix_ms)
+    }
+
+    /// The same, if the clients of Roost's own API may not know.
     pub(super) fn date_if_news(&self, went_back: Option<WentBack>) -> Option<u64> {
-        let went_back = went_back.filter(|_| self.env().formats().has_v6())?;
-        went_back.is_news(self.unix_time_ms()).then_some(went_back.at_unix_ms)
+        self.date_if_unaccepted(went_back.filter(|it| it.is_news(self.unix_time_ms())))
     }
 
     pub(super) fn note_save(&self, report: &Report) {
         if let Some(call) = &self.call {
-            call.lock().went_back_unix_ms = self.date_if_news(report.went_back);
+            call.lock().went_back = report.went_back;
         }
     }
 
     /// If this call has saved a machine that may have gone back, when it did. Its client must be told.
     pub fn saved_after_going_back(&self) -> Option<u64> {
-        self.call.as_ref()?.lock().went_back_unix_ms
+        self.date_if_news(self.call.as_ref()?.lock().went_back)
+    }
+
+    /// The same, however long ago its clients were told, unless one of them has accepted that.
+    pub fn saved_with_unaccepted_loss(&self) -> Option<u64> {
+        self.date_if_unaccepted(self.call.as_ref()?.lock().went_back)
     }
 
     /// Fails a save of `name`, for a client that can be told in no other way that it went back.
@@ -55,7 +64,7 @@ impl Node {
 
     /// Notes that a client carries on from where `machine` went back to, if it did.
     pub async fn accept_going_back(&self, target: Target<'_>, machine: &MachineInfo) -> Result<()> {
-        let Some(at_unix_ms) = machine.went_back_unix_ms else { return Ok(()) };
+        let Some(at_unix_ms) = machine.unaccepted_loss_unix_ms else { return Ok(()) };
         self.command(target, Command::AcceptGoingBack { at_unix_ms }).await.map(drop)
     }
 

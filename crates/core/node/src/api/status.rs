@@ -59,6 +59,8 @@ pub struct MachineInfo {
     /// When it may have gone back to saved state, if its clients may not know that yet. The replica
     /// does not say.
     pub went_back_unix_ms: Option<u64>,
+    /// The same, until a client has accepted that, however long ago it was told.
+    pub unaccepted_loss_unix_ms: Option<u64>,
 }
 
 /// What a machine is doing.
@@ -162,7 +164,7 @@ impl Node {
             let (life, profile) = stored.unzip();
             let was_suspended = info.was_suspended.filter(|_| is_orphaned || has_answered);
             let keeps_running = record.machine().is_some_and(|it| it.keeps_running);
-            let went_back_unix_ms = self.date_if_news(record.machine().and_then(|it| it.went_back));
+            let went_back = record.machine().and_then(|it| it.went_back);
             let labels = profile.as_ref().map(|it| it.labels.clone());
             let info = MachineInfo {
                 sleeps_while_waiting: profile.as_ref().is_some_and(|it| it.sleep_while_waiting),
@@ -170,7 +172,8 @@ impl Node {
                 labels,
                 profile,
                 keeps_running,
-                went_back_unix_ms,
+                went_back_unix_ms: self.date_if_news(went_back),
+                unaccepted_loss_unix_ms: self.date_if_unaccepted(went_back),
                 ..info
             };
             let unresumed = record.machine().and_then(crate::machine::set_aside::latest);
@@ -220,6 +223,7 @@ impl Node {
             platform: machine.platform,
             memory_kept: None,
             went_back_unix_ms: None,
+            unaccepted_loss_unix_ms: None,
         })
     }
 
@@ -255,6 +259,7 @@ impl Node {
             transition,
             memory_kept: None,
             went_back_unix_ms: self.date_if_news(report.went_back),
+            unaccepted_loss_unix_ms: self.date_if_unaccepted(report.went_back),
         };
         let memory_kept =
             report.has_memory.map(|has| has && self.can_resume(&machine, row.platform));

@@ -79,7 +79,7 @@ pub enum Force {
     /// It is refused as `unsynced` instead.
     #[default]
     Never,
-    /// It may once it has been tried for a minute. This is for a kill, whose caller has no say.
+    /// It may once the guest has had a minute to sync. This is for a kill, whose caller has no say.
     AfterAMinute,
     /// It goes ahead at once, like a power cut.
     Now,

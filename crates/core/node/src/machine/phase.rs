@@ -12,7 +12,7 @@
 
 use roost_types::Instant;
 
-use crate::calls::{Command, Priority};
+use crate::calls::{Command, Force, Priority};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) enum Phase {
@@ -38,10 +38,10 @@ pub(super) enum WakeFor {
     Client,
     /// The machine is to keep running, so this wake carries on an earlier run and keeps its timeout.
     CarryingOn,
-    /// The guest has to sync before it is ended. A kill waits for that only until `give_up_at`.
+    /// The guest has to sync before it is ended. The wait for that may end in `force`.
     LastSync {
         is_delete: bool,
-        give_up_at: Option<Instant>,
+        force: Force,
     },
 }
 

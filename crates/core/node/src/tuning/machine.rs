@@ -103,12 +103,17 @@ pub const SYNC_STALLED_AFTER: Duration = fraction(REQUEST_DEADLINE, 8, 9);
 pub const MOVE_UNSYNCED_AFTER: Duration = fraction(REQUEST_DEADLINE, 1, 3);
 /// The same for a host that is exiting or resigning.
 pub const DEPART_UNSYNCED_AFTER: Duration = fraction(REQUEST_DEADLINE, 5, 9);
-/// E2B's kill, and a kill at a timeout, go ahead without a sync this long after the first attempt.
+/// E2B's kill, and a kill at a timeout, go ahead without a sync once the guest has been free to make
+/// one for this long, and is moving no data.
 pub const FORCE_KILL_AFTER: Duration = Duration::from_secs(60);
 /// The attempt that does so still waits this long for the sync.
 pub const LEAST_SYNC_BEFORE_KILL: Duration = fraction(REQUEST_DEADLINE, 1, 3);
 /// A kill that has not been tried for this long has its whole time again.
 pub const FORGET_KILL_AFTER: Duration = Duration::from_secs(10 * 60);
+/// After a time in which no call could put a timeout off, clients have at least this long to do so.
+pub const TIME_TO_EXTEND: Duration = PROMISED_WAIT;
+/// They have up to this long, even if the timeout was nearer than that when their calls began to fail.
+pub const TIME_TO_EXTEND_AFTER_LONG_OUTAGE: Duration = Duration::from_secs(30);
 /// The pause between two attempts at a kill at a timeout.
 pub const KILL_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often an owner looks at a sync's progress.

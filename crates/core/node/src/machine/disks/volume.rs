@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::retry::{CommitError, Packed, pack};
 use crate::machine::services::Services;
-use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR};
+use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR, VOLUME_STALLED_AFTER};
 use crate::uploads::SaveProgress;
 
 /// An attached volume. Whatever is written while one commit is under way goes into the next.
@@ -45,6 +45,8 @@ struct Progress {
     durable_epoch: Epoch,
     /// When the commit that is under way began.
     committing_since: Option<Instant>,
+    /// When the last commit that had stalled came to its end.
+    stalled_until: Instant,
     /// Whether writes are refused, because their guest has been given up.
     is_sealed: bool,
     /// Oldest first. No commit may pass the moment of one of these.
@@ -89,6 +91,7 @@ impl Volume {
                 wanted_epoch: writer.last().epoch,
                 durable_epoch: writer.last().epoch,
                 committing_since: None,
+                stalled_until: Instant::default(),
                 is_sealed: false,
                 edits: VecDeque::new(),
                 record: writer.last().clone().into(),
@@ -186,6 +189,11 @@ impl Volume {
         Some(self.env.now() - since)
     }
 
+    /// When the last commit that had stalled came to its end.
+    pub fn stalled_until(&self) -> Instant {
+        self.progress.lock().stalled_until
+    }
+
     /// When a large commit last got further.
     pub fn uploaded_at(&self) -> Instant {
         self.uploads.moved_at()
@@ -266,6 +274,10 @@ impl Volume {
         }
         let mut progress = self.progress.lock();
         (progress.durable, progress.durable_epoch) = (writes, epoch);
+        let now = self.env.now();
+        if progress.committing_since.is_some_and(|since| now - since > VOLUME_STALLED_AFTER) {
+            progress.stalled_until = now;
+        }
         (progress.committing_since, progress.record) = (None, writer.last().clone().into());
         committed.into_iter().for_each(|committed| _ = committed.send(()));
         self.committed.notify_waiters();

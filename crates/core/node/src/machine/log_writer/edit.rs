@@ -165,7 +165,7 @@ impl Edit {
             Self::StayAsleep { .. }
             | Self::Checkpoint(_)
             | Self::Share(None)
-            | Self::ShareWithVolume { .. } => before?.after_a_save(now_unix_ms),
+            | Self::ShareWithVolume { .. } => Some(before?.after_a_save(now_unix_ms)),
             _ => before,
         }
     }

@@ -155,7 +155,7 @@ impl WriterTask {
         if capture.is_asked_for {
             let now_unix_ms = self.services.host.parts.bucket.unix_time_ms();
             let went_back = &mut entry.machine.went_back;
-            *went_back = went_back.and_then(|it| it.after_a_save(now_unix_ms));
+            *went_back = went_back.map(|it| it.after_a_save(now_unix_ms));
         }
         Ok((entry, snapshot))
     }

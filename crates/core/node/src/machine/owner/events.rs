@@ -96,7 +96,11 @@ impl Owner<'_> {
     /// Completes when the machine is to be deleted, and no command is waiting to change its timeout
     /// or to end its guest at once.
     async fn deletion_due(&self) {
-        self.timer.deletion_due(&self.env).await;
+        self.timer.deletion_due(&self.env, &self.context.lease).await;
+        // A new timeout is refused until the volume has been claimed.
+        if self.unfenced.is_some() {
+            return pending().await;
+        }
         let changes_it = |it: &Message| {
             matches!(it.command(), Some(Command::Pause | Command::SetTimeout(_)))
                 || it.priority() == Priority::Forced

@@ -48,6 +48,11 @@ impl Owner<'_> {
         let record = self.record();
         let claimed =
             self.context.machines.claim_volume(volume, machine_of(&record), record.epoch).await;
+        if let Some(failed) = self.unfenced.as_ref().filter(|it| it.retry_at > it.since)
+            && !matches!(claimed, Err(RouteError::Later(_)))
+        {
+            self.timer.note_outage(failed.since..self.env.now());
+        }
         match claimed {
             Err(RouteError::Later(_)) => self.put_volume_claim_off(),
             // No retry helps a volume that is damaged, or that is no longer this owner's to claim.

@@ -11,12 +11,14 @@
 use roost_types::Instant;
 
 use super::sync::Waited;
+use super::sync_progress::max_pages_of_a_sync;
 use super::{Guest, Owner};
 use crate::calls::{Command, Force, Report, RouteError};
+use crate::machine::kill_clock::Look;
 use crate::machine::log_writer::Reply;
 use crate::machine::message::{Envelope, unsynced};
 use crate::machine::phase::{End, EndStep, Phase, WakeFor};
-use crate::tuning::machine::{FORCE_KILL_AFTER, LEAST_SYNC_BEFORE_KILL};
+use crate::tuning::machine::{LEAST_SYNC_BEFORE_KILL, SYNC_CHECK_INTERVAL};
 use crate::tuning::routing::NETWORK_DELAY;
 
 impl Owner<'_> {
@@ -106,7 +108,7 @@ impl Owner<'_> {
         self.owes_a_sync()
             && self.needs_last_sync(command, force)
             && self.validate(command, envelope).is_ok()
-            && self.forced_at(force).is_none_or(|at| self.env.now() < at)
+            && !self.is_forced(force)
     }
 
     /// Succeeds once the guest may be ended, and then leaves its gate closed.
@@ -117,31 +119,74 @@ impl Owner<'_> {
         force: Force,
         by: Instant,
     ) -> Result<(), RouteError> {
-        if self.needs_last_sync(command, force) {
-            let forced_at =
-                self.forced_at(force).map(|at| at.max(self.env.now() + LEAST_SYNC_BEFORE_KILL));
-            if let Err(refusal) = self.sync_with_gate_closed(end, by, forced_at).await {
-                if self.forced_at(force).is_none_or(|at| self.env.now() < at) {
-                    self.gate().inspect(|gate| gate.reopen());
-                    return Err(refusal);
-                }
-                tracing::warn!(machine = %self.context.name, "killing a guest that has not synced its volume");
-                metrics::counter!("roost_unsynced_kills_total").increment(1);
+        if self.needs_last_sync(command, force)
+            && let Err(refusal) = self.sync_with_gate_closed(end, by, force).await
+        {
+            if !self.is_forced(force) {
+                self.gate().inspect(|gate| gate.reopen());
+                return Err(refusal);
             }
+            tracing::warn!(machine = %self.context.name, "killing a guest that has not synced its volume");
+            metrics::counter!("roost_unsynced_kills_total").increment(1);
         }
         self.enter(Phase::Ending(end.clone(), EndStep::Synced));
         Ok(())
     }
 
-    /// When a kill stops waiting for the guest. The first attempt starts that clock.
-    fn forced_at(&self, force: Force) -> Option<Instant> {
-        (force == Force::AfterAMinute).then(|| {
-            let (host, now) = (&self.context.machines.host, self.env.now());
-            let machine = (self.context.name.clone(), self.ownership.life.0);
-            let first_attempt = host.kills.get(&machine, now).unwrap_or(now);
-            host.kills.insert(machine, first_attempt, now);
-            first_attempt + FORCE_KILL_AFTER
-        })
+    /// Whether it is a kill that has stopped waiting for the guest.
+    fn is_forced(&self, force: Force) -> bool {
+        force == Force::AfterAMinute && self.is_kills_time_up(0)
+    }
+
+    /// Waits for the guest's `work`, unless that is for a kill which becomes forced meanwhile.
+    pub(super) async fn unless_forced<F: Future>(
+        &self,
+        force: Force,
+        work: F,
+    ) -> Option<F::Output> {
+        let forced = async {
+            let earliest = self.env.now() + LEAST_SYNC_BEFORE_KILL;
+            loop {
+                let pages = self.spaces.written_disk_pages();
+                self.env.sleep(SYNC_CHECK_INTERVAL).await;
+                let new_pages = self.spaces.written_disk_pages() - pages;
+                if self.is_kills_time_up(new_pages) && self.env.now() >= earliest {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = forced, if force == Force::AfterAMinute => None,
+            done = work => Some(done),
+        }
+    }
+
+    /// Shows the guest to the clock of its kill, which the first attempt starts. The host keeps that,
+    /// since it gives a damaged machine up after each refusal.
+    fn is_kills_time_up(&self, new_pages: u64) -> bool {
+        let (machines, spaces, now) = (&self.context.machines, &self.spaces, self.env.now());
+        let (lease, machine) =
+            (machines.lease(), (self.context.name.clone(), self.ownership.life.0));
+        let last_lapse = lease.is_live().then(|| lease.lapses().pop_back()).flatten();
+        let of_volume = spaces.volume.as_ref().filter(|_| spaces.is_volume_stalled());
+        let look = Look {
+            now,
+            lapsed_at: last_lapse.map_or(now, |lapse| lapse.end),
+            held_back_at: match spaces.holds_writes_back() || spaces.is_being_read() {
+                true => now,
+                false => spaces.volume.as_ref().map(|it| it.stalled_until()).unwrap_or_default(),
+            },
+            uploaded_at: of_volume
+                .map_or(&self.context.status.progress, |it| &it.uploads)
+                .moved_at(),
+            new_pages,
+            max_pages: max_pages_of_a_sync(spaces),
+        };
+        let mut clock = machines.host.kills.get(&machine, now).unwrap_or_default();
+        let is_up = clock.is_up(look);
+        machines.host.kills.insert(machine, clock, now);
+        is_up
     }
 
     /// Resumes a guest that was saved unsynced.
@@ -173,21 +218,20 @@ impl Owner<'_> {
         &mut self,
         end: &End,
         mut by: Instant,
-        forced_at: Option<Instant>,
+        force: Force,
     ) -> Result<(), RouteError> {
         let (phase, is_delete) =
             (Phase::Ending(end.clone(), EndStep::Syncing), *end == End::Delete);
         self.enter(phase.clone());
-        self.resume_for_last_sync(WakeFor::LastSync { is_delete, give_up_at: forced_at }).await?;
+        self.resume_for_last_sync(WakeFor::LastSync { is_delete, force }).await?;
         let Some(gate) = self.gate() else { return Ok(()) };
         self.enter(phase.clone());
         // The sync could miss what a request writes from now on, so no client may hear of that.
         gate.close(NETWORK_DELAY).await;
         gate.hold_answers();
-        let gives_up = |_| forced_at.is_some_and(|at| self.env.now() >= at);
-        let waiting = self.await_sync(gate.guest.flush_caches_to_end(), &mut by, gives_up);
+        let waiting = self.await_sync(gate.guest.flush_caches_to_end(), &mut by, |_| false);
         // Only a guest that has crashed fails to sync, and it has no cache left to keep.
-        if let Waited::Done(_) = self.step(phase, waiting).await? {
+        if let Some(Waited::Done(_)) = self.step(phase, self.unless_forced(force, waiting)).await? {
             return Ok(());
         }
         let why = match self.spaces.holds_writes_back() {

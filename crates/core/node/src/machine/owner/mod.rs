@@ -198,6 +198,10 @@ impl<'a> Owner<'a> {
             Box::pin(self.wake_unasked()).await;
             self.settle();
         }
+        // Its clients' calls have been waiting for the move or the failover.
+        if self.ownership.epoch() > self.ownership.life.0 {
+            self.timer.note_outage(self.env.now()..self.env.now());
+        }
         let mut event = Event::Message(first);
         loop {
             let is_message = matches!(event, Event::Message(_));

@@ -74,6 +74,7 @@ impl Owner<'_> {
             // An earlier commit has failed. The machine goes back first, and is claimed afterwards.
             Err(_) => return Continue(()),
         };
+        self.timer.note_outage(self.context.lease.renewed_at()..self.env.now());
         self.context.lease = lease.clone();
         self.log_writer.tenure.continue_under(lease.clone());
         let has_guest = self.gate().is_some();

@@ -7,7 +7,6 @@ use roost_chunks::ReadError;
 use roost_fence::record::Resume;
 use roost_types::Instant;
 
-use super::timer::Timer;
 use super::{Guest, Owner, Step, machine_of, ownership};
 use crate::calls::{Report, RouteError};
 use crate::machine::disks::Spaces;
@@ -112,7 +111,7 @@ impl Owner<'_> {
         self.guest = Guest::Gone(saved.resume.clone());
         self.ownership = ownership(self.context, &record);
         self.log_writer.follow(self.spaces.disk.clone(), self.ownership.memory_age.clone());
-        self.timer = Timer::new(&self.context.machines, &machine_of(&record).profile);
+        self.timer.load(&self.context.machines, &machine_of(&record).profile);
         let has_memory = if is_restore { Some(self.has_usable_memory().await) } else { None };
         Ok(Report { has_memory, ..report })
     }

@@ -22,6 +22,11 @@ pub(super) struct SyncProgress<'a> {
     held_back_at: Instant,
 }
 
+/// The cache fits in memory, and the sync shares the disks with the guest's programs.
+pub(super) fn max_pages_of_a_sync(spaces: &Spaces) -> u64 {
+    2 * spaces.memory.pages()
+}
+
 impl<'a> SyncProgress<'a> {
     pub fn new(spaces: &'a Spaces, uploads: &'a SaveProgress, now: Instant) -> Self {
         let pages = spaces.written_disk_pages();
@@ -30,8 +35,7 @@ impl<'a> SyncProgress<'a> {
             uploads,
             pages_at_step: pages,
             pages_at_look: pages,
-            // The cache fits in memory, and the sync shares the disks with the guest's programs.
-            max_pages: pages + 2 * spaces.memory.pages(),
+            max_pages: pages + max_pages_of_a_sync(spaces),
             stepped_at: now,
             held_back_at: now,
         }

@@ -1,13 +1,20 @@
 //! A machine's timeout, as its owner counts it.
+//!
+//! A client that keeps its machine alive cannot put the timeout off while its calls are refused. So
+//! after such an *outage* nothing is deleted until the client has had time to call again.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_fence::lease::Lease;
 use roost_types::{Env, Instant, OnTimeout, Profile};
 
 use crate::calls::Timeout;
 use crate::machine::table::Machines;
-use crate::tuning::machine::IDLE_BEFORE_TIMEOUT;
+use crate::tuning::machine::{
+    IDLE_BEFORE_TIMEOUT, TIME_TO_EXTEND, TIME_TO_EXTEND_AFTER_LONG_OUTAGE,
+};
 
 /// Fires at a machine's timeout. The bucket's clock is read only once, when the timeout is set or
 /// the machine is acquired.
@@ -15,14 +22,31 @@ pub(super) struct Timer {
     /// It can be changed while the owner waits for an upload.
     at: Mutex<Option<(Instant, u64)>>,
     action: OnTimeout,
+    /// When a client last set it here. No earlier outage has kept that client from anything.
+    changed_at: Mutex<Instant>,
+    /// The outages of this machine that were no lapses of its present lease.
+    outages: Vec<Range<Instant>>,
 }
 
 impl Timer {
     pub fn new(machines: &Machines, profile: &Profile) -> Self {
-        let timer = Self { at: Mutex::default(), action: profile.on_timeout };
-        let now_unix_ms = machines.host.parts.bucket.unix_time_ms();
-        timer.set(&machines.env, profile.timeout_unix_ms, now_unix_ms);
+        let (at, changed_at) = (Mutex::default(), machines.env.now().into());
+        let timer = Self { at, action: profile.on_timeout, changed_at, outages: Vec::new() };
+        timer.load(machines, profile);
         timer
+    }
+
+    /// Takes the timeout from the machine's record.
+    pub fn load(&self, machines: &Machines, profile: &Profile) {
+        self.set(&machines.env, profile.timeout_unix_ms, machines.host.parts.bucket.unix_time_ms());
+    }
+
+    /// Notes that no call could change the timeout in that time, which is just over.
+    pub fn note_outage(&mut self, outage: Range<Instant>) {
+        if self.deletes() {
+            self.outages.retain(|it| it.end + (it.end - it.start) + TIME_TO_EXTEND > outage.end);
+            self.outages.push(outage);
+        }
     }
 
     /// Returns the new timeout, by the bucket's clock.
@@ -30,6 +54,7 @@ impl Timer {
         let now_unix_ms = machines.host.parts.bucket.unix_time_ms();
         let unix_ms = timeout.apply(self.at.lock().map(|(_, unix_ms)| unix_ms), now_unix_ms);
         self.set(&machines.env, unix_ms, now_unix_ms);
+        *self.changed_at.lock() = machines.env.now();
         unix_ms
     }
 
@@ -73,11 +98,28 @@ impl Timer {
         self.at().is_some() && self.action == OnTimeout::Delete
     }
 
-    /// Completes when the machine is to be deleted.
-    pub async fn deletion_due(&self, env: &Env) {
-        match self.at().filter(|_| self.action == OnTimeout::Delete) {
-            Some(at) => env.sleep_until(at).await,
-            None => std::future::pending().await,
+    /// Completes when the machine, which was claimed under `lease`, is to be deleted.
+    pub async fn deletion_due(&self, env: &Env, lease: &Lease) {
+        let Some(at) = self.at().filter(|_| self.action == OnTimeout::Delete) else {
+            return std::future::pending().await;
+        };
+        env.sleep_until(at).await;
+        // This is boxed to keep a sleeping machine's task small.
+        while Box::pin(lease.until_live()).await {
+            let changed_at = *self.changed_at.lock();
+            let outages = lease.lapses().into_iter().chain(self.outages.clone());
+            match outages.filter(|it| it.end >= changed_at).map(|it| spared_until(at, it)).max() {
+                Some(until) if env.now() < until => env.sleep_until(until).await,
+                _ => return,
+            }
         }
+        std::future::pending().await
     }
+}
+
+/// Until when a timeout `at` that time is not acted on, because of an `outage`. The client gets back
+/// what the outage took of the time that was left, and some more for its call to arrive.
+fn spared_until(at: Instant, outage: Range<Instant>) -> Instant {
+    let was_left = (at.max(outage.start) - outage.start).max(TIME_TO_EXTEND_AFTER_LONG_OUTAGE);
+    outage.end + (outage.end - outage.start + TIME_TO_EXTEND).min(was_left)
 }

@@ -149,8 +149,10 @@ impl Owner<'_> {
             _ => StartStep::Resuming { owes_sync: self.owes_a_sync() },
         };
         let start = self.step(Phase::Starting(why, step), start);
-        let WakeFor::LastSync { give_up_at: Some(at), .. } = why else { return start.await };
-        self.env.timeout_at(at, start).await.unwrap_or_else(|_| Err(preempted(&self.context.name)))
+        let WakeFor::LastSync { force, .. } = why else { return start.await };
+        self.unless_forced(force, std::pin::pin!(start))
+            .await
+            .unwrap_or_else(|| Err(preempted(&self.context.name)))
     }
 
     async fn boot_instead(&mut self, of: Unresumed, why: WakeFor) -> Woken {

@@ -367,7 +367,7 @@ pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Respo
     let is_spent = |at| at <= node.unix_time_ms() && on_timeout != OnTimeout::Delete;
     let is_saved = matches!(machine.state, MachineState::Asleep | MachineState::Paused);
     // The SDKs take a 409 for success.
-    let is_whole = is_saved && machine.went_back_unix_ms.is_none();
+    let is_whole = is_saved && machine.unaccepted_loss_unix_ms.is_none();
     if is_whole && !machine.keeps_running && timeout_unix_ms.is_none_or(is_spent) {
         let why = "it is paused already";
         return Ok(error_response_as(StatusCode::CONFLICT, "paused", why, false).into_response());
@@ -375,7 +375,7 @@ pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Respo
     // As in E2B, a paused sandbox is kept until it is killed.
     node.pause(target).await?;
     // It is paused even so, or its timeout might destroy what is left.
-    node.refuse_if_gone_back(target.name, node.saved_after_going_back())?;
+    node.refuse_if_gone_back(target.name, node.saved_with_unaccepted_loss())?;
     Ok(StatusCode::NO_CONTENT.into_response())
 }
 
@@ -430,6 +430,7 @@ mod tests {
                 life: None,
                 memory_kept: None,
                 went_back_unix_ms: None,
+                unaccepted_loss_unix_ms: None,
                 profile: Some(Profile { timeout_unix_ms, ..Profile::default() }.into()),
             };
             state_name(&machine, 1000).map_err(|error| error.code)
@@ -469,6 +470,7 @@ mod tests {
                     life: None,
                     memory_kept: None,
                     went_back_unix_ms: None,
+                    unaccepted_loss_unix_ms: None,
                     profile: Some(profile.into()),
                 };
                 assert_eq!(state_name(&machine, 1000), Ok(expected), "{machine:?}");
