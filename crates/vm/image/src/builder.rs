@@ -29,6 +29,14 @@ use crate::workshop::{Stored, Workshop};
 const CLASS: Class = Class::Suspend;
 const DELETED: &str = "it was deleted meanwhile";
 
+/// What a build's guest may reach.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Network {
+    /// As much as a machine with `outbound` and no rules.
+    Open,
+    Closed,
+}
+
 /// An image that has its name, and is not ready yet.
 pub struct Builder {
     shop: Arc<Workshop>,
@@ -92,20 +100,27 @@ impl Builder {
         self.append_whole(draft, Snapshot { memory, disk, resume, ..Snapshot::default() }).await
     }
 
-    /// Boots the disk, with outbound network. The guest's memory becomes the image's.
-    pub async fn boot(&mut self) -> anyhow::Result<Arc<dyn Guest>> {
+    /// Boots the disk. The guest's memory becomes the image's.
+    pub async fn boot(&mut self, network: Network) -> anyhow::Result<Arc<dyn Guest>> {
         self.memory = self.shop.open(&Manifest::default(), self.image.shape.memory_mib);
-        self.start(0, self.memory.clone(), None).await
+        self.start(0, self.memory.clone(), None, network).await
     }
 
     /// The same, for a guest of this much memory, which will not be saved.
-    pub async fn boot_aside(&self, least_memory_mib: u32) -> anyhow::Result<Arc<dyn Guest>> {
+    pub async fn boot_aside(
+        &self,
+        least_memory_mib: u32,
+        network: Network,
+    ) -> anyhow::Result<Arc<dyn Guest>> {
         let memory_mib = self.image.shape.memory_mib.max(least_memory_mib);
-        self.start(0, self.shop.open(&Manifest::default(), memory_mib), None).await
+        self.start(0, self.shop.open(&Manifest::default(), memory_mib), None, network).await
     }
 
-    /// Resumes the guest that it began with, without outbound network, or boots if that cannot be done.
-    pub async fn resume_or_boot(&mut self) -> anyhow::Result<(Arc<dyn Guest>, bool)> {
+    /// Resumes the guest that it began with, without outbound network, or else boots with `network`.
+    pub async fn resume_or_boot(
+        &mut self,
+        network: Network,
+    ) -> anyhow::Result<(Arc<dyn Guest>, bool)> {
         if let Some(Resume { devices: DeviceState::Inline(devices), is_unsynced, .. }) =
             self.image.snapshot.resume.take()
         {
@@ -115,12 +130,12 @@ impl Builder {
                     Some(GuestError::CannotResume(_) | GuestError::StaleImage(_))
                 )
             };
-            match self.start(0, self.memory.clone(), Some(devices)).await {
+            match self.start(0, self.memory.clone(), Some(devices), Network::Closed).await {
                 Err(error) if is_final(&error) && !is_unsynced => {}
                 resumed => return Ok((resumed?, true)),
             }
         }
-        Ok((self.boot().await?, false))
+        Ok((self.boot(network).await?, false))
     }
 
     async fn start(
@@ -128,14 +143,14 @@ impl Builder {
         wake: usize,
         memory: Space,
         resume: Option<Bytes>,
+        network: Network,
     ) -> anyhow::Result<Arc<dyn Guest>> {
         let shape =
             Shape { memory_mib: (memory.pages() / PAGES_PER_MIB) as u32, ..self.image.shape };
         let free_mib = self.shop.driver.memory().map_or(u64::MAX, |it| it.available_bytes >> 20);
         // A guest takes its memory only as it uses it.
         ensure!(free_mib >= u64::from(shape.memory_mib / 2), "the host is short of memory");
-        // A command has no rules for that.
-        let outbound = resume.is_none() && self.shop.node.is_some();
+        let outbound = network == Network::Open;
         let launch = Launch {
             // Each wake has a new name, as a machine that starts from the image will.
             name: format!("build-{wake}").parse()?,
@@ -186,7 +201,8 @@ impl Builder {
         let mut devices = Bytes::new();
         for wake in 0..=WARM_UP_WAKES {
             if wake > 0 {
-                guest = self.start(wake, self.memory.clone(), Some(devices)).await?;
+                guest =
+                    self.start(wake, self.memory.clone(), Some(devices), Network::Closed).await?;
             }
             let ran = timeout(COMMAND_TIMEOUT, run_a_command(&*guest));
             self.during(async { ran.await.context("its agent does not answer")? }).await?;

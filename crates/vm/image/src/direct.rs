@@ -17,7 +17,7 @@ use roost_types::{Env, FleetFormat, Name, SystemRuntime};
 use serde::{Deserialize, Serialize};
 
 use crate::build::begin_hidden;
-use crate::builder::Builder;
+use crate::builder::{Builder, Network};
 use crate::debian::{Debian, INTERPRETER, Packages};
 use crate::filesystem::{self, ARCHIVE};
 use crate::names::Title;
@@ -207,7 +207,8 @@ impl Direct {
         let filled = async {
             self.store_disk(shop, builder, scratch, &progress).await?;
             let step = progress.step("Booting");
-            let guest = builder.boot().await?;
+            // A command does not know which addresses guests must be kept from.
+            let guest = builder.boot(Network::Closed).await?;
             builder.note_boot_reads(&*guest).await?;
             drop(step);
             let _step = progress.step("Saving a snapshot");

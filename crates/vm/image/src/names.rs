@@ -2,19 +2,28 @@
 
 use roost_fence::image::{HIDDEN, is_hidden};
 use roost_types::{Code, Name, Result, Settings};
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::tuning::MAX_TITLE_BYTES;
 
 /// The tag that a name has unless it ends in another.
 pub const DEFAULT_TAG: &str = "default";
 
-/// Whose a build is. It keeps its uploads and its cached steps apart from those of other scopes, and
-/// finds the images whose chunks it shares only through those steps.
+/// Whose a build is. It keeps its uploads and its cached steps apart from those of other scopes,
+/// since a step may hold what is in no image.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
     /// None for the operator.
+    #[serde(deserialize_with = "checked_project")]
     pub project: Option<Name>,
+}
+
+/// The field must be there, so that damage to its key cannot make a build the operator's.
+fn checked_project<'de, D: Deserializer<'de>>(stored: D) -> Result<Option<Name>, D::Error> {
+    let project = Option::<Name>::deserialize(stored)?;
+    project.iter().try_for_each(Name::validate_for_project).map_err(D::Error::custom)?;
+    Ok(project)
 }
 
 impl Scope {
@@ -27,12 +36,6 @@ impl Scope {
     pub(crate) fn folder(&self) -> &str {
         self.project.as_ref().map_or("_", Name::as_str)
     }
-
-    /// The scopes whose cached steps it may use: its own, and then the operator's.
-    pub(crate) fn readable(&self) -> Vec<Self> {
-        let operators = self.project.as_ref().map(|_| Self::default());
-        [self.clone()].into_iter().chain(operators).collect()
-    }
 }
 
 /// What a client calls an image, such as `base` or `my_app:v1.2`.
@@ -40,11 +43,28 @@ impl Scope {
 /// An image's name is a DNS label. Any other title stands for a name that is made from its hash. So
 /// each tag is an image of its own, and has all its chunks in common with the others of its build.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "StoredTitle")]
 pub struct Title {
     /// The part before the tag.
     pub template: String,
     /// Its tag.
     pub tag: String,
+}
+
+/// A title as a build's record has it, where it may have been damaged.
+#[derive(Deserialize)]
+struct StoredTitle {
+    template: String,
+    tag: String,
+}
+
+impl TryFrom<StoredTitle> for Title {
+    type Error = &'static str;
+
+    fn try_from(StoredTitle { template, tag }: StoredTitle) -> Result<Self, Self::Error> {
+        let title = Self::parse(&format!("{template}:{tag}")).ok();
+        title.filter(|it| it.template == template).ok_or("no client can have given this title")
+    }
 }
 
 impl Title {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use http::{StatusCode, Uri};
 use roost_image::recipe::{Recipe, Sizes, Source};
-use roost_image::{Order, Scope, Title, Uuid, dockerfile};
+use roost_image::{Builds, Order, Title, Uuid, dockerfile};
 use roost_node::Node;
 use roost_types::{Code, Drivers, Name, Pairs, Result};
 use serde::{Deserialize, Serialize};
@@ -75,11 +75,11 @@ fn unfit(why: impl std::fmt::Display) -> roost_types::Error {
 }
 
 impl NewImage {
-    fn order(&self, scope: Scope) -> Order {
+    fn order(&self, builds: &Builds) -> Order {
         let Self { memory_mib, disk_mib, cpus, .. } = *self;
         let sizes = Sizes { memory_mib, disk_mib, cpus, more_disk_mib: 0 };
         let (titles, replaces) = (vec![Title::from(&self.name)], self.replace == Some(true));
-        Order { scope, titles, replaces, sizes }
+        builds.order_of(titles, replaces, sizes)
     }
 
     fn recipe(self) -> Result<Recipe> {
@@ -111,11 +111,6 @@ impl NewImage {
     }
 }
 
-/// Whose images, uploads and cached steps a call is about.
-pub fn scope(node: &Node) -> Scope {
-    Scope { project: node.project().cloned() }
-}
-
 async fn check_machine(node: &Node, name: &Name) -> Result<()> {
     match node.machine(name.into()).await?.settings.needs() {
         Drivers::NONE => Err(unfit(format!("{name} is a probe, and images are of Linux machines"))),
@@ -138,7 +133,8 @@ pub async fn create(
     if let Some(machine) = &new.machine {
         check_machine(&call.node, machine).await?;
     }
-    let (builds, order) = (api.builds().clone(), new.order(scope(&call.node)));
+    let builds = api.builds(&call.node);
+    let order = new.order(&builds);
     call.node.check_storage(call.node.project()).await?;
     let recipe = api.env.offload(move || new.recipe()).await?;
     api.in_time(&call.node, builds.check(&order, &recipe)).await?;
@@ -171,7 +167,7 @@ pub async fn upload(
     request: axum::extract::Request,
 ) -> Reply<(StatusCode, Json<Upload>)> {
     call.node.check_storage(call.node.project()).await?;
-    let id = api.builds().receive(scope(&call.node), None, pieces_of(request.into_body())).await?;
+    let id = api.builds(&call.node).receive(None, pieces_of(request.into_body())).await?;
     Ok((StatusCode::CREATED, Json(Upload { id })))
 }
 
@@ -218,9 +214,9 @@ pub async fn show(
     uri: Uri,
 ) -> Reply<Json<Build>> {
     let Query(LogPart { offset }) = Query::try_from_uri(&uri).map_err(bad)?;
-    let build =
-        api.in_time(&call.node, api.builds().read_within(scope(&call.node), path.id)).await?;
-    let lines = api.builds().lines(&build, offset as usize, MAX_LINES);
+    let build = api.in_time(&call.node, api.builds(&call.node).read(path.id)).await?;
+    let builds = api.builds(&call.node);
+    let lines = builds.lines(&build, offset as usize, MAX_LINES);
     let log = api.in_time(&call.node, lines).await?.into_iter().map(|line| line.text).collect();
     let ((state, error), image) =
         (BuildState::of(&build.phase), call.node.shown_name(&build.order.name()));
@@ -231,6 +227,6 @@ pub async fn show(
 #[utoipa::path(delete, path = "/v1/build-cache", operation_id = "delete_build_cache", tag = "images",
     responses((status = 202, description = "It is being emptied; images keep what they need of it")))]
 pub async fn prune(State(api): State<Arc<Api>>, call: ProjectCall) -> Reply<StatusCode> {
-    api.in_time(&call.node, api.builds().prune(&scope(&call.node))).await?;
+    api.in_time(&call.node, api.builds(&call.node).prune()).await?;
     Ok(StatusCode::ACCEPTED)
 }

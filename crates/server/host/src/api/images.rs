@@ -121,13 +121,10 @@ pub async fn list(
     call: ProjectCall,
     page: Page,
 ) -> Reply<Json<Images>> {
-    let under_way = api.in_time(&call.node, api.builds().under_way()).await?;
+    let under_way = api.in_time(&call.node, api.builds(&call.node).under_way()).await?;
     let stored = call.node.images().await?.into_iter();
     let mut all = BTreeMap::from_iter(stored.map(|it| (it.name.clone(), Image::from(it))));
-    let is_visible = |it: &BuildRecord| {
-        call.node.project().is_none_or(|own| Some(own) == it.order.scope.project.as_ref())
-    };
-    for build in under_way.into_iter().filter(is_visible) {
+    for build in under_way {
         let stored = all.remove(&call.node.shown_name(&build.order.name()));
         let image = Image::during(&call.node, &build, stored);
         all.insert(image.name.clone(), image);
@@ -150,7 +147,7 @@ pub async fn show(
 ) -> Reply<Json<Image>> {
     // The build is read first, so that one which is ready is shown with the image that it made.
     let name = call.node.stored_name(&path.name)?;
-    let build = api.in_time(&call.node, api.builds().latest(&name)).await?;
+    let build = api.in_time(&call.node, api.builds(&call.node).latest(&name)).await?;
     let stored = match call.node.image(&path.name).await {
         Err(error) if error.code != Code::NotFound => return Err(error.into()),
         stored => stored.map(Image::from),
@@ -180,9 +177,10 @@ pub async fn delete(
 }
 
 impl Api {
-    /// For a handler that has been given the node.
-    pub(super) fn builds(&self) -> &Builds {
-        self.builds.get().expect("the API gets its builds before its node")
+    /// The builds, confined as `node` is.
+    pub(super) fn builds(&self, node: &Node) -> Builds {
+        let all = self.builds.get().expect("the API gets its builds before its node");
+        all.clone().for_project(node.project().cloned())
     }
 
     /// Waits for reads of the bucket for as long as the call may.
@@ -211,7 +209,7 @@ impl Api {
 
     pub(super) async fn delete_image(&self, node: &Node, name: &Name) -> Result<()> {
         let name = &node.stored_name(name)?;
-        let (builds, owned) = (self.builds().clone(), name.clone());
+        let (builds, owned) = (self.builds(node), name.clone());
         let build = self.in_time(node, builds.latest(name)).await?;
         let unfinished = build.filter(|build| build.phase != Phase::Ready).map(|build| build.id);
         if let Some(id) = unfinished {

@@ -17,7 +17,7 @@ use tokio_util::io::StreamReader;
 use super::Build;
 use super::agent::Agent;
 use super::stage::Point;
-use crate::builder::RootDisk;
+use crate::builder::{Network, RootDisk};
 use crate::dockerfile::context::header;
 use crate::records::steps::Key;
 use crate::records::uploads::Upload;
@@ -102,7 +102,11 @@ impl Build {
         let (agent, disk) = match machine.0.take() {
             Some(running) => running,
             None => {
-                let guest = builder.boot_aside(MIN_STEPS_MEMORY_MIB).await?;
+                let network = match action {
+                    Action::ReadDefaults => Network::Closed,
+                    _ => Network::Open,
+                };
+                let guest = builder.boot_aside(MIN_STEPS_MEMORY_MIB, network).await?;
                 (Agent { guest, log: self.log.clone() }, builder.disk())
             }
         };
@@ -153,7 +157,7 @@ impl Build {
             Incoming::Stage(from, patterns) => {
                 // This fork is never finished. It keeps that disk's packs while they are read.
                 let source = self.fork(&from.stored, from.shape, None).await?;
-                let guest = source.boot_aside(MIN_STEPS_MEMORY_MIB).await?;
+                let guest = source.boot_aside(MIN_STEPS_MEMORY_MIB, Network::Closed).await?;
                 let (source, port) =
                     (Agent { guest, log: self.log.clone() }, FILES_PORT.to_string());
                 let arguments = Vec::from_iter([&port].into_iter().chain(patterns).map(|it| &**it));

@@ -24,7 +24,7 @@ use uuid::Uuid;
 
 use self::agent::Agent;
 use self::stage::{Point, in_login_shell};
-use crate::builder::Builder;
+use crate::builder::{Builder, Network};
 use crate::recipe::{Recipe, Source, Start};
 use crate::records::Order;
 use crate::records::log::Log;
@@ -120,19 +120,20 @@ impl Build {
 
     /// Boots the last root disk with the image's own sizes, and saves the guest.
     async fn finish(&self, mut end: Point) -> anyhow::Result<Stored> {
-        let is_commit = self.is_plain() && matches!(self.recipe.stages[0].from, Source::Machine(_));
         let (mut builder, guest);
-        if is_commit {
+        if self.is_plain()
+            && let Source::Machine(machine) = &self.recipe.stages[0].from
+        {
             builder = self.begin(end.stored.fork(), None).await?;
             let has_memory;
-            (guest, has_memory) = builder.resume_or_boot().await?;
+            (guest, has_memory) = builder.resume_or_boot(self.network_of(machine).await).await?;
             if !has_memory {
                 self.log.say("The image has the machine's files, but not its running programs");
             }
         } else {
             self.log.say("Booting");
             builder = self.fork(&end.stored, end.shape, None).await?;
-            guest = builder.boot().await?;
+            guest = builder.boot(Network::Open).await?;
             builder.note_boot_reads(&*guest).await?;
         }
         let agent = Agent { guest: guest.clone(), log: self.log.clone() };

@@ -8,6 +8,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use roost_fence::record::Image;
 use roost_init::defaults::Defaults;
+use roost_node::Node;
 use roost_qemu::BOOT_AREA_MIB;
 use roost_types::{Name, Shape};
 use tokio::io::AsyncWriteExt;
@@ -15,8 +16,9 @@ use tokio::io::AsyncWriteExt;
 use super::Build;
 use super::machine::{Action, Machine};
 use super::stage::Point;
+use crate::builder::Network;
 use crate::filesystem::{self, ARCHIVE, LAYERS};
-use crate::names::Title;
+use crate::names::{Scope, Title};
 use crate::recipe::Source;
 use crate::records::steps::Key;
 use crate::records::uploads::Upload;
@@ -99,12 +101,23 @@ impl Build {
         Ok(start)
     }
 
+    fn node(&self) -> Node {
+        let node = self.shop.node.as_ref().expect("only a host is asked to commit a machine");
+        node.clone().for_project(self.order.scope.project.clone())
+    }
+
+    /// A build's guest follows no rules, so the copy of a machine that has any reaches nothing.
+    pub(super) async fn network_of(&self, machine: &Name) -> Network {
+        let is_open = self.node().machine(machine.into()).await.is_ok_and(|it| {
+            it.settings.outbound && it.profile.is_some_and(|profile| profile.egress.is_none())
+        });
+        if is_open { Network::Open } else { Network::Closed }
+    }
+
     async fn copy_machine(&self, name: &Name) -> anyhow::Result<Stored> {
         self.log.say(format!("Saving machine {name}"));
-        let node = self.shop.node.as_ref().expect("only a host is asked to commit a machine");
-        let node = node.clone().for_project(self.order.scope.project.clone());
         let (settings, snapshot) =
-            node.checkpoint_for_image(name, self.id.simple().to_string()).await?;
+            self.node().checkpoint_for_image(name, self.id.simple().to_string()).await?;
         let shape = snapshot.resume.as_ref().map_or(settings.shape(), |resume| resume.shape);
         let donor = self.shop.find(&settings.image).await?;
         let first = match donor.filter(|it| it.image.ancestors < MAX_DONORS_ANCESTORS) {
@@ -185,6 +198,16 @@ impl Build {
         }
     }
 
+    /// It may be one of the operator's, since a donor lends only the chunks that a build has itself.
+    async fn image_with_layer(&self, key: Key) -> roost_types::Result<Option<(Stored, Defaults)>> {
+        match self.shop.cached(&self.order.scope, key).await? {
+            None if self.order.scope.project.is_some() => {
+                self.shop.cached(&Scope::default(), key).await
+            }
+            own => Ok(own),
+        }
+    }
+
     /// The image that has the most bytes of the same layers, and the keys of the layers that should
     /// lead to the new image from now on.
     async fn donor_for(&self, input: &Input<'_>) -> anyhow::Result<(Option<Stored>, Vec<Key>)> {
@@ -195,8 +218,7 @@ impl Build {
         let mut layers = Vec::from_iter(pull.layers.iter().map(keyed));
         layers.sort_by_key(|&(_, size)| -size);
         layers.truncate(LAYERS_LOOKED_FOR);
-        let looks =
-            Vec::from_iter(layers.iter().map(|it| self.shop.cached(&self.order.scope, it.0)));
+        let looks = Vec::from_iter(layers.iter().map(|it| self.image_with_layer(it.0)));
         let (mut donors, mut leads) = (BTreeMap::new(), Vec::new());
         for ((key, size), found) in layers.into_iter().zip(try_join_all(looks).await?) {
             let found = found.map(|it| it.0).filter(|it| it.image.ancestors < MAX_DONORS_ANCESTORS);

@@ -18,8 +18,8 @@ pub mod uploads;
 use roost_fence::FenceError;
 use roost_store::{Bucket, Class, Condition, ETag, Part, StoreError};
 use roost_types::{Code, Name, Result};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize};
 use uuid::Uuid;
 
 use crate::names::{Scope, Title};
@@ -34,11 +34,17 @@ pub struct Order {
     /// Whose it is.
     pub scope: Scope,
     /// What its image is to be called. There is at least one.
+    #[serde(deserialize_with = "some_titles")]
     pub titles: Vec<Title>,
     /// Whether it may take those from other images.
     pub replaces: bool,
     /// The sizes that were asked for.
     pub sizes: Sizes,
+}
+
+fn some_titles<'de, D: Deserializer<'de>>(stored: D) -> Result<Vec<Title>, D::Error> {
+    let titles = Some(Vec::deserialize(stored)?).filter(|titles| !titles.is_empty());
+    titles.ok_or_else(|| D::Error::custom("a build has a title"))
 }
 
 impl Order {
@@ -200,7 +206,7 @@ impl Records {
     }
 
     pub async fn build(&self, id: Uuid) -> Result<Option<BuildRecord>> {
-        self.get(&format!("records/{id}")).await
+        Ok(self.get::<BuildRecord>(&format!("records/{id}")).await?.filter(|it| it.id == id))
     }
 
     /// Changes a build's record, unless `change` says not to. Returns the record, and whether it was
@@ -220,7 +226,7 @@ impl Records {
         let (key, nonce) = (format!("records/{id}"), Some(rand::random()));
         for _ in 0..UPDATE_ATTEMPTS {
             let (found, version) = self.get_with_version::<Written>(&key).await?;
-            let mut found = found.ok_or_else(|| no_build(id))?;
+            let mut found = found.filter(|it| it.record.id == id).ok_or_else(|| no_build(id))?;
             if found.nonce == nonce || !change(&mut found.record) {
                 return Ok((found.record, found.nonce == nonce));
             }

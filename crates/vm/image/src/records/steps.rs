@@ -45,16 +45,14 @@ impl Workshop {
         scope: &Scope,
         key: Key,
     ) -> Result<Option<(Stored, Defaults)>> {
-        for scope in scope.readable() {
-            let key = key.within(&scope);
-            if let (Some(step), version) = self.records.get_with_version::<CachedStep>(&key).await?
-                && let Some(stored) = self.find(&step.image).await?
-                && stored.image.build == step.build
-            {
-                let step = CachedStep { used_unix_ms: self.records.now_unix_ms(), ..step };
-                self.records.swap(&key, version, &step).await?;
-                return Ok(Some((stored, step.defaults)));
-            }
+        let key = key.within(scope);
+        if let (Some(step), version) = self.records.get_with_version::<CachedStep>(&key).await?
+            && let Some(stored) = self.find(&step.image).await?
+            && stored.image.build == step.build
+        {
+            let step = CachedStep { used_unix_ms: self.records.now_unix_ms(), ..step };
+            self.records.swap(&key, version, &step).await?;
+            return Ok(Some((stored, step.defaults)));
         }
         Ok(None)
     }

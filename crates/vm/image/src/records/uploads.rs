@@ -78,7 +78,8 @@ impl Records {
     }
 
     pub async fn upload(&self, scope: &Scope, name: &str) -> Result<Option<Upload>> {
-        self.get(&file_key(scope, name)).await
+        let upload: Option<Upload> = self.get(&file_key(scope, name)).await?;
+        Ok(upload.filter(|it| it.bytes <= MAX_SOURCE_BYTES))
     }
 
     /// The bytes of an upload.

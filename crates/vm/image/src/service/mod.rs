@@ -21,8 +21,8 @@ use tokio::sync::Semaphore;
 use uuid::Uuid;
 
 use crate::build::{Build, begin_hidden};
-use crate::names::Scope;
-use crate::recipe::{Recipe, Source};
+use crate::names::{Scope, Title};
+use crate::recipe::{Recipe, Sizes, Source};
 use crate::records::log::{Line, Log};
 use crate::records::{BuildRecord, Order, Phase, date_of, no_build};
 use crate::registry::Rules;
@@ -35,6 +35,8 @@ use crate::workshop::{Stored, Workshop};
 /// One host's part in the fleet's builds.
 #[derive(Clone)]
 pub struct Builds {
+    /// Whose builds, uploads and cached steps this handle is about. The operator's sees all builds.
+    scope: Scope,
     shop: Arc<Workshop>,
     rules: Rules,
     threads: Handle,
@@ -53,7 +55,29 @@ impl Builds {
     pub fn new(shop: Workshop, rules: Rules, threads: Handle) -> Self {
         let [running, accepted, uploading] = [BUILDS_AT_ONCE, MAX_BUILDS_PER_HOST, UPLOADS_AT_ONCE]
             .map(|it| Semaphore::new(it).into());
-        Self { shop: shop.into(), rules, threads, running, accepted, uploading }
+        Self {
+            scope: Scope::default(),
+            shop: shop.into(),
+            rules,
+            threads,
+            running,
+            accepted,
+            uploading,
+        }
+    }
+
+    /// The same handle, confined to `project` if that is given.
+    pub fn for_project(self, project: Option<Name>) -> Self {
+        Self { scope: Scope { project }, ..self }
+    }
+
+    fn sees(&self, build: &BuildRecord) -> bool {
+        self.scope.project.is_none() || self.scope == build.order.scope
+    }
+
+    /// An order of this handle's own.
+    pub fn order_of(&self, titles: Vec<Title>, replaces: bool, sizes: Sizes) -> Order {
+        Order { scope: self.scope.clone(), titles, replaces, sizes }
     }
 
     fn require_format(&self) -> Result<()> {
@@ -190,15 +214,9 @@ impl Builds {
         self.read_if(Some(id)).await?.ok_or_else(|| no_build(id))
     }
 
-    /// The same, for a client in `scope`. The operator may read any.
-    pub async fn read_within(&self, scope: Scope, id: Uuid) -> Result<BuildRecord> {
-        let is_visible = |it: &BuildRecord| scope.project.is_none() || scope == it.order.scope;
-        self.read_if(Some(id)).await?.filter(is_visible).ok_or_else(|| no_build(id))
-    }
-
     async fn read_if(&self, id: Option<Uuid>) -> Result<Option<BuildRecord>> {
         let (records, Some(id)) = (&self.shop.records, id) else { return Ok(None) };
-        let record = records.build(id).await?;
+        let record = records.build(id).await?.filter(|build| self.sees(build));
         if !record.as_ref().is_some_and(|record| records.is_abandoned(record)) {
             return Ok(record);
         }
@@ -265,20 +283,20 @@ impl Builds {
     /// Keeps a file for a build, and returns its name: `name`, or else a new one.
     pub async fn receive(
         &self,
-        scope: Scope,
         name: Option<String>,
         body: impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static,
     ) -> Result<String> {
         self.require_format()?;
         let (records, _turn) = (self.shop.records.clone(), self.uploading.acquire().await);
+        let scope = self.scope.clone();
         let received = self.threads.spawn(async move { records.receive(&scope, name, body).await });
         received.await.map_err(|error| Code::Unavailable.because(error))?
     }
 
     /// Whether there is an upload of this name, which will last for a build that begins now.
-    pub async fn has_upload(&self, scope: &Scope, name: &str) -> Result<bool> {
+    pub async fn has_upload(&self, name: &str) -> Result<bool> {
         let records = &self.shop.records;
-        let upload = records.upload(scope, name).await?;
+        let upload = records.upload(&self.scope, name).await?;
         Ok(upload.is_some_and(|it| !records.is_older(date_of(it.id), KEEP_RECORDS_FOR / 2)))
     }
 }

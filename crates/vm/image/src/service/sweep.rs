@@ -8,7 +8,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roost_types::Result;
 
 use super::Builds;
-use crate::names::Scope;
 use crate::records::steps::{CachedStep, SUPERSEDED};
 use crate::records::uploads::Upload;
 use crate::records::{date_of, id_in};
@@ -45,9 +44,9 @@ impl Builds {
         });
     }
 
-    /// Begins to empty a scope's cache of steps. Images keep what they need of those.
-    pub async fn prune(&self, scope: &Scope) -> Result<()> {
-        let mut keys = self.shop.records.list(&format!("steps/{}/", scope.folder())).await?;
+    /// Begins to empty its scope's cache of steps. Images keep what they need of those.
+    pub async fn prune(&self) -> Result<()> {
+        let mut keys = self.shop.records.list(&format!("steps/{}/", self.scope.folder())).await?;
         keys.extend(self.shop.records.list(SUPERSEDED).await?);
         let builds = self.clone();
         self.threads.spawn(async move {

@@ -10,8 +10,6 @@ use roost_types::{Env, FleetFormat, TokioTimeRuntime};
 use tokio::time::sleep;
 
 use super::*;
-use crate::names::Title;
-use crate::recipe::Sizes;
 use crate::records::steps::{CachedStep, Key};
 use crate::tuning::{
     KEEP_STEPS_FOR, MAX_CACHED_BYTES, MAX_LOG_LINES, SILENCE_LIMIT, SWEEP_INTERVAL,
@@ -134,16 +132,16 @@ async fn the_cache_drops_the_steps_used_least_recently_and_in_the_end_everything
         shop.cache(&key(number).within(&scope), &step).await.unwrap();
         sleep(MOMENT).await;
     }
-    let project = Scope { project: Some(app()) };
-    assert!(shop.cached(&project, key(0)).await.unwrap().is_some());
+    let project = host.clone().for_project(Some(app()));
+    assert!(shop.cached(&project.scope, key(1)).await.unwrap().is_none());
+    assert!(shop.cached(&scope, key(0)).await.unwrap().is_some());
     host.begin(host.order(order(false)).await.unwrap(), Duration::ZERO).await.unwrap();
-    let upload =
-        host.receive(scope.clone(), None, stream::iter([Ok("files".into())])).await.unwrap();
+    let upload = host.receive(None, stream::iter([Ok("files".into())])).await.unwrap();
     sleep(SWEEP_INTERVAL).await;
     host.sweep().await.unwrap();
     assert_eq!(host.hidden_images().await, [names[0].clone(), names[2].clone()]);
-    assert!(host.has_upload(&scope, &upload).await.unwrap());
-    assert!(!host.has_upload(&project, &upload).await.unwrap());
+    assert!(host.has_upload(&upload).await.unwrap());
+    assert!(!project.has_upload(&upload).await.unwrap());
 
     sleep(KEEP_STEPS_FOR).await;
     host.sweep().await.unwrap();
@@ -189,4 +187,32 @@ async fn a_build_waits_for_the_name_that_it_starts_from_to_pass_to_its_new_image
     let old = Image::blank(Sizes::default().or_default()).birth;
     other.shop.delete(&app(), Some(old)).await.unwrap();
     assert_eq!(other.build_of_app().await, Some(new));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_projects_handle_finds_no_build_of_another_project_or_of_the_operator() {
+    let [operator] = hosts();
+    let [own, other] = ["own", "other"].map(|it| operator.clone().for_project(it.parse().ok()));
+    for owner in [&own, &operator] {
+        let order = Order { scope: owner.scope.clone(), ..order(true) };
+        let id = owner.begin(owner.order(order.clone()).await.unwrap(), MOMENT).await.unwrap();
+        assert!(owner.read(id).await.is_ok() && operator.read(id).await.is_ok());
+        assert_eq!(other.read(id).await.unwrap_err().code, Code::NotFound);
+        assert!(other.latest(&order.name()).await.unwrap().is_none());
+        assert!(other.under_way().await.unwrap().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_flipped_bit_in_a_record_makes_it_unsafe_to_use_or_makes_it_the_operators() {
+    let [host] = hosts();
+    let order = Order { scope: Scope { project: Some(app()) }, ..order(true) };
+    let sound = serde_json::to_vec(&host.order(order).await.unwrap()).unwrap();
+    for bit in 0..8 * sound.len() {
+        let mut damaged = sound.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        if let Ok(record) = serde_json::from_slice::<BuildRecord>(&damaged) {
+            assert!(record.order.name().project().is_some(), "{record:?}");
+        }
+    }
 }

@@ -11,7 +11,7 @@ use roost_image::dockerfile::Word;
 use roost_image::recipe::{
     Copy, Effect, Files, Owner, Recipe, Sizes, Source, Stage, Start, Step, base,
 };
-use roost_image::{KEEP_RECORDS_FOR, Line, Order, Phase, Scope, Title, Uuid};
+use roost_image::{KEEP_RECORDS_FOR, Line, Phase, Title, Uuid};
 use roost_node::Node;
 use roost_types::{Code, Name, Result};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use super::templates::{date, status_of};
 use super::{refuse_any, snapshots, unsupported};
 use crate::api::Api;
-use crate::api::builds::{LongInput, pieces_of, scope};
+use crate::api::builds::{LongInput, pieces_of};
 use crate::api::extract::{InPath, Input, ProjectCall, Reply, bad};
 use crate::auth::Tokens;
 use crate::error::starting;
@@ -59,8 +59,8 @@ pub async fn order(
     let (memory_mib, more_disk_mib) = (new.memory_mib, new.min_free_disk_mb.unwrap_or(0));
     let sizes = Sizes { memory_mib, disk_mib: None, cpus: new.cpu_count, more_disk_mib };
     call.node.check_storage(call.node.project()).await?;
-    let order =
-        api.builds().order(Order { scope: scope(&call.node), titles, replaces: true, sizes });
+    let builds = api.builds(&call.node);
+    let order = builds.order(builds.order_of(titles, true, sizes));
     let (id, names) = (api.in_time(&call.node, order).await?.id, [&title.template]);
     let answer = json!({
         "templateID": title.template_name(),
@@ -96,11 +96,10 @@ pub async fn offer_upload(
     uri: Uri,
     headers: HeaderMap,
 ) -> Reply<(StatusCode, Json<Value>)> {
-    let is_present =
-        api.in_time(&call.node, api.builds().has_upload(&scope(&call.node), &hash)).await?;
+    let is_present = api.in_time(&call.node, api.builds(&call.node).has_upload(&hash)).await?;
     let expires_unix_ms = call.node.unix_time_ms() + (KEEP_RECORDS_FOR / 12).as_millis() as u64;
     let mut ticket = Ticket {
-        project: scope(&call.node).project,
+        project: call.node.project().cloned(),
         hash,
         expires_unix_ms,
         signature: String::new(),
@@ -117,18 +116,18 @@ pub async fn offer_upload(
 
 pub async fn upload(State(api): State<Arc<Api>>, request: Request) -> Reply<()> {
     let Query(ticket) = Query::<Ticket>::try_from_uri(request.uri()).map_err(bad)?;
-    let now_unix_ms = api.node.get().ok_or_else(starting)?.unix_time_ms();
+    let node = api.node.get().ok_or_else(starting)?;
     let is_signed = ticket
         .signature
         .parse()
         .is_ok_and(|it: blake3::Hash| api.tokens.signers().any(|by| it == ticket.signed_by(by)));
-    if !is_signed || ticket.expires_unix_ms < now_unix_ms {
+    if !is_signed || ticket.expires_unix_ms < node.unix_time_ms() {
         return Err(Code::Forbidden.because("this URL has expired, or is not this fleet's").into());
     }
     // Otherwise it would be among the first connections to be closed when there are too many.
     roost_listener::Connection::attribute(request.extensions(), &crate::auth::Caller::Operator);
-    let (scope, body) = (Scope { project: ticket.project }, pieces_of(request.into_body()));
-    Ok(api.builds().receive(scope, Some(ticket.hash), body).await.map(drop)?)
+    let (node, body) = (node.clone().for_project(ticket.project), pieces_of(request.into_body()));
+    Ok(api.builds(&node).receive(Some(ticket.hash), body).await.map(drop)?)
 }
 
 #[derive(Deserialize)]
@@ -269,7 +268,7 @@ pub async fn start(
     InPath((_template, id)): InPath<(String, Uuid)>,
     Input(template): LongInput<Template>,
 ) -> Reply<StatusCode> {
-    let (builds, source) = (api.builds().clone(), template.source(&call.node).await?);
+    let (builds, source) = (api.builds(&call.node), template.source(&call.node).await?);
     let recipe = template.into_recipe(source)?;
     call.node.check_storage(call.node.project()).await?;
     let waiting = api.in_time(&call.node, builds.read(id)).await?;
@@ -292,9 +291,10 @@ pub async fn status(
     uri: Uri,
 ) -> Reply<Json<Value>> {
     let Query(LogPart { logs_offset, limit }) = Query::try_from_uri(&uri).map_err(bad)?;
-    let build = api.in_time(&call.node, api.builds().read_within(scope(&call.node), id)).await?;
+    let build = api.in_time(&call.node, api.builds(&call.node).read(id)).await?;
+    let builds = api.builds(&call.node);
     let most = limit.map_or(MAX_LOG_ENTRIES, |limit| limit.min(MAX_LOG_ENTRIES));
-    let lines = api.in_time(&call.node, api.builds().lines(&build, logs_offset.unwrap_or(0), most));
+    let lines = api.in_time(&call.node, builds.lines(&build, logs_offset.unwrap_or(0), most));
     let entry = |Line { unix_ms, step, text }| {
         let step = step.as_deref().unwrap_or("base");
         json!({"timestamp": date(unix_ms), "level": "info", "message": text, "step": step})

@@ -8,7 +8,7 @@ use axum::extract::State;
 use chrono::{DateTime, SecondsFormat};
 use futures::future::try_join_all;
 use http::StatusCode;
-use roost_image::{DEFAULT_TAG, Order, Phase, Title, Uuid, date_of};
+use roost_image::{DEFAULT_TAG, Phase, Title, Uuid, date_of};
 use roost_node::{ImageInfo, Node};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Name, Result};
@@ -18,7 +18,6 @@ use serde_json::{Value, json};
 use super::sandboxes::ENVD_VERSION;
 use super::snapshots;
 use crate::api::Api;
-use crate::api::builds::scope;
 use crate::api::extract::{InPath, Input, ProjectCall, Reply, bad};
 
 pub fn date(unix_ms: u64) -> String {
@@ -197,9 +196,10 @@ pub async fn assign_tags(
     call: ProjectCall,
     Input(asked): Input<Tags>,
 ) -> Reply<(StatusCode, Json<Value>)> {
-    let ((target, titles), builds, env) = (asked.titles()?, api.builds().clone(), api.env.clone());
+    let ((target, titles), builds, env) =
+        (asked.titles()?, api.builds(&call.node), api.env.clone());
     let image = call.node.image(&target.name()).await?;
-    let order = Order { scope: scope(&call.node), titles, replaces: true, ..Order::default() };
+    let order = builds.order_of(titles, true, Default::default());
     let stored = image.name.within(image.project.as_ref());
     let tag = async move {
         let id = builds.add_titles(&stored, order).await?.id;
