@@ -7,7 +7,9 @@
 mod embed;
 
 fn main() {
-    for source in ["../../guest/probe", "../../core/types", "../../../Cargo.toml"] {
+    for source in
+        ["../../guest/probe", "../../core/locks", "../../core/types", "../../../Cargo.toml"]
+    {
         println!("cargo::rerun-if-changed={source}");
     }
     if !embed::build("roost-probe", "probe", &embed::STATIC) {

@@ -11,7 +11,9 @@ use flate2::Compression;
 use flate2::read::GzEncoder;
 
 fn main() -> io::Result<()> {
-    for source in ["guest/agent", "guest/init", "core/types", "../Cargo.toml", "../Cargo.lock"] {
+    for source in
+        ["guest/agent", "guest/init", "core/locks", "core/types", "../Cargo.toml", "../Cargo.lock"]
+    {
         println!("cargo::rerun-if-changed=../../{source}");
     }
     assert!(

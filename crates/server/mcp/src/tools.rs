@@ -8,13 +8,15 @@ use anyhow::{Context, ensure};
 use base64::Engine;
 use http::Method;
 use http::header::CONTENT_TYPE;
-use rmcp::handler::server::tool::ToolRouter;
+use rmcp::handler::server::tool::{ToolCallContext, ToolRouter};
 use rmcp::handler::server::wrapper::Parameters;
-use rmcp::model::{CallToolResult, ContentBlock};
+use rmcp::model::{CallToolRequestParams, CallToolResponse, CallToolResult, ContentBlock};
 use rmcp::schemars::{self, JsonSchema};
-use rmcp::{ServerHandler, tool, tool_handler, tool_router};
+use rmcp::service::RequestContext;
+use rmcp::{ErrorData, RoleServer, ServerHandler, tool, tool_handler, tool_router};
 use roost_agent::protocol::BASE64;
 use roost_agent::protocol::process::Program;
+use roost_driver::panics::contain_call_async;
 use roost_types::{Name, Pairs};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -276,7 +278,17 @@ impl Tools {
     name = "roost",
     instructions = "Private Linux machines. Each sleeps when it is idle, and any tool wakes it as it was."
 )]
-impl ServerHandler for Tools {}
+impl ServerHandler for Tools {
+    /// A tool runs in a task of its own, outside the call that brought its message.
+    async fn call_tool(
+        &self,
+        request: CallToolRequestParams,
+        context: RequestContext<RoleServer>,
+    ) -> Result<CallToolResponse, ErrorData> {
+        let call = contain_call_async(ROUTER.call(ToolCallContext::new(self, request, context)));
+        call.await.map_err(|error| ErrorData::internal_error(error.message, None))?
+    }
+}
 
 /// The arguments that were given, but for the machine, which is in the call's path.
 fn body_of(arguments: &impl Serialize) -> Value {

@@ -199,8 +199,9 @@ impl Api {
         node: &Node,
         writes: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
+        let writes = roost_driver::panics::contain_call_async(writes);
         let writes =
-            async { tokio::spawn(writes).await.map_err(|it| Code::Interrupted.because(it))? };
+            async { tokio::spawn(writes).await.map_err(|it| Code::Interrupted.because(it))?? };
         self.in_time(node, writes).await.map_err(|error| match error.code {
             Code::Unavailable => error.after_possible_effect(),
             _ => error,

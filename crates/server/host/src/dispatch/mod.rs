@@ -1,5 +1,6 @@
 //! Gives each request to the ingress if it is for a machine's address, and otherwise to the API.
 
+mod contained_body;
 mod own_host;
 mod request_log;
 
@@ -11,6 +12,7 @@ use futures::FutureExt;
 use http::header::{CONNECTION, COOKIE, HOST};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, Version};
 use http_body::Body as _;
+use roost_driver::panics::contain_call_async;
 use roost_listener::{ClientBody, Handler, PollClock};
 use roost_node::REQUEST_DEADLINE;
 use roost_types::tuning::{PROMISED_WAIT, TICK};
@@ -18,6 +20,7 @@ use roost_types::{Code, Env, Instant, Name, Result, TraceId};
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
+use self::contained_body::ContainedBody;
 pub use self::own_host::OwnHost;
 pub use self::request_log::RequestLog;
 use self::request_log::Subject;
@@ -199,9 +202,10 @@ impl Dispatcher {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let room = CallRoom::attach(&mut request);
         let _attending = room.attend();
-        let call = id.follow(self.api.clone().call(request)).inspect(|_| drop(room));
+        let mut api = self.api.clone();
+        let call = id.follow(async move { api.call(request).await }).inspect(|_| drop(room));
         let mut response = match see_through(&self.env, &method, arrived, call).await {
-            Ok(Ok(response)) => response.map(boxed),
+            Ok(Ok(response)) => response.map(ContainedBody).map(boxed),
             Err(error) => error_response(&error).map(whole),
         };
         let subject = Subject::Call(&method, uri.path());
@@ -210,7 +214,8 @@ impl Dispatcher {
     }
 }
 
-/// Runs an API call to its end, even if its client hangs up or is refused meanwhile.
+/// Runs an API call to its end, even if its client hangs up or is refused meanwhile. If it panics, only
+/// it fails.
 async fn see_through<T: Send + 'static>(
     env: &Env,
     method: &Method,
@@ -228,7 +233,9 @@ async fn see_through<T: Send + 'static>(
     };
     tokio::select! {
         biased;
-        response = tokio::spawn(call) => response.map_err(|error| Code::Interrupted.because(error)),
+        response = tokio::spawn(contain_call_async(call)) => {
+            response.map_err(|error| Code::Interrupted.because(error))?
+        }
         () = overdue, if method.is_safe() => {
             Err(Code::Unavailable.because("this host is short of CPU; another may not be"))
         }
@@ -312,5 +319,13 @@ mod tests {
             });
             assert_eq!((outcome.is_ok(), (env.now() - arrived).as_secs()), expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_panic_in_a_call_is_contained() {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        let call = async { "bug".parse::<u8>().unwrap() };
+        let error = see_through(&env, &Method::POST, env.now(), call).await.unwrap_err();
+        assert!(error.code == Code::Interrupted && error.message.contains("a bug in Roost"));
     }
 }

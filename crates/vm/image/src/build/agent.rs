@@ -10,6 +10,7 @@ use http_body_util::Full;
 use hyper_util::rt::TokioIo;
 use roost_agent::protocol::process::{Event, EventMessage, Output};
 use roost_agent::protocol::{Envelopes, STREAM_TYPE, envelope};
+use roost_driver::panics::contain_call_async;
 use roost_driver::{Guest, GuestError, Stream};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Pairs, Settings};
@@ -74,7 +75,7 @@ impl Agent {
     ) -> anyhow::Result<()> {
         let stream = TokioIo::new(self.connect(Settings::AGENT_PORT).await?);
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
-        let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
+        let _connection = AbortOnDropHandle::new(tokio::spawn(contain_call_async(connection)));
         let process = json!({"cmd": words[0], "args": words[1..], "envs": variables});
         let mut request = Request::post("/process.Process/Start").header(HOST, "localhost");
         if as_root {

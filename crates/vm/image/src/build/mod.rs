@@ -60,7 +60,12 @@ pub async fn begin_hidden(
 }
 
 impl Build {
+    /// A panic over its recipe, or over what a registry or its guest answers, fails only this build.
     pub async fn run(&self) -> anyhow::Result<Stored> {
+        roost_driver::panics::contain_call_async(Box::pin(self.run_stages())).await?
+    }
+
+    async fn run_stages(&self) -> anyhow::Result<Stored> {
         let (mut ends, mut steps_before) = (Vec::<Point>::new(), 0);
         for stage in &self.recipe.stages {
             self.log.enter("base");

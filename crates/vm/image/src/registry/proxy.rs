@@ -20,6 +20,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use roost_driver::panics::contain_call_async;
 use roost_qemu::Policy;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::io::InspectReader;
@@ -144,7 +145,7 @@ impl Proxy {
 
 impl Shared {
     fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
-        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(contain_call_async(task)));
     }
 
     async fn serve(self: Arc<Self>, listener: TcpListener) {

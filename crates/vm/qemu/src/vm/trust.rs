@@ -11,6 +11,7 @@ use http::{Method, Request, StatusCode};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper_util::rt::TokioIo;
 use roost_driver::Variables;
+use roost_driver::panics::contain_async;
 use roost_init::defaults::{self, Defaults};
 use roost_types::Settings;
 use tokio::runtime::Handle;
@@ -171,6 +172,6 @@ impl Trust {
             let body = Limited::new(body, MAX_BUNDLE_BYTES).collect().await;
             Ok((head.status, body.map_err(anyhow::Error::from_boxed)?.to_bytes()))
         };
-        tokio::join!(asking, connection).0
+        contain_async(async { Ok(tokio::join!(asking, connection).0) }).await?
     }
 }
