@@ -4,7 +4,6 @@
 //! and only the bucket can say that a name does not exist.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_fence::log::{Fenced, Log, Tail};
@@ -13,11 +12,11 @@ use roost_fence::{Fence, FenceError};
 use roost_gossip::Gossip;
 use roost_store::Class;
 use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Position, Result, Row, Value};
-use tokio::sync::Semaphore;
 
+use crate::fair_limit::FairLimit;
 use crate::gc::collect_deleted;
 use crate::rate_limit::RateLimit;
-use crate::tuning::api::SEARCHES_AT_ONCE;
+use crate::tuning::api::COMPUTATIONS;
 use crate::tuning::machine::BIRTH_TAKES;
 use crate::tuning::reconcile::ROWS_PER_PAGE;
 use crate::tuning::routing::{
@@ -29,8 +28,8 @@ pub(crate) struct Replica {
     gossip: Gossip,
     fence: Fence,
     pub budgets: LookupBudgets,
-    /// Searches take turns, so that lists leave most of the host's cores to its requests.
-    pub searches: Arc<Semaphore>,
+    /// Searches take turns by project, so that lists leave most of the host's cores to its requests.
+    pub computations: FairLimit<Option<Name>>,
 }
 
 /// Limits what calls for unknown or unreachable machines can cost. The tunables explain each limit.
@@ -51,7 +50,7 @@ impl Replica {
             anonymous_waits: ANONYMOUS_WAITS.into(),
             moves: Mutex::default(),
         };
-        Self { env, gossip, fence, budgets, searches: Semaphore::new(SEARCHES_AT_ONCE).into() }
+        Self { env, gossip, fence, budgets, computations: FairLimit::new(COMPUTATIONS) }
     }
 
     /// Whether the machine in `row` is known to be free for anyone to take.

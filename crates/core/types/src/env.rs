@@ -88,6 +88,10 @@ pub trait Runtime: Send + Sync + 'static {
     }
     /// Runs work that blocks or computes for long, away from the tasks.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
+    /// The same for a client's work, if possible on threads that no guest waits for.
+    fn offload_for_client(&self, work: Box<dyn FnOnce() + Send>) {
+        self.offload(work);
+    }
     /// A random number, unpredictable outside the simulator.
     fn random(&self) -> u64;
     /// This host's wall clock, which may be wrong. Dates that decide anything come from the
@@ -319,6 +323,17 @@ impl Env {
     pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.runtime.offload(Box::new(move || drop(sender.send(work()))));
+        output_of(receiver).await
+    }
+
+    /// The same for work that a client has asked for. Guests' pages and saves wait for the threads of
+    /// [`Env::offload`], so this has others. The caller limits how many it takes.
+    pub async fn offload_for_client<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.runtime.offload_for_client(Box::new(move || drop(sender.send(work()))));
         output_of(receiver).await
     }
 

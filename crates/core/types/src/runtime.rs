@@ -14,19 +14,27 @@ use crate::{Instant, Runtime};
 pub struct SystemRuntime {
     main: Handle,
     aside: Handle,
+    for_clients: Handle,
     liveness: Handle,
 }
 
 impl SystemRuntime {
     /// Uses the tokio runtime that the caller is on.
     pub fn current() -> Self {
-        Self { main: Handle::current(), aside: Handle::current(), liveness: Handle::current() }
+        let [main, aside, for_clients, liveness] = std::array::from_fn(|_| Handle::current());
+        Self { main, aside, for_clients, liveness }
     }
 
     /// Gives the tasks of [`Runtime::spawn_aside`] to another tokio runtime.
     #[must_use]
     pub fn with_aside(self, aside: Handle) -> Self {
         Self { aside, ..self }
+    }
+
+    /// Gives the work of [`Runtime::offload_for_client`] to another tokio runtime.
+    #[must_use]
+    pub fn with_clients_work(self, for_clients: Handle) -> Self {
+        Self { for_clients, ..self }
     }
 
     /// Gives the tasks of [`Runtime::spawn_liveness`] to another tokio runtime.
@@ -60,6 +68,10 @@ impl Runtime for SystemRuntime {
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.aside.spawn_blocking(work);
+    }
+
+    fn offload_for_client(&self, work: Box<dyn FnOnce() + Send>) {
+        self.for_clients.spawn_blocking(work);
     }
 
     fn random(&self) -> u64 {

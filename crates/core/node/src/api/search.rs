@@ -7,6 +7,7 @@
 use std::collections::BinaryHeap;
 
 use futures::{StreamExt, stream};
+use roost_driver::panics::contain_call;
 use roost_gossip::{Among, Query};
 use roost_types::{Code, HostName, Name, Pairs, Result};
 
@@ -109,19 +110,21 @@ impl Node {
         self.off_thread(scan).await
     }
 
-    /// Runs a search of the replica, once it is this one's turn.
-    pub(super) async fn off_thread<T: Send + 'static>(
+    /// Runs a call's long computation, such as a search of the replica, once it is its project's turn.
+    pub async fn off_thread<T: Send + 'static>(
         &self,
-        search: impl FnOnce(Self) -> T + Send + 'static,
+        work: impl FnOnce(Self) -> T + Send + 'static,
     ) -> Result<T> {
-        let (node, turn) = (self.clone(), self.host.replica.searches.clone().acquire_owned());
-        let busy = |_| Code::Overloaded.because("this host has too many lists to make");
+        let turn = self.host.replica.computations.wait_for(self.project().cloned(), 1);
+        let busy =
+            |_| Code::Overloaded.because("this host has too many lists and recipes to work out");
         let turn = self.env().timeout_at(self.deadline(), turn).await.map_err(busy)?;
+        let node = self.clone();
         let in_turn = move || {
             let _turn = turn;
-            search(node)
+            contain_call(|| work(node))
         };
-        Ok(self.env().offload(in_turn).await)
+        self.env().offload_for_client(in_turn).await
     }
 
     /// The machines that may match, until more than `limit` surely do or too many are in doubt.

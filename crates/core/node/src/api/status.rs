@@ -120,7 +120,7 @@ impl Node {
             let mut rows = crate::replica::machine_rows(local.gossip(), None);
             rows.find(|row| is_linux(row) && fits(row.name())).map(|row| row.name().clone())
         };
-        self.env().offload(scan).await
+        self.env().offload_for_client(scan).await
     }
 
     /// Whether this host's replica has a machine of this name.

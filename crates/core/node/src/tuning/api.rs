@@ -6,6 +6,7 @@ use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, is_shorter};
 
 use super::reconcile::SCAN_INTERVAL;
 use super::routing::NETWORK_DELAY;
+use crate::fair_limit::Quota;
 
 /// How long a call may go on past its deadline while its machine's data is being uploaded.
 pub const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
@@ -28,8 +29,9 @@ pub const MAX_KNOWN_IMAGES: usize = 256;
 
 // Lists.
 
-/// How many searches of the replica a host runs at once. A quick one can then pass one that is slow.
-pub const SEARCHES_AT_ONCE: usize = 2;
+/// How many lists and recipes a host works out at once, in all and for each project or the operator. A
+/// quick one can then pass one that is slow.
+pub const COMPUTATIONS: Quota = Quota { total: 4, each: 2, each_when_crowded: 1 };
 /// About how many machines their owners are asked for one page, and about how many at once. So a
 /// page may be short, or even empty.
 pub const MAX_OWNERS_ASKED: usize = 1000;

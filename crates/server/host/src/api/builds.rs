@@ -136,7 +136,7 @@ pub async fn create(
     let builds = api.builds(&call.node);
     let order = new.order(&builds);
     call.node.check_storage(call.node.project()).await?;
-    let recipe = api.env.offload(move || new.recipe()).await?;
+    let recipe = call.node.off_thread(move |_| new.recipe()).await??;
     api.in_time(&call.node, builds.check(&order, &recipe)).await?;
     let begin = async move { builds.start(builds.order(order).await?, recipe).await };
     let build = api.see_through(&call.node, begin).await?;

@@ -103,10 +103,10 @@ pub async fn list(
     };
     let Found { machines, next } = call.node.search(filter, after, limit).await?;
     // A full page takes a millisecond or two to write out.
-    let (env, next) = (api.env.clone(), next.map(|name| name.to_string()));
-    let write = move || {
+    let next = next.map(|name| name.to_string());
+    let write = move |_| {
         let machines = machines.into_iter().map(|machine| api.describe(machine)).collect();
         Json(Machines { machines, next }).into_response()
     };
-    Ok(env.offload(write).await)
+    Ok(call.node.off_thread(write).await?)
 }

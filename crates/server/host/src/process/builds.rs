@@ -10,8 +10,9 @@ use tokio::runtime::{Builder, Runtime};
 
 use super::args::Args;
 
-/// Builds download, hash and wait for the disk, none of which a request may have to wait behind.
-static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+/// Builds download, hash and wait for the disk, none of which a request may have to wait behind. Clients'
+/// lists and recipes are worked out here too.
+pub static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(super::cores().min(2)).thread_name("roost-build").enable_all();
     builder.build().expect("threads can be started")

@@ -103,6 +103,7 @@ fn cores() -> usize {
 
 fn environment(aside: Handle, liveness: Handle) -> std::io::Result<Env> {
     let runtime = SystemRuntime::current().with_aside(aside).with_liveness(liveness);
+    let runtime = runtime.with_clients_work(builds::THREADS.handle().clone());
     let env = Env::new(runtime).with_may_starve(liveness_thread::may_starve());
     boost::start(&env)?;
     Ok(env)

@@ -269,7 +269,7 @@ pub async fn start(
     Input(template): LongInput<Template>,
 ) -> Reply<StatusCode> {
     let (builds, source) = (api.builds(&call.node), template.source(&call.node).await?);
-    let recipe = template.into_recipe(source)?;
+    let recipe = call.node.off_thread(move |_| template.into_recipe(source)).await??;
     call.node.check_storage(call.node.project()).await?;
     let waiting = api.in_time(&call.node, builds.read(id)).await?;
     api.in_time(&call.node, builds.check(&waiting.order, &recipe)).await?;
