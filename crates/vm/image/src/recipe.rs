@@ -4,7 +4,7 @@ use roost_qemu::BOOT_AREA_MIB;
 use roost_types::{Code, Name, Result, Settings, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::dockerfile::Word;
+use crate::dockerfile::{Budget, Word};
 use crate::registry::{self, Login};
 use crate::tuning::{DEFAULT_SHAPE, MAX_STEPS};
 
@@ -70,6 +70,8 @@ pub struct Recipe {
     pub user: &'static str,
     /// Whether all is to be done afresh.
     pub skips_cache: bool,
+    /// What its build has spent on filling in variables.
+    pub budget: Budget,
 }
 
 /// A root disk, and what is done to it.
@@ -224,7 +226,8 @@ impl Recipe {
 
     /// One with these stages, and nothing else.
     pub fn of_stages(stages: Vec<Stage>) -> Self {
-        Self { stages, start: None, login: None, user: "root", skips_cache: false }
+        let budget = Budget::default();
+        Self { stages, start: None, login: None, user: "root", skips_cache: false, budget }
     }
 
     /// Gives it a login for `registry`, or else for the only registry that it may use.

@@ -81,6 +81,12 @@ pub const MAX_DONORS_ANCESTORS: u32 = 96;
 
 /// The longest call that has a Dockerfile or a template's steps.
 pub const MAX_RECIPE_BYTES: usize = 1 << 20;
+/// What a recipe may come to, once as it is read and once as it is built, with every copy counted.
+pub const RECIPE_BUDGET_BYTES: usize = 8 * MAX_RECIPE_BYTES;
+/// Each word, variable and step counts as this much besides its text.
+pub const RECIPE_ITEM_BYTES: usize = 64;
+/// So many comparisons of a pattern's character with a value's count as one byte.
+pub const COMPARISONS_PER_BYTE: usize = 4;
 pub const MAX_STEPS: usize = 1000;
 /// How many tags one build may have, and how long a template's name or a tag may be.
 pub const MAX_TITLES: usize = 32;

@@ -90,7 +90,9 @@ impl NewImage {
                 &self.build_args.unwrap_or_default(),
                 self.target.as_deref(),
             )
-            .map_err(|error| unfit(format!("cannot use the Dockerfile: {error:#}")))?,
+            .map_err(|error| {
+                unfit(format!("cannot use the Dockerfile: {:.2000}", format!("{error:#}")))
+            })?,
             (None, None, Some(upload), None) => Recipe::of(Source::Archive(upload)),
             (None, None, None, Some(machine)) => Recipe::of(Source::Machine(machine)),
             _ => return Err(unfit("give just one of from, dockerfile, archive and machine")),

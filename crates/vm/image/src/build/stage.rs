@@ -9,8 +9,8 @@ use roost_types::{Pairs, Shape};
 
 use super::Build;
 use super::machine::{Action, Incoming, Machine, Placement, json_of};
-use crate::dockerfile::Word;
 use crate::dockerfile::context::normal;
+use crate::dockerfile::{Budget, Word};
 use crate::recipe::{Command, Copy, Effect, Files, Owner, Step};
 use crate::records::steps::Key;
 use crate::registry;
@@ -48,20 +48,27 @@ impl Point {
         Self { has_own_command: false, ..self.clone() }
     }
 
-    fn expand(&self, word: &Word) -> anyhow::Result<String> {
-        word.expand(&|name| {
-            let value = self.defaults.environment.get(name).or(self.arguments.get(name));
-            value.cloned().or_else(|| (name == "PATH").then(|| SEARCH_PATH.into()))
-        })
+    /// Pays for the settings that a stage has from its source, and that are kept until the build ends.
+    fn pay(&self, budget: &Budget) -> anyhow::Result<()> {
+        let Defaults { environment, entrypoint, command, directory, user, .. } = &self.defaults;
+        budget.spend_on_pairs(environment)?;
+        budget.spend_on_pairs(&self.arguments)?;
+        budget.spend(directory.as_ref().map_or(0, |it| it.as_os_str().len()))?;
+        budget.spend_on(self.shell.iter().chain(entrypoint).chain(command).chain(user))
     }
 
-    fn values(&self, pairs: &[(String, Word)]) -> anyhow::Result<Pairs> {
+    fn expand(&self, word: &Word, budget: &Budget) -> anyhow::Result<String> {
+        let lookup = |name: &str| {
+            let value = self.defaults.environment.get(name).or(self.arguments.get(name));
+            value.cloned().or_else(|| (name == "PATH").then(|| SEARCH_PATH.into()))
+        };
+        word.expand(&lookup, budget)
+    }
+
+    fn values(&self, pairs: &[(String, Word)], budget: &Budget) -> anyhow::Result<Pairs> {
         let mut environment = Pairs::new();
-        let mut bytes = 0;
         for (name, word) in pairs {
-            let value = self.expand(word)?;
-            bytes += value.len();
-            anyhow::ensure!(bytes <= crate::tuning::MAX_SETTINGS_BYTES, "its values are too long");
+            let value = self.expand(word, budget)?;
             let is_fit = !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0');
             anyhow::ensure!(is_fit, "{name:?} is not fit for an environment");
             environment.insert(name.clone(), value);
@@ -91,6 +98,7 @@ impl Build {
         steps_before: usize,
         ends: &[Point],
     ) -> anyhow::Result<Point> {
+        point.pay(&self.recipe.budget)?;
         let mut machine = Machine::default();
         for (number, step) in (steps_before + 1..).zip(steps) {
             self.log.enter(number);
@@ -148,6 +156,7 @@ impl Build {
         effect: &Effect,
         ends: &[Point],
     ) -> anyhow::Result<Option<Action>> {
+        let budget = &self.recipe.budget;
         let run = |point: &Point, words, user: Option<String>, directory| {
             let (environment, mut arguments) =
                 (point.defaults.environment.clone(), point.arguments.clone());
@@ -170,7 +179,7 @@ impl Build {
             }
             Effect::Copy(copy) => return self.copy(point, copy, ends).await.map(Some),
             Effect::Workdir(path) => {
-                let path = point.path(&point.expand(path)?);
+                let path = point.path(&point.expand(path, budget)?);
                 let arguments = vec![path.display().to_string(), self.user(point)];
                 point.defaults.directory = Some(path);
                 return Ok(Some(Action::Own { function: "make_directory", arguments }));
@@ -180,9 +189,9 @@ impl Build {
                 let arguments = vec![name.clone(), is_sudoer.to_string()];
                 return Ok(Some(Action::Own { function: "make_account", arguments }));
             }
-            Effect::Env(pairs) => point.defaults.environment.extend(point.values(pairs)?),
-            Effect::Arg(pairs) => point.arguments.extend(point.values(pairs)?),
-            Effect::User(user) => point.defaults.user = Some(point.expand(user)?),
+            Effect::Env(pairs) => point.defaults.environment.extend(point.values(pairs, budget)?),
+            Effect::Arg(pairs) => point.arguments.extend(point.values(pairs, budget)?),
+            Effect::User(user) => point.defaults.user = Some(point.expand(user, budget)?),
             Effect::Shell(shell) => point.shell.clone_from(shell),
             Effect::Entrypoint(command) => {
                 point.defaults.entrypoint = point.words(command);
@@ -197,7 +206,8 @@ impl Build {
     }
 
     async fn copy(&self, point: &Point, copy: &Copy, ends: &[Point]) -> anyhow::Result<Action> {
-        let asked = point.expand(&copy.destination)?;
+        let budget = &self.recipe.budget;
+        let asked = point.expand(&copy.destination, budget)?;
         let mut destination = point.path(&asked).display().to_string();
         if matches!(asked.rsplit('/').next(), Some("" | "." | "..")) && !destination.ends_with('/')
         {
@@ -206,9 +216,10 @@ impl Build {
         let owner = match &copy.owner {
             Owner::Kept => String::new(),
             Owner::Usual => self.user(point),
-            Owner::Named(owner) => point.expand(owner)?,
+            Owner::Named(owner) => point.expand(owner, budget)?,
         };
-        let mode = copy.mode.as_ref().map_or(Ok(String::new()), |mode| point.expand(mode))?;
+        let mode =
+            copy.mode.as_ref().map_or(Ok(String::new()), |mode| point.expand(mode, budget))?;
         let mut placement =
             Placement { destination, owner, mode, unpacks: copy.unpacks, only: None };
         let (identity, files) = match &copy.files {
@@ -218,15 +229,15 @@ impl Build {
             }
             Files::Stage(earlier, patterns) => {
                 let patterns: anyhow::Result<Vec<_>> =
-                    patterns.iter().map(|it| point.expand(it)).collect();
+                    patterns.iter().map(|it| point.expand(it, budget)).collect();
                 let (from, patterns) = (ends[*earlier].clone(), patterns?);
                 (from.key.then(&patterns), Incoming::Stage(from.into(), patterns))
             }
             Files::Text(name, text) => {
-                let text = point.expand(text)?;
+                let text = point.expand(text, budget)?;
                 (Key::default().then(&(name, &text)), Incoming::Text(name.clone(), text))
             }
-            Files::Url(url) => self.download(&point.expand(url)?, point.shape).await?,
+            Files::Url(url) => self.download(&point.expand(url, budget)?, point.shape).await?,
         };
         if let Files::Within { path, .. } = &copy.files {
             placement.only = Some(Path::new(".").join(normal(path.as_ref())).display().to_string());

@@ -1,8 +1,10 @@
 //! Cuts a Dockerfile into instructions: its directives, comments, continued lines and here-documents.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 
+use super::Budget;
 use super::words::Lexer;
+use crate::tuning::MAX_STEPS;
 
 /// One instruction, with its continued lines joined.
 pub struct Instruction {
@@ -30,13 +32,14 @@ impl HereDocument {
 }
 
 /// The file's escape character, and its instructions.
-pub fn cut(text: &str) -> anyhow::Result<(char, Vec<Instruction>)> {
+pub fn cut(text: &str, budget: &Budget) -> anyhow::Result<(char, Vec<Instruction>)> {
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     let (escape, mut instructions) = (escape_of(text)?, Vec::new());
     let mut lines = (1..).zip(text.lines());
     let says_something =
         |(_, line): &(usize, &str)| !matches!(line.trim().chars().next(), None | Some('#'));
     while let Some((line, mut part)) = lines.find(says_something) {
+        ensure!(instructions.len() < MAX_STEPS, "it may have {MAX_STEPS} instructions");
         let mut whole = String::new();
         while let Some(start) = part.trim_end().strip_suffix(escape) {
             whole.push_str(start);
@@ -49,7 +52,7 @@ pub fn cut(text: &str) -> anyhow::Result<(char, Vec<Instruction>)> {
             (keyword.to_ascii_uppercase(), arguments.trim_start().to_owned());
         let mut documents = Vec::new();
         if matches!(&*keyword, "RUN" | "COPY" | "ADD" | "ONBUILD") {
-            documents = markers(&arguments);
+            documents = markers(&arguments, budget).with_context(|| format!("line {line}"))?;
         }
         for HereDocument { marker, name, text } in &mut documents {
             let unended = || format!("line {line}: no line ends the here-document {name}");
@@ -79,7 +82,7 @@ fn escape_of(text: &str) -> anyhow::Result<char> {
 
 /// The here-documents that these arguments announce, with no text yet. As in Docker, a marker is a
 /// word of its own, so `$((1<<2))` has none.
-fn markers(arguments: &str) -> Vec<HereDocument> {
+fn markers(arguments: &str, budget: &Budget) -> anyhow::Result<Vec<HereDocument>> {
     let (mut quote, mut is_escaped) = (None, false);
     let is_gap = |character: char| {
         match character {
@@ -105,10 +108,12 @@ fn markers(arguments: &str) -> Vec<HereDocument> {
             name => (word.into(), name),
         };
         let name = name.split(['>', '|', ';', '&']).next().unwrap_or_default();
-        let name = Lexer::new(name, '\\').whole().and_then(|name| name.expand(&|_| None));
+        let name =
+            Lexer::new(name, '\\', budget).whole().and_then(|it| it.expand(&|_| None, budget));
+        budget.spend(marker.len())?;
         if let Some(name) = name.ok().filter(|name| !name.is_empty()) {
             documents.push(HereDocument { marker, name, text: String::new() });
         }
     }
-    documents
+    Ok(documents)
 }

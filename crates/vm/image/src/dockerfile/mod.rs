@@ -3,6 +3,7 @@
 //! The client does so to learn which files of its [`context`] each `COPY` needs, and the host does so
 //! again to build.
 
+mod budget;
 pub mod context;
 mod lines;
 #[cfg(test)]
@@ -14,11 +15,12 @@ use std::collections::BTreeMap;
 use anyhow::{Context, bail, ensure};
 use roost_types::Pairs;
 
+pub use self::budget::Budget;
 use self::lines::{HereDocument, Instruction};
 use self::words::Lexer;
 pub use self::words::Word;
 use crate::recipe::{Command, Copy, Effect, Files, Owner, Recipe, Source, Stage, Step};
-use crate::tuning::{MAX_SETTINGS_BYTES, MAX_STEPS};
+use crate::tuning::MAX_SETTINGS_BYTES;
 
 /// Stands for the value of a variable that only the stage's image could have set.
 const UNKNOWN: &str = "\0";
@@ -29,14 +31,14 @@ const RUN_AS_FILE: &str =
 /// The stage `target`, or else the last, with the stages that it needs. `arguments` are for `ARG`.
 pub fn parse(text: &str, arguments: &Pairs, target: Option<&str>) -> anyhow::Result<Recipe> {
     ensure!(!text.contains('\0'), "it has a zero byte; save it as UTF-8");
-    let (escape, instructions) = lines::cut(text)?;
-    ensure!(instructions.len() <= MAX_STEPS, "it may have {MAX_STEPS} instructions");
+    let budget = &Budget::default();
+    let (escape, instructions) = lines::cut(text, budget)?;
     let platform = [("PLATFORM", "linux/amd64"), ("OS", "linux"), ("ARCH", "amd64")];
     let for_both = |(name, value): (&str, &str)| {
         ["TARGET", "BUILD"].map(|whose| (format!("{whose}{name}"), value.to_owned()))
     };
     let globals = platform.into_iter().flat_map(for_both).collect();
-    let mut parser = Parser { escape, arguments, globals, done: Vec::new(), open: None };
+    let mut parser = Parser { escape, budget, arguments, globals, done: Vec::new(), open: None };
     for instruction in &instructions {
         let place = || format!("line {}", instruction.line);
         parser.add(instruction).with_context(place)?;
@@ -76,6 +78,7 @@ fn earlier_stages(Stage { from, steps }: &mut Stage) -> impl Iterator<Item = &mu
 
 struct Parser<'a> {
     escape: char,
+    budget: &'a Budget,
     arguments: &'a Pairs,
     /// The `ARG`s before the first `FROM`.
     globals: Pairs,
@@ -98,26 +101,35 @@ impl Parsed {
         Self { names, stage: Stage { from, steps: Vec::new() }, environment, arguments }
     }
 
-    fn foresee(&self, word: &Word) -> anyhow::Result<String> {
-        word.expand(&|name| {
+    fn foresee(&self, word: &Word, budget: &Budget) -> anyhow::Result<String> {
+        let lookup = |name: &str| {
             let value = self.environment.get(name).or(self.arguments.get(name));
             Some(value.map_or(UNKNOWN, String::as_str).into())
-        })
+        };
+        word.expand(&lookup, budget)
     }
 
-    fn note(&mut self, effect: &Effect) -> anyhow::Result<()> {
-        let (Effect::Env(pairs) | Effect::Arg(pairs)) = effect else { return Ok(()) };
-        let (mut values, mut bytes) = (Pairs::new(), 0);
+    fn note(&mut self, effect: &Effect, budget: &Budget) -> anyhow::Result<()> {
+        let pairs = match effect {
+            Effect::Env(pairs) | Effect::Arg(pairs) => pairs,
+            Effect::Shell(list)
+            | Effect::Run(Command::Exec(list))
+            | Effect::Entrypoint(Command::Exec(list))
+            | Effect::Cmd(Command::Exec(list)) => return budget.spend_on(list),
+            _ => return Ok(()),
+        };
+        let mut values = Pairs::new();
         for (name, word) in pairs {
-            let value = self.foresee(word)?;
-            bytes += value.len();
-            ensure!(bytes <= MAX_SETTINGS_BYTES, "its values are too long");
-            values.insert(name.clone(), value);
+            values.insert(name.clone(), self.foresee(word, budget)?);
         }
-        let is_env = matches!(effect, Effect::Env(_));
-        if is_env { &mut self.environment } else { &mut self.arguments }.extend(values);
-        let bytes: usize = self.environment.values().map(String::len).sum();
-        ensure!(bytes <= MAX_SETTINGS_BYTES, "the stage's ENV is too long");
+        if matches!(effect, Effect::Arg(_)) {
+            self.arguments.extend(values);
+            return Ok(());
+        }
+        self.environment.extend(values);
+        // The build would refuse this too, but only once it had got here.
+        let bytes = self.environment.iter().map(|(name, value)| name.len() + value.len());
+        ensure!(bytes.sum::<usize>() <= MAX_SETTINGS_BYTES, "the stage's ENV is too long");
         Ok(())
     }
 }
@@ -128,7 +140,7 @@ type Flags = Vec<(String, Word)>;
 impl Parser<'_> {
     fn add(&mut self, instruction: &Instruction) -> anyhow::Result<()> {
         let Instruction { keyword, arguments, documents, .. } = instruction;
-        let mut words = Lexer::new(arguments, self.escape);
+        let mut words = Lexer::new(arguments, self.escape, self.budget);
         let effects = match &**keyword {
             // A machine has no use for these.
             "EXPOSE" | "HEALTHCHECK" | "LABEL" | "MAINTAINER" | "STOPSIGNAL" | "VOLUME" => vec![],
@@ -158,15 +170,16 @@ impl Parser<'_> {
         ensure!(!arguments.is_empty(), "{keyword} needs an argument");
         let open = self.open.as_mut().context("only ARG may come before the first FROM")?;
         for effect in effects {
-            open.note(&effect)?;
+            open.note(&effect, self.budget)?;
             let text = format!("{keyword} {}", &arguments[..arguments.floor_char_boundary(500)]);
+            self.budget.spend(size_of::<Step>() + text.len())?;
             open.stage.steps.push(Step { text, effect, skips_cache: false });
         }
         Ok(())
     }
 
     fn with_globals(&self, word: &Word) -> anyhow::Result<String> {
-        word.expand(&|name| self.globals.get(name).cloned())
+        word.expand(&|name| self.globals.get(name).cloned(), self.budget)
     }
 
     fn named(&self, name: &str) -> Option<usize> {
@@ -186,6 +199,8 @@ impl Parser<'_> {
             (_, "") => bail!("FROM names no image"),
             (Some(earlier), _) => {
                 let Parsed { environment, arguments, .. } = &self.done[earlier];
+                self.budget.spend_on_pairs(environment)?;
+                self.budget.spend_on_pairs(arguments)?;
                 let (environment, arguments) = (environment.clone(), arguments.clone());
                 Parsed { environment, arguments, ..Parsed::new(Source::Stage(earlier)) }
             }
@@ -212,8 +227,9 @@ impl Parser<'_> {
             let name = variable_name(&mut words)?;
             let default = words.take("=").then(|| words.word()).transpose()?;
             let given = self.arguments.get(&name).map(Word::literal);
-            match (given.or(default).or(self.globals.get(&name).map(Word::literal)), &mut self.open)
-            {
+            let value = given.or(default).or_else(|| self.globals.get(&name).map(Word::literal));
+            self.budget.spend(name.len() + value.as_ref().map_or(0, Word::bytes))?;
+            match (value, &mut self.open) {
                 (Some(value), _) => declared.push((name, value)),
                 (None, Some(open)) => drop(open.arguments.entry(name).or_default()),
                 (None, None) => {}
@@ -250,7 +266,7 @@ impl Parser<'_> {
         }
         let mut all = Vec::new();
         let mut paths = match list(words.rest) {
-            Some(paths) => paths.iter().map(|it| Word::with_variables(it)).collect(),
+            Some(paths) => paths.iter().map(|it| Word::with_variables(it, self.budget)).collect(),
             None => paths_and_texts(words, documents, &mut all),
         }?;
         let destination = paths.pop().filter(|_| paths.len() + all.len() > 0);
@@ -259,6 +275,8 @@ impl Parser<'_> {
             Some(from) => all.push(Files::Stage(self.copied_stage(&from)?, paths)),
             None => self.in_context(paths, is_add, &mut all)?,
         }
+        let repeated = [&destination].into_iter().chain(&owner).chain(&mode).map(Word::bytes);
+        self.budget.spend(all.len() * (size_of::<Effect>() + repeated.sum::<usize>()))?;
         let copy = |files| {
             let owner = owner.clone().map_or(Owner::Kept, Owner::Named);
             let unpacks = is_add && matches!(files, Files::Context { .. });
@@ -276,7 +294,7 @@ impl Parser<'_> {
     ) -> anyhow::Result<()> {
         let (Some(open), mut patterns) = (&self.open, Vec::new()) else { return Ok(()) };
         for path in paths {
-            let pattern = open.foresee(&path)?;
+            let pattern = open.foresee(&path, self.budget)?;
             let is_url = pattern.starts_with("https://") || pattern.starts_with("http://");
             let is_git = pattern.split('#').next().is_some_and(|it| is_url && it.ends_with(".git"));
             ensure!(!is_git && !pattern.starts_with("git@"), "use RUN git clone for a repository");
@@ -304,7 +322,10 @@ fn paths_and_texts(
     while words.has_more() {
         match documents.next_if(|it| words.take(&it.marker)) {
             Some(it) if it.has_variables() => {
-                texts.push(Files::Text(it.name.clone(), Word::with_variables(&it.text)?));
+                texts.push(Files::Text(
+                    it.name.clone(),
+                    Word::with_variables(&it.text, words.budget)?,
+                ));
             }
             Some(it) => texts.push(Files::Text(it.name.clone(), Word::literal(&it.text))),
             None => paths.push(words.word()?),
@@ -354,7 +375,7 @@ fn command(text: &str) -> Command {
 
 fn run(mut words: Lexer, documents: &[HereDocument]) -> anyhow::Result<Command> {
     for (name, value) in flags(&mut words)? {
-        let value = value.expand(&|_| None)?;
+        let value = value.expand(&|_| None, words.budget)?;
         // A cache only saves time, and a step is root in a machine of its own anyway.
         let is_needless = match &*name {
             "mount" => value.split(',').any(|option| option == "type=cache"),

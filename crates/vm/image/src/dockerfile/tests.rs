@@ -10,7 +10,8 @@ fn parsed(text: &str) -> anyhow::Result<Recipe> {
 fn expanded(text: &str) -> anyhow::Result<String> {
     let values = [("a", "x.tar.gz"), ("empty", "")];
     let lookup = |name: &str| values.iter().find(|it| it.0 == name).map(|it| it.1.into());
-    Lexer::new(text, '\\').whole()?.expand(&lookup)
+    let budget = &Budget::default();
+    Lexer::new(text, '\\', budget).whole()?.expand(&lookup, budget)
 }
 
 #[test]
@@ -123,4 +124,40 @@ fn a_copy_takes_what_is_not_ignored_and_nothing_outside_the_context() {
     let before = pack(".").unwrap();
     std::fs::File::open(root.join("a.txt")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     assert!(pack(".").unwrap() == before, "a date would spoil the cache");
+}
+
+#[test]
+fn each_way_in_which_a_short_file_stands_for_much_meets_the_budget() {
+    let (long, short) = ("x".repeat(100_000), "a".repeat(1000));
+    let numbered = |count, line: fn(usize) -> String| String::from_iter((0..count).map(line));
+    let stages = "FROM first\n".repeat(500);
+    let in_stage = |rest: String| format!("FROM a AS first\nARG A={long} S={short}\n{rest}");
+    let texts = [
+        in_stage(numbered(400, |it| format!("ARG B{it}=$A\n"))),
+        in_stage(stages.clone()),
+        format!("FROM a AS first\nARG {}\n{stages}", numbered(5000, |it| format!("B{it} "))),
+        format!("ARG A={long}\nFROM a\nARG {}", "A ".repeat(1000)),
+        format!("ARG A={long}\nARG {}\nFROM a", numbered(1000, |it| format!("B{it}=$A "))),
+        in_stage(format!("ARG B={}", "${A:+}".repeat(1000))),
+        in_stage(format!("ARG {}", "B=${S//a/$S} ".repeat(100))),
+        in_stage(format!("ARG B=${{S#*{}b}}", "a".repeat(340))),
+        in_stage(format!("COPY {}/", "$A ".repeat(1000))),
+        in_stage(format!("COPY {}/{long}\n{}", "<<E ".repeat(900), "E\n".repeat(900))),
+        in_stage(format!("ADD --chown={long} {}/", "http://a ".repeat(900))),
+        in_stage(format!("COPY --from=b {}/", "a ".repeat(400_000))),
+        in_stage(format!("SHELL [{}\"\"]", "\"\",".repeat(300_000))),
+    ];
+    for (number, text) in texts.iter().enumerate() {
+        let error = parsed(text).err().map(|it| format!("{it:#}")).unwrap_or_default();
+        assert!(error.contains("it may take 8 MiB"), "{number}: {error:.200}");
+    }
+}
+
+#[test]
+fn the_longest_ordinary_files_are_within_the_budget() {
+    let script = "echo a line of a script that has $one variable\n".repeat(20_000);
+    let step = "ENV PATH=/opt/${URL##*/}/bin\nCOPY --chown=app a b c ${URL%.*}/\nRUN make\n";
+    let url = format!("https://example.com/{}/a.tar.gz", "x".repeat(100));
+    parsed(&format!("FROM a\nCOPY <<E /script\n{script}E")).unwrap();
+    parsed(&format!("FROM a\nARG URL={url}\n{}", step.repeat(330))).unwrap();
 }

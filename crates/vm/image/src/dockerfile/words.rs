@@ -2,7 +2,8 @@
 
 use anyhow::{Context, bail, ensure};
 
-use crate::tuning::{MAX_MATCHED_BYTES, MAX_SETTINGS_BYTES, MAX_WORD_DEPTH};
+use super::Budget;
+use crate::tuning::{COMPARISONS_PER_BYTE, MAX_MATCHED_BYTES, MAX_WORD_DEPTH};
 
 /// Text with variables in it, whose values are known only once a build has got that far.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -32,8 +33,8 @@ impl Word {
     }
 
     /// Text in which variables count and quotes do not, as in a here-document.
-    pub fn with_variables(text: &str) -> anyhow::Result<Self> {
-        Lexer::new(text, '\\').read(Quoting::Never, &|_| false)
+    pub fn with_variables(text: &str, budget: &Budget) -> anyhow::Result<Self> {
+        Lexer::new(text, '\\', budget).keep(Quoting::Never, &|_| false)
     }
 
     fn push(&mut self, character: char) {
@@ -43,20 +44,24 @@ impl Word {
         }
     }
 
-    pub(crate) fn expand(&self, lookup: Lookup) -> anyhow::Result<String> {
-        let (mut whole, mut added_bytes) = (String::new(), 0);
+    /// The memory that it takes.
+    pub(super) fn bytes(&self) -> usize {
+        let bytes = self.0.iter().map(|part| match part {
+            Part::Text(text) => text.len(),
+            Part::Variable { name, operand, .. } => name.len() + operand.bytes(),
+        });
+        size_of_val(&self.0[..]) + bytes.sum::<usize>()
+    }
+
+    pub(crate) fn expand(&self, lookup: Lookup, budget: &Budget) -> anyhow::Result<String> {
+        let mut whole = String::new();
         for part in &self.0 {
             match part {
-                Part::Text(text) => whole.push_str(text),
+                Part::Text(text) => budget.spend(text.len()).map(|()| whole.push_str(text))?,
                 Part::Variable { name, operator, operand } => {
-                    let value = evaluate(lookup(name), operator, || operand.expand(lookup));
-                    let value = value.with_context(|| format!("${name}"))?;
-                    added_bytes += value.len();
-                    ensure!(
-                        added_bytes <= MAX_SETTINGS_BYTES,
-                        "its variables make a word too long"
-                    );
-                    whole.push_str(&value);
+                    let operand = || operand.expand(lookup, budget);
+                    let value = evaluate(lookup(name), operator, operand, budget);
+                    whole.push_str(&value.with_context(|| format!("${name}"))?);
                 }
             }
         }
@@ -68,9 +73,11 @@ fn evaluate(
     value: Option<String>,
     operator: &str,
     operand: impl Fn() -> anyhow::Result<String>,
+    budget: &Budget,
 ) -> anyhow::Result<String> {
     let is_set = value.as_ref().is_some_and(|it| !it.is_empty() || !operator.starts_with(':'));
     let value = value.unwrap_or_default();
+    budget.spend(value.len())?;
     match (operator.trim_start_matches(':'), is_set) {
         ("-", false) | ("+", true) => operand(),
         ("?", false) => bail!("it is not set. {}", operand()?),
@@ -78,18 +85,23 @@ fn evaluate(
         _ => {
             let operand = operand()?;
             ensure!(value.len().max(operand.len()) <= MAX_MATCHED_BYTES, "it is too long to match");
-            edit(&value, operator, &operand)
+            edit(&value, operator, &operand, budget)
         }
     }
 }
 
 /// Removes a start or an end that matches a pattern, or replaces some text.
-fn edit(value: &str, operator: &str, operand: &str) -> anyhow::Result<String> {
+fn edit(value: &str, operator: &str, operand: &str, budget: &Budget) -> anyhow::Result<String> {
     if operator.starts_with('/') {
         let (old, new) = operand.split_once('/').unwrap_or((operand, ""));
         ensure!(!old.contains(['*', '?']), "Roost replaces only plain text, with no wildcard");
-        return Ok(value.replacen(old, new, if operator == "/" { 1 } else { usize::MAX }));
+        let most = if operator == "/" { 1 } else { usize::MAX };
+        budget.spend(value.matches(old).take(most).count() * new.len())?;
+        return Ok(value.replacen(old, new, most));
     }
+    // Each start or end of the value is tried, and a star is tried at each place in that.
+    let places = if operand.contains('*') { value.len() / 2 + 1 } else { 1 };
+    budget.spend(value.len() * places * operand.len() / COMPARISONS_PER_BYTE)?;
     let pattern = glob::Pattern::new(operand)?;
     let halves = (0..=value.len()).filter_map(|at| value.split_at_checked(at));
     let cuts = halves
@@ -116,11 +128,13 @@ pub struct Lexer<'a> {
     pub rest: &'a str,
     escape: char,
     depth: usize,
+    /// It pays for each word that is read.
+    pub budget: &'a Budget,
 }
 
 impl<'a> Lexer<'a> {
-    pub fn new(text: &'a str, escape: char) -> Self {
-        Self { rest: text, escape, depth: 0 }
+    pub fn new(text: &'a str, escape: char, budget: &'a Budget) -> Self {
+        Self { rest: text, escape, depth: 0, budget }
     }
 
     /// Skips white space, and says whether a word follows.
@@ -143,12 +157,17 @@ impl<'a> Lexer<'a> {
 
     /// The word up to the next white space that is not quoted.
     pub fn word(&mut self) -> anyhow::Result<Word> {
-        self.read(Quoting::Outside, &char::is_whitespace)
+        self.keep(Quoting::Outside, &char::is_whitespace)
     }
 
     /// All the rest, as one word.
     pub fn whole(&mut self) -> anyhow::Result<Word> {
-        self.read(Quoting::Outside, &|_| false)
+        self.keep(Quoting::Outside, &|_| false)
+    }
+
+    fn keep(&mut self, quoting: Quoting, ends: &dyn Fn(char) -> bool) -> anyhow::Result<Word> {
+        let word = self.read(quoting, ends)?;
+        self.budget.spend(word.bytes()).map(|()| word)
     }
 
     fn next_unless(&mut self, ends: &dyn Fn(char) -> bool) -> Option<char> {
@@ -182,6 +201,7 @@ impl<'a> Lexer<'a> {
                 _ => word.push(character),
             }
         }
+        word.0.shrink_to_fit();
         Ok(word)
     }
 

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Query, Request, State};
 use http::header::HOST;
 use http::{HeaderMap, StatusCode, Uri};
-use roost_image::dockerfile::Word;
+use roost_image::dockerfile::{Budget, Word};
 use roost_image::recipe::{
     Copy, Effect, Files, Owner, Recipe, Sizes, Source, Stage, Start, Step, base,
 };
@@ -166,12 +166,13 @@ struct TemplateStep {
 }
 
 impl TemplateStep {
-    fn into_step(self) -> Result<Step> {
+    fn into_step(self, budget: &Budget) -> Result<Step> {
         let (kind, arguments) = (self.r#type.to_ascii_uppercase(), self.args.unwrap_or_default());
         let given = |index: usize| arguments.get(index).filter(|it| !it.is_empty()).cloned();
         // A value that a shell could not read is meant as it is.
-        let value =
-            |text: &String| Word::with_variables(text).unwrap_or_else(|_| Word::literal(text));
+        let value = |text: &String| {
+            Word::with_variables(text, budget).unwrap_or_else(|_| Word::literal(text))
+        };
         let pairs = || {
             arguments
                 .as_chunks()
@@ -216,6 +217,7 @@ impl TemplateStep {
         let text = shown
             .take(if kind == "RUN" { 1 } else { usize::MAX })
             .fold(kind.clone(), |all, it| all + " " + it);
+        budget.spend(size_of::<Step>()).map_err(|error| Code::TooLarge.because(error))?;
         Ok(Step { text, effect, skips_cache: self.force == Some(true) })
     }
 }
@@ -242,8 +244,8 @@ impl Template {
     }
 
     fn into_recipe(self, from: Source) -> Result<Recipe> {
-        let steps =
-            self.steps.into_iter().flatten().map(TemplateStep::into_step).collect::<Result<_>>()?;
+        let (steps, budget) = (self.steps.into_iter().flatten(), Budget::default());
+        let steps = steps.map(|step| step.into_step(&budget)).collect::<Result<_>>()?;
         let mut recipe = Recipe::of_stages(vec![Stage { from, steps }]);
         match self.from_image_registry {
             Some(Registry::Plain { username, password }) => recipe.log_in(None, username, password),
