@@ -68,8 +68,13 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// for each so many bytes.
 pub const MANIFEST_TIMEOUT: Duration = Duration::from_secs(45);
 pub const SLOWEST_DOWNLOAD_BYTES_PER_S: u64 = 32 << 10;
-/// How much may have been received and not saved. It allows for the buffers of each layer's sockets.
-pub const MAX_UNSAVED_DOWNLOAD_BYTES: usize = LAYERS_AT_ONCE * (40 << 20);
+/// The longest answer that holds a token or an error.
+pub const MAX_SHORT_ANSWER_BYTES: u64 = 256 << 10;
+/// How often a call to a busy registry, or one that was cut, is tried. Each pause is twice the last.
+pub const PULL_ATTEMPTS: u32 = 4;
+pub const FIRST_PULL_PAUSE: Duration = Duration::from_millis(500);
+/// If a registry asks for a longer pause than this, the pull fails at once.
+pub const LONGEST_PULL_PAUSE: Duration = Duration::from_secs(12);
 pub const TUNNEL_BUFFER_BYTES: usize = 128 << 10;
 /// How many of an image's largest layers are looked for in other images.
 pub const LAYERS_LOOKED_FOR: usize = 16;
@@ -145,3 +150,6 @@ const _: () = assert!(is_shorter(HEARTBEAT_INTERVAL.saturating_mul(5), SILENCE_L
 // An upload that is said to be there must last for a whole build.
 const _: () = assert!(is_shorter(BUILD_TIMEOUT.saturating_mul(2), KEEP_RECORDS_FOR));
 const _: () = assert!(is_shorter(SWEEP_INTERVAL, roost_fence::tuning::LONGEST_MOVE_OF_A_NAME));
+// A registry that stays busy is said to be so, and not to have stalled.
+const _: () =
+    assert!(is_shorter(LONGEST_PULL_PAUSE.saturating_mul(PULL_ATTEMPTS - 1), MANIFEST_TIMEOUT));

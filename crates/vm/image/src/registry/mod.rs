@@ -1,6 +1,8 @@
 //! Downloads an image from an OCI registry. Nothing is unpacked here.
 
+mod digest;
 mod proxy;
+mod session;
 #[cfg(test)]
 mod tests;
 
@@ -8,21 +10,21 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use oci_client::client::{ClientConfig, ClientProtocol};
-use oci_client::errors::OciDistributionError;
-use oci_client::manifest::{self, OciDescriptor, OciImageIndex, OciManifest};
-use oci_client::secrets::RegistryAuth;
-use oci_client::{Client, Reference, RegistryOperation};
-use oci_spec::image::ImageConfiguration;
+use oci_client::Reference;
+use oci_client::manifest::{self, ImageIndexEntry, OciDescriptor, OciImageManifest};
+use oci_spec::image::{Arch, Os};
 use roost_types::Code;
+use serde::Deserialize;
+use tokio::fs::File;
 use tokio::io::{AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::proxy::Proxy;
 pub use self::proxy::{Rules, allowed_registry};
+use self::session::{Passing, Session, broken, whole};
 use crate::oci::{CONFIGURATION, can_run, is_baseline};
 use crate::records::log::plain;
 use crate::tuning::{
@@ -40,6 +42,7 @@ const USER_AGENT: &str = concat!("roost/", env!("CARGO_PKG_VERSION"));
 const STALLED: &str = "the server has stalled";
 
 /// A password, and the one registry that it may be sent to. It is neither `Debug` nor `Serialize`.
+#[derive(Clone)]
 pub struct Login {
     pub(crate) registry: String,
     pub(crate) user: String,
@@ -65,29 +68,29 @@ pub struct Pull {
     pub layers: Vec<OciDescriptor>,
 }
 
-struct Session {
-    proxy: Proxy,
-    client: Client,
-    reference: Reference,
-    auth: RegistryAuth,
+/// As much of a manifest as tells an index from an image.
+#[derive(Deserialize)]
+struct MaybeIndex {
+    manifests: Option<Vec<ImageIndexEntry>>,
+}
+
+/// As much of an image's configuration as the host's own process reads.
+#[derive(Deserialize)]
+struct Platform {
+    os: Os,
+    architecture: Arch,
 }
 
 impl Pull {
     /// Finds the image for linux/amd64 that `text` refers to.
     pub async fn begin(rules: &Rules, text: &str, login: Option<&Login>) -> anyhow::Result<Self> {
-        let (reference, proxy) = (parse(text)?, Proxy::start(rules.clone()).await?);
-        let auth = match login.filter(|login| login.registry == reference.registry()) {
-            Some(login) => RegistryAuth::Basic(login.user.clone(), login.password.clone()),
-            None => RegistryAuth::Anonymous,
-        };
-        let client = client(&proxy, ClientProtocol::Https)?;
-        let mut session = Session { proxy, client, reference, auth };
+        let reference = parse(text)?;
+        let mut session = Session::new(rules, &reference, login).await?;
         let found = async {
-            session.log_in(rules).await?;
-            session.manifest().await
+            session.open(rules.allows_plain(reference.registry())).await?;
+            session.retried(|| find_manifest(&session, &reference)).await
         };
-        let found = timeout(MANIFEST_TIMEOUT, found).await.context(STALLED).flatten();
-        let (manifest, digest) = found.map_err(|error| session.explain(error))?;
+        let (manifest, digest) = timeout(MANIFEST_TIMEOUT, found).await.ok().context(STALLED)??;
         let pull =
             Self { session, digest, configuration: manifest.config, layers: manifest.layers };
         ensure!(pull.layers.len() <= MAX_LAYERS, "it has over {MAX_LAYERS} layers");
@@ -103,27 +106,42 @@ impl Pull {
 
     /// Fills `directory` with its configuration, and its layers by their numbers.
     pub async fn download(&self, directory: &Path, say: impl Fn(String)) -> anyhow::Result<()> {
-        let mut json = Vec::new();
         ensure!(self.configuration.size as u64 <= MAX_TEXT_BYTES, "its configuration is too long");
-        self.session.blob(&self.configuration, &mut json).await.context("its configuration")?;
-        let configuration: ImageConfiguration =
-            serde_json::from_slice(&json).context("it is not a container image")?;
+        tokio::fs::create_dir(directory).await?;
+        let configuration = directory.join(CONFIGURATION);
+        self.blob(&self.configuration, &configuration).await.context("its configuration")?;
+        let platform = serde_json::from_slice(&tokio::fs::read(configuration).await?);
+        let Platform { os, architecture } = platform.context("it is not a container image")?;
         let mut others = BTreeSet::new();
-        if !can_run(configuration.os(), configuration.architecture(), &mut others) {
+        if !can_run(&os, &architecture, &mut others) {
             bail!(for_others(others));
         }
-        tokio::fs::create_dir(directory).await?;
-        tokio::fs::write(directory.join(CONFIGURATION), json).await?;
         let count = self.layers.len();
         let download = async |index: usize| {
-            let file = tokio::fs::File::create(directory.join(index.to_string())).await?;
             let (layer, which) = (&self.layers[index], format!("layer {} of {count}", index + 1));
-            self.session.blob(layer, file).await.context(which.clone())?;
+            self.blob(layer, &directory.join(index.to_string())).await.context(which.clone())?;
             say(format!("Downloaded {which}, {}", indicatif::HumanBytes(layer.size as u64)));
             Ok(())
         };
         let downloads = Vec::from_iter((0..count).map(download));
         stream::iter(downloads).buffer_unordered(LAYERS_AT_ONCE).try_collect().await
+    }
+
+    /// A descriptor's `urls` are not followed.
+    async fn blob(&self, blob: &OciDescriptor, to: &Path) -> anyhow::Result<()> {
+        let download = || async {
+            let mut check = digest::Check::against(&blob.digest)?;
+            let answer = self.session.get(&format!("blobs/{}", blob.digest), &["*/*"]).await?;
+            let body = answer.bytes_stream().map_err(broken).inspect_ok(|it| check.update(it));
+            let bytes = save(body, blob.size as u64, File::create(to).await?).await?;
+            match check.finish() {
+                Err(_) if bytes < blob.size as u64 => {
+                    bail!(Passing(anyhow!("it was cut short"), None))
+                }
+                checked => checked,
+            }
+        };
+        self.session.retried(download).await
     }
 }
 
@@ -135,106 +153,49 @@ fn for_others(platforms: BTreeSet<String>) -> String {
     }
 }
 
-fn client(proxy: &Proxy, protocol: ClientProtocol) -> anyhow::Result<Client> {
-    // `Client::new` would fall back on a client with no proxy.
-    Ok(Client::try_from(ClientConfig {
-        protocol,
-        http_proxy: Some(proxy.url.clone()),
-        https_proxy: Some(proxy.url.clone()),
-        read_timeout: Some(STALL_TIMEOUT),
-        user_agent: USER_AGENT,
-        ..ClientConfig::default()
-    })?)
+fn client(proxy: &Proxy) -> reqwest::Result<reqwest::Client> {
+    let client = reqwest::Client::builder().proxy(reqwest::Proxy::all(&proxy.url)?);
+    client.read_timeout(STALL_TIMEOUT).user_agent(USER_AGENT).build()
 }
 
-impl Session {
-    /// Speaks TLS, unless the registry does not and the operator allows it all the same.
-    async fn log_in(&mut self, rules: &Rules) -> anyhow::Result<()> {
-        let (proxy, reference, auth) = (&self.proxy, &self.reference, &self.auth);
-        match self.client.auth(reference, auth, RegistryOperation::Pull).await {
-            Err(OciDistributionError::RequestError(error))
-                if error.is_connect()
-                    && rules.allows_plain(reference.registry())
-                    && !proxy.has_heard_tls() =>
-            {
-                proxy.take_complaint();
-                self.client = client(proxy, ClientProtocol::Http)?;
-                self.client.auth(reference, auth, RegistryOperation::Pull).await
-            }
-            logged_in => logged_in,
-        }?;
-        Ok(())
-    }
-
-    async fn manifest(&self) -> anyhow::Result<(manifest::OciImageManifest, String)> {
-        let mut reference = self.reference.clone();
-        // An index may lead to another.
-        for _ in 0..3 {
-            let read = self.client.pull_manifest_raw(&reference, &self.auth, &MANIFEST_TYPES);
-            let (json, digest) = read.await?;
-            ensure!(json.len() as u64 <= MAX_TEXT_BYTES, "its manifest is too long");
-            match serde_json::from_slice(&json).ok().context("its manifest is malformed")? {
-                OciManifest::Image(manifest) => return Ok((manifest, digest)),
-                OciManifest::ImageIndex(index) => {
-                    reference = reference.clone_with_digest(checked(choose(index)?)?);
-                }
-            }
+/// The manifest of the image for linux/amd64, and its digest.
+async fn find_manifest(
+    session: &Session,
+    reference: &Reference,
+) -> anyhow::Result<(OciImageManifest, String)> {
+    const MALFORMED: &str = "its manifest is malformed";
+    let mut wanted = reference.digest().map(String::from);
+    // An index may lead to another.
+    for _ in 0..3 {
+        let check = wanted.as_deref().map(digest::Check::against).transpose()?;
+        let name = wanted.as_deref().or(reference.tag()).unwrap_or("latest");
+        let answer = session.get(&format!("manifests/{name}"), &MANIFEST_TYPES).await?;
+        let stated = answer.headers().get("docker-content-digest");
+        let check = check.or_else(|| digest::Check::against(stated?.to_str().ok()?).ok());
+        let json = whole(answer, MAX_TEXT_BYTES).await?;
+        if let Some(mut check) = check {
+            check.update(&json);
+            check.finish()?;
         }
-        bail!("its indexes lead to no image")
-    }
-
-    async fn blob(&self, blob: &OciDescriptor, to: impl AsyncWrite + Unpin) -> anyhow::Result<()> {
-        let download = async {
-            // Given the whole descriptor, the client would follow its `urls` too.
-            let digest = checked(blob.digest.clone())?;
-            let body = self.client.pull_blob_stream(&self.reference, digest.as_str()).await?;
-            save(&self.proxy, body.stream, blob.size as u64, to).await
+        let MaybeIndex { manifests } = serde_json::from_slice(&json).ok().context(MALFORMED)?;
+        let Some(entries) = manifests else {
+            let manifest = serde_json::from_slice(&json).ok().context(MALFORMED)?;
+            return Ok((manifest, digest::of(&json)));
         };
-        download.await.map_err(|error| self.explain(error))
+        wanted = Some(choose(entries)?);
     }
-
-    /// Words an error for a person. A registry may have put the password in its answer.
-    fn explain(&self, error: anyhow::Error) -> anyhow::Error {
-        use OciDistributionError::{AuthenticationFailure, UnauthorizedError};
-        let mut text = match (error.downcast_ref(), &self.auth) {
-            (
-                Some(AuthenticationFailure(_) | UnauthorizedError { .. }),
-                RegistryAuth::Anonymous,
-            ) => "the registry has no such image, or wants a username and a password for it".into(),
-            (Some(AuthenticationFailure(_) | UnauthorizedError { .. }), _) => {
-                "the registry refuses this username and password".into()
-            }
-            _ => explain(&self.proxy, &error),
-        };
-        // A realm that the proxy has refused looks to the client like one that refused the password.
-        text = self.proxy.take_complaint().unwrap_or(text);
-        if let RegistryAuth::Basic(user, password) = &self.auth
-            && !password.is_empty()
-        {
-            text = text.replace(&proxy::encode_login(user, password), "…").replace(password, "…");
-        }
-        anyhow::Error::msg(plain(&text, MAX_LINE_BYTES))
-    }
+    bail!("its indexes lead to no image")
 }
 
-fn explain(proxy: &Proxy, error: &anyhow::Error) -> String {
-    let causes = Vec::from_iter(error.chain().map(ToString::to_string));
-    match proxy.take_complaint() {
-        Some(complaint) => complaint,
-        None if causes.iter().any(|cause| cause.ends_with("timed out")) => STALLED.into(),
-        None => causes.join(": "),
-    }
-}
-
-/// A digest becomes a part of a URL.
-fn checked(digest: String) -> anyhow::Result<String> {
-    digest.parse::<oci_spec::image::Digest>().ok().context("a digest is malformed")?;
-    Ok(digest)
+/// Words an error for a person.
+fn explain(error: &anyhow::Error) -> String {
+    let has_stalled = error.chain().any(|cause| cause.to_string().ends_with("timed out"));
+    if has_stalled { STALLED.into() } else { format!("{error:#}") }
 }
 
 /// The digest of the image that a machine can run.
-fn choose(index: OciImageIndex) -> anyhow::Result<String> {
-    let (mut entries, mut others) = (index.manifests, BTreeSet::new());
+fn choose(mut entries: Vec<ImageIndexEntry>) -> anyhow::Result<String> {
+    let mut others = BTreeSet::new();
     entries.retain(|entry| {
         entry.platform.as_ref().is_none_or(|it| can_run(&it.os, &it.architecture, &mut others))
     });
@@ -250,32 +211,28 @@ fn choose(index: OciImageIndex) -> anyhow::Result<String> {
 pub async fn fetch(rules: &Rules, url: &str, max_bytes: u64, to: &Path) -> anyhow::Result<()> {
     let proxy = Proxy::start(rules.clone()).await?;
     let download = async {
-        let client = reqwest::Client::builder().proxy(reqwest::Proxy::all(&proxy.url)?);
-        let client = client.read_timeout(STALL_TIMEOUT).user_agent(USER_AGENT).build()?;
-        // A URL may have a password in it.
-        let answer = client.get(url).send().await.and_then(reqwest::Response::error_for_status);
-        let body = answer.map_err(reqwest::Error::without_url)?.bytes_stream();
-        let body = body.map_err(|error| std::io::Error::other(error.without_url()));
-        save(&proxy, body, max_bytes, tokio::fs::File::create(to).await?).await
+        let answer = client(&proxy)?.get(url).send().await;
+        let answer = answer.and_then(reqwest::Response::error_for_status).map_err(broken)?;
+        save(answer.bytes_stream().map_err(broken), max_bytes, File::create(to).await?).await
     };
-    download.await.map_err(|error| anyhow::Error::msg(explain(&proxy, &error)))
+    let explained = |error| anyhow!(proxy.take_complaint().unwrap_or_else(|| explain(&error)));
+    download.await.map(drop).map_err(explained)
 }
 
+/// Returns the length of `body`.
 async fn save(
-    proxy: &Proxy,
-    mut body: impl Stream<Item = std::io::Result<Bytes>> + Unpin,
+    mut body: impl Stream<Item = anyhow::Result<Bytes>> + Unpin,
     max_bytes: u64,
     to: impl AsyncWrite + Unpin,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<u64> {
     let (mut to, began, mut bytes) =
         (BufWriter::with_capacity(READ_BYTES as usize, to), Instant::now(), 0);
     loop {
         let allowed = MANIFEST_TIMEOUT + Duration::from_secs(bytes / SLOWEST_DOWNLOAD_BYTES_PER_S);
         let piece = timeout_at(began + allowed, body.try_next()).await.ok().context(STALLED)?;
-        let Some(piece) = piece? else { return Ok(to.flush().await?) };
+        let Some(piece) = piece? else { return Ok(to.flush().await.map(|()| bytes)?) };
         bytes += piece.len() as u64;
         ensure!(bytes <= max_bytes, "it is longer than {max_bytes} bytes");
-        proxy.note_saved(piece.len());
         to.write_all(&piece).await.context("cannot keep it on the host's disk")?;
     }
 }

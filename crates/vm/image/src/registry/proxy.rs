@@ -1,14 +1,12 @@
 //! The one way out for a download: an HTTP proxy on loopback, which lasts as long as that does.
 //!
 //! A registry says where its client goes next, by redirects and by the realm of its tokens.
-//! `oci-client` has no hook for those, and reads a manifest, a token or an error whole, however long
-//! it is. But it can be given a proxy. So this checks the address of each connection, and cuts off a
-//! server that has sent far more than the download has saved.
+//! So this checks the address of each connection that the client makes.
 
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, bail, ensure};
 use base64::Engine;
@@ -26,7 +24,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_util::io::InspectReader;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::tuning::{CONNECT_TIMEOUT, MAX_UNSAVED_DOWNLOAD_BYTES, TUNNEL_BUFFER_BYTES};
+use crate::tuning::{CONNECT_TIMEOUT, TUNNEL_BUFFER_BYTES};
 
 type Answer = Response<Either<Incoming, Empty<Bytes>>>;
 
@@ -97,7 +95,6 @@ pub struct Proxy {
 struct Shared {
     rules: Rules,
     authorization: blake3::Hash,
-    unsaved_bytes: AtomicUsize,
     has_heard_tls: AtomicBool,
     complaint: Mutex<Option<String>>,
     stop: CancellationToken,
@@ -112,24 +109,11 @@ impl Proxy {
         let password = hex::encode(rand::random::<[u8; 16]>());
         let url = format!("http://roost:{password}@{}", listener.local_addr()?);
         let authorization = format!("Basic {}", encode_login("roost", &password));
-        let (unsaved_bytes, has_heard_tls, complaint, stop) = Default::default();
+        let (has_heard_tls, complaint, stop) = Default::default();
         let authorization = blake3::hash(authorization.as_bytes());
-        let shared = Arc::new(Shared {
-            rules,
-            authorization,
-            unsaved_bytes,
-            has_heard_tls,
-            complaint,
-            stop,
-        });
+        let shared = Arc::new(Shared { rules, authorization, has_heard_tls, complaint, stop });
         shared.spawn(shared.clone().serve(listener));
         Ok(Self { url, _running: shared.stop.clone().drop_guard(), shared })
-    }
-
-    /// Notes that so many bytes are no longer held in memory. TLS and HTTP add a few to them.
-    pub fn note_saved(&self, bytes: usize) {
-        let less = |unsaved: usize| unsaved.saturating_sub(bytes + bytes / 8);
-        self.shared.unsaved_bytes.update(Relaxed, Relaxed, less);
     }
 
     /// Whether a server has answered in TLS, well or not.
@@ -199,10 +183,6 @@ impl Shared {
     fn note_received(&self, bytes: &[u8]) {
         // So begins a handshake's record, or an alert's.
         self.has_heard_tls.fetch_or(matches!(bytes, [21 | 22, 3, ..]), Relaxed);
-        if self.unsaved_bytes.fetch_add(bytes.len(), Relaxed) > MAX_UNSAVED_DOWNLOAD_BYTES {
-            self.complaint.lock().get_or_insert("the server's answer is too long".into());
-            self.stop.cancel();
-        }
     }
 }
 

@@ -40,7 +40,7 @@ async fn serve(
 }
 
 fn digest(text: &str) -> String {
-    format!("sha256:{}", hex::encode(ring::digest::digest(&ring::digest::SHA256, text.as_bytes())))
+    super::digest::of(text.as_bytes())
 }
 
 /// A registry with an index, of which one image is for this platform and has the layer `layer`.
@@ -135,13 +135,72 @@ async fn a_wrong_endless_or_telltale_answer_gets_a_clear_error() {
 
 #[tokio::test(start_paused = true)]
 async fn a_download_that_trickles_is_given_up() {
-    let (proxy, began) = (Proxy::start(Rules::default()).await.unwrap(), Instant::now());
+    let began = Instant::now();
     let byte =
         |()| futures::FutureExt::map(tokio::time::sleep(STALL_TIMEOUT / 2), |()| Ok("x".into()));
-    let saved =
-        save(&proxy, stream::repeat(()).then(byte).boxed(), u64::MAX, tokio::io::sink()).await;
+    let saved = save(stream::repeat(()).then(byte).boxed(), u64::MAX, tokio::io::sink()).await;
     assert_eq!(
         (saved.unwrap_err().to_string(), began.elapsed()),
         (STALLED.into(), MANIFEST_TIMEOUT)
     );
+}
+
+/// A registry that wants a token only once its image is read. `tokens` answers for those.
+async fn private_registry(tokens: impl Fn(usize) -> String + Send + 'static) -> (String, String) {
+    let asked = Mutex::new(0..);
+    let (realm, logins) = serve(move |_| tokens(asked.lock().next().unwrap())).await;
+    let challenge =
+        format!("401 No\r\nwww-authenticate: Bearer realm=\"http://{realm}/t\"\r\n\r\n");
+    let login = proxy::encode_login("vole", PASSWORD);
+    let is_let_in = Mutex::new(0);
+    let answer = move |path: &str| {
+        // Each token is good for one call, as if it then expired.
+        let logins = logins.lock().iter().filter(|it| it.contains(&login)).count();
+        let is_fresh = std::mem::replace(&mut *is_let_in.lock(), logins) < logins;
+        if is_fresh || path == "/v2/" { honest(path) } else { challenge.clone() }
+    };
+    (serve(answer).await.0, realm)
+}
+
+#[tokio::test]
+async fn a_challenge_is_answered_at_any_call_and_only_a_refusal_is_blamed_on_the_password() {
+    const GRANTED: &str = "200 OK\r\n\r\n{\"access_token\": \"t\"}";
+    for (second, expected) in [
+        (GRANTED, "layer"),
+        ("429 Busy\r\nretry-after: 1\r\n\r\n", "layer"),
+        ("503 Down\r\nretry-after: 3600\r\n\r\n", "answers 503 Service Unavailable"),
+        ("401 No\r\n\r\n", "refuses this username and password"),
+        ("200 OK\r\n\r\n{\"token\": \"t\\n\"}", "token is malformed"),
+        ("200 OK\r\n\r\n…", "the server's answer is too long"),
+    ] {
+        let (registry, realm) =
+            private_registry(move |asked| if asked == 1 { second } else { GRANTED }.into()).await;
+        let pulled = pull(&registry, &[&registry, &realm]).await;
+        assert!(pulled.ends_with(expected), "{pulled}");
+    }
+}
+
+#[tokio::test]
+async fn a_pull_outlasts_one_busy_or_cut_answer_to_each_call() {
+    for fault in ["429 Busy\r\n\r\n", "200 OK\r\ncontent-length: 5\r\n\r\nl"] {
+        let seen = Mutex::new(BTreeSet::new());
+        let answer = move |path: &str| match seen.lock().insert(path.to_owned()) {
+            true => fault.into(),
+            false => honest(path),
+        };
+        let registry = serve(answer).await.0;
+        assert_eq!(pull(&registry, &[&registry]).await, "layer");
+    }
+}
+
+#[tokio::test]
+async fn an_error_of_megabytes_is_not_read() {
+    let detail = "0,".repeat(1 << 20);
+    let error =
+        format!(r#"{{"errors":[{{"code":"DENIED","message":"read","detail":[{detail}0]}}]}}"#);
+    for end in ["v1", &digest("layer")] {
+        let registry = registry_but(end, &format!("404 No\r\n\r\n{error}")).await;
+        let error = pull(&registry, &[&registry]).await;
+        assert!(error.ends_with("the registry answers 404 Not Found"), "{error}");
+    }
 }
