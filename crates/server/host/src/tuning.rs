@@ -65,9 +65,18 @@ pub const MAX_IN_FLIGHT: usize = 16_384;
 /// hundreds of busy machines to crowd out a quiet one.
 pub const IN_FLIGHT: Quota =
     Quota { total: MAX_IN_FLIGHT, each: MAX_IN_FLIGHT / 4, each_when_crowded: 16 };
-/// The room for API calls with machine tokens, in all and for each: about a thousand small calls.
+/// The room for tenants' API calls, in all and for each project.
 pub const TENANTS_CALL_BYTES: Quota =
-    Quota { total: 128 << 20, each: 16 << 20, each_when_crowded: 256 << 10 };
+    Quota { total: 128 << 20, each: 48 << 20, each_when_crowded: 256 << 10 };
+/// How a project's room is shared among its tokens. Each may have about a thousand small calls.
+pub const PROJECTS_CALL_BYTES: Quota =
+    Quota { total: TENANTS_CALL_BYTES.each, each: 16 << 20, each_when_crowded: 256 << 10 };
+/// How many of projects' lists are made at once. A list keeps a page, however short its request is.
+pub const LISTS: Quota = Quota { total: 48, each: 8, each_when_crowded: 1 };
+/// How many uploads for builds are taken at once. Each keeps a few parts in memory.
+pub const UPLOADS: Quota = Quota { total: 16, each: 8, each_when_crowded: 1 };
+/// How long a message to `/mcp` may take to arrive, if it never pauses for as long as a call's deadline.
+pub const MCP_BODY_TIMEOUT: Duration = Duration::from_secs(120);
 /// The operator has room of its own, which tenants cannot take.
 pub const OPERATORS_CALL_BYTES: Quota =
     Quota { total: 256 << 20, each: 256 << 20, each_when_crowded: 256 << 20 };

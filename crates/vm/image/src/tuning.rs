@@ -130,7 +130,6 @@ pub const MAX_LOG_LINES: usize = 50_000;
 
 // Uploads.
 
-pub const UPLOADS_AT_ONCE: usize = 8;
 pub const PART_BYTES: usize = 4 << 20;
 pub const PARTS_AT_ONCE: usize = 4;
 /// How long a client may take to send one part.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::extract::{InPath, Input, ProjectCall, Reply, bad};
+use super::extract::{InPath, Input, ProjectCall, Reply, bad, turn_to_upload};
 use super::images::{BuildState, Image};
 
 /// How many lines of a log one answer has at most.
@@ -169,7 +169,9 @@ pub async fn upload(
     request: axum::extract::Request,
 ) -> Reply<(StatusCode, Json<Upload>)> {
     call.node.check_storage(call.node.project()).await?;
-    let id = api.builds(&call.node).receive(None, pieces_of(request.into_body())).await?;
+    let (head, body) = request.into_parts();
+    turn_to_upload(&api, &head.extensions, call.node.project().cloned()).await?;
+    let id = api.builds(&call.node).receive(None, pieces_of(body)).await?;
     Ok((StatusCode::CREATED, Json(Upload { id })))
 }
 

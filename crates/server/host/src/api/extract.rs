@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, RawPathParams, Request};
 use axum::response::{IntoResponse, Response};
 use http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use http::request::Parts;
@@ -139,7 +139,14 @@ async fn admit(
     if !may(&caller) {
         return Err(caller.refused(BEARER_HEADER).into());
     }
-    api.calls.admit(&parts.extensions, &caller)?;
+    let project = match caller {
+        Caller::Operator => None,
+        _ => bearer(&parts.headers).and_then(|it| api.tokens.info(it)?.id.project()),
+    };
+    api.calls.admit(&parts.extensions, &caller, project.as_ref())?;
+    if project.is_some() && is_list(parts).await {
+        api.calls.lists.wait(&api.env, &parts.extensions, project, deadline).await?;
+    }
     if !parts.method.is_safe() {
         WithinDeadline::from_request_parts(parts, api).await?;
     }
@@ -147,6 +154,19 @@ async fn admit(
     let token = caller.project().and_then(|_| api.tokens.info(bearer(&parts.headers)?));
     let node = node.for_project(caller.project());
     Ok((if let Some(token) = token { node.for_token(token.id) } else { node }, caller))
+}
+
+/// Whether a call reads, and names nothing in its path.
+async fn is_list(parts: &mut Parts) -> bool {
+    parts.method.is_safe()
+        && RawPathParams::from_request_parts(parts, &())
+            .await
+            .is_ok_and(|it| it.iter().count() == 0)
+}
+
+/// Waits until `project`, or the operator, may send one more file for a build.
+pub async fn turn_to_upload(api: &Api, call: &Extensions, project: Option<Name>) -> Reply<()> {
+    Ok(api.calls.uploads.wait(&api.env, call, project, deadline(api, call)).await?)
 }
 
 pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {

@@ -1,44 +1,72 @@
-//! The limit on the API calls that are under way.
+//! The limits on the API calls that are under way. Each is shared out by project.
 //!
 //! A call goes on after its client has hung up, so cutting connections would not bound them. One
 //! whose token is still being looked up has no room yet, and so ends when its client hangs up.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock};
 
 use http::{Extensions, Request};
+use parking_lot::Mutex;
 use roost_listener::request_bytes;
-use roost_node::{FairLimit, Portion};
-use roost_types::{Code, Result};
+use roost_node::{FairLimit, Portion, Quota};
+use roost_types::{Code, Env, Instant, Name, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::extract::MAX_BODY_BYTES;
 use crate::auth::Caller;
-use crate::tuning::{OPERATORS_CALL_BYTES, TENANTS_CALL_BYTES};
+use crate::tuning::{
+    LISTS, OPERATORS_CALL_BYTES, PROJECTS_CALL_BYTES, TENANTS_CALL_BYTES, UPLOADS,
+};
 
-/// Counts the bytes that each caller's calls may keep.
+/// Counts the bytes that each caller's calls may keep, and the calls that keep far more than they bring.
 pub struct CallLimit {
     operator: FairLimit<u64>,
+    /// By project. A machine token that the operator made counts as a project of its own.
     tenants: FairLimit<u64>,
+    /// Each project's share, by token.
+    projects: Mutex<HashMap<u64, FairLimit<u64>>>,
     hasher: RandomState,
+    pub lists: Turns,
+    pub uploads: Turns,
+}
+
+/// Calls of one kind, of which only so many run at once.
+pub struct Turns {
+    what: &'static str,
+    operator: FairLimit<Option<Name>>,
+    projects: FairLimit<Option<Name>>,
 }
 
 /// The room that one call needs, and that it has from when its caller is known.
 pub struct CallRoom {
     bytes: usize,
-    portion: OnceLock<Portion<u64>>,
+    /// Its part of the host's room, and of its project's.
+    portions: OnceLock<(Portion<u64>, Option<Portion<u64>>)>,
+    turn: OnceLock<Portion<Option<Name>>>,
     hung_up: CancellationToken,
+}
+
+/// How much of its body a call to `path` may keep in memory.
+fn max_body_bytes(path: &str) -> usize {
+    match path {
+        super::mcp::PATH => roost_mcp::MAX_MESSAGE_BYTES,
+        _ if path == "/v1/images" || path.starts_with("/v2/templates/") => {
+            roost_image::MAX_RECIPE_BYTES
+        }
+        _ => MAX_BODY_BYTES,
+    }
 }
 
 impl CallRoom {
     /// Notes what `call` needs. The result must be kept until the call has ended.
     pub fn attach(call: &mut Request<impl http_body::Body>) -> Arc<Self> {
         let body_bytes = call.body().size_hint().upper().unwrap_or(u64::MAX);
-        let is_mcp = call.uri().path() == super::mcp::PATH;
-        let most = if is_mcp { roost_mcp::MAX_MESSAGE_BYTES } else { MAX_BODY_BYTES };
+        let most = max_body_bytes(call.uri().path());
         let bytes = request_bytes(call) + body_bytes.min(most as u64) as usize;
-        let room =
-            Arc::new(Self { bytes, portion: OnceLock::new(), hung_up: CancellationToken::new() });
+        let (portions, turn, hung_up) = Default::default();
+        let room = Arc::new(Self { bytes, portions, turn, hung_up });
         call.extensions_mut().insert(room.clone());
         room
     }
@@ -67,17 +95,72 @@ impl CallLimit {
         Self {
             operator: FairLimit::new(OPERATORS_CALL_BYTES),
             tenants: FairLimit::new(TENANTS_CALL_BYTES),
+            projects: Mutex::default(),
             hasher: RandomState::new(),
+            lists: Turns::new("lists", LISTS),
+            uploads: Turns::new("uploads", UPLOADS),
         }
     }
 
-    /// Finds room for a call of `caller`, or refuses it at once.
-    pub fn admit(&self, call: &Extensions, caller: &Caller) -> Result<()> {
+    /// Finds room for a call of `caller`, whose token may be one of a `project`'s, or refuses it at once.
+    pub fn admit(&self, call: &Extensions, caller: &Caller, project: Option<&Name>) -> Result<()> {
         let Some(room) = call.get::<Arc<CallRoom>>() else { return Ok(()) };
-        let limit = if *caller == Caller::Operator { &self.operator } else { &self.tenants };
-        let portion = limit.acquire(self.hasher.hash_one(caller), room.bytes);
-        let full = || Code::Overloaded.because("this token has too many calls under way");
-        drop(room.portion.set(portion.ok_or_else(full)?));
+        let full = |who| Code::Overloaded.because(format!("{who} has too many calls under way"));
+        let token = self.hasher.hash_one(caller);
+        let portions = if *caller == Caller::Operator {
+            (self.operator.acquire(token, room.bytes).ok_or_else(|| full("this token"))?, None)
+        } else {
+            let project = project.map_or(token, |project| self.hasher.hash_one(project));
+            let within =
+                self.within(project, token, room.bytes).ok_or_else(|| full("this token"))?;
+            let share = self.tenants.acquire(project, room.bytes);
+            (share.ok_or_else(|| full("this host"))?, Some(within))
+        };
+        drop(room.portions.set(portions));
         Ok(())
+    }
+
+    fn within(&self, project: u64, token: u64, bytes: usize) -> Option<Portion<u64>> {
+        let mut projects = self.projects.lock();
+        if projects.len() == projects.capacity() {
+            projects.retain(|_, tokens| !tokens.is_empty());
+        }
+        let tokens = projects.entry(project).or_insert_with(|| FairLimit::new(PROJECTS_CALL_BYTES));
+        tokens.acquire(token, bytes)
+    }
+}
+
+impl Turns {
+    fn new(what: &'static str, quota: Quota) -> Self {
+        Self { what, operator: FairLimit::new(quota), projects: FairLimit::new(quota) }
+    }
+
+    /// Waits for a turn of `project`, or of the operator, which lasts until `call` has ended.
+    pub async fn wait(
+        &self,
+        env: &Env,
+        call: &Extensions,
+        project: Option<Name>,
+        deadline: Instant,
+    ) -> Result<()> {
+        let Some(room) = call.get::<Arc<CallRoom>>() else { return Ok(()) };
+        let limit = if project.is_some() { &self.projects } else { &self.operator };
+        let turn = env.timeout_at(deadline, limit.wait_for(project, 1)).await;
+        let busy = |_| Code::Overloaded.because(format!("too many {} are under way", self.what));
+        drop(room.turn.set(turn.map_err(busy)?));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recipe_is_charged_in_full() {
+        for path in ["/v1/images", "/v2/templates/app/builds/1"] {
+            let mut call = Request::post(path).body(" ".repeat(1 << 20)).unwrap();
+            assert!(CallRoom::attach(&mut call).bytes > 1 << 20);
+        }
     }
 }

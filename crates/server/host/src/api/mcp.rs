@@ -4,19 +4,23 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use axum::Router;
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::response::IntoResponse;
 use axum::routing::post;
 use bytes::Bytes;
 use http::header::HOST;
 use http::{HeaderMap, HeaderName, Response};
+use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use roost_mcp::{Client, Transport};
-use roost_types::tuning::PROMISED_WAIT;
+use roost_mcp::{Client, MAX_MESSAGE_BYTES, Transport};
+use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE};
+use roost_types::{Code, Env};
 
-use super::extract::{AnyToken, Reply, bearer};
+use super::extract::{AnyToken, Reply, bad, bearer};
 use super::{Api, CallRoom};
 use crate::error::starting;
+use crate::tuning::MCP_BODY_TIMEOUT;
 
 pub const PATH: &str = "/mcp";
 
@@ -38,7 +42,25 @@ async fn serve(
         _room: call.extensions().get().cloned(),
     });
     let token = String::from_utf8_lossy(bearer(call.headers()).unwrap_or_default()).into();
+    let (head, body) = call.into_parts();
+    let call = http::Request::from_parts(head, Full::new(read_message(&api.env, body).await?));
     Ok(roost_mcp::respond(Client { transport, token, retry_timeout: PROMISED_WAIT }, call).await)
+}
+
+/// A message may hold a file, and so may take longer than other bodies for as long as it keeps coming.
+async fn read_message(env: &Env, mut body: Body) -> Reply<Bytes> {
+    let (mut message, give_up_at) = (Vec::new(), env.now() + MCP_BODY_TIMEOUT);
+    loop {
+        let frame = env.timeout_at(give_up_at.min(env.now() + REQUEST_DEADLINE), body.frame());
+        let late = |_| Code::Unavailable.because("the body did not arrive in time");
+        let Some(frame) = frame.await.map_err(late)? else { return Ok(message.into()) };
+        let piece = frame.map_err(|_| bad("the body ended early"))?.into_data().unwrap_or_default();
+        if message.len() + piece.len() > MAX_MESSAGE_BYTES {
+            let why = format!("a message may have {MAX_MESSAGE_BYTES} bytes");
+            return Err(Code::TooLarge.because(why).into());
+        }
+        message.extend_from_slice(&piece);
+    }
 }
 
 /// Sends the requests of one message's tool to this host.
@@ -55,5 +77,33 @@ impl Transport for OnBehalf {
     async fn send(&self, mut request: http::Request<Bytes>) -> anyhow::Result<Response<Incoming>> {
         request.headers_mut().extend(self.headers.clone());
         self.own_host.send(request).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::{StreamExt, stream};
+    use roost_types::TokioTimeRuntime;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_message_may_come_slowly_but_may_neither_stall_nor_trickle_for_ever() {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        for (pause_s, pieces, expected) in [
+            (2, 30, (true, Duration::from_secs(60))),
+            (1000, 1, (false, REQUEST_DEADLINE)),
+            (2, 1000, (false, MCP_BODY_TIMEOUT)),
+        ] {
+            let body = stream::iter(0..pieces).then(move |_| async move {
+                tokio::time::sleep(Duration::from_secs(pause_s)).await;
+                std::io::Result::Ok("x")
+            });
+            let began = env.now();
+            let is_read = read_message(&env, Body::from_stream(body)).await.is_ok();
+            assert_eq!((is_read, env.now() - began), expected);
+        }
     }
 }

@@ -28,7 +28,6 @@ use crate::records::{BuildRecord, Order, Phase, date_of, no_build};
 use crate::registry::Rules;
 use crate::tuning::{
     BUILDS_AT_ONCE, KEEP_RECORDS_FOR, MAX_BUILDS_PER_HOST, MAX_TITLES, READS_AT_ONCE,
-    UPLOADS_AT_ONCE,
 };
 use crate::workshop::{Stored, Workshop};
 
@@ -40,10 +39,9 @@ pub struct Builds {
     shop: Arc<Workshop>,
     rules: Rules,
     threads: Handle,
-    /// Each has a permit for every build that may be running, or waiting to, or for every upload.
+    /// Each has a permit for every build that may be running, or waiting to.
     running: Arc<Semaphore>,
     accepted: Arc<Semaphore>,
-    uploading: Arc<Semaphore>,
 }
 
 fn latest_key(name: &Name) -> String {
@@ -53,17 +51,9 @@ fn latest_key(name: &Name) -> String {
 impl Builds {
     /// All that takes long is done on `threads`.
     pub fn new(shop: Workshop, rules: Rules, threads: Handle) -> Self {
-        let [running, accepted, uploading] = [BUILDS_AT_ONCE, MAX_BUILDS_PER_HOST, UPLOADS_AT_ONCE]
-            .map(|it| Semaphore::new(it).into());
-        Self {
-            scope: Scope::default(),
-            shop: shop.into(),
-            rules,
-            threads,
-            running,
-            accepted,
-            uploading,
-        }
+        let [running, accepted] =
+            [BUILDS_AT_ONCE, MAX_BUILDS_PER_HOST].map(|it| Semaphore::new(it).into());
+        Self { scope: Scope::default(), shop: shop.into(), rules, threads, running, accepted }
     }
 
     /// The same handle, confined to `project` if that is given.
@@ -287,8 +277,7 @@ impl Builds {
         body: impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static,
     ) -> Result<String> {
         self.require_format()?;
-        let (records, _turn) = (self.shop.records.clone(), self.uploading.acquire().await);
-        let scope = self.scope.clone();
+        let (records, scope) = (self.shop.records.clone(), self.scope.clone());
         let received = self.threads.spawn(async move { records.receive(&scope, name, body).await });
         received.await.map_err(|error| Code::Unavailable.because(error))?
     }

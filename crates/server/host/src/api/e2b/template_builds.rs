@@ -21,8 +21,8 @@ use super::templates::{date, status_of};
 use super::{refuse_any, snapshots, unsupported};
 use crate::api::Api;
 use crate::api::builds::{LongInput, pieces_of};
-use crate::api::extract::{InPath, Input, ProjectCall, Reply, bad};
-use crate::auth::Tokens;
+use crate::api::extract::{InPath, Input, ProjectCall, Reply, bad, turn_to_upload};
+use crate::auth::{Caller, Tokens};
 use crate::error::starting;
 
 /// E2B's own limit.
@@ -124,9 +124,13 @@ pub async fn upload(State(api): State<Arc<Api>>, request: Request) -> Reply<()> 
     if !is_signed || ticket.expires_unix_ms < node.unix_time_ms() {
         return Err(Code::Forbidden.because("this URL has expired, or is not this fleet's").into());
     }
+    let caller = ticket.project.clone().map_or(Caller::Operator, Caller::Project);
+    let (head, body) = request.into_parts();
     // Otherwise it would be among the first connections to be closed when there are too many.
-    roost_listener::Connection::attribute(request.extensions(), &crate::auth::Caller::Operator);
-    let (node, body) = (node.clone().for_project(ticket.project), pieces_of(request.into_body()));
+    roost_listener::Connection::attribute(&head.extensions, &caller);
+    api.calls.admit(&head.extensions, &caller, ticket.project.as_ref())?;
+    turn_to_upload(&api, &head.extensions, ticket.project.clone()).await?;
+    let (node, body) = (node.clone().for_project(ticket.project), pieces_of(body));
     Ok(api.builds(&node).receive(Some(ticket.hash), body).await.map(drop)?)
 }
 
