@@ -105,8 +105,9 @@ pub async fn list(
     call: ProjectCall,
     page: Page,
 ) -> Reply<Json<Secrets>> {
-    let (secrets, next) = api.vault()?.list(&call.node, page.after(), page.bounds()?.1).await?;
-    Ok(Json(Secrets { secrets: secrets.into_iter().map(Secret::from).collect(), next }))
+    let (secrets, next) =
+        api.vault()?.list(&call.node, page.after(), page.bounds()?.1, Secret::from).await?;
+    Ok(Json(Secrets { secrets, next }))
 }
 
 /// Read all of a secret but its value

@@ -159,21 +159,24 @@ impl Vault {
         in_time(self.fence.read_secret(&key, Class::Waiting)).await?.ok_or_else(|| name.not_found())
     }
 
-    /// Up to `limit` secrets by name, and the next `after` if there are more.
-    pub async fn list(
+    /// Up to `limit` secrets by name, and the next `after` if there are more. Only what is `shown` of each
+    /// is kept, since a record with much metadata takes 400 KB.
+    pub async fn list<T>(
         &self,
         node: &Node,
         after: &str,
         limit: usize,
-    ) -> Result<(Vec<Secret>, Option<String>)> {
+        shown: fn(Secret) -> T,
+    ) -> Result<(Vec<T>, Option<String>)> {
         let listing = async {
             let keys = self.fence.secrets_of(node.project(), after, limit + 1).await?;
             let last = (keys.len() > limit)
                 .then(|| keys[limit - 1].rsplit('/').next())
                 .flatten()
                 .map(String::from);
-            let read =
-                |key: String| async move { self.fence.read_secret(&key, Class::Waiting).await };
+            let read = |key: String| async move {
+                self.fence.read_secret(&key, Class::Waiting).await.map(|it| it.map(shown))
+            };
             let found: Vec<_> = stream::iter(keys)
                 .take(limit)
                 .map(read)
