@@ -72,8 +72,10 @@ struct State {
     /// Those of the latest event.
     number: u64,
     unix_ms: u64,
-    /// The operator's feed has every event.
+    /// What the operator reads: every event that one of the feeds below keeps.
     all: Feed,
+    /// The events of the machines that are in no project.
+    operators: Feed,
     by_project: BTreeMap<Name, Feed>,
     projects_bytes: usize,
     is_closed: bool,
@@ -170,8 +172,9 @@ impl EventLog {
     /// Drops the events that are too old.
     pub fn expire(&self) {
         let oldest = self.oldest_unix_ms();
-        let State { all, by_project, projects_bytes, .. } = &mut *self.state.lock();
+        let State { all, operators, by_project, projects_bytes, .. } = &mut *self.state.lock();
         all.drop_while(|_, event| event.unix_ms < oldest);
+        operators.drop_while(|_, event| event.unix_ms < oldest);
         for feed in by_project.values_mut() {
             *projects_bytes -= feed.drop_while(|_, event| event.unix_ms < oldest);
         }
@@ -217,15 +220,18 @@ impl State {
         if let Some(project) = &entry.event.project {
             self.projects_bytes += entry.event.bytes();
             self.feed(Some(project)).push(entry.clone());
+        } else {
+            self.operators.push(entry.clone());
         }
         self.all.push(entry);
-        self.all.drop_while(|bytes, _| bytes > KEPT_BYTES);
+        while self.operators.bytes > KEPT_BYTES {
+            self.operators.shorten(&mut self.all);
+        }
         // The project that has the most loses its oldest, so a busy one costs the others nothing.
         while self.projects_bytes > KEPT_BYTES {
             let largest =
                 self.by_project.values_mut().max_by_key(|it| it.bytes).expect("one has them");
-            let left = largest.bytes.saturating_sub(DROPPED_BYTES).max(largest.bytes / 2);
-            self.projects_bytes -= largest.drop_while(|bytes, _| bytes > left);
+            self.projects_bytes -= largest.shorten(&mut self.all);
         }
     }
 
@@ -271,14 +277,34 @@ impl Feed {
         self.has_grown.notify_waiters();
     }
 
+    /// Drops some of the oldest events, here and from the feed of `all`. Returns their size.
+    fn shorten(&mut self, all: &mut Self) -> usize {
+        let left = self.bytes.saturating_sub(DROPPED_BYTES).max(self.bytes / 2);
+        let Some(first) = self.entries.front().map(|it| it.event.clone()) else { return 0 };
+        let bytes = self.drop_while(|bytes, _| bytes > left);
+
+        let start = all.entries.partition_point(|it| it.event.number < first.number);
+        let end = all.entries.partition_point(|it| it.event.number <= self.dropped.0);
+        let mut kept = start;
+        for place in start..end {
+            if all.entries[place].event.project != first.project {
+                all.entries.swap(kept, place);
+                kept += 1;
+            }
+        }
+        all.entries.drain(kept..end);
+        (all.bytes, all.dropped) = (all.bytes - bytes, all.dropped.max(self.dropped));
+        bytes
+    }
+
     /// Drops the oldest event for as long as it `must_go`, given the feed's size. Returns their size.
     fn drop_while(&mut self, must_go: impl Fn(usize, &Event) -> bool) -> usize {
         let before = self.bytes;
         while let Some(Entry { event, .. }) =
             self.entries.front().filter(|it| must_go(self.bytes, &it.event))
         {
-            (self.bytes, self.dropped) =
-                (self.bytes - event.bytes(), (event.number, event.unix_ms));
+            self.bytes -= event.bytes();
+            self.dropped = self.dropped.max((event.number, event.unix_ms));
             self.entries.pop_front();
         }
         if self.entries.len() < self.entries.capacity() / 4 {
@@ -298,7 +324,7 @@ mod tests {
             number: 0,
             unix_ms,
             kind: EventKind::Woke,
-            machine: project.parse().unwrap(),
+            machine: "vole".parse().unwrap(),
             project: project.parse().ok(),
             image: "base".parse().unwrap(),
             is_snapshot: false,
@@ -340,5 +366,23 @@ mod tests {
             next = (batch.next, batch.next_unix_ms);
         }
         assert_eq!(seen, [1, 3, 4, 6, 7, 9, 10, 12, 13, 15]);
+    }
+
+    #[test]
+    fn the_operator_reads_just_what_is_kept_for_each_project_and_for_itself() {
+        let mut state = State::default();
+        for ms in 0..300_000 {
+            let often = if ms % 3 == 0 { "busy" } else { "busier" };
+            push(&mut state, ["", "quiet"].get(ms as usize % 10_000).unwrap_or(&often), ms);
+        }
+        let numbers = |feed: &Feed| Vec::from_iter(feed.entries.iter().map(|it| it.event.number));
+        let feeds = state.by_project.values().chain([&state.operators]);
+        assert!(BTreeSet::from_iter(feeds.flat_map(numbers)).into_iter().eq(numbers(&state.all)));
+        let oldest = state.read(&EventFilter::default(), Span::Oldest(4), 0).events;
+        assert_eq!(Vec::from_iter(oldest.iter().map(|it| it.number)), [1, 2, 10_001, 10_002]);
+
+        (0..100_000).for_each(|_| push(&mut state, "", 0));
+        assert!(state.operators.bytes <= KEPT_BYTES && state.all.bytes <= 2 * KEPT_BYTES);
+        assert_eq!(state.read(&EventFilter::default(), Span::Oldest(1), 0).events[0].number, 2);
     }
 }
