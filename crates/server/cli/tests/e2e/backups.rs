@@ -22,7 +22,7 @@ pub fn on_bucket(lab: &Lab, words: &str) -> Command {
 }
 
 /// The same, with a backup that lies under `backup/` in the store of `keeper`, which has no hosts.
-fn with_backup(lab: &Lab, keeper: &Lab, verb: &str, words: &str) -> Command {
+pub fn with_backup(lab: &Lab, keeper: &Lab, verb: &str, words: &str) -> Command {
     let ((endpoint, url), spec) = (keeper.bucket_location(), keeper.spec());
     let mut command = on_bucket(lab, &format!("{verb} {url}/backup {words}"));
     command.env("ROOST_BACKUP_ENDPOINT", endpoint);

@@ -55,6 +55,7 @@ mod secrets;
 mod sleep;
 mod slow_bucket;
 mod streams;
+mod tenants;
 mod tokens;
 mod tunnels;
 mod updates;
