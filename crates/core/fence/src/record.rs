@@ -297,6 +297,8 @@ tagged! {
         /// When it stops being good.
         pub expires_unix_ms: u64,
     } tagged {
+        /// The project's token that made it, and with which it ends.
+        ignorable maker: Option<Name>,
     }
 }
 
@@ -319,10 +321,13 @@ tagged! {
 
 impl State {
     /// Carries on the mark that `last` has reserved, if any: a machine takes it, and another
-    /// tombstone keeps it reserved.
+    /// tombstone keeps it reserved. A project's machine does not, since the project cannot see or revoke
+    /// the tokens that have the mark.
     pub(crate) fn take_reserved_mark(&mut self, last: &Record) {
         match (self, last.next_mark()) {
-            (Self::Machine(machine), mark @ Some(_)) => machine.mark = mark,
+            (Self::Machine(machine), mark @ Some(_)) if machine.profile.project.is_none() => {
+                machine.mark = mark
+            }
             (Self::Tombstone(tombstone), mark @ Some(_)) => tombstone.next_mark = mark,
             _ => {}
         }

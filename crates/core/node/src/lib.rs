@@ -98,7 +98,7 @@ pub use roost_gossip::Query;
 pub use roost_types::tuning::REQUEST_DEADLINE;
 pub use routing::RoutedCall;
 pub use tuning::admission::MAX_GUEST_CONCURRENCY;
-pub use tuning::api::{MAX_FORKS, MAX_OWNERS_ASKED, OWNERS_ASKED_AT_ONCE};
+pub use tuning::api::{MAX_FORKS, MAX_OWNERS_ASKED, MAX_PROJECT_TOKENS, OWNERS_ASKED_AT_ONCE};
 pub use tuning::background::SAME_SIGNAL_WITHIN;
 pub use tuning::machine::FINISH_REQUESTS_FOR;
 pub use tuning::reconcile::MAX_SLEEPERS_CLAIMED;

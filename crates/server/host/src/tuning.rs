@@ -166,6 +166,10 @@ pub const BOOST_FOR: Duration = Duration::from_millis(250);
 pub const MAX_USAGE_BYTES: usize = 4 << 10;
 /// The longest query of a signed URL. Linux's longest path fits, with every byte escaped.
 pub const MAX_SIGNED_QUERY_BYTES: usize = 16 << 10;
+/// A signed URL is tried with so many of a project's tokens for each of its sandboxes, and then with its
+/// other tokens until the search has made [`MAX_FURTHER_SIGNATURES`]. Each takes a few microseconds.
+pub const SIGNERS_ALWAYS_TRIED: usize = 16;
+pub const MAX_FURTHER_SIGNATURES: usize = 250_000;
 /// How many signed URLs that name no sandbox may wait for the search of the replica.
 pub const MAX_WAITING_SIGNED_URLS: usize = 1024;
 

@@ -63,6 +63,10 @@ pub struct LeaseRecord {
     /// Whether its holder ended it so that other hosts should take its machines, which are all saved.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_handed_over: bool,
+    /// Whether its holder accepts links, access tokens and upload URLs that name the tokens which they
+    /// were derived from. Hosts hand those out only while every holder does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_sources: bool,
     /// Only a build of format 4 or 5 fills this in, or acts on it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     vouches_for: Vec<IncarnationId>,
@@ -94,6 +98,7 @@ impl LeaseRecord {
             group,
             may_starve: false,
             is_handed_over: false,
+            checks_sources: max_format >= FleetFormat::V6,
             vouches_for: Vec::new(),
         }
     }

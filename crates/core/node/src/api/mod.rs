@@ -5,7 +5,7 @@
 //! | `create` | creating and forking a machine, with `forks`, `names`, `profiles` and `placement` |
 //! | `machines` | waking, suspending, checkpointing and deleting one, by way of `command` and `saves` |
 //! | `status`, `search`, `observe` | describing and listing machines |
-//! | `hosts`, `volumes`, `images`, `tokens` | the other things that the API has |
+//! | `hosts`, `volumes`, `images`, `tokens`, `token_makers` | the other things that the API has |
 //! | `projects` | confining calls to a project, its quotas and its usage |
 //! | `secrets` | telling every host that a secret has changed |
 //! | `events` | telling a project what happens to its machines |
@@ -28,6 +28,7 @@ mod saves;
 mod search;
 mod secrets;
 mod status;
+mod token_makers;
 pub(crate) mod tokens;
 mod volumes;
 
@@ -102,6 +103,7 @@ pub(crate) struct NodeState {
     state_hints: Recent<Name, (Epoch, MachineState)>,
     draining_hints: Recent<IncarnationId, bool>,
     token_lookups: TokenLookups,
+    source_checkers: token_makers::SourceCheckers,
     projects: Projects,
     readers: events::Readers,
     images: KnownImages,
@@ -135,6 +137,7 @@ impl Node {
             state_hints: Recent::new(HINTS_LAST),
             draining_hints: Recent::new(HINTS_LAST),
             token_lookups: TokenLookups::default(),
+            source_checkers: Default::default(),
             projects: Projects::default(),
             readers: events::Readers::default(),
             images: KnownImages::default(),

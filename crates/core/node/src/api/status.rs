@@ -107,20 +107,18 @@ impl Node {
         rows.iter().filter_map(|row| self.describe(&local, row)).collect()
     }
 
-    /// The first Linux machine in this host's replica whose name `fits`. This may look at them all.
-    pub async fn find_linux_machine(
-        &self,
-        fits: impl Fn(&Name) -> bool + Send + 'static,
-    ) -> Option<Name> {
-        let local = self.local();
-        let is_linux = |row: &Row| {
-            row.machine().is_some_and(|it| it.settings.image.as_str() != Settings::PROBE_IMAGE)
-        };
-        let scan = move || {
-            let mut rows = crate::replica::machine_rows(local.gossip(), None);
-            rows.find(|row| is_linux(row) && fits(row.name())).map(|row| row.name().clone())
-        };
-        self.env().offload_for_client(scan).await
+    /// Every Linux machine in the replica, with its project. It is slow to go through them all.
+    pub fn linux_machines(&self) -> impl Iterator<Item = (Name, Option<Name>)> {
+        crate::replica::machine_rows(&self.host.gossip, None).filter_map(|row| {
+            let machine =
+                row.machine().filter(|it| it.settings.image.as_str() != Settings::PROBE_IMAGE)?;
+            Some((row.name().clone(), machine.project.clone()))
+        })
+    }
+
+    /// Whose the replica takes `machine` to be, unless it lacks that machine.
+    pub fn shown_project_of(&self, machine: &Name) -> Option<Option<Name>> {
+        Some(self.host.gossip.get(&LogName::machine(machine))?.machine()?.project.clone())
     }
 
     /// Whether this host's replica has a machine of this name.

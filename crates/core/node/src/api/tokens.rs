@@ -81,8 +81,9 @@ impl Node {
     /// Records a new token, durably. Its `id` has never been used before, and is qualified with its
     /// project if it has one.
     pub async fn create_token(&self, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
-        let id = token.id.clone();
-        let create = self.see_through(create_token(self.local(), token, machines));
+        self.check_room_for_token()?;
+        let (id, maker) = (token.id.clone(), self.token.clone());
+        let create = self.see_through(create_token(self.local(), token, machines, maker));
         let Some(project) = id.project() else { return create.await };
         let life = self.open_project(&project).await?.life();
         create.await?;
@@ -102,7 +103,7 @@ impl Node {
         let revoking = revoke_token(self.local(), LogName::token(&id), Class::Waiting);
         match self.see_through(revoking).await {
             Err(error) if error.code == Code::NotFound => Ok(()),
-            revoked => revoked,
+            revoked => revoked.map(drop),
         }
     }
 
@@ -130,7 +131,11 @@ impl Node {
         let local = self.local();
         let (log, deadline) = (LogName::token(&self.stored_name(id)?), self.deadline());
         let revoked = self.see_through(revoke_token(local, log.clone(), Class::Waiting)).await;
-        self.or_delete_damaged(revoked, log, deadline).await
+        let is_projects = |it: &Token| it.machines.is_empty() && log.name.project().is_some();
+        if matches!(&revoked, Ok(Some(State::Token(token))) if is_projects(token)) {
+            self.sweep_tokens_made_by(log.name.clone()).await;
+        }
+        self.or_delete_damaged(revoked.map(drop), log, deadline).await
     }
 
     /// A token and the machines that it is for, as the bucket has them.
@@ -294,10 +299,13 @@ async fn create_token(
     local: Arc<LocalIncarnation>,
     token: TokenInfo,
     machines: Vec<Name>,
+    maker: Option<Name>,
 ) -> Result<()> {
     let (log, expires_unix_ms) =
         (local.fence.log(LogName::token(&token.id)), token.expires_unix_ms);
-    let state = |birth| State::Token(Box::new(Token::new(birth, machines, expires_unix_ms)));
+    let state = |birth| {
+        State::Token(Box::new(Token { maker, ..Token::new(birth, machines, expires_unix_ms) }))
+    };
     // Only a reconciler that gave up waiting for this birth can have taken its place.
     let writer = log.claim_for_birth(None, state, Class::Waiting).await?;
     let writer = writer.map_err(|_| Code::Unavailable.because("the bucket was too slow"))?;
@@ -306,16 +314,16 @@ async fn create_token(
 }
 
 /// Writes a token's tombstone. An id is never reused, so the write is harmless however late it
-/// lands.
+/// lands. Returns what the log had, unless that is lost.
 pub(crate) async fn revoke_token(
     local: Arc<LocalIncarnation>,
     log: LogName,
     class: Class,
-) -> Result<()> {
+) -> Result<Option<State>> {
     let log = local.fence.log(log);
     let is_known = local.gossip().get(log.name()).is_some();
     let Some(Tail { record: last, .. }) = log.tail(class).await? else {
-        return revoke_lost_token(&local, &log, is_known, class).await;
+        return revoke_lost_token(&local, &log, is_known, class).await.map(|()| None);
     };
     let Some(birth) = last.birth() else {
         local.replica.observe(log.name(), &last);
@@ -326,7 +334,7 @@ pub(crate) async fn revoke_token(
     let stamp = last.next();
     local.gossip().publish(Row { key: log.name().clone(), stamp, value: Value::Gone });
     collect_deleted(&local.env, &local.fence, log.name().clone(), birth.position);
-    Ok(())
+    Ok(Some(last.state))
 }
 
 /// Revokes a token that has no log, if the replica or the index shows that it was made. Hosts that

@@ -133,6 +133,21 @@ impl ActorContext {
             return Err(RouteError::Failed(Code::Unavailable.because("the bucket was too slow")));
         }
 
+        let machine = self.newborn(create, last, birth);
+        let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
+        if let Ok(writer) = &claimed {
+            machines.host.events.record(roost_types::EventKind::Created, &self.name, writer.last());
+        }
+        Ok(claimed.map(|machine| Acquired::Claimed {
+            machine: Box::new(machine),
+            volume,
+            wakes: false,
+        }))
+    }
+
+    /// The machine that `create` asks for, as it is at its `birth` after `last`.
+    fn newborn(&self, create: &Create, last: Option<&Record>, birth: Birth) -> Machine {
+        let (machines, epoch) = (&self.machines, Record::next_epoch(last));
         let owner = self.lease.incarnation().clone();
         let receipt = Receipt {
             request: create.request,
@@ -152,18 +167,12 @@ impl ActorContext {
             Vec::new(),
             create.forked.as_ref().map(|fork| fork.origin.clone()),
         );
+        // A token that forks its machine is good for the fork, whoever's project that is in.
+        machine.mark = create.life.and(last).and_then(Record::next_mark);
         // A sandbox runs from its birth, so its first wake has no mark to write and wait for.
         let now_unix_ms = machines.host.parts.bucket.unix_time_ms();
         machine.keeps_running = create.profile.purpose.is_sandbox()
             && create.profile.timeout_unix_ms.is_some_and(|at| at > now_unix_ms);
-        let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
-        if let Ok(writer) = &claimed {
-            machines.host.events.record(roost_types::EventKind::Created, &self.name, writer.last());
-        }
-        Ok(claimed.map(|machine| Acquired::Claimed {
-            machine: Box::new(machine),
-            volume,
-            wakes: false,
-        }))
+        machine
     }
 }

@@ -42,6 +42,8 @@ pub const OWNERS_ASKED_AT_ONCE: usize = 32;
 
 /// How many tokens, or names for one new token, may be looked up at once.
 pub const TOKEN_LOOKUPS_AT_ONCE: usize = 32;
+/// With so many tokens, a project can make no more. The operator can still make one for it.
+pub const MAX_PROJECT_TOKENS: usize = 10_000;
 /// How many revoked tokens a host remembers, and how many valid ones that it has looked up, so that
 /// showing one again costs no lookup.
 pub const MAX_REMEMBERED_TOKENS: usize = 1 << 16;

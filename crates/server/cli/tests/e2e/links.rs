@@ -24,7 +24,7 @@ pub async fn cookie_of(maker: &Client, machine: &str, address: &str, fields: Val
     answer.header("set-cookie").unwrap().split(';').next().unwrap().to_owned()
 }
 
-async fn status_with(client: &Client, cookie: &str, address: &str) -> u16 {
+pub async fn status_with(client: &Client, cookie: &str, address: &str) -> u16 {
     let visit = Request::machine(address, Method::GET, "/").header("cookie", cookie);
     client.without_token().send(&visit).await.unwrap().status.as_u16()
 }

@@ -22,6 +22,7 @@ mod crash_monitor;
 mod damage;
 mod dashboard;
 mod deadlines;
+mod derived_tokens;
 mod dev;
 mod doctor;
 mod egress;

@@ -1,6 +1,7 @@
 //! Projects: what their tokens reach, their quotas, the audit lines and usage.
 
 use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::backups::on_bucket;
 use crate::harness::processes::{roost, succeeds};
@@ -339,4 +340,30 @@ async fn a_fleet_of_format_5_refuses_projects() {
     let create = post("/v1/projects").json(&json!({"name": "alpha"}));
     assert_eq!(refusal(lab.client(0).call(&create).await), 422);
     assert!(lab.objects("projects/").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_call_whose_body_comes_after_its_project_was_deleted_gives_the_next_of_its_name_nothing()
+{
+    let lab = Lab::start(1).await;
+    let operator = lab.client(0);
+    let first = project(&operator, "alpha", json!({})).await;
+    let body = r#"{"name": "slow", "value": "x"}"#;
+    let head = format!(
+        "POST /v1/secrets HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {}\r\n\
+         expect: 100-continue\r\ncontent-length: {}\r\nconnection: close\r\n\r\n",
+        first.token().unwrap(),
+        body.len()
+    );
+    let mut slow = tokio::net::TcpStream::connect(operator.addr()).await.unwrap();
+    slow.write_all(head.as_bytes()).await.unwrap();
+    slow.read_u8().await.unwrap();
+
+    operator.call(&delete("/v1/projects/alpha")).await.unwrap();
+    let second = project(&operator, "alpha", json!({})).await;
+    let mut answer = String::new();
+    slow.write_all(body.as_bytes()).await.unwrap();
+    slow.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.contains("HTTP/1.1 401"), "{answer}");
+    assert!(names(&second, "secrets").await.is_empty());
 }

@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 use super::Api;
 use super::extract::{IfEpoch, Input, MachineCall, Named, Reply, bearer};
 use super::machines::at_epoch;
-use crate::auth::Link;
+use crate::auth::{Link, Source};
 use crate::error::ErrorBody;
 use crate::ingress::{claims_tls, path_of_link};
 
@@ -64,11 +64,16 @@ pub async fn create(
     let moving = || Code::Unavailable.because(format!("machine {name} is moving"));
     let life = machine.life.ok_or_else(moving)?;
     let life_ms = u64::from(new.expires_in_s.map_or(DEFAULT_LIFE_S, NonZero::get)) * 1000;
-    let expires_unix_ms = call.node.unix_time_ms() + life_ms;
-    let link = Link { machine: name, life, port, expires_unix_ms, maker: None }
-        .made_by(bearer(&headers).and_then(|token| api.tokens.info(token)));
-    let expires_unix_ms = link.expires_unix_ms;
-    let url = origin + &path_of_link(&api.tokens.sign_link(link));
+    let token = bearer(&headers);
+    let endless = Source { ids: Vec::new(), expires_unix_ms: u64::MAX };
+    let source = token.and_then(|token| api.tokens.source_of(token)).unwrap_or(endless);
+    let expires_unix_ms = source.expires_unix_ms.min(call.node.unix_time_ms() + life_ms);
+    let link = Link { machine: name, life, port, source: Source { expires_unix_ms, ..source } };
+    let secret = match api.tokens.source_to_name(&call.node, token).await {
+        Some(_) => api.tokens.prove_link(&api.vault()?.keyring, link).await?,
+        None => api.tokens.sign_link(link),
+    };
+    let url = origin + &path_of_link(&secret);
     Ok(at_epoch(machine.epoch, (StatusCode::CREATED, Json(MadeLink { url, expires_unix_ms }))))
 }
 

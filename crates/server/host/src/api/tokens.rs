@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 use roost_node::TokenInfo;
 use roost_types::{Code, Name};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::extract::{InPath, Input, Page, ProjectCall, Reply, bad};
+use super::extract::{InPath, Input, Page, ProjectCall, Reply, bad, bearer};
 use crate::error::ErrorBody;
 
 const DEFAULT_LIFE_S: u32 = 86_400;
@@ -21,14 +21,14 @@ const DEFAULT_LIFE_S: u32 = 86_400;
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
     /// Names of machines. For each, the token is good for the machine that has the name now, or for
-    /// the next one if the name is free, and only until that machine is deleted. A project may name
-    /// only machines that it has.
+    /// the next one if the name is free and no project takes it, and only until that machine is deleted. A
+    /// project may name only machines that it has.
     #[schema(value_type = Option<Vec<Label>>, min_items = 1)]
     machines: Option<Vec<Name>>,
     /// A project's name. Only the operator may make a token for a project.
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,58}[a-z0-9])?$")]
     project: Option<Name>,
-    /// How long it is good for.
+    /// How long it is good for. One that a project's token makes ends with that token at the latest.
     #[schema(default = 86400, minimum = 1, format = Int64, maximum = 4294967295u32)]
     expires_in_s: Option<u32>,
 }
@@ -96,6 +96,7 @@ pub struct Identified {
 pub async fn create(
     State(api): State<Arc<Api>>,
     call: ProjectCall,
+    headers: HeaderMap,
     Input(NewToken { machines, project, expires_in_s }): Input<NewToken>,
 ) -> Reply<(StatusCode, Json<Token>)> {
     if machines.as_ref().is_some_and(Vec::is_empty) || expires_in_s == Some(0) {
@@ -116,7 +117,11 @@ pub async fn create(
     api.tokens.check_room(&machines)?;
     let lives = call.node.lives(&machines, call.node.deadline()).await?;
     let claimed = machines.iter().cloned().zip(lives).collect();
-    let (info, secret) = api.tokens.mint(project, claimed, call.node.unix_time_ms() + life_ms)?;
+    let expires_unix_ms = call.node.unix_time_ms() + life_ms;
+    let (info, secret) = match bearer(&headers).and_then(|token| api.tokens.info(token)) {
+        Some(maker) => api.tokens.mint_under(maker, claimed, expires_unix_ms)?,
+        None => api.tokens.mint(project, claimed, expires_unix_ms)?,
+    };
     call.node.create_token(info.clone(), machines.clone()).await?;
     tracing::info!(id = %info.id, ?machines, "made a token");
     Ok((StatusCode::CREATED, Json(Token { token: Some(secret), machines, ..info.into() })))

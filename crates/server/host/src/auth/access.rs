@@ -11,53 +11,63 @@ use roost_node::{MachineInfo, Node, Target};
 use roost_types::codec::Format;
 use roost_types::{Code, Env, Epoch, Instant, Life, Name, Result};
 
-use super::{Claims, HALF_TAG_BYTES, PREFIX, Tokens, UnverifiedToken};
+use super::{Claims, HALF_TAG_BYTES, PREFIX, Source, Tokens, UnverifiedToken};
 use crate::tuning::{ACCESS_TOKEN_TRUST, MAX_CONFIRMED_ACCESS_TOKENS};
 
 /// The hashes of the tokens that were found to fit their machines, and until when that counts.
 pub type Confirmed = Mutex<HashMap<blake3::Hash, Instant>>;
 
+fn claims(machine: &Name, life: Life, runs_commands: bool, source: Option<&Source>) -> Claims {
+    let machine = machine.clone();
+    match source.cloned() {
+        Some(source) => Claims::Derived { machine, life, runs_commands, source },
+        None if runs_commands => Claims::Sandbox(machine, life),
+        None => Claims::Traffic(machine, life),
+    }
+}
+
 impl Tokens {
     /// The token that the holder of `token` is given for working in `machine`. It never grants more
-    /// than `token` does. None if the machine's life is not known.
-    pub fn for_sandbox(&self, machine: &MachineInfo, token: &[u8]) -> Option<String> {
-        self.derive(Claims::Sandbox, machine, token)
+    /// than `token` does, and ends with `source`. None if the machine's life is not known.
+    pub fn for_sandbox(
+        &self,
+        machine: &MachineInfo,
+        token: &[u8],
+        source: Option<&Source>,
+    ) -> Option<String> {
+        if self.is_operators(token) || self.is_projects(token) {
+            return self.derive(machine, true, source);
+        }
+        Some(String::from_utf8_lossy(token).into_owned())
     }
 
-    /// The same, for reaching the machine's servers. E2B's users hand this one on to others.
-    pub fn for_traffic(&self, machine: &MachineInfo, token: &[u8]) -> Option<String> {
-        self.derive(Claims::Traffic, machine, token)
+    /// The same, for reaching only the machine's servers. E2B's users hand this one on to others.
+    pub fn for_traffic(&self, machine: &MachineInfo, source: Option<&Source>) -> Option<String> {
+        self.derive(machine, false, source)
     }
 
     /// Whether `token` is of the kind that [`Tokens::for_traffic`] makes.
     pub fn is_for_traffic(&self, token: &[u8]) -> bool {
-        self.read(token).is_some_and(|it| matches!(it.claims, Claims::Traffic(..)))
+        let claims = self.read(token).map(|it| it.claims);
+        matches!(claims, Some(Claims::Traffic(..) | Claims::Derived { runs_commands: false, .. }))
     }
 
     /// The access token of a machine that E2B's API has made. Its name was generated, so it is the first
     /// of that name.
-    pub fn of_sandbox_named(&self, name: &Name) -> String {
-        self.access_token(&Claims::Sandbox(name.clone(), Life(Epoch(1))), None)
+    pub fn of_sandbox_named(&self, name: &Name, source: Option<&Source>) -> String {
+        self.access_token(&claims(name, Life(Epoch(1)), true, source), None)
     }
 
     fn derive(
         &self,
-        kind: fn(Name, Life) -> Claims,
         machine: &MachineInfo,
-        token: &[u8],
+        runs_commands: bool,
+        source: Option<&Source>,
     ) -> Option<String> {
-        let life = machine.life?.unmarked();
-        if !self.is_operators(token) && !self.is_projects(token) {
-            return Some(String::from_utf8_lossy(token).into_owned());
-        }
+        let claims = claims(&machine.name, machine.life?.unmarked(), runs_commands, source);
         // A sandbox that has just been made comes with no profile.
         let profile = machine.profile.as_ref().filter(|it| !it.purpose.is_sandbox());
-        Some(
-            self.access_token(
-                &kind(machine.name.clone(), life),
-                profile.map(|it| it.created_unix_ms),
-            ),
-        )
+        Some(self.access_token(&claims, profile.map(|it| it.created_unix_ms)))
     }
 
     /// Signs what the URL of an upload allows. No token can have this for its tag.

@@ -11,11 +11,13 @@
 //! has that id on record. Its tag, made with the fleet's identity, only tells a token that gossip
 //! has yet to bring from junk that is not worth a look in the bucket. A sandbox's access token is on
 //! no record, and is good by its tag, which is made with the operator's token and that identity.
+//! Whatever is derived from a token on record also names that as its [`Source`], and ends with it.
 //! `journal/decisions/tokens.md` says why.
 
 mod access;
 mod links;
 mod redact;
+mod source;
 
 use std::sync::OnceLock;
 
@@ -23,10 +25,11 @@ use constant_time_eq::constant_time_eq;
 use roost_node::{Credential, Node, TokenInfo};
 use roost_types::codec::Format;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Env, Epoch, Error, Instant, Life, Name, ProjectId, Result};
+use roost_types::{Code, Encrypted, Env, Epoch, Error, Instant, Life, Name, ProjectId, Result};
 use serde::{Deserialize, Serialize};
 
 pub use self::links::Link;
+pub use self::source::Source;
 
 const PREFIX: &str = "e2b_";
 /// About 165 machines with the longest names, and 360 with generated ones.
@@ -102,7 +105,8 @@ enum Claims {
     Sandbox(Name, Life),
     /// Like an access token, but it runs no command.
     Traffic(Name, Life),
-    /// New in format 6. It is for the whole project, unless it names machines.
+    /// New in format 6. It is for the whole project, unless it names machines. Their list may end with
+    /// the id of the token that made it, which is no machine's name.
     Project {
         secret: [u8; 16],
         expires_unix_ms: u64,
@@ -110,7 +114,19 @@ enum Claims {
         project: Name,
     },
     /// New in format 6. It is no token: it counts only in a link's URL or cookie.
-    Link(Link),
+    Link(links::SignedLink),
+    /// In place of `Sandbox` or `Traffic`, if it was fetched with a token that is on record.
+    Derived {
+        machine: Name,
+        life: Life,
+        runs_commands: bool,
+        source: Source,
+    },
+    /// In place of `Link`, likewise.
+    DerivedLink {
+        link: Link,
+        proof: Encrypted,
+    },
 }
 
 impl Claims {
@@ -133,11 +149,13 @@ impl Claims {
             Self::Project { machines, project, .. } if machines.is_empty() => {
                 Caller::Project(project)
             }
-            Self::Machines { machines, .. } | Self::Project { machines, .. } => {
+            Self::Machines { mut machines, .. } | Self::Project { mut machines, .. } => {
+                machines.pop_if(|(name, _)| name.project().is_some());
                 Caller::Tenant(machines)
             }
             Self::Sandbox(name, life) | Self::Traffic(name, life) => Caller::Sandbox(name, life),
-            Self::Link(_) => Caller::Stranger,
+            Self::Derived { machine, life, .. } => Caller::Sandbox(machine, life),
+            Self::Link(_) | Self::DerivedLink { .. } => Caller::Stranger,
         }
     }
 }
@@ -227,13 +245,14 @@ impl Tokens {
         let Some(UnverifiedToken { claims, has_our_tag }) = self.read(token) else {
             return Ok(Caller::Stranger);
         };
-        let is_valid = match claims.info(token) {
-            Some(TokenInfo { id, expires_unix_ms }) => {
-                let node = node.ok_or_else(crate::error::starting)?;
-                node.unix_time_ms() < expires_unix_ms
-                    && node.token_stands(&id, has_our_tag, deadline).await?
+        let is_on_record = matches!(claims, Claims::Machines { .. } | Claims::Project { .. });
+        let is_valid = match claims.source(token) {
+            Some(source) if is_on_record || has_our_tag => {
+                source
+                    .stands(node.ok_or_else(crate::error::starting)?, has_our_tag, deadline)
+                    .await?
             }
-            None => has_our_tag && !matches!(claims, Claims::Project { .. }),
+            _ => has_our_tag && !is_on_record,
         };
         Ok(if is_valid { claims.into_caller() } else { Caller::Stranger })
     }
@@ -282,14 +301,29 @@ impl Tokens {
         Ok((claims.info(token.as_bytes()).expect("it is to be on record"), token))
     }
 
+    /// The same, for `machines` of the project whose token is `maker`. It ends with that token.
+    pub fn mint_under(
+        &self,
+        maker: TokenInfo,
+        mut machines: Vec<(Name, Life)>,
+        expires_unix_ms: u64,
+    ) -> Result<(TokenInfo, String)> {
+        machines.push((maker.id.clone(), Life(Epoch::default())));
+        // It expires just before its maker, which the search for a URL's signer thus tries first.
+        self.mint(maker.id.project(), machines, expires_unix_ms.min(maker.expires_unix_ms - 1))
+    }
+
     /// The keys that may have tagged `claims`.
     fn keys_for(&self, claims: &Claims) -> impl Iterator<Item = &[u8; 32]> {
         let (key, older) = match claims {
-            Claims::Project { .. } => (self.lasting_key.get(), &[][..]),
-            Claims::Machines { .. } => (self.lasting_key.get(), &self.tag_keys[..]),
-            Claims::Sandbox(..) | Claims::Traffic(..) | Claims::Link(_) => {
-                (self.sandbox_key.get(), &[][..])
+            Claims::Project { .. } | Claims::DerivedLink { .. } => {
+                (self.lasting_key.get(), &[][..])
             }
+            Claims::Machines { .. } => (self.lasting_key.get(), &self.tag_keys[..]),
+            Claims::Sandbox(..)
+            | Claims::Traffic(..)
+            | Claims::Derived { .. }
+            | Claims::Link(_) => (self.sandbox_key.get(), &[][..]),
         };
         key.into_iter().chain(older)
     }
@@ -304,11 +338,13 @@ impl Tokens {
         let (encoded, tag) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
         let claims = Claims::decode(encoded).ok()?;
         // The rest of an access token's tag is for `Tokens::fits_machine` to check.
-        let known = if matches!(claims, Claims::Sandbox(..) | Claims::Traffic(..)) {
-            HALF_TAG_BYTES
-        } else {
-            tag.len()
-        };
+        let known =
+            if matches!(claims, Claims::Sandbox(..) | Claims::Traffic(..) | Claims::Derived { .. })
+            {
+                HALF_TAG_BYTES
+            } else {
+                tag.len()
+            };
         let has_our_tag = self.signers().flat_map(|it| it.keys_for(&claims)).any(|key| {
             constant_time_eq(&blake3::keyed_hash(key, encoded).as_bytes()[..known], &tag[..known])
         });
@@ -362,7 +398,7 @@ mod tests {
     #[test]
     fn an_access_token_is_good_in_no_other_fleet_nor_in_a_copy_of_its_own() {
         let ours = in_fleet("op", "ours", "here");
-        let token = ours.of_sandbox_named(&"vole".parse().unwrap());
+        let token = ours.of_sandbox_named(&"vole".parse().unwrap(), None);
         for (id, prefix, is_good) in
             [("ours", "here", true), ("theirs", "here", false), ("ours", "there", false)]
         {
@@ -395,7 +431,8 @@ mod tests {
     #[test]
     fn during_a_rotation_the_other_operators_token_is_kept_from_guests_and_its_access_tokens_are_good()
      {
-        let token = in_fleet("old", "fleet", "prefix").of_sandbox_named(&"vole".parse().unwrap());
+        let token =
+            in_fleet("old", "fleet", "prefix").of_sandbox_named(&"vole".parse().unwrap(), None);
         let tokens = Tokens::new("new", "key", &[]).also_accepting("old");
         tokens.join_fleet("fleet", "prefix");
         assert!(tokens.read(token.as_bytes()).unwrap().has_our_tag);
@@ -415,7 +452,7 @@ mod tests {
     #[test]
     fn an_access_token_ends_with_the_operators_token_and_is_kept_from_guests() {
         let tokens = in_fleet("op", "fleet", "prefix");
-        let token = tokens.of_sandbox_named(&"vole".parse().unwrap());
+        let token = tokens.of_sandbox_named(&"vole".parse().unwrap(), None);
         assert!(tokens.read(token.as_bytes()).unwrap().has_our_tag);
         assert!(!in_fleet("new", "fleet", "prefix").read(token.as_bytes()).unwrap().has_our_tag);
         let mut headers = http::HeaderMap::new();

@@ -83,7 +83,7 @@ mod tests {
         let operators = "an-operators-long-token";
         let tokens = Tokens::new(operators, "key", &[]);
         tokens.join_fleet("fleet", "prefix");
-        let minted = tokens.of_sandbox_named(&"vole".parse().unwrap());
+        let minted = tokens.of_sandbox_named(&"vole".parse().unwrap(), None);
         for token in [operators, &minted] {
             for value in ["auth=Bearer%20{}", "%22{}%22", "token_{}", "{}_x"] {
                 assert!(tokens.is_in(value.replace("{}", token).as_bytes()), "{token} in {value}");

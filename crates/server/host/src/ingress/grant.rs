@@ -1,12 +1,13 @@
 //! Ends a request once whatever let it in has ended, since an open shell is the whole machine.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_node::{Node, REQUEST_DEADLINE, TokenInfo};
+use roost_node::{Node, REQUEST_DEADLINE};
 use roost_peer::{Broken, Content, ContentStream, Piece};
 use roost_types::tuning::ACCESS_RECHECK_INTERVAL;
 use roost_types::{Code, Env, Error, Instant, Name, Result};
 
 use super::cut_off::cut_off;
+use crate::auth::Source;
 
 /// A request's right to its machine, which may end while that machine lives.
 #[derive(Clone)]
@@ -23,14 +24,8 @@ pub struct Grant {
 pub enum Basis {
     /// Only that this port of this machine was public.
     Public(Name, Option<u16>),
-    /// A token or a link, which ends at its time, or when the `token` with this id is revoked.
-    Secret { expires_unix_ms: u64, token: Option<Name> },
-}
-
-impl From<TokenInfo> for Basis {
-    fn from(TokenInfo { id, expires_unix_ms }: TokenInfo) -> Self {
-        Self::Secret { expires_unix_ms, token: Some(id) }
-    }
+    /// A token or a link.
+    Secret(Source),
 }
 
 /// The error for a request whose grant has ended while it waited for its answer.
@@ -96,13 +91,7 @@ impl Grant {
         // A public port does not stand in for a token that has ended. The replica may be wrong about
         // that, and the owner checks it only for requests that came without a token.
         match basis {
-            Basis::Secret { expires_unix_ms, .. } if node.unix_time_ms() >= *expires_unix_ms => {
-                Ok(false)
-            }
-            Basis::Secret { token: Some(id), .. } => {
-                node.token_stands(id, true, env.now() + REQUEST_DEADLINE).await
-            }
-            Basis::Secret { token: None, .. } => Ok(true),
+            Basis::Secret(source) => source.stands(node, true, env.now() + REQUEST_DEADLINE).await,
             Basis::Public(machine, port) => {
                 Ok(node.is_public(machine, *port, &mut Some(env.now())) == Some(true))
             }

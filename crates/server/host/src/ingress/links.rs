@@ -52,7 +52,8 @@ impl Ingress {
                     "this link has expired, has been revoked or is not whole; ask for a new one";
                 Code::Unauthorized.because(why)
             })?;
-        let left_s = link.expires_unix_ms.saturating_sub(self.node.unix_time_ms()).div_ceil(1000);
+        let left_s =
+            link.source.expires_unix_ms.saturating_sub(self.node.unix_time_ms()).div_ceil(1000);
         let (prefix, secure) = if has_tls { (HOST_ONLY, "; Secure") } else { ("", "") };
         let cookie = format!(
             "{prefix}{KEY}{secret}; Path=/; Max-Age={left_s}; HttpOnly; SameSite=Lax{secure}"
@@ -92,13 +93,11 @@ impl Ingress {
         address: (&Name, Option<u16>),
         deadline: Instant,
     ) -> Result<Option<Link>> {
-        let link = self.tokens.read_link(secret).filter(|link| {
-            (&link.machine, link.port) == address && self.node.unix_time_ms() < link.expires_unix_ms
-        });
-        Ok(match link.as_ref().and_then(|link| link.maker.as_ref()) {
-            Some(maker) if !self.node.token_stands(maker, true, deadline).await? => None,
-            _ => link,
-        })
+        let link = self.tokens.read_link(&self.keyring, secret).await?;
+        let Some(link) = link.filter(|link| (&link.machine, link.port) == address) else {
+            return Ok(None);
+        };
+        Ok(link.source.stands(&self.node, true, deadline).await?.then_some(link))
     }
 }
 

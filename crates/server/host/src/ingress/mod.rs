@@ -236,8 +236,9 @@ impl Ingress {
         let credential = caller.at_address(machine);
         let grant = |basis| Some(Grant::new(env, node, basis));
         if credential != Credential::None {
-            let token = token.filter(|_| matches!(caller, Caller::Tenant(_) | Caller::Project(_)));
-            Ok((caller.project(), credential, token.and_then(|it| grant(tokens.info(it)?.into()))))
+            let token = token.filter(|_| caller != Caller::Operator);
+            let source = token.and_then(|token| tokens.source_of(token));
+            Ok((caller.project(), credential, source.map(Basis::Secret).and_then(grant)))
         } else if port == agent::PORT {
             Err(caller.refused("X-Access-Token"))
         } else if is_public(&self.env, || Some(&self.node), machine, port, deadline).await {
@@ -245,9 +246,9 @@ impl Ingress {
         } else if let Some(link) =
             Box::pin(self.link_of(request, (machine, port), deadline)).await?
         {
-            let Link { machine, life, expires_unix_ms, maker: token, .. } = link;
+            let Link { machine, life, source, .. } = link;
             Connection::attribute(&request.extensions, &Caller::Sandbox(machine, life));
-            Ok((None, Credential::For(life), grant(Basis::Secret { expires_unix_ms, token })))
+            Ok((None, Credential::For(life), grant(Basis::Secret(source))))
         } else {
             Err(caller.refused("Roost-Token"))
         }

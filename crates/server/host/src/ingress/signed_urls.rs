@@ -2,20 +2,26 @@
 //! sandbox's access token. A host can make that token again, so it stores nothing.
 //!
 //! When all sandboxes share the API's URL, such a URL does not even name its sandbox. The host then
-//! tries the token of every sandbox in its replica.
+//! tries the token of every sandbox in its replica. Nor does it say which of a project's tokens fetched
+//! that access token, so the host tries those too.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use constant_time_eq::constant_time_eq;
 use http::{HeaderValue, Method, Request, Uri};
 use ring::digest::SHA256;
+use roost_node::{MAX_PROJECT_TOKENS, Node};
 use roost_types::{Code, Error, Instant, Name, Result};
 use serde::Deserialize;
 use tokio::sync::{Mutex, Semaphore};
 
 use super::Ingress;
-use crate::tuning::{MAX_SIGNED_QUERY_BYTES, MAX_WAITING_SIGNED_URLS};
+use crate::auth::{Source, Tokens};
+use crate::tuning::{
+    MAX_FURTHER_SIGNATURES, MAX_SIGNED_QUERY_BYTES, MAX_WAITING_SIGNED_URLS, SIGNERS_ALWAYS_TRIED,
+};
 
 /// It may have no other field, since the agent has some that the signature does not cover.
 #[derive(Deserialize)]
@@ -86,6 +92,68 @@ impl SignedUrl {
     }
 }
 
+/// A sandbox, and the access token for it that has signed a URL.
+type Signer = (Name, String);
+
+/// Looks for the signer of one URL.
+struct Search<F> {
+    node: Node,
+    tokens: Arc<Tokens>,
+    has_signed: F,
+}
+
+impl<F: Fn(&str) -> bool> Search<F> {
+    fn try_one(&self, sandbox: &Name, source: Option<&Source>) -> Option<Signer> {
+        let mut tokens = self.tokens.signers().map(|it| it.of_sandbox_named(sandbox, source));
+        tokens.find(|token| (self.has_signed)(token)).map(|token| (sandbox.clone(), token))
+    }
+
+    /// Up to `limit` tokens of `project`, or of any. Those that expire last come first, since the
+    /// machine tokens among them sign nothing, and do not outlast the tokens that made them.
+    fn sources(&self, project: Option<Name>, limit: usize) -> Vec<Source> {
+        let mut tokens = self.node.clone().for_project(project).tokens(None, limit);
+        tokens.retain(|token| token.id.project().is_some());
+        tokens.sort_by_key(|token| std::cmp::Reverse(token.expires_unix_ms));
+        tokens.into_iter().map(Source::from).collect()
+    }
+
+    fn in_sandbox(&self, sandbox: &Name, limit: usize) -> Option<Signer> {
+        self.try_one(sandbox, None).or_else(|| {
+            let project = match self.node.shown_project_of(sandbox) {
+                Some(None) => return None,
+                shown => shown.flatten(),
+            };
+            self.sources(project, limit).iter().find_map(|it| self.try_one(sandbox, Some(it)))
+        })
+    }
+
+    fn everywhere(&self) -> Option<Signer> {
+        let mut sandboxes = BTreeMap::<Name, Vec<Name>>::new();
+        for (sandbox, project) in self.node.linux_machines() {
+            if let found @ Some(_) = self.try_one(&sandbox, None) {
+                return found;
+            }
+            if let Some(project) = project {
+                sandboxes.entry(project).or_default().push(sandbox);
+            }
+        }
+        let with_sources =
+            |(project, own)| (self.sources(Some(project), 2 * MAX_PROJECT_TOKENS), own);
+        let mut projects: Vec<(_, Vec<_>)> = sandboxes.into_iter().map(with_sources).collect();
+        // The smallest come first, so that no project can use up the tries of one that needs fewer.
+        projects.sort_by_key(|(sources, own)| sources.len() * own.len());
+        let pairs = |skipped, most| {
+            projects.iter().flat_map(move |(sources, own)| {
+                let sources = sources.iter().skip(skipped).take(most);
+                sources.flat_map(move |source| own.iter().map(move |sandbox| (sandbox, source)))
+            })
+        };
+        let further = pairs(SIGNERS_ALWAYS_TRIED, usize::MAX).take(MAX_FURTHER_SIGNATURES);
+        let mut all = pairs(0, SIGNERS_ALWAYS_TRIED).chain(further);
+        all.find_map(|(sandbox, source)| self.try_one(sandbox, Some(source)))
+    }
+}
+
 impl Ingress {
     /// The sandbox that a URL was signed for, which may be `named` by its address, and the token that
     /// the request is to go on with.
@@ -98,29 +166,33 @@ impl Ingress {
         if url.signature_expiration.is_some_and(|at| at < self.node.unix_time_ms() / 1000) {
             return Err(Code::Unauthorized.because("the URL's signature has expired"));
         }
-        let (has_signed, tokens) = (url.verifier(), self.tokens.clone());
-        let fits =
-            move |name: &Name| tokens.signers().any(|it| has_signed(&it.of_sandbox_named(name)));
+        let (node, tokens) = (self.node.clone(), self.tokens.clone());
+        let search = Search { node, tokens, has_signed: url.verifier() };
         let found = match named {
-            Some(name) => Some(name).filter(fits),
-            None => self.search(fits, deadline).await?,
+            Some(name) => match search.in_sandbox(&name, SIGNERS_ALWAYS_TRIED) {
+                None => {
+                    self.in_turn(move || search.in_sandbox(&name, MAX_FURTHER_SIGNATURES), deadline)
+                        .await?
+                }
+                found => found,
+            },
+            None => self.in_turn(move || search.everywhere(), deadline).await?,
         };
-        let name = found.ok_or_else(refused)?;
-        let token = self.tokens.of_sandbox_named(&name).try_into().expect("a token is plain text");
-        Ok((name, token))
+        let (name, token) = found.ok_or_else(refused)?;
+        Ok((name, token.try_into().expect("a token is plain text")))
     }
 
-    async fn search(
+    async fn in_turn(
         &self,
-        fits: impl Fn(&Name) -> bool + Send + 'static,
+        search: impl FnOnce() -> Option<Signer> + Send + 'static,
         deadline: Instant,
-    ) -> Result<Option<Name>> {
+    ) -> Result<Option<Signer>> {
         let busy = || Code::Overloaded.because("this host is checking too many signed URLs");
         let _waiting = self.searches.waiting.try_acquire().map_err(|_| busy())?;
         let turn = self.env.timeout_at(deadline, self.searches.turn.clone().lock_owned()).await;
         let turn = turn.map_err(|_| busy())?;
         // The search keeps its turn even if its client leaves.
-        Ok(self.node.find_linux_machine(move |name| (&turn, fits(name)).1).await)
+        Ok(self.env.offload_for_client(move || (&turn, search()).1).await)
     }
 }
 

@@ -14,7 +14,7 @@ use http::{HeaderMap, StatusCode};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use roost_listener::SEND_BUFFERS;
-use roost_node::{Credential, TokenInfo};
+use roost_node::Credential;
 use roost_peer::{Broken, Content, ContentStream, Piece};
 use roost_types::{Code, Epoch, Instant, Name, Result, TraceId};
 use tokio::sync::mpsc;
@@ -25,8 +25,9 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 
 use super::forward::{Framing, GuestResponse, RequestHead};
-use super::grant::{self, Grant};
+use super::grant::{self, Basis, Grant};
 use super::{Ingress, RoutedRequest, agent, deadline_of_request, headers, response};
+use crate::auth::Source;
 use crate::tuning::{
     CLIENT_STALL_TIMEOUT, HALF_CLOSE_TIMEOUT, MAX_TUNNEL_MESSAGE_BYTES, TUNNEL_PING_INTERVAL,
     TUNNEL_READ_BYTES, UPSTREAM_BYTES,
@@ -59,13 +60,13 @@ impl Ingress {
         &self,
         machine: &Name,
         destination: Destination,
-        (credential, token): (Credential, Option<TokenInfo>),
+        (credential, token): (Credential, Option<Source>),
         arrived: Instant,
     ) -> Result<Tunnel> {
         self.env.formats().require_v6("a tunnel")?;
         self.node.check_pace()?;
         let guard = self.in_flight.acquire(machine, self.node.standing_at(machine, credential))?;
-        let grant = token.map(|token| Grant::new(&self.env, &self.node, token.into()));
+        let grant = token.map(|token| Grant::new(&self.env, &self.node, Basis::Secret(token)));
         let (to_guest, sent) = mpsc::channel(1);
         let sent = stream::try_unfold(sent, async |mut sent| {
             let bytes: Bytes = sent.recv().await.ok_or(Broken)?;

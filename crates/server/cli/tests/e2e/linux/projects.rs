@@ -5,6 +5,14 @@ use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use super::*;
 use crate::projects::project;
 
+/// What E2B's `download_url` makes of `file` and a sandbox's access `token`.
+fn signed_path(file: &str, token: &str) -> String {
+    let hash =
+        ring::digest::digest(&ring::digest::SHA256, format!("{file}:read::{token}").as_bytes());
+    let signature = BASE64_STANDARD_NO_PAD.encode(hash).replace('+', "%2B");
+    format!("/files?path={file}&signature=v1_{signature}")
+}
+
 #[tokio::test]
 async fn a_projects_sandboxes_snapshots_and_images_are_its_own_and_it_may_use_the_operators_images()
 {
@@ -25,10 +33,7 @@ async fn a_projects_sandboxes_snapshots_and_images_are_its_own_and_it_may_use_th
     let for_sandbox = alpha.with_token(made["envdAccessToken"].as_str().unwrap());
     assert_eq!(refusal(for_sandbox.machines().await), 401);
     as_alpha(format!("exec {sandbox} -- touch private")).await;
-    let signed = format!("private:read::{}", for_sandbox.token().unwrap());
-    let hash = ring::digest::digest(&ring::digest::SHA256, signed.as_bytes());
-    let signature = BASE64_STANDARD_NO_PAD.encode(hash).replace('+', "%2B");
-    let download = get(format!("/files?path=private&signature=v1_{signature}"));
+    let download = get(signed_path("private", for_sandbox.token().unwrap()));
     alpha.without_token().call(&download).await.unwrap();
     let snapshot = post(format!("/sandboxes/{sandbox}/snapshots")).json(&json!({"name": "kept"}));
     let keyed = snapshot.clone().header("idempotency-key", "key");
@@ -73,4 +78,44 @@ async fn a_projects_sandboxes_snapshots_and_images_are_its_own_and_it_may_use_th
     assert_eq!(as_alpha("exec wren -- ls private".into()).await.trim(), "private");
     assert_eq!(alpha.machine("wren").await.unwrap().image, "golden");
     as_alpha("image rm golden".into()).await;
+}
+
+#[tokio::test]
+async fn a_sandboxs_tokens_and_signed_urls_do_no_more_and_last_no_longer_than_the_key_that_fetched_them()
+ {
+    let lab = Lab::with_linux(1).await;
+    let operator = lab.client(0);
+    let kept = project(&operator, "alpha", json!({})).await;
+    let (doomed, revoke) = crate::derived_tokens::another_token(&operator).await;
+    let create = post("/sandboxes").json(&json!({"templateID": "base"}));
+    let first: Value = doomed.call_json(&create).await.unwrap();
+    let sandbox = first["sandboxID"].as_str().unwrap();
+    let connect = post(format!("/sandboxes/{sandbox}/connect")).json(&json!({"timeout": 300}));
+    let second: Value = kept.call_json(&connect).await.unwrap();
+    let read =
+        Request::machine(&format!("49983-{sandbox}"), Method::GET, "/files?path=/etc/passwd");
+    let statuses = async |fetched: &Value| {
+        let token = fetched["envdAccessToken"].as_str().unwrap();
+        let path = signed_path("/etc/passwd", token);
+        let named = Request::machine(&format!("49983-{sandbox}"), Method::GET, &path);
+        let answers = [
+            operator.with_token(token).send(&read).await,
+            operator.without_token().send(&named).await,
+            operator.without_token().send(&get(path)).await,
+        ];
+        answers.map(|answer| answer.unwrap().status.as_u16())
+    };
+    assert_eq!(statuses(&first).await, [200; 3]);
+    operator.call(&revoke).await.unwrap();
+    assert_eq!((statuses(&first).await, statuses(&second).await), ([401; 3], [200; 3]));
+    let traffic = operator.with_token(first["trafficAccessToken"].as_str().unwrap());
+    assert_eq!(refusal(traffic.status(sandbox).await), 401);
+
+    let ask = post("/v1/tokens").json(&json!({"machines": [sandbox]}));
+    let key: Value = operator.call_json(&ask).await.unwrap();
+    let holder = operator.with_token(key["token"].as_str().unwrap());
+    let third: Value = holder.call_json(&connect).await.unwrap();
+    let traffic = operator.with_token(third["trafficAccessToken"].as_str().unwrap());
+    assert_eq!(traffic.send(&read).await.unwrap().status, 401);
+    assert_eq!(refusal(traffic.delete(sandbox).await), 401);
 }

@@ -20,6 +20,7 @@ use super::templates::{date, name_meant};
 use super::{profile_of, refuse_any, snapshots, unsupported};
 use crate::api::Api;
 use crate::api::extract::{IdempotencyKey, Input, MachineCall, ProjectCall, Reply, bearer};
+use crate::auth::Source;
 use crate::error::error_response_as;
 use crate::ingress::agent::counts_as_running;
 
@@ -150,11 +151,16 @@ impl NewSandbox {
 }
 
 impl Api {
-    /// What a client needs in order to work in `machine`.
-    pub(super) fn introduce(&self, machine: &MachineInfo, headers: &HeaderMap) -> Value {
+    /// What a client needs in order to work in `machine`. The tokens in it end with `source`.
+    pub(super) fn introduce(
+        &self,
+        machine: &MachineInfo,
+        headers: &HeaderMap,
+        source: Option<&Source>,
+    ) -> Value {
         let key = bearer(headers).unwrap_or_default();
         // The life is known of every machine that has been made, or found to be a sandbox.
-        let token = self.tokens.for_sandbox(machine, key);
+        let token = self.tokens.for_sandbox(machine, key, source);
         json!({
             "sandboxID": machine.name,
             "templateID": machine.settings.image.unqualified(),
@@ -162,7 +168,7 @@ impl Api {
             "clientID": "roost",
             "envdVersion": ENVD_VERSION,
             "envdAccessToken": token,
-            "trafficAccessToken": self.tokens.for_traffic(machine, key).filter(|_| self.env.formats().has_v6()),
+            "trafficAccessToken": self.tokens.for_traffic(machine, source).filter(|_| self.env.formats().has_v6()),
             "domain": domain_with_port(&self.domain, headers),
             "cpuCount": machine.settings.cpus,
             "memoryMB": machine.settings.memory_mib,
@@ -274,7 +280,8 @@ pub async fn create(
     new.check()?;
     let machine = new.make(&api, &call.node, key.as_deref()).await?;
     start(&call.node, &machine, key.is_some()).await;
-    Ok((StatusCode::CREATED, Json(api.introduce(&machine, &headers))))
+    let source = api.tokens.source_to_name(&call.node, bearer(&headers)).await;
+    Ok((StatusCode::CREATED, Json(api.introduce(&machine, &headers, source.as_ref()))))
 }
 
 pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Json<Value>> {
@@ -328,7 +335,8 @@ pub async fn connect(
     };
     let (extended, woken) = tokio::join!(extending, waking);
     of_both_steps(extended, woken)?;
-    Ok(Json(api.introduce(&machine, &headers)))
+    let source = api.tokens.source_to_name(&call.node, bearer(&headers)).await;
+    Ok(Json(api.introduce(&machine, &headers, source.as_ref())))
 }
 
 /// How a connect went, which may have had no timeout to extend.

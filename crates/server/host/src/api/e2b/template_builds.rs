@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, Request, State};
+use bytes::Bytes;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use http::header::HOST;
 use http::{HeaderMap, StatusCode, Uri};
 use roost_image::dockerfile::{Budget, Word};
@@ -21,7 +23,7 @@ use super::templates::{date, status_of};
 use super::{refuse_any, snapshots, unsupported};
 use crate::api::Api;
 use crate::api::builds::{LongInput, pieces_of};
-use crate::api::extract::{InPath, Input, ProjectCall, Reply, bad, turn_to_upload};
+use crate::api::extract::{InPath, Input, ProjectCall, Reply, bad, bearer, turn_to_upload};
 use crate::auth::{Caller, Tokens};
 use crate::error::starting;
 
@@ -79,13 +81,33 @@ struct Ticket {
     project: Option<Name>,
     hash: String,
     expires_unix_ms: u64,
+    /// The project's token that asked for it, and with which it ends.
+    maker: Option<Name>,
     signature: String,
 }
 
 impl Ticket {
     fn signed_by(&self, tokens: &Tokens) -> blake3::Hash {
-        let Self { project, hash, expires_unix_ms, .. } = self;
-        tokens.sign_upload(json!([project, hash, expires_unix_ms]).to_string().as_bytes())
+        let mut signed = vec![json!(self.project), json!(self.hash), json!(self.expires_unix_ms)];
+        signed.extend(self.maker.iter().map(|maker| json!(maker)));
+        tokens.sign_upload(json!(signed).to_string().as_bytes())
+    }
+
+    /// Makes `body` fail unless the ticket's token stands both before it and after it.
+    fn guard<S: Stream<Item = Result<Bytes>> + Unpin>(
+        &self,
+        node: &Node,
+        body: S,
+    ) -> impl Stream<Item = Result<Bytes>> + Unpin + use<S> {
+        let check = || {
+            let node = match self.maker.clone() {
+                Some(maker) => node.clone().for_token(maker),
+                None => node.clone().for_project(self.project.clone()),
+            };
+            let refusal = async move { stream::iter(node.project_life().await.err().map(Err)) };
+            refusal.flatten_stream().boxed()
+        };
+        check().chain(body).chain(check())
     }
 }
 
@@ -98,10 +120,14 @@ pub async fn offer_upload(
 ) -> Reply<(StatusCode, Json<Value>)> {
     let is_present = api.in_time(&call.node, api.builds(&call.node).has_upload(&hash)).await?;
     let expires_unix_ms = call.node.unix_time_ms() + (KEEP_RECORDS_FOR / 12).as_millis() as u64;
+    let source = api.tokens.source_to_name(&call.node, bearer(&headers)).await;
+    let expires_unix_ms =
+        source.iter().map(|it| it.expires_unix_ms).fold(expires_unix_ms, u64::min);
     let mut ticket = Ticket {
         project: call.node.project().cloned(),
         hash,
         expires_unix_ms,
+        maker: source.and_then(|mut it| it.ids.pop()),
         signature: String::new(),
     };
     ticket.signature = ticket.signed_by(&api.tokens).to_string();
@@ -130,7 +156,8 @@ pub async fn upload(State(api): State<Arc<Api>>, request: Request) -> Reply<()> 
     roost_listener::Connection::attribute(&head.extensions, &caller);
     api.calls.admit(&head.extensions, &caller, ticket.project.as_ref())?;
     turn_to_upload(&api, &head.extensions, ticket.project.clone()).await?;
-    let (node, body) = (node.clone().for_project(ticket.project), pieces_of(body));
+    let body = ticket.guard(node, pieces_of(body));
+    let node = node.clone().for_project(ticket.project);
     Ok(api.builds(&node).receive(Some(ticket.hash), body).await.map(drop)?)
 }
 

@@ -1,0 +1,78 @@
+//! What a project's token makes: how many tokens that may be, and what becomes of them when it is revoked.
+
+use std::collections::BTreeMap;
+use std::future::ready;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_fence::lease::LeaseState;
+use roost_fence::record::State;
+use roost_store::Class;
+use roost_types::{Code, IncarnationId, LogName, Name, Result};
+
+use super::{Node, TokenInfo};
+use crate::tuning::api::{MAX_PROJECT_TOKENS, STATUS_TIMEOUT, TOKEN_LOOKUPS_AT_ONCE};
+
+/// What each member's lease has said to [`Node::all_hosts_check_sources`]. None is read twice.
+pub(crate) type SourceCheckers = tokio::sync::Mutex<BTreeMap<IncarnationId, bool>>;
+
+impl Node {
+    /// Refuses a project that has all the tokens that it may make, since each is a row on every host.
+    pub(super) fn check_room_for_token(&self) -> Result<()> {
+        if self.project.is_none()
+            || self.tokens(None, MAX_PROJECT_TOKENS).len() < MAX_PROJECT_TOKENS
+        {
+            return Ok(());
+        }
+        let why = format!("a project may have {MAX_PROJECT_TOKENS} tokens; revoke some first");
+        Err(Code::QuotaExceeded.because(why))
+    }
+
+    /// Takes the tokens that `maker` made off the record. They have ended with it already, so this only
+    /// keeps them out of lists and counts, and its caller does not wait long for it.
+    pub(super) async fn sweep_tokens_made_by(&self, maker: Name) {
+        let node = Self { call: None, token: None, ..self.clone() }.for_project(maker.project());
+        let (swept, is_swept) = tokio::sync::oneshot::channel();
+        self.env().spawn(async move {
+            let (node, maker) = (&node, Some(&maker));
+            let sweep = |TokenInfo { id, .. }| async move {
+                let read = node.host.replica.read(&LogName::token(&id), node.deadline()).await;
+                match read.map(|record| record.state) {
+                    Ok(State::Token(token)) if token.maker.as_ref() == maker => {
+                        node.revoke_if_standing(id).await
+                    }
+                    Err(error) if error.code == Code::Unavailable => Err(error),
+                    _ => Ok(()),
+                }
+            };
+            let all = stream::iter(node.tokens(None, 2 * MAX_PROJECT_TOKENS)).map(sweep);
+            drop(swept.send(all.buffer_unordered(TOKEN_LOOKUPS_AT_ONCE).try_collect::<()>().await));
+        });
+        let _ = self.env().timeout_at(self.soon(), is_swept).await;
+    }
+
+    /// False if some host is known to refuse credentials that name the tokens which they were derived from.
+    pub async fn all_hosts_check_sources(&self) -> bool {
+        let members = BTreeMap::from_iter(self.host.gossip.statuses());
+        let (deadline, mut known) = (self.soon(), self.state.source_checkers.lock().await);
+        known.retain(|id, _| members.contains_key(id));
+        known.insert(self.local().id(), true);
+        let read = |id| async move {
+            let lease = self.host.fence.read_lease(id, Class::Waiting).await.ok()?;
+            let held = lease.map(|it| it.record).filter(|it| it.state == LeaseState::Held);
+            Some((id, held.is_none_or(|it| it.checks_sources)))
+        };
+        let unknown = Vec::from_iter(members.into_keys().filter(|id| !known.contains_key(id)));
+        let reads = stream::iter(unknown).map(read).buffer_unordered(TOKEN_LOOKUPS_AT_ONCE);
+        let noting = reads.for_each(|found| {
+            known.extend(found);
+            ready(())
+        });
+        let _ = self.env().timeout_at(deadline, noting).await;
+        known.values().all(|checks| *checks)
+    }
+
+    /// When to stop waiting for something that the call can do without.
+    fn soon(&self) -> roost_types::Instant {
+        self.deadline().min(self.env().now() + STATUS_TIMEOUT)
+    }
+}
