@@ -84,7 +84,10 @@ impl Node {
                 Ok(Answer::Report(report)) => {
                     self.host.gossip.learn(report.row.clone());
                     let deadline = if is_under_way {
-                        self.put_off_deadline(REQUEST_DEADLINE)
+                        // The last attempt may have waited for something other than its data.
+                        let ago = Duration::from_millis(report.moved_ago_ms.unwrap_or(0).into());
+                        let left = routed.deadline - self.env().now();
+                        self.put_off_deadline(REQUEST_DEADLINE.saturating_sub(ago).max(left))
                     } else {
                         deadline
                     };

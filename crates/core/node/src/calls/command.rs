@@ -235,6 +235,8 @@ tagged! {
         ignorable has_memory: Option<bool>,
         /// The checkpoint that has memory which the machine had to boot without.
         ignorable unresumed: Option<String>,
+        /// How long before this answer the machine's data last moved.
+        ignorable moved_ago_ms: Option<u32>,
     }
 }
 

@@ -14,7 +14,7 @@ use super::message::{Envelope, Message, Preconditions, unsynced};
 use super::restore_checks::Checked;
 use super::table::{Machines, NewActor};
 use crate::admission::Access;
-use crate::calls::{Answer, Command, Force, Priority, RouteError};
+use crate::calls::{Answer, Command, Force, Priority, Report, RouteError};
 
 impl Machines {
     pub async fn admit(
@@ -143,7 +143,10 @@ impl Machines {
         let late = || format!("machine {name} is waiting for the bucket or for its guest");
         let is_live = async || self.env.timeout_at(deadline, lease.until_live()).await == Ok(true);
         match outcome {
-            Ok(Some(Ok(report))) if is_live().await => Ok(Answer::Report(Box::new(report))),
+            Ok(Some(Ok(report))) if is_live().await => {
+                let moved_ago_ms = moves_data.then(|| ms_between(moved_at(), self.env.now()));
+                Ok(Answer::Report(Box::new(Report { moved_ago_ms, ..report })))
+            }
             Ok(Some(Err(error))) => Err(error),
             // Its sender must know that it reached the owner, whose guest may now be lost.
             Ok(None) if !has_begun && is_clients_save && !self.has_saved_all() => Err(lapsed()),
@@ -164,7 +167,7 @@ impl Machines {
     /// Keeps a client's `call` for its next attempt. Its caller is told how old its progress is,
     /// because the client must be answered in time even if this host never answers again.
     fn ask_to_send_again(&self, name: &Name, call: LongCall) -> Answer {
-        let ago_ms = (call.told_at - call.moved_at).as_millis().try_into().unwrap_or(u32::MAX);
+        let ago_ms = ms_between(call.moved_at, call.told_at);
         if let Some(board) = self.board(name) {
             board.long_calls.keep(call);
         }
@@ -231,6 +234,10 @@ impl Machines {
         }
         Ok(())
     }
+}
+
+fn ms_between(earlier: Instant, later: Instant) -> u32 {
+    (later - earlier).as_millis().try_into().unwrap_or(u32::MAX)
 }
 
 /// Waits for an actor's reply. A message is given up when the `lease` under which it arrived is

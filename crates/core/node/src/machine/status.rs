@@ -152,6 +152,7 @@ impl Status {
             detail,
             went_back: record.machine().and_then(|machine| machine.went_back),
             has_memory: None,
+            moved_ago_ms: None,
             unresumed: record.machine().and_then(super::set_aside::latest),
             unknown: Default::default(),
         }

@@ -3,6 +3,7 @@
 use futures::future::join3;
 use roost_fence::FenceError;
 use roost_fence::gc::garbage;
+use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log, Tail, Writer};
 use roost_fence::record::{Machine, Record, Snapshot, State};
 use roost_store::{Class, Work};
@@ -150,6 +151,11 @@ impl ActorContext {
         let claimed = log.take_over(vacancy, state, Class::Waiting).await;
         if let Ok(writer) = &claimed {
             machines.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
+            // More packs of a commit that was cut short may have landed since the listing.
+            if tail.objects.iter().any(|it| it.position == last.next()) {
+                let position = machine.birth.position;
+                machines.fence.sweep_later(Intent { log: log.name().clone(), position });
+            }
             self.tell_of_takeover(machine, writer.last(), may_have_lost);
         }
         let is_rescued =

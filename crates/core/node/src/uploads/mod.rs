@@ -20,15 +20,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_store::{Class, Limiter, LinkState};
-use roost_types::{Env, Instant, PAGE_BYTES};
+use roost_types::{Env, Instant};
 use tokio::sync::{Notify, oneshot};
 
 use self::budget::{Budget, DiskId, LogId, Room};
 pub(crate) use self::progress::{Activity, SaveProgress, Upload};
 use self::turns::{Ticket, Turns};
-use crate::tuning::uploads::{
-    CALLS_ALLOWED_FOR, FREE_PAGES, MAX_CALL_TIME, MIN_BUDGET_PAGES, REVIEW_INTERVAL,
-};
+use crate::tuning::uploads::{CALLS_ALLOWED_FOR, MAX_CALL_TIME, MIN_BUDGET_PAGES, REVIEW_INTERVAL};
 
 /// What a turn is for. Each class has a queue of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,15 +115,11 @@ impl Uploads {
     /// some time, or in none. They may be of a machine that has a root `disk`.
     fn note_landed(&self, turn: Option<(TurnClass, Instant)>, bytes: usize, disk: Option<DiskId>) {
         self.change(|state, conditions| {
-            let now = conditions.now;
             if let Some((class, began)) = turn {
                 state.turns[class as usize].note_landed(bytes, began, conditions);
             }
             state.budget.note_landed(bytes, conditions);
             disk.inspect(|&disk| state.budget.note_recovered(disk));
-            if turn.is_some() || bytes > FREE_PAGES * PAGE_BYTES {
-                state.landed_at = now;
-            }
         });
         self.0.has_more_room.notify_waiters();
     }
@@ -133,6 +127,12 @@ impl Uploads {
     fn note_failure(&self, log: LogId, disk: Option<DiskId>) {
         self.change(|state, _| state.budget.note_failure(log, disk));
         self.0.has_more_room.notify_waiters();
+    }
+
+    /// Notes that the bucket took an upload from this host `at` that time, or later.
+    fn note_moved(&self, at: Instant) {
+        let landed_at = &mut self.0.state.lock().landed_at;
+        *landed_at = at.max(*landed_at);
     }
 
     /// When the bucket last took an upload from this host.

@@ -64,15 +64,23 @@ impl SaveProgress {
     pub fn begin_upload(&self, class: Option<TurnClass>, spaces: &[&Frozen]) -> Upload {
         let pages: usize = spaces.iter().map(|frozen| frozen.unsaved_pages()).sum();
         self.begin(if pages > FREE_PAGES { Activity::Sending } else { Activity::Idle });
-        let turn = class.map(|class| (class, self.uploads.0.env.now()));
-        Upload { progress: self.clone(), turn, is_large: pages >= MIN_STEP_PAGES, is_step: false }
+        let began = self.uploads.0.env.now();
+        Upload {
+            progress: self.clone(),
+            class,
+            began,
+            is_large: pages >= MIN_STEP_PAGES,
+            is_step: false,
+        }
     }
 
     fn note_landed(&self, turn: Option<(TurnClass, Instant)>, bytes: usize, is_progress: bool) {
         let disk = self.own.lock().disk;
         self.uploads.note_landed(turn, bytes, disk);
         if is_progress {
-            self.note_moved(self.uploads.0.env.now());
+            let now = self.uploads.0.env.now();
+            self.note_moved(now);
+            self.uploads.note_moved(now);
         }
     }
 
@@ -103,8 +111,9 @@ impl SaveProgress {
 /// One entry and its side packs, on their way to the bucket.
 pub(crate) struct Upload {
     progress: SaveProgress,
-    /// The class of its turn, if it has one, and when that began.
-    turn: Option<(TurnClass, Instant)>,
+    /// The class of its turn, if it has one.
+    class: Option<TurnClass>,
+    began: Instant,
     /// Small entries are no progress, or a stream of them would keep a caller waiting for ever.
     is_large: bool,
     /// Whether it stages part of a larger save. Such a step is progress even if its pages compress
@@ -115,7 +124,7 @@ pub(crate) struct Upload {
 impl Upload {
     /// Hears of each attempt at a side pack, and of its bytes if it landed.
     pub fn observer(&self) -> impl Fn(Option<usize>) + use<> {
-        let (progress, turn) = (self.progress.clone(), self.turn);
+        let (progress, turn) = (self.progress.clone(), self.class.zip(Some(self.began)));
         move |landed_bytes| match landed_bytes {
             Some(bytes) => {
                 progress.note_landed(turn, bytes, true);
@@ -128,7 +137,12 @@ impl Upload {
     /// Notes that the entry has landed, with so many `bytes` of its own.
     pub fn landed(self, bytes: usize) {
         let light_bytes = PAGE_BYTES * if self.is_step { FREE_PAGES } else { MIN_STEP_PAGES };
-        self.progress.note_landed(self.turn, bytes, self.is_large && bytes > light_bytes);
+        let is_progress = self.is_large && bytes > light_bytes;
+        self.progress.note_landed(self.class.zip(Some(self.began)), bytes, is_progress);
+        // A small entry that has taken long may have landed at once, and only its answer be late.
+        if self.class.is_some() || bytes > FREE_PAGES * PAGE_BYTES {
+            self.progress.uploads.note_moved(self.began);
+        }
     }
 }
 
@@ -160,7 +174,7 @@ mod tests {
         let moves_with_a_neighbour = async |activity| {
             save.begin(activity);
             env.sleep(Duration::from_secs(1)).await;
-            uploads.note_landed(None, 1 << 20, None);
+            uploads.note_moved(env.now());
             save.moved_at() == env.now()
         };
         assert!(moves_with_a_neighbour(Activity::AwaitingTurn).await);
@@ -180,8 +194,14 @@ mod tests {
         let save = SaveProgress::new(&uploads_in(&env));
         for (is_step, kib, moves) in [(true, 80, true), (false, 80, false), (false, 1100, true)] {
             env.sleep(Duration::from_secs(1)).await;
-            Upload { progress: save.clone(), turn: None, is_large: true, is_step }
-                .landed(kib << 10);
+            Upload {
+                progress: save.clone(),
+                class: None,
+                began: env.now(),
+                is_large: true,
+                is_step,
+            }
+            .landed(kib << 10);
             assert_eq!(save.moved_at() == env.now(), moves, "{is_step} {kib}");
         }
     }
