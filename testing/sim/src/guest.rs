@@ -573,9 +573,14 @@ impl SimGuest {
     /// Has its host copy this many pages of zeros from the far end of its memory, as if they had
     /// changed. That changes nothing that the oracle knows of.
     pub fn copy_zeros(&self, pages: u64) {
+        self.copy_pages_of(0, pages);
+    }
+
+    /// The same, for pages that are full of any `byte`.
+    pub fn copy_pages_of(&self, byte: u8, pages: u64) {
         let memory = &self.io.launch.memory;
         for page in memory.pages() - pages..memory.pages() {
-            memory.write(page, &[0; PAGE_BYTES]);
+            memory.write(page, &[byte; PAGE_BYTES]);
         }
     }
 

@@ -1,4 +1,9 @@
 //! A live array of pages: a manifest, and the writes made since.
+//!
+//! What a commit costs is its *weight*. That is counted in pages, and a page of zeros is a small part
+//! of one, since it has only an entry in the map.
+
+mod frozen;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +15,9 @@ use roost_store::Class;
 use roost_types::PAGE_BYTES;
 use roost_types::tuning::RETRY_INTERVAL;
 
+pub use self::frozen::Frozen;
+pub(crate) use self::frozen::Unsaved;
+use self::frozen::weight;
 use crate::cache::{CachePin, Pins};
 use crate::fetch::Source;
 use crate::map::{Found, Lookup, MapReader, NodeCache};
@@ -39,8 +47,11 @@ struct State {
     manifest: Manifest,
     /// Pages not yet committed, each with its serial number: `written_pages` just after its write.
     unsaved: BTreeMap<u64, (u64, Contents)>,
+    /// How many of those are zeros.
+    unsaved_zeros: usize,
     writes: u64,
     written_pages: u64,
+    written_zeros: usize,
     /// The manifest holds the pages up to this serial number, as they were at `saved_moment`.
     saved_serial: u64,
     saved_moment: u64,
@@ -64,61 +75,6 @@ struct State {
 
 /// A page's bytes, or none if it is zero.
 pub(crate) type Contents = Option<Arc<Page>>;
-
-/// A space's contents at one moment, or the oldest part of them, to be committed. Cloning it is cheap.
-#[derive(Clone)]
-pub struct Frozen {
-    pub(crate) space: Space,
-    /// How many pages had been written to the space when this was taken from it.
-    pub(crate) moment: u64,
-    /// It has that moment's pages up to this serial number.
-    pub(crate) serial: u64,
-    /// These are sorted by page.
-    pub(crate) unsaved: Arc<[Unsaved]>,
-    pub(crate) working_set: Option<Arc<PageList>>,
-    pub(crate) likely: Arc<PageSet>,
-    pub(crate) takes_patches: bool,
-}
-
-/// A page that is to be committed.
-#[derive(Clone)]
-pub(crate) struct Unsaved {
-    pub page: u64,
-    serial: u64,
-    pub contents: Contents,
-}
-
-impl Frozen {
-    /// How many of its pages have not been committed, by itself or by steps.
-    pub fn unsaved_pages(&self) -> usize {
-        let saved = self.space.0.state.lock().saved_serial;
-        self.unsaved.iter().filter(|it| it.serial > saved).count()
-    }
-
-    /// Which pages had not been committed when it was made.
-    pub fn unsaved(&self) -> PageSet {
-        self.unsaved.iter().map(|it| it.page).collect()
-    }
-
-    /// Whether pages of a later moment have been committed, so that it no longer can be.
-    pub fn is_overtaken(&self) -> bool {
-        self.space.0.state.lock().saved_moment > self.moment
-    }
-
-    /// The next step towards its own commit: the oldest `pages` of those that are left. If that is all
-    /// of them, the space has this very moment once the step has been committed.
-    pub fn step(&self, pages: usize) -> Frozen {
-        let saved = self.space.0.state.lock().saved_serial;
-        let left = || self.unsaved.iter().filter(|it| it.serial > saved);
-        let mut serials: Vec<u64> = left().map(|it| it.serial).collect();
-        let serial = match serials.len() > pages {
-            true => *serials.select_nth_unstable(pages).1 - 1,
-            false => self.serial,
-        };
-        let unsaved = left().filter(|it| it.serial <= serial).cloned().collect();
-        Frozen { serial, unsaved, ..self.clone() }
-    }
-}
 
 /// The part of a read that unsaved writes do not answer.
 struct Remainder<'a> {
@@ -312,16 +268,20 @@ impl Space {
         for (page, contents) in (first..).zip(contents) {
             state.written_pages += 1;
             let serial = state.written_pages;
-            if let Some((old, _)) = state.unsaved.insert(page, (serial, contents))
-                && old <= state.frozen_moment
-            {
-                state.overwritten.push(old);
+            state.written_zeros += usize::from(contents.is_none());
+            state.unsaved_zeros += usize::from(contents.is_none());
+            if let Some((old, replaced)) = state.unsaved.insert(page, (serial, contents)) {
+                state.unsaved_zeros -= usize::from(replaced.is_none());
+                if old <= state.frozen_moment {
+                    state.overwritten.push(old);
+                }
             }
         }
     }
 
     /// Turns pages that nobody will read again into zeros, so that they are no longer stored. Returns how
-    /// many that changed. It spares those whose part of the map is not cached, and so reads no bucket.
+    /// many that changed. It reads no bucket, so it takes a page whose part of the map is not cached to
+    /// have had contents.
     pub fn discard(&self, pages: &PageSet) -> usize {
         let discard = |run: PageRun| {
             let (manifest, saved) = self.saved_among(&[run]);
@@ -329,7 +289,7 @@ impl Space {
                 MapReader::new(self.source(&manifest), &self.0.node_cache).find_cached(&saved);
             let found = lookup.ok().flatten().map_or(Vec::new(), |lookup| lookup.found);
             let has_contents = |page: &u64| match saved.binary_search(page) {
-                Ok(at) => found.get(at).is_some_and(|it| it.chunk.is_some()),
+                Ok(at) => found.get(at).is_none_or(|it| it.chunk.is_some()),
                 Err(_) => self.0.state.lock().unsaved.get(page).is_none_or(|it| it.1.is_some()),
             };
             run.pages().filter(has_contents).inspect(|&page| self.write(page, &ZERO_PAGE)).count()
@@ -431,6 +391,18 @@ impl Space {
         self.0.state.lock().written_pages
     }
 
+    /// The weight of those pages.
+    pub fn written_weight(&self) -> usize {
+        let state = self.0.state.lock();
+        weight(state.written_pages as usize, state.written_zeros)
+    }
+
+    /// The weight of the pages that were written and not yet committed.
+    pub fn unsaved_weight(&self) -> usize {
+        let state = self.0.state.lock();
+        weight(state.unsaved.len(), state.unsaved_zeros)
+    }
+
     /// How many pages were written and not yet committed.
     pub fn unsaved_pages(&self) -> usize {
         self.0.state.lock().unsaved.len()
@@ -527,6 +499,7 @@ impl Space {
         state.saved_moment = state.saved_moment.max(moment);
         state.saved_serial = state.saved_serial.max(serial);
         state.unsaved.retain(|_, (written, _)| *written > serial);
+        state.unsaved_zeros = state.unsaved.values().filter(|(_, it)| it.is_none()).count();
         state.overwritten.retain(|written| *written > serial);
         drop(state);
         self.0.pins.follow(self);

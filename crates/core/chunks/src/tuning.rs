@@ -320,3 +320,6 @@ pub const WAKE_INNER_NODES: u64 = 64;
 
 /// How many damaged or missing packs of one open space the log names. `roost fsck` names them all.
 pub const MAX_LOGGED_PACKS: usize = 16;
+/// So many pages of zeros weigh as much as one other page. Their entries in the map take less room.
+pub const ZEROS_PER_PAGE: usize = 64;
+const _: () = assert!(ZEROS_PER_PAGE <= crate::map::FANOUT);

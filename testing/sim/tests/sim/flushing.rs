@@ -24,7 +24,7 @@ async fn keep_at(world: &World, name: &Name, work: Work, length_s: u64) {
 
 /// Kills a machine's host, and says whether its memory is then resumed. The oracle checks that it
 /// is whole, and of the same moment as the disks.
-async fn outlives_its_host(world: &World, name: &Name) -> bool {
+pub async fn outlives_its_host(world: &World, name: &Name) -> bool {
     let boots = world.oracle().counted("boots");
     world.kill(&owner_and_others(world, name).0);
     while world.call(Ask::Request(Work::ReadAll).of(name)).await.is_err() {

@@ -22,6 +22,7 @@ mod lists;
 mod long_requests;
 mod lost_time;
 mod narrow_links;
+mod neighbours;
 mod outages;
 mod patches;
 mod paused;

@@ -370,3 +370,34 @@ fn discarded_pages_read_as_zeros_and_those_that_were_zeros_cost_nothing() {
         }
     });
 }
+
+/// P626.
+#[test]
+fn pages_are_discarded_though_their_map_is_not_cached() {
+    run(async {
+        let mut rig = Rig::new();
+        let (host, cold) = (rig.host(), rig.host());
+        let space = Space::open(&host, Manifest::default(), 1 << 16);
+        fill(&space, 0..1000, 1);
+        let space = Space::open(&cold, rig.commit(&host, "vole", &space).await.manifest, 1 << 16);
+        assert_eq!(space.discard(&(0..1000).collect()), 1000);
+        assert_eq!(rig.commit(&cold, "vole", &space).await.manifest.live_bytes(), 0);
+    });
+}
+
+/// L623.
+#[test]
+fn zeros_weigh_next_to_nothing_in_a_space_and_in_its_steps() {
+    run(async {
+        let mut rig = Rig::new();
+        let host = rig.host();
+        let space = Space::open(&host, Manifest::default(), 1 << 16);
+        space.write(0, &vec![0; 6500 * roost_types::PAGE_BYTES]);
+        fill(&space, 6400..6550, 1);
+        let moment = space.freeze();
+        for left in [250, 180, 110, 40, 0] {
+            assert_eq!([moment.unsaved_weight(), space.unsaved_weight()], [left; 2]);
+            rig.commit_all(&host, "vole", &[moment.step(70)]).await;
+        }
+    });
+}

@@ -166,7 +166,7 @@ fn a_moment_that_is_staged_in_steps_is_committed_without_any_later_write() {
         assert_eq!(space.pages_to_upload(), 520);
         for left in [300, 200, 100, 0] {
             rig.commit_all(&host, "vole", &[moment.step(100)]).await;
-            assert_eq!((moment.unsaved_pages(), space.pages_to_upload()), (left, left + 120));
+            assert_eq!((moment.unsaved_weight(), space.pages_to_upload()), (left, left + 120));
         }
         assert!(read(&space.as_committed(), &all).await == before);
         assert!(read(&space, &all).await == latest);

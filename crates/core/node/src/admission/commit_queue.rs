@@ -36,6 +36,8 @@ type UploadKey = (Instant, u32);
 #[derive(Default)]
 struct HostCounts {
     bytes: usize,
+    /// The sum of each machine's [`MachineCounts::share`].
+    shares: usize,
     uploads: BTreeSet<UploadKey>,
 }
 
@@ -60,6 +62,21 @@ pub(crate) struct QueuedCommit {
     bytes: Option<usize>,
     is_sleep: bool,
     upload: Option<UploadKey>,
+}
+
+impl MachineCounts {
+    /// How much of its bytes counts against its neighbours. A large capture is one that has passed its
+    /// machine's limit, and for as long as that is uploaded it must keep no other from being saved.
+    fn share(&self) -> usize {
+        self.bytes.min(MAX_MACHINE_BYTES)
+    }
+
+    fn set_bytes(&mut self, bytes: usize, host: &mut HostCounts) {
+        (host.bytes, host.shares) = (host.bytes - self.bytes, host.shares - self.share());
+        self.bytes = bytes;
+        (host.bytes, host.shares) = (host.bytes + self.bytes, host.shares + self.share());
+        metrics::gauge!("roost_unsaved_bytes").set(host.bytes as f64);
+    }
 }
 
 impl HostCounts {
@@ -91,12 +108,11 @@ impl CommitQueue {
     /// Counts a commit. It has `bytes` if it saves pages, and `is_sleep` if its guest has ended.
     pub fn push(&self, bytes: Option<usize>, is_sleep: bool) -> QueuedCommit {
         let (mut machine, mut host) = (self.machine.lock(), self.host.counts.lock());
-        host.bytes += bytes.unwrap_or(0);
         machine.commits += 1;
         machine.with_pages += usize::from(bytes.is_some());
         machine.sleeps += usize::from(is_sleep);
-        machine.bytes += bytes.unwrap_or(0);
-        metrics::gauge!("roost_unsaved_bytes").set(host.bytes as f64);
+        let sum = machine.bytes + bytes.unwrap_or(0);
+        machine.set_bytes(sum, &mut host);
         QueuedCommit { queue: self.clone(), bytes, is_sleep, upload: None }
     }
 
@@ -137,7 +153,7 @@ impl CommitQueue {
     pub fn has_room(&self, copies_nothing: bool) -> bool {
         let machine = self.machine.lock().bytes;
         copies_nothing && machine == 0
-            || machine < MAX_MACHINE_BYTES && self.host.counts.lock().bytes < MAX_HOST_BYTES
+            || machine < MAX_MACHINE_BYTES && self.host.counts.lock().shares < MAX_HOST_BYTES
     }
 
     /// Whether a guest may be put to sleep although no client has asked for that.
@@ -202,12 +218,11 @@ impl Drop for QueuedCommit {
         if let Some(upload) = self.upload {
             host.uploads.remove(&upload);
         }
-        host.bytes -= bytes;
         machine.commits -= 1;
         machine.with_pages -= usize::from(self.bytes.is_some());
         machine.sleeps -= usize::from(self.is_sleep);
-        machine.bytes -= bytes;
-        metrics::gauge!("roost_unsaved_bytes").set(host.bytes as f64);
+        let rest = machine.bytes - bytes;
+        machine.set_bytes(rest, &mut host);
     }
 }
 
@@ -239,6 +254,18 @@ mod tests {
             drop(queued);
         };
         tokio::join!(sleep, give_up).0
+    }
+
+    /// L624.
+    #[test]
+    fn a_few_large_saves_leave_their_neighbours_room_and_many_do_not() {
+        let host = HostCommits::default();
+        let large = |_| CommitQueue::new(host.clone()).push(Some(8 * MAX_HOST_BYTES), true);
+        let (quiet, _few) = (CommitQueue::new(host.clone()), Vec::from_iter((0..8).map(large)));
+        let more = Vec::from_iter((0..8).map(large));
+        assert!(!quiet.has_room(false));
+        drop(more);
+        assert!(quiet.admits_memory_flush(Instant::default()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -87,7 +87,8 @@ pub const WAKE_DECAY_TIME: Duration = Duration::from_secs(120);
 
 /// A machine's next save waits while this much of its state is waiting for the bucket.
 pub const MAX_MACHINE_BYTES: usize = COMMIT_AT_PAGES * PAGE_BYTES;
-/// Saves that copy pages also wait while this much of all the host's machines is waiting.
+/// Saves that copy pages also wait while this much of all the host's machines is waiting. No
+/// machine counts for more than its own limit.
 pub const MAX_HOST_BYTES: usize = 16 * MAX_MACHINE_BYTES;
 /// Ordinary commands are refused while a machine has this many commits waiting.
 pub const MAX_MACHINE_COMMITS: usize = 1024;

@@ -24,7 +24,7 @@ use roost_types::{Env, Instant};
 use tokio::sync::{Notify, oneshot};
 
 use self::budget::{Budget, DiskId, LogId, Room};
-pub(crate) use self::progress::{Activity, SaveProgress, Upload};
+pub(crate) use self::progress::{Activity, Part, SaveProgress, Upload};
 use self::turns::{Ticket, Turns};
 use crate::tuning::uploads::{CALLS_ALLOWED_FOR, MAX_CALL_TIME, MIN_BUDGET_PAGES, REVIEW_INTERVAL};
 

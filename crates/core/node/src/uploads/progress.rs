@@ -62,7 +62,7 @@ impl SaveProgress {
 
     /// Notes that an entry with the pages of these `spaces` is on its way, in a turn of this `class`.
     pub fn begin_upload(&self, class: Option<TurnClass>, spaces: &[&Frozen]) -> Upload {
-        let pages: usize = spaces.iter().map(|frozen| frozen.unsaved_pages()).sum();
+        let pages: usize = spaces.iter().map(|frozen| frozen.unsaved_weight()).sum();
         self.begin(if pages > FREE_PAGES { Activity::Sending } else { Activity::Idle });
         let began = self.uploads.0.env.now();
         Upload {
@@ -70,7 +70,7 @@ impl SaveProgress {
             class,
             began,
             is_large: pages >= MIN_STEP_PAGES,
-            is_step: false,
+            part: Part::Whole,
         }
     }
 
@@ -116,9 +116,18 @@ pub(crate) struct Upload {
     began: Instant,
     /// Small entries are no progress, or a stream of them would keep a caller waiting for ever.
     is_large: bool,
-    /// Whether it stages part of a larger save. Such a step is progress even if its pages compress
-    /// well, while any other entry needs the bytes of a whole step.
-    pub is_step: bool,
+    pub part: Part,
+}
+
+/// What an entry is of its save, which decides how many bytes make it progress.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Part {
+    /// It needs the bytes of a whole step.
+    Whole,
+    /// It needs a few, since a guest may go on writing pages that come to none.
+    StepOfDisk,
+    /// It needs none, since each leaves less of a capture.
+    StepOfMemory,
 }
 
 impl Upload {
@@ -136,8 +145,12 @@ impl Upload {
 
     /// Notes that the entry has landed, with so many `bytes` of its own.
     pub fn landed(self, bytes: usize) {
-        let light_bytes = PAGE_BYTES * if self.is_step { FREE_PAGES } else { MIN_STEP_PAGES };
-        let is_progress = self.is_large && bytes > light_bytes;
+        let is_progress = self.is_large
+            && match self.part {
+                Part::Whole => bytes > MIN_STEP_PAGES * PAGE_BYTES,
+                Part::StepOfDisk => bytes > FREE_PAGES * PAGE_BYTES,
+                Part::StepOfMemory => true,
+            };
         self.progress.note_landed(self.class.zip(Some(self.began)), bytes, is_progress);
         // A small entry that has taken long may have landed at once, and only its answer be late.
         if self.class.is_some() || bytes > FREE_PAGES * PAGE_BYTES {
@@ -192,17 +205,16 @@ mod tests {
     async fn many_pages_in_few_bytes_are_progress_only_while_their_save_goes_on() {
         let env = Env::new(TokioTimeRuntime::seeded(0));
         let save = SaveProgress::new(&uploads_in(&env));
-        for (is_step, kib, moves) in [(true, 80, true), (false, 80, false), (false, 1100, true)] {
+        for (part, kib, moves) in [
+            (Part::StepOfMemory, 1, true),
+            (Part::StepOfDisk, 80, true),
+            (Part::Whole, 80, false),
+            (Part::Whole, 1100, true),
+        ] {
             env.sleep(Duration::from_secs(1)).await;
-            Upload {
-                progress: save.clone(),
-                class: None,
-                began: env.now(),
-                is_large: true,
-                is_step,
-            }
-            .landed(kib << 10);
-            assert_eq!(save.moved_at() == env.now(), moves, "{is_step} {kib}");
+            Upload { progress: save.clone(), class: None, began: env.now(), is_large: true, part }
+                .landed(kib << 10);
+            assert_eq!(save.moved_at() == env.now(), moves, "{part:?} {kib}");
         }
     }
 }

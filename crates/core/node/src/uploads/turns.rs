@@ -2,8 +2,10 @@
 //!
 //! Each class has a queue of its own, and steps as large as what that class has landed in the last
 //! second. So a step takes about a second, whatever share of the link its class is getting.
+//!
+//! Large saves that have waited for long stand first, so on a full link the smallest alternate with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roost_types::Instant;
 use tokio::sync::oneshot;
@@ -23,6 +25,10 @@ pub(super) struct Turns {
     landed: Landed,
     /// How many pages each wants. It is told how many a step may have.
     waiting: BTreeMap<Ticket, (usize, oneshot::Sender<usize>)>,
+    /// The same, by size.
+    by_size: BTreeSet<(usize, Ticket)>,
+    /// How many pages have been granted out of order, since any were in order.
+    passed_pages: usize,
     /// How many pages each has in flight, and since when.
     granted: BTreeMap<Ticket, (usize, Instant)>,
     pages_in_flight: usize,
@@ -32,12 +38,15 @@ impl Turns {
     pub fn ask(&mut self, ticket: Ticket, pages: usize) -> oneshot::Receiver<usize> {
         let (sender, receiver) = oneshot::channel();
         self.waiting.insert(ticket, (pages, sender));
+        self.by_size.insert((pages, ticket));
         receiver
     }
 
     /// Forgets a turn that has ended, or is no longer wanted.
     pub fn end(&mut self, ticket: Ticket) {
-        self.waiting.remove(&ticket);
+        if let Some((pages, _)) = self.waiting.remove(&ticket) {
+            self.by_size.remove(&(pages, ticket));
+        }
         self.pages_in_flight -= self.granted.remove(&ticket).map_or(0, |(pages, _)| pages);
     }
 
@@ -56,6 +65,13 @@ impl Turns {
         landed.clamp(least, MAX_STEP_PAGES)
     }
 
+    /// Whose turn is next, and how many pages it wants.
+    fn next(&self, step: usize, is_link_full: bool) -> Option<(usize, Ticket)> {
+        let (&first, &(wanted, _)) = self.waiting.first_key_value()?;
+        let may_pass = is_link_full && wanted > step && self.passed_pages < step;
+        if may_pass { self.by_size.first().copied() } else { Some((wanted, first)) }
+    }
+
     /// Grants every turn that has room. Two steps may be in flight, so that one is packed while the
     /// other is sent, unless the link is full anyway.
     pub fn grant(&mut self, conditions: &Conditions) {
@@ -64,10 +80,13 @@ impl Turns {
         }
         let step = self.step_pages(conditions);
         let limit = if conditions.link.is_full { step } else { 2 * step };
-        while let Some(first) = self.waiting.first_entry()
-            && self.pages_in_flight + first.get().0.min(step) <= limit
+        while let Some((wanted, ticket)) = self.next(step, conditions.link.is_full)
+            && self.pages_in_flight + wanted.min(step) <= limit
         {
-            let (ticket, (wanted, sender)) = first.remove_entry();
+            let is_first = self.waiting.keys().next() == Some(&ticket);
+            self.passed_pages = if is_first { 0 } else { self.passed_pages + wanted.min(step) };
+            let (_, sender) = self.waiting.remove(&ticket).expect("it is waiting");
+            self.by_size.remove(&(wanted, ticket));
             self.granted.insert(ticket, (wanted.min(step), conditions.now));
             self.pages_in_flight += wanted.min(step);
             assert!(self.pages_in_flight <= 2 * step, "a class has two steps in flight at most");
@@ -109,6 +128,21 @@ mod tests {
         let wanted = [100 * MIB, 5 * MIB, 5 * MIB, MIB];
         let idle = at(0, LinkState::default());
         assert_eq!(granted(&mut Turns::default(), &idle, &wanted), [8 * MIB; 2]);
+    }
+
+    /// L624.
+    #[test]
+    fn a_small_save_alternates_with_large_ones_that_stand_ahead_of_it() {
+        let (mut turns, full) = (Turns::default(), at(0, FULL));
+        let ask = |(number, pages)| turns.ask((full.now, number), pages);
+        let _asked: Vec<_> = (0..).zip([90 * MIB, 80 * MIB, 3 * MIB, 2 * MIB]).map(ask).collect();
+        let order = [(); 4].map(|()| {
+            turns.grant(&full);
+            let ticket = *turns.granted.keys().next().expect("the link has room");
+            turns.end(ticket);
+            ticket.1
+        });
+        assert_eq!(order, [3, 0, 2, 1]);
     }
 
     #[test]

@@ -67,8 +67,8 @@ impl Ledger {
         }
     }
 
-    /// Saves about `max_pages` at most of those that a running guest has `written`, and says whether
-    /// that was all. It goes on from where it last stopped. This blocks.
+    /// Saves pages that a running guest has `written`, up to a weight of about `max_pages`, and says
+    /// whether that was all. It goes on from where it last stopped. This blocks.
     pub fn copy_ahead(
         &mut self,
         saving: Saving,
@@ -77,13 +77,14 @@ impl Ledger {
     ) -> io::Result<bool> {
         let passed = written.partition_point(|page| *page < self.next_ahead);
         written.rotate_left(passed);
-        let mut count = 0;
+        let before = saving.space.written_weight();
         let mut batches = written.chunks(BATCH_PAGES as usize).peekable();
-        while let Some(pages) = batches.next_if(|_| count < max_pages) {
+        while let Some(pages) =
+            batches.next_if(|_| saving.space.written_weight() - before < max_pages)
+        {
             let freed = saving.freed.lock();
             let in_use = Vec::from_iter(pages.iter().copied().filter(|it| !freed.contains(*it)));
             let saved = self.copy(saving, &in_use)?;
-            count += saved.len();
             self.note_saved(saved);
         }
         self.next_ahead = batches.peek().map_or(self.next_ahead, |pages| pages[0]);

@@ -124,7 +124,7 @@ impl RootDisk {
         let mut pages = moment.pages.lock();
         if let DiskPages::Frozen(frozen) = &*pages {
             assert!(!frozen.is_overtaken(), "no step passes a moment that is still wanted");
-            if frozen.unsaved_pages() == 0 {
+            if frozen.unsaved_weight() == 0 {
                 *pages = DiskPages::Uploaded(self.space.manifest());
             }
         }
@@ -243,10 +243,10 @@ impl FrozenDisk {
         self.disk.pages_of(&self.moment)
     }
 
-    /// How many of its pages have yet to be uploaded.
-    pub fn unsaved_pages(&self) -> usize {
+    /// The weight of its pages that have yet to be uploaded.
+    pub fn unsaved_weight(&self) -> usize {
         match self.pages() {
-            DiskPages::Frozen(frozen) => frozen.unsaved_pages(),
+            DiskPages::Frozen(frozen) => frozen.unsaved_weight(),
             DiskPages::Uploaded(_) => 0,
         }
     }

@@ -76,7 +76,7 @@ impl Capture {
         let spaces = [&self.memory, &self.devices];
         assert!(!spaces.iter().any(|it| it.is_overtaken()), "no memory passes a capture");
         let has_staged = saved.staged != Manifest::default();
-        let has_pages = spaces.iter().any(|it| it.unsaved_pages() > 0);
+        let has_pages = spaces.iter().any(|it| it.unsaved_weight() > 0);
         (self.is_sleep || self.is_first || has_staged || has_pages)
             .then(|| spaces.map(|it| it.step(usize::MAX)))
     }
@@ -89,9 +89,9 @@ impl Capture {
 }
 
 impl Contents {
-    /// How many of its pages have yet to be uploaded.
-    pub(super) fn unsaved_pages(&self) -> usize {
-        let devices = if let Self::All(all) = self { all.devices.unsaved_pages() } else { 0 };
+    /// The weight of its pages that have yet to be uploaded.
+    pub(super) fn unsaved_weight(&self) -> usize {
+        let devices = if let Self::All(all) = self { all.devices.unsaved_weight() } else { 0 };
         devices + self.memory_pages() + self.disk_pages()
     }
 
@@ -101,11 +101,11 @@ impl Contents {
     }
 
     fn memory_pages(&self) -> usize {
-        self.memory().map_or(0, Frozen::unsaved_pages)
+        self.memory().map_or(0, Frozen::unsaved_weight)
     }
 
     fn disk_pages(&self) -> usize {
-        self.disk().map_or(0, FrozenDisk::unsaved_pages)
+        self.disk().map_or(0, FrozenDisk::unsaved_weight)
     }
 
     pub(super) fn memory(&self) -> Option<&Frozen> {

@@ -13,7 +13,7 @@ use crate::calls::Detail;
 use crate::machine::disks::{self, CommitError, DiskPages, FrozenDisk, Packed};
 use crate::machine::schedule;
 use crate::tuning::machine::MARK_TIMEOUT;
-use crate::uploads::{Turn, TurnClass, Upload};
+use crate::uploads::{Part, Turn, TurnClass, Upload};
 
 /// An entry that has its pages, and is about to be written.
 struct Entry {
@@ -52,7 +52,7 @@ impl WriterTask {
         let step = memory.step(grant.pages);
         let mut entry = self.pack(Pages { memory: vec![&step], disk: None }, grant).await?;
         entry.machine.saved.staged = entry.packed.manifests[0].clone();
-        entry.upload.is_step = true;
+        entry.upload.part = Part::StepOfMemory;
         self.append(entry, &Edit::None, "staging").await
     }
 
@@ -61,7 +61,7 @@ impl WriterTask {
     pub(super) async fn stage_disk(&mut self, grant: Grant) -> Result<(), CommitError> {
         let step = self.run().disk.step(grant.pages);
         let mut entry = self.pack(Pages { memory: Vec::new(), disk: Some(&step) }, grant).await?;
-        entry.upload.is_step = true;
+        entry.upload.part = Part::StepOfDisk;
         self.append(entry, &Edit::None, "staging").await
     }
 
@@ -192,7 +192,7 @@ impl WriterTask {
         let stepped_disk = pages.disk.filter(|_| self.can_hold);
         let stepped = pages.memory.first().copied().into_iter().chain(stepped_disk);
         assert!(
-            stepped.map(Frozen::unsaved_pages).sum::<usize>() <= grant.pages,
+            stepped.map(Frozen::unsaved_weight).sum::<usize>() <= grant.pages,
             "an entry has no more pages than its turn allows"
         );
 

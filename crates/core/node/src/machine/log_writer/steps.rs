@@ -147,7 +147,7 @@ impl WriterTask {
     }
 
     fn need_of(&self, job: &Job) -> Need {
-        let pages = job.contents.unsaved_pages();
+        let pages = job.contents.unsaved_weight();
         let is_awaited = job.reply.is_some() || job.is_awaited || self.jobs.is_any_awaited();
         let class = match job.contents {
             Contents::Disk(_) => return self.need_of_disk(pages, job.reply.is_some()),
@@ -166,7 +166,7 @@ impl WriterTask {
 
     /// Writes an entry of a job that is not its last.
     async fn step(&mut self, job: &Job, grant: Grant) -> Result<(), CommitError> {
-        match job.contents.memory().filter(|memory| memory.unsaved_pages() > 0) {
+        match job.contents.memory().filter(|memory| memory.unsaved_weight() > 0) {
             Some(memory) => self.stage_memory(memory, grant).await,
             None => self.stage_disk(grant).await,
         }
@@ -226,16 +226,16 @@ impl WriterTask {
             *place = Place::default();
             return Ok(false);
         };
-        let unsaved_pages = match &errand {
-            Errand::Flush(disk) => disk.unsaved_pages(),
+        let unsaved_weight = match &errand {
+            Errand::Flush(disk) => disk.unsaved_weight(),
             Errand::ExpireMemory => 0,
             Errand::StageDisk => self.run().disk.pages_to_upload(),
         };
-        let need = self.need_of_disk(unsaved_pages, false);
+        let need = self.need_of_disk(unsaved_weight, false);
         let Some(pages) = place.pages_for(&need, self) else { return Ok(false) };
         let grant = place.grant(&need, pages);
         let _counted = self.status.commits.count_upload(self.services.env.now());
-        let fits = unsaved_pages <= pages || !self.can_hold;
+        let fits = unsaved_weight <= pages || !self.can_hold;
         match errand {
             Errand::Flush(disk) if fits => Box::pin(self.flush_ahead(&disk, grant)).await?,
             Errand::Flush(_) | Errand::StageDisk => Box::pin(self.stage_disk(grant)).await?,

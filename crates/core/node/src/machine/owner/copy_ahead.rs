@@ -42,16 +42,16 @@ impl Owner<'_> {
             return Ok(false);
         }
         gate.guest.copy_ahead(little).await?;
-        if memory.unsaved_pages() < little {
+        if memory.unsaved_weight() < little {
             return Ok(false);
         }
         // A driver may copy nothing if no more than it is asked for has changed.
         let mut pages = MEMORY_STEP_PAGES;
-        while pages >= little && memory.unsaved_pages() < MEMORY_STEP_PAGES {
+        while pages >= little && memory.unsaved_weight() < MEMORY_STEP_PAGES {
             gate.guest.copy_ahead(pages).await?;
             pages /= 2;
         }
-        let (round, is_all) = (memory.freeze(), memory.unsaved_pages() < MEMORY_STEP_PAGES);
+        let (round, is_all) = (memory.freeze(), memory.unsaved_weight() < MEMORY_STEP_PAGES);
         copy.rounds.lock().note_queued(&round.unsaved(), is_all, machines.env.now());
         self.log_writer.stage(round, false);
         Ok(true)

@@ -204,7 +204,9 @@ impl Owner<'_> {
             && preconditions.call.is_some()
             && now + MIN_TIME_TO_SAVE > deadline
             && board.progress.moved_at() > arrived;
-        let has_room = board.commits.has_room(Kind::of(Some(command)) != Kind::Snapshot);
+        let copies_pages = Kind::of(Some(command)) == Kind::Snapshot
+            || matches!(command, Command::Flush) && self.flushes_memory();
+        let has_room = board.commits.has_room(!copies_pages);
         Facts {
             call: preconditions.call,
             arrived,

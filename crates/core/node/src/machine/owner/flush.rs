@@ -17,7 +17,7 @@ use roost_types::tuning::REQUEST_DEADLINE;
 
 use super::capture::{Save, Uncaptured};
 use super::{Guest, Owner, Step, machine_of};
-use crate::calls::Report;
+use crate::calls::{Report, RouteError};
 use crate::machine::log_writer::{Contents, Edit, Reply};
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
 use crate::tuning::machine::{
@@ -98,7 +98,7 @@ impl Owner<'_> {
         self.flushes_memory() && machine_of(&self.record()).saved.resume.is_some()
     }
 
-    fn flushes_memory(&self) -> bool {
+    pub(super) fn flushes_memory(&self) -> bool {
         self.gate().is_some_and(|gate| gate.guest.flushes_memory())
     }
 
@@ -122,11 +122,17 @@ impl Owner<'_> {
         {
             return self.fail_to_save(why, reply).await;
         }
-        let memory = match save.filter(|_| self.can_flush_memory()) {
-            Some(save) => match self.flush_memory(save, MAX_URGENT_FLUSH_PAGES).await {
-                Err(why @ Uncaptured::Crashed) => return self.fail_to_save(why, reply).await,
-                outcome => outcome.ok(),
-            },
+        // The call has waited for room. Only what its own guest does may cost it the memory.
+        let memory = match save
+            .filter(|_| self.flushes_memory() && !self.spaces.is_volume_stalled())
+        {
+            Some(save @ Save { by, .. }) => {
+                match self.flush_memory(save, MAX_URGENT_FLUSH_PAGES).await {
+                    Ok(contents) => Some(contents),
+                    Err(Uncaptured::Refused(RouteError::Failed(_))) if self.env.now() < by => None,
+                    Err(why) => return self.fail_to_save(why, reply).await,
+                }
+            }
             None => None,
         };
         let (contents, staged) = match memory {
@@ -161,8 +167,8 @@ impl Owner<'_> {
             Err(why) => Err(why),
         };
         let pages = match &outcome {
-            Ok(Contents::Staged(step)) => step.unsaved_pages(),
-            _ => memory.unsaved_pages(),
+            Ok(Contents::Staged(step)) => step.unsaved_weight(),
+            _ => memory.unsaved_weight(),
         };
         let flushes = &mut self.run().flushes;
         match &outcome {
@@ -179,7 +185,7 @@ impl Owner<'_> {
             // A guest stays paused until its volume is durable.
             let settled = self.env.timeout(VOLUME_STALLED_AFTER, self.spaces.settle_volume()).await;
             settled.map_err(GuestError::unavailable)?;
-            let room = max_pages.saturating_sub(self.spaces.memory.unsaved_pages());
+            let room = max_pages.saturating_sub(self.spaces.memory.unsaved_weight());
             save.gate.guest.copy_ahead(room).await
         };
         let copied = self.step(Phase::Saving(save.purpose, SaveStep::CopyingAhead), copying).await;

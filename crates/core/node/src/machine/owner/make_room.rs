@@ -45,7 +45,7 @@ impl Owner<'_> {
         let staging = async {
             while let Some(pages) = most().filter(|_| pages_left > 0) {
                 pages_left = pages_left.saturating_sub(pages);
-                let unsaved = memory.unsaved_pages();
+                let unsaved = memory.unsaved_weight();
                 match save.gate.guest.copy_ahead(pages.saturating_sub(unsaved)).await {
                     Ok(false) => {}
                     Err(GuestError::Gone) => return Err(Uncaptured::Crashed),
