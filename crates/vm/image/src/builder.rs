@@ -23,7 +23,10 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::recipe::linux_settings;
-use crate::tuning::{COMMAND_TIMEOUT, COMMIT_AT_PAGES, READ_BYTES, SYNC_TIMEOUT, WARM_UP_WAKES};
+use crate::tuning::{
+    COMMAND_TIMEOUT, COMMIT_AT_PAGES, MAX_WAIT_FOR_QUIET, QUIET_CPU_TIME, QUIET_INTERVAL,
+    READ_BYTES, SYNC_TIMEOUT, WARM_UP_WAKES,
+};
 use crate::workshop::{Stored, Workshop};
 
 const CLASS: Class = Class::Suspend;
@@ -121,6 +124,31 @@ impl Builder {
         &mut self,
         network: Network,
     ) -> anyhow::Result<(Arc<dyn Guest>, bool)> {
+        match self.resume().await? {
+            Some(guest) => Ok((guest, true)),
+            None => Ok((self.boot(network).await?, false)),
+        }
+    }
+
+    /// Has the guest that it began with write its cache to the disk, and keeps that disk alone. Commands
+    /// that were under way are first given a moment to finish, as they would in any copy of that guest.
+    pub async fn sync_saved_memory(&mut self) -> anyhow::Result<()> {
+        if let Some(guest) = self.resume().await? {
+            self.await_agent(&*guest).await?;
+            self.during(timeout(MAX_WAIT_FOR_QUIET, until_quiet(&*guest)).map(|_| Ok(()))).await?;
+            self.save_disk(&*guest).await?;
+            guest.kill().await;
+        }
+        self.image.snapshot = self.image.snapshot.without_memory();
+        Ok(())
+    }
+
+    async fn await_agent(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
+        let ran = timeout(COMMAND_TIMEOUT, run_a_command(guest));
+        self.during(async { ran.await.context("its agent does not answer")? }).await
+    }
+
+    async fn resume(&mut self) -> anyhow::Result<Option<Arc<dyn Guest>>> {
         if let Some(Resume { devices: DeviceState::Inline(devices), is_unsynced, .. }) =
             self.image.snapshot.resume.take()
         {
@@ -132,10 +160,10 @@ impl Builder {
             };
             match self.start(0, self.memory.clone(), Some(devices), Network::Closed).await {
                 Err(error) if is_final(&error) && !is_unsynced => {}
-                resumed => return Ok((resumed?, true)),
+                resumed => return resumed.map(Some),
             }
         }
-        Ok((self.boot(network).await?, false))
+        Ok(None)
     }
 
     async fn start(
@@ -204,8 +232,7 @@ impl Builder {
                 guest =
                     self.start(wake, self.memory.clone(), Some(devices), Network::Closed).await?;
             }
-            let ran = timeout(COMMAND_TIMEOUT, run_a_command(&*guest));
-            self.during(async { ran.await.context("its agent does not answer")? }).await?;
+            self.await_agent(&*guest).await?;
             guest.hang_up();
             self.sync(&*guest).await?;
             let captured = timeout(SYNC_TIMEOUT, guest.capture());
@@ -285,6 +312,15 @@ impl Builder {
     pub fn go_on_with(&mut self, disk: Arc<RootDisk>) {
         assert_eq!(disk.space.manifest(), self.image.snapshot.disk, "the disk is its parent's");
         self.disk = disk;
+    }
+}
+
+async fn until_quiet(guest: &dyn Guest) {
+    while let Some(before) = guest.cpu_time() {
+        sleep(QUIET_INTERVAL).await;
+        if guest.cpu_time() <= Some(before + QUIET_CPU_TIME) {
+            return;
+        }
     }
 }
 

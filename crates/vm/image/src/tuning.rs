@@ -16,6 +16,11 @@ pub const READ_BYTES: u64 = 1 << 20;
 pub const WARM_UP_WAKES: usize = 2;
 /// How long the new image's agent is given to run a command, which waits for its `/etc/rc.ready`.
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a saved guest that is to be built on may go on with what it was doing.
+pub const MAX_WAIT_FOR_QUIET: Duration = Duration::from_secs(5);
+/// It is done once it uses no more CPU time than this in one interval.
+pub const QUIET_CPU_TIME: Duration = Duration::from_millis(30);
+pub const QUIET_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a guest is given to write its cache out.
 pub const SYNC_TIMEOUT: Duration = Duration::from_secs(600);
 /// The usual sizes of the image `code-interpreter-v1`, whose libraries need more than others have.

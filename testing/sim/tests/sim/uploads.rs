@@ -95,6 +95,30 @@ fn the_flush_of_a_staged_disk_voids_saved_memory_though_it_uploads_no_page() {
     });
 }
 
+/// L627.
+#[test]
+fn a_checkpoint_or_a_fork_of_a_sleep_has_its_memory_though_a_flush_is_queued_between() {
+    scenario_times(1, one_host(), async |world| {
+        let (machine, child) = (&create_large(world, "m", 2000).await, name("child"));
+        let narrow = world.narrow_link(&world.hosts()[0], the_floor(Queue::InTurns));
+        work(world, machine, Work::FillMemory(100)).await;
+        let after = async |second: u64, ask| {
+            world.pass_ms(1000 * second).await;
+            patiently(world, ask, machine).await.expect("data is moving")
+        };
+        let (_, checkpoint, fork, _) = futures::join!(
+            after(4, Ask::Flush),
+            after(5, Ask::Checkpoint),
+            after(5, Ask::Fork { child, checkpoint: None }),
+            join_all((6..60).map(|second| after(second, Ask::Request(Work::Disk)))),
+        );
+        assert_eq!(fork.memory_kept, Some(true));
+        drop(narrow);
+        after(0, Ask::Restore(checkpoint.checkpoint.expect("it has made one"))).await;
+        assert!(is_resumed(world, machine).await);
+    });
+}
+
 #[test]
 fn a_guest_that_writes_more_than_the_budget_is_served_through_an_outage() {
     for symptom in [Symptom::Refused, Symptom::Swallowed] {

@@ -8,6 +8,7 @@ use roost_types::{
 };
 
 use super::create::NewFork;
+use super::restores::Restoring;
 use super::saves::Unfinished;
 use super::{Node, Target};
 use crate::calls::{Answer, AttemptId, Call, Command, Force, Report, Route, RouteError};
@@ -78,6 +79,7 @@ impl Node {
             deadline,
             attempt,
             unfinished: None,
+            restoring: is_restore.then(|| Restoring::new(began)),
         };
         while self.env().now() - began < LONGEST_UPLOAD {
             let time_left = match self.dispatch(name, routed.deadline, &mut routed).await {
@@ -133,6 +135,7 @@ struct RoutedCommand<'a> {
     deadline: Instant,
     attempt: AttemptId,
     unfinished: Option<Unfinished>,
+    restoring: Option<Restoring>,
 }
 
 impl RoutedCommand<'_> {
@@ -143,6 +146,15 @@ impl RoutedCommand<'_> {
     /// The last epoch in which a fork that is unchecked may act. A takeover would begin the next.
     fn epoch_without_takeover(&self) -> Option<Epoch> {
         self.unchecked.and(self.row()).filter(|row| row.owner.is_some()).map(|row| row.epoch)
+    }
+
+    /// The last epoch in which the attempt that goes `to` an incarnation may act, if its command has a
+    /// limit of its own.
+    fn last_epoch_at(&mut self, to: IncarnationId) -> Result<Option<Epoch>, RouteError> {
+        let Some(mut restoring) = self.restoring else { return Ok(self.epoch_without_takeover()) };
+        let last = restoring.last_epoch_at(to, self.target.name, self.row(), self.node.env().now());
+        self.restoring = Some(restoring);
+        last
     }
 
     fn call(&self, last_epoch: Option<Epoch>, force: Force) -> Call {
@@ -207,13 +219,15 @@ impl RoutedCall for RoutedCommand<'_> {
 
     async fn here(&mut self) -> Result<Answer, RouteError> {
         let local = self.node.local();
-        let call = self.call(self.epoch_without_takeover(), self.force);
+        let last_epoch = self.last_epoch_at(local.id())?;
+        let call = self.call(last_epoch, self.force);
         self.watch(local.id(), execute(&local, call, self.deadline)).await
     }
 
     async fn there(&mut self, route: Route) -> Result<Answer, RouteError> {
         let local = self.node.local();
-        let last_epoch = self.epoch_without_takeover().or_else(|| Some(self.row()?.epoch.next()));
+        let last_epoch =
+            self.last_epoch_at(route.incarnation)?.or_else(|| Some(self.row()?.epoch.next()));
         // An older format cannot say `force`. The plain command drops no more than that would.
         let can_force = local.env.formats().has_v6();
         let force = if can_force { self.force } else { Force::Never };

@@ -283,9 +283,7 @@ impl Node {
             &kept.ok_or_else(|| Code::NotFound.because("its checkpoint was deleted"))?.snapshot;
         let snapshot = match machine.settings.volume {
             None => snapshot.usable(),
-            Some(_) if snapshot.resume.as_ref().is_some_and(|resume| resume.is_unsynced) => {
-                return Err(Code::Unsynced.because(format!("{log} has not written its files out")));
-            }
+            // The checkpoint had a sync, so its disk lacks only what was written during this call.
             Some(_) => snapshot.without_memory(),
         };
         Ok((machine.settings.clone(), snapshot))

@@ -24,6 +24,7 @@ mod observe;
 mod placement;
 mod profiles;
 mod projects;
+mod restores;
 mod saves;
 mod search;
 mod secrets;

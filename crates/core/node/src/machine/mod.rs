@@ -50,4 +50,5 @@ pub(crate) use dormant::CleanupDue;
 pub use gate::{Permit, Wake};
 pub(crate) use kill_clock::KillClock;
 pub(crate) use message::Preconditions;
+pub(crate) use restorable::overtaken;
 pub(crate) use table::Machines;

@@ -56,11 +56,6 @@ impl Machines {
             self.env.now() - began >= LONG_WAIT_FOR_CHECK
                 && (seen > last_epoch || check.is_some_and(|it| *it.asked_by.lock() != call))
         };
-        // This is no 503, which a client would repeat unasked, on top of the later call's work.
-        let overtaken = || {
-            let why = format!("a later call has overtaken this restore of machine {name}");
-            RouteError::Failed(Code::Interrupted.because(why))
-        };
         let mut seen = first_epoch;
         let outcome = loop {
             let ended = self.checks.ended.notified();
@@ -71,7 +66,7 @@ impl Machines {
                 // An epoch may have begun, and the machine have been released, since the last look.
                 seen = seen.max(self.last_epoch_here(name));
                 let is_overtaken = is_overtaken(seen, check.as_ref());
-                return Err(if is_overtaken { overtaken() } else { RouteError::Moved(None) });
+                return Err(if is_overtaken { overtaken(name) } else { RouteError::Moved(None) });
             }
             if outcome.is_some() || self.env.now() >= give_up_at {
                 break outcome;
@@ -91,7 +86,7 @@ impl Machines {
         }
         match outcome {
             None => refuse("that is still being read back from the bucket, so call again"),
-            Some(Ok(Checked::Whole)) if is_overtaken(seen, Some(&check)) => Err(overtaken()),
+            Some(Ok(Checked::Whole)) if is_overtaken(seen, Some(&check)) => Err(overtaken(name)),
             Some(Ok(Checked::Whole)) => {
                 check.passed.lock().insert(call);
                 Ok(Checked::Whole)
@@ -258,6 +253,13 @@ impl Machines {
         let saved = record.machine().filter(|_| is_saved).map(|it| it.saved.disk.clone());
         InUse { manifest: saved.unwrap_or_default(), ..InUse::default() }
     }
+}
+
+/// The answer to a restore that a later call has overtaken. It is no 503, which a client would repeat
+/// unasked, on top of the later call's work.
+pub(crate) fn overtaken(name: &Name) -> RouteError {
+    let why = format!("a later call has overtaken this restore of machine {name}");
+    RouteError::Failed(Code::Interrupted.because(why))
 }
 
 fn find<'a>(record: &'a Record, id: &str) -> Option<&'a Snapshot> {

@@ -126,6 +126,10 @@ impl Build {
         };
         let mut builder = self.begin(first, None).await?;
         builder.store_copy(&snapshot).await?;
+        // Steps build on the root disk alone, and files that were written during the save are not on it.
+        if !self.is_plain() {
+            builder.sync_saved_memory().await?;
+        }
         builder.finish().await
     }
 

@@ -1,6 +1,6 @@
 //! The pages that an entry of a machine's log saves.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use roost_chunks::{Frozen, Manifest};
 use roost_driver::DiskError;
@@ -19,6 +19,10 @@ pub enum Contents {
     All(Box<Capture>),
 }
 
+/// All that a capture holds, once it has been committed. The record holds its disk's packs for as long
+/// as a job has this.
+pub(super) type Moment = OnceLock<(Snapshot, FrozenDisk)>;
+
 /// A paused guest's memory and disks, at one moment.
 pub struct Capture {
     pub(super) memory: Frozen,
@@ -28,6 +32,7 @@ pub struct Capture {
     platform: Option<Platform>,
     pub(super) spaces: Spaces,
     pub(super) runs: CapturedRuns,
+    pub(super) moment: Arc<Moment>,
     /// Whether this is the first capture since the guest booted.
     pub(super) is_first: bool,
     /// Whether the guest ends or is frozen with this capture. The machine is asleep or paused once
@@ -61,6 +66,7 @@ impl Capture {
             platform,
             spaces: spaces.clone(),
             runs,
+            moment: Arc::default(),
             is_first,
             is_sleep: false,
             keeps_running: false,

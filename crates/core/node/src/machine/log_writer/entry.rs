@@ -108,15 +108,15 @@ impl WriterTask {
                 (entry, Some(snapshot))
             }
         };
-        let moment = captured.as_ref().or(job.moment.as_ref().map(|(snapshot, _)| snapshot));
+        let moment = captured.as_ref().or(job.moment.as_ref().and_then(|it| Some(&it.get()?.0)));
         let moment = moment.unwrap_or(&entry.machine.saved).clone();
         let now_unix_ms = self.services.host.parts.bucket.unix_time_ms();
         let detail = job.edit.apply(&mut entry.machine, &moment, &self.writer, now_unix_ms);
         let edit = if detail.is_ok() { &job.edit } else { &Edit::None };
         self.append(entry, edit, job.contents.label()).await?;
         job.contents.mark_durable();
-        if let (Some(snapshot), Some(disk)) = (captured, job.contents.disk()) {
-            self.jobs.pass_on(&snapshot, disk);
+        if let (Some(snapshot), Contents::All(capture)) = (captured, &job.contents) {
+            capture.moment.get_or_init(|| (snapshot, capture.disk.clone()));
         }
         Ok(detail)
     }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use roost_fence::log::PackedWriter;
-use roost_fence::record::Snapshot;
 use roost_types::{Instant, PAGE_BYTES};
 use tokio::sync::{mpsc, oneshot};
 
+use super::contents::Moment;
 use super::{Contents, Edit, Reply, Run};
 use crate::admission::{CommitQueue, QueuedCommit, UploadPermit};
 use crate::calls::Report;
@@ -26,8 +26,8 @@ pub(super) struct Job {
     pub is_cancelled: Arc<AtomicBool>,
     pub queued: QueuedCommit,
     pub queued_at: Instant,
-    /// The capture just before it, if it is to keep that. The record holds the disk's packs meanwhile.
-    pub moment: Option<(Snapshot, FrozenDisk)>,
+    /// The last capture before it, if it is to keep that and the saved state may not have it.
+    pub moment: Option<Arc<Moment>>,
     /// The id of the checkpoint that this job drops, if it drops one.
     pub dropped: Option<Arc<str>>,
 }
@@ -168,15 +168,6 @@ impl Jobs {
         None
     }
 
-    /// Gives a capture that has just been committed to the jobs that were queued to keep it.
-    pub fn pass_on(&mut self, snapshot: &Snapshot, disk: &FrozenDisk) {
-        let followers = self.waiting.iter_mut();
-        followers
-            .take_while(|job| matches!(job.contents, Contents::None) && !job.is_barrier())
-            .filter(|job| job.keeps_its_moment())
-            .for_each(|job| job.moment = Some((snapshot.clone(), disk.clone())));
-    }
-
     /// Forks of the present that are waiting in a row all take the last one's moment, which came
     /// after each was asked for, so that they cost one entry between them.
     fn merge_forks(&mut self, job: &mut Job) {
@@ -190,6 +181,9 @@ impl Jobs {
                 newer.is_first |= capture.is_first;
                 *capture = newer;
             }
+        }
+        for later in self.waiting.iter_mut().take_while(is_fork) {
+            later.moment = Some(capture.moment.clone());
         }
     }
 }
@@ -214,7 +208,7 @@ impl Job {
     }
 
     /// Whether it makes a checkpoint or a fork of the present.
-    fn keeps_its_moment(&self) -> bool {
+    pub fn keeps_its_moment(&self) -> bool {
         matches!(self.edit, Edit::Checkpoint(_) | Edit::Share(None) | Edit::ShareWithVolume { .. })
     }
 

@@ -23,6 +23,7 @@ use roost_types::{Code, Env, Error, Name, Task};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use self::contents::Moment;
 pub use self::contents::{Capture, Contents};
 pub use self::edit::{Edit, check_room_for_checkpoint, check_share, checkpoint, list_checkpoints};
 use self::jobs::{Job, Jobs, Order};
@@ -60,6 +61,8 @@ pub struct LogWriter {
     queue: CommitQueue,
     /// The ids of the checkpoints that jobs not yet done will drop. Each job keeps its own alive.
     drops: Mutex<Vec<Weak<str>>>,
+    /// The last capture that was queued, while any job has it.
+    last_moment: Mutex<Weak<Moment>>,
     /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
     is_cancelled: Arc<AtomicBool>,
     deleting: CancellationToken,
@@ -104,6 +107,7 @@ impl LogWriter {
             orders,
             queue: commits,
             drops: Mutex::default(),
+            last_moment: Mutex::default(),
             is_cancelled: Arc::default(),
             deleting,
             failure: failure.into(),
@@ -152,6 +156,13 @@ impl LogWriter {
 
     fn send(&self, mut job: Box<Job>) {
         job.is_cancelled = self.is_cancelled.clone();
+        // A job names its moment now, since a later root disk may be saved before its turn comes.
+        match &job.contents {
+            Contents::All(capture) => *self.last_moment.lock() = Arc::downgrade(&capture.moment),
+            _ if job.edit.ends_run() => *self.last_moment.lock() = Weak::new(),
+            _ if job.keeps_its_moment() => job.moment = self.last_moment.lock().upgrade(),
+            _ => {}
+        }
         if let Edit::DropCheckpoint(id) = &job.edit {
             let mut drops = self.drops.lock();
             drops.retain(|id| id.strong_count() > 0);

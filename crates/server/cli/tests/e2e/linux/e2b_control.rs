@@ -346,6 +346,53 @@ async fn a_machine_that_was_woken_just_before_its_host_crashed_is_not_said_to_be
     until("it is no longer in doubt", async || health(&lab, &other, "vole").await == 502).await;
 }
 
+/// L629.
+#[tokio::test]
+async fn a_sandbox_with_a_volume_is_copied_only_by_a_call_that_expects_no_processes() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    client.create_volume("data", 64).await.unwrap();
+    let mounts = json!([{"name": "data", "path": "/volume"}]);
+    let name = make(&client, json!({"templateID": "base", "volumeMounts": mounts})).await;
+    lab.sh(&name, "echo kept >word").await;
+    let on_it = |call: &str, body| post(format!("/sandboxes/{name}/{call}")).json(&body);
+    for call in ["fork", "snapshots"] {
+        assert_eq!(status(&client, on_it(call, json!({}))).await, 422);
+    }
+    assert_eq!(client.machines().await.unwrap().len(), 1);
+    let of_files = on_it("snapshots", json!({"memory": false}));
+    let snapshot: Value = retried(async || client.call_json(&of_files).await).await;
+    let copy = make(&client, json!({"templateID": snapshot["snapshotID"]})).await;
+    assert_eq!(lab.sh(&copy, "cat word").await, "kept");
+}
+
+/// W630. A program adds lines to a file until it finds itself in a copy of its sandbox.
+#[tokio::test]
+async fn a_template_has_the_files_that_were_only_in_its_snapshots_memory() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let name = make(&client, json!({"templateID": "base"})).await;
+    let is_original = format!("read name </proc/sys/kernel/hostname && test $name = {name}");
+    let writer = format!("while {is_original}; do echo >>lines; done >/dev/null 2>&1 &");
+    lab.sh(&name, &format!("{writer} until test -s lines; do sleep 0.1; done")).await;
+    let call = async |it: Request| retried(async || client.call_json::<Value>(&it).await).await;
+    let snapshot = call(post(format!("/sandboxes/{name}/snapshots")).json(&json!({}))).await;
+    let ordered = call(post("/v3/templates").json(&json!({"name": "derived"}))).await;
+    let build = format!("/templates/derived/builds/{}", ordered["buildID"].as_str().unwrap());
+    let steps = json!([{"type": "RUN", "args": ["true"]}]);
+    let recipe = json!({"fromTemplate": snapshot["snapshotID"], "steps": steps});
+    client.call(&post(format!("/v2{build}")).json(&recipe)).await.unwrap();
+    let state = async || call(get(format!("{build}/status"))).await["status"].take();
+    while matches!(state().await.as_str(), Some("waiting" | "building")) {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
+    let lines_in = async |template: &Value| {
+        let copy = make(&client, json!({"templateID": template})).await;
+        lab.sh(&copy, "wc -l <lines").await.parse::<u64>().unwrap()
+    };
+    assert_eq!(lines_in(&json!("derived")).await, lines_in(&snapshot["snapshotID"]).await);
+}
+
 #[tokio::test]
 async fn after_a_crash_no_save_of_a_sandbox_succeeds_until_a_client_has_connected_to_it() {
     let lab = Lab::with_linux(2).await;

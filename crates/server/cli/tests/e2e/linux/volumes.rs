@@ -93,3 +93,16 @@ async fn a_fork_with_a_copy_of_the_volume_carries_on_with_it_mounted() {
         assert_eq!(lab.sh(name, from_the_disk).await, format!("both\n{name}"));
     }
 }
+
+/// P631.
+#[tokio::test]
+async fn a_machine_with_a_volume_is_committed_while_a_command_runs() {
+    let lab = booted_with_a_volume(64).await;
+    let mut attached = lab.cli("exec vole -- sh -c");
+    let _attached = attached.arg("echo kept >word; sleep 600").kill_on_drop(true).spawn().unwrap();
+    lab.sh("vole", "until test -s word; do sleep 0.1; done").await;
+    for words in ["image commit vole app", "create wren --image app"] {
+        succeeds(&mut lab.cli(words)).await;
+    }
+    assert_eq!(lab.sh("wren", "cat word").await, "kept");
+}

@@ -43,7 +43,7 @@ pub async fn fork(
     let timeout_s = Some(forks.timeout.unwrap_or(DEFAULT_TIMEOUT_S));
     let extras = Extras { purpose: Purpose::Sandbox, timeout_s, ..Extras::default() };
     let (key, what) = (key.as_deref(), |index: u32| ("forks", parent.name, count, index, &extras));
-    if let Err(error) = sandboxes::find(node, parent).await {
+    if let Err(error) = check_parent(node, parent, true).await {
         node.or_first_answer(&node.naming(None, key, &what(0))?, Err(error)).await?;
     }
     let made = match node.fork_many(parent, count, None, &extras, key, what).await {
@@ -76,7 +76,6 @@ pub async fn create(
     IdempotencyKey(key): IdempotencyKey,
     Input(new): Input<NewSnapshot>,
 ) -> Reply<(StatusCode, Json<Value>)> {
-    refuse_any([(new.memory == Some(false), "snapshots without memory")])?;
     let (node, parent) = (&call.node, call.target());
     let naming = |name| node.naming(name, key.as_deref(), &("snapshot", parent.name));
     let name = match &new.name {
@@ -85,7 +84,7 @@ pub async fn create(
     };
     let naming = naming(Some(name))?;
     let made = async {
-        sandboxes::find(node, parent).await?;
+        check_parent(node, parent, new.memory != Some(false)).await?;
         if new.name.is_some() {
             refuse_an_images_name(node, naming.name()).await?;
         }
@@ -99,6 +98,18 @@ pub async fn create(
     };
     let snapshot = node.or_first_answer(&naming, made.await).await?;
     Ok((StatusCode::CREATED, Json(describe(&snapshot))))
+}
+
+/// Refuses a fork or a snapshot that would not have the memory that its caller wants. Memory is of no
+/// use without its volume, and E2B's calls can neither name a copy of that nor tell that it was dropped.
+async fn check_parent(node: &Node, parent: Target<'_>, wants_memory: bool) -> Result<()> {
+    let has_volume = sandboxes::find(node, parent).await?.settings.volume.is_some();
+    let with_volume = "keeping the processes of a sandbox that has a volume, in a fork or a snapshot. \
+        Make a snapshot with mode=\"filesystem\", or copy the volume with `roost fork --volume`";
+    refuse_any([
+        (wants_memory && has_volume, with_volume),
+        (!wants_memory && !has_volume, "snapshots without memory"),
+    ])
 }
 
 /// A template's name is an image's or a snapshot's, so the two cannot share one.
