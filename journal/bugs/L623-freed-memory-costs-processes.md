@@ -16,7 +16,7 @@ Each freed page is written as zeros, and was counted like a page to upload. The 
 
 ## Fix
 
-Steps, queues and the limits of a flush go by *weight*, in which a page of zeros is a 64th of another. That is a little more than its entry in the map. To count it as nothing would have left the size of a step unbounded. The budget of root disks still counts pages, which only slows a guest's writes.
+Steps, queues and the limits of a flush go by *weight*, in which a page of zeros is a 64th of another. That is a little more than its entry in the map. To count it as nothing would have left the size of a step unbounded. A root disk still counts in pages against its budget and in the queue, which only slows a guest that writes zeros there.
 
 ## Test
 
@@ -24,4 +24,4 @@ Steps, queues and the limits of a flush go by *weight*, in which a page of zeros
 
 ## Cost
 
-A step sorts its pages by age. `roost_unsaved_bytes` counts by weight.
+A step sorts its pages by age. `roost_unsaved_bytes` counts memory by weight.

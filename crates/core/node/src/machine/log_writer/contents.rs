@@ -7,7 +7,7 @@ use roost_driver::DiskError;
 use roost_fence::record::{Resume, Snapshot};
 use roost_types::Platform;
 
-use crate::machine::disks::{FrozenDisk, Spaces, Volume};
+use crate::machine::disks::{DiskPages, FrozenDisk, Spaces, Volume};
 use crate::machine::memory_age::CapturedRuns;
 
 /// The pages that an entry saves.
@@ -97,8 +97,20 @@ impl Capture {
 impl Contents {
     /// The weight of its pages that have yet to be uploaded.
     pub(super) fn unsaved_weight(&self) -> usize {
-        let devices = if let Self::All(all) = self { all.devices.unsaved_weight() } else { 0 };
-        devices + self.memory_pages() + self.disk_pages()
+        self.device_pages() + self.memory_pages() + self.disk_pages()
+    }
+
+    /// What it counts for in the queue of commits. A root disk counts in pages, as in its budget.
+    pub(super) fn queued_pages(&self) -> usize {
+        let disk = match self.disk().map(FrozenDisk::pages) {
+            Some(DiskPages::Frozen(frozen)) => frozen.unsaved().len(),
+            _ => 0,
+        };
+        self.device_pages() + self.memory_pages() + disk
+    }
+
+    fn device_pages(&self) -> usize {
+        if let Self::All(all) = self { all.devices.unsaved_weight() } else { 0 }
     }
 
     /// Whether the rest of it can go in an entry of so many `pages`.

@@ -192,7 +192,7 @@ impl Job {
     /// A job that nobody waits for, and that cannot be cancelled.
     pub fn new(contents: Contents, edit: Edit, commits: &CommitQueue, now: Instant) -> Box<Self> {
         let has_pages = !matches!(contents, Contents::None);
-        let bytes = has_pages.then(|| contents.unsaved_weight() * PAGE_BYTES);
+        let bytes = has_pages.then(|| contents.queued_pages() * PAGE_BYTES);
         let is_sleep = matches!(&contents, Contents::All(capture) if capture.is_sleep);
         Box::new(Self {
             queued: commits.push(bytes, is_sleep),
