@@ -18,6 +18,7 @@ use crate::calls::Priority;
 use crate::deliveries::Deliveries;
 use crate::event_log::EventLog;
 use crate::fair_limit::FairLimit;
+use crate::kill_clock::KillClock;
 use crate::pack_homes::Homes;
 use crate::project_checks::ProjectChecks;
 use crate::recent::Recent;
@@ -82,7 +83,7 @@ pub(crate) struct Host {
     /// The clients' calls that peers have sent here, by machine and priority.
     pub forwarded_calls: FairLimit<(Name, Priority)>,
     /// How far a kill has got, for each life of a name whose guest has to sync before it.
-    pub kills: Recent<(Name, Epoch), crate::machine::KillClock>,
+    pub kills: Recent<(Name, Epoch), KillClock>,
     /// Whether it has released a machine as it exits, for its next process to take back.
     pub left_behind: Recent<Name, bool>,
     /// For each group of secrets, how often this host has been told that one of them has changed.

@@ -46,6 +46,7 @@
 //! | `project_checks` | keeping a project from being deleted under a create |
 //! | `calls` | the messages between hosts |
 //! | `deliveries`, `event_log` | sending this host's events to webhooks, and keeping them |
+//! | `kill_clock` | when a kill stops waiting for its guest's sync |
 //! | `tuning`, `rate_limit`, `fair_limit`, `recent` | durations, limits and rates, the limiters, and a map whose entries expire |
 
 mod admission;
@@ -58,6 +59,7 @@ mod fair_limit;
 mod gc;
 mod handler;
 mod host;
+mod kill_clock;
 mod lenders;
 mod liveness;
 mod local;

@@ -22,7 +22,6 @@ mod disposition;
 mod dormant;
 mod fetch_ahead;
 mod gate;
-mod kill_clock;
 mod log_writer;
 mod long_calls;
 mod mailbox;
@@ -48,7 +47,6 @@ mod volume_claim;
 
 pub(crate) use dormant::CleanupDue;
 pub use gate::{Permit, Wake};
-pub(crate) use kill_clock::KillClock;
 pub(crate) use message::Preconditions;
 pub(crate) use restorable::overtaken;
 pub(crate) use table::Machines;

@@ -14,7 +14,7 @@ use super::sync::Waited;
 use super::sync_progress::max_pages_of_a_sync;
 use super::{Guest, Owner};
 use crate::calls::{Command, Force, Report, RouteError};
-use crate::machine::kill_clock::Look;
+use crate::kill_clock::Look;
 use crate::machine::log_writer::Reply;
 use crate::machine::message::{Envelope, unsynced};
 use crate::machine::phase::{End, EndStep, Phase, WakeFor};

@@ -23,7 +23,7 @@ pub(crate) struct KillClock {
 
 /// What is seen of a guest at one moment of an attempt.
 #[derive(Clone, Copy)]
-pub(super) struct Look {
+pub(crate) struct Look {
     pub now: Instant,
     /// When its host last lacked a live lease. In an outage this is `now`.
     pub lapsed_at: Instant,
@@ -39,7 +39,7 @@ pub(super) struct Look {
 
 impl KillClock {
     /// Counts the time since the last look, and says whether the kill is to be forced.
-    pub(super) fn is_up(&mut self, look: Look) -> bool {
+    pub fn is_up(&mut self, look: Look) -> bool {
         let Look { now, lapsed_at, held_back_at, uploaded_at, new_pages, max_pages } = look;
         let is_held_back = held_back_at >= now;
         let is_stuck = lapsed_at >= now || is_held_back && now >= uploaded_at + SYNC_STALLED_AFTER;
