@@ -110,6 +110,11 @@ pub const TUNNEL_PING_INTERVAL: Duration = Duration::from_secs(25);
 pub const MAX_INPUT_CONCURRENCY: usize = roost_agent::MAX_RUNNING;
 /// How often a request that waits for that limit checks whether the guest's volume has stalled.
 pub const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
+/// While a new connection to a user's server has had no answer, older ones that are idle are closed this often.
+pub const CLOSE_IDLE_EVERY: Duration = Duration::from_millis(50);
+/// After this long, those that are in use are closed too, as they come free. If it were sooner, a server
+/// that is only busy would be given a new connection for every request.
+pub const RETIRE_OLDER_AFTER: Duration = Duration::from_millis(500);
 /// The first and the longest pause before a port that took no connection is tried again.
 pub const MIN_CONNECT_BACKOFF: Duration = Duration::from_millis(2);
 pub const MAX_CONNECT_BACKOFF: Duration = Duration::from_millis(50);

@@ -1,7 +1,8 @@
 //! Accepts clients' connections and serves HTTP/1.1 and HTTP/2 on them, until they are slow or
 //! idle.
 //!
-//! Give [`serve`] a socket and a [`Handler`]. Each request's extensions lead to its [`Connection`].
+//! Give [`serve`] a socket and a [`Handler`]. Each request's extensions have its [`TraceId`], and lead
+//! to its [`Connection`].
 //!
 //! This crate leans on behaviour that hyper does not document. `protocols` finds the end of a request
 //! with a false timer, `pings` writes between hyper's frames, and `meter` and `header_table` estimate
@@ -28,13 +29,15 @@ mod tuning;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use http::{Request, Response, Version};
 use roost_peer::STREAM_ACK_TIMEOUT_MS;
-use roost_types::Instant;
+use roost_types::{Instant, TraceId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -148,8 +151,10 @@ async fn serve_http(
     let exchange = Arc::new(Exchange::default());
     let stream = WatchedStream::new(stream, socket.clone());
     let stream = HalfClosable::new(stream, socket.clone(), account.clone(), exchange.clone());
+    let next_id = AtomicU64::new(RandomState::new().hash_one(from));
     let respond = |mut request: Request<_>| {
         socket.attach(request.extensions_mut());
+        request.extensions_mut().insert(TraceId(next_id.fetch_add(1, Relaxed)));
         let client = guessing::is_for_output(request.uri().path())
             .then(|| WatchedClient::new(socket.clone()));
         if let Some(client) = &client {

@@ -223,6 +223,11 @@ pub trait Guest: Any + Send + Sync {
         false
     }
 
+    /// Whether its ports may have servers that are not Roost's own.
+    fn runs_any_server(&self) -> bool {
+        false
+    }
+
     /// How long a connection may be kept with nothing to do, unless that is for ever.
     fn idle_connection_limit(&self) -> Option<Duration> {
         None

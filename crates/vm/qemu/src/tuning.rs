@@ -168,9 +168,8 @@ pub const CROWDED_OUTBOUND: usize = 8;
 pub const MAX_FRAME_BYTES: usize = 128 << 10;
 /// With this much waiting for a guest, TCP holds back. At twice this, packets are dropped.
 pub const BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
-/// How long a connection to a guest is kept idle. A server with one thread takes no new connection
-/// until the last is closed, and others close idle ones after a few seconds, which could cross with
-/// a request.
+/// How long a connection to a guest is kept idle. Servers close idle ones after a few seconds, which
+/// could cross with a request.
 pub const IDLE_CONNECTION_LIMIT: Duration = Duration::from_millis(500);
 /// How often a guest is pinged while a request waits for it to show that it runs.
 pub const PING_INTERVAL: Duration = Duration::from_millis(250);

@@ -1,7 +1,7 @@
 //! The connections to one guest that carry no request just now.
 //!
 //! A new connection costs many servers more than a request does, since they start a thread for it.
-//! So a connection that comes free goes to a request that is still waiting for one. A server that is
+//! So a connection that comes free goes to a request that still waits for one of its kind. A server that is
 //! slow to accept then works a backlog off over the few connections that it has. One that accepts
 //! readily gets all that are asked for, so no long poll keeps another request waiting.
 
@@ -61,10 +61,16 @@ impl<K: Copy + Eq + Send + 'static, C: Send + 'static> GuestConnections<K, C> {
     pub fn put(&self, env: &Env, kind: K, connection: C, limit: Option<Duration>) {
         let mut state = self.0.lock();
         let Some(connection) = state.pass_on(kind, connection) else { return };
-        if state.idle.len() < MAX_IDLE_CONNECTIONS {
-            let expiry = limit.map(|limit| self.expiry_at(env, env.now() + limit));
-            state.idle.push(Idle { kind, connection, expiry });
+        if state.idle.len() == MAX_IDLE_CONNECTIONS {
+            state.idle.remove(0);
         }
+        let expiry = limit.map(|limit| self.expiry_at(env, env.now() + limit));
+        state.idle.push(Idle { kind, connection, expiry });
+    }
+
+    /// Closes the idle connections that are `unwanted`.
+    pub fn close_idle(&self, unwanted: impl Fn(K, &C) -> bool) {
+        self.0.lock().idle.retain(|idle| !unwanted(idle.kind, &idle.connection));
     }
 
     fn expiry_at(&self, env: &Env, at: Instant) -> (Instant, Task) {

@@ -72,6 +72,6 @@ async fn attempt<C: RoutedCall>(
             Err(RouteError::Unanswered)
         }
     };
-    search::note(local, route, &outcome);
+    search::note(local, route, search::is_answer(&outcome) || call.has_heard_host());
     outcome
 }

@@ -49,6 +49,11 @@ pub trait RoutedCall: Send {
     /// Whether it may be tried again, after an attempt that went unanswered.
     fn may_repeat(&self) -> bool;
 
+    /// Whether the other host has answered the last attempt, if only to say that its guest has not.
+    fn has_heard_host(&self) -> bool {
+        false
+    }
+
     /// Whether it is a command. Those are few, and may be needed to end a guest that has hung, so
     /// they go even to a host that is too slow for requests.
     fn is_command(&self) -> bool {

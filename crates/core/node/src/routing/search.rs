@@ -49,9 +49,9 @@ fn reviewed(local: &LocalIncarnation, now: Instant) -> MutexGuard<'_, Reachabili
 }
 
 /// Notes whether the peer at the end of `route` answered, and tells the failure detector.
-pub(super) fn note<T>(local: &LocalIncarnation, route: Route, outcome: &Result<T, RouteError>) {
+pub(super) fn note(local: &LocalIncarnation, route: Route, has_answered: bool) {
     let (peer, now) = (route.incarnation, local.env.now());
-    if is_answer(outcome) {
+    if has_answered {
         local.searches.reachability.lock().found(peer, route.via, now);
         local.detector.reached(peer);
     } else {
@@ -60,7 +60,7 @@ pub(super) fn note<T>(local: &LocalIncarnation, route: Route, outcome: &Result<T
     }
 }
 
-fn is_answer<T>(outcome: &Result<T, RouteError>) -> bool {
+pub(super) fn is_answer<T>(outcome: &Result<T, RouteError>) -> bool {
     !matches!(outcome, Err(RouteError::Unreachable | RouteError::Unanswered))
 }
 
@@ -88,7 +88,7 @@ async fn search(local: Arc<LocalIncarnation>, direct: Route) {
             local.searches.reachability.lock().replaced(direct.incarnation, local.env.now());
         }
         Some((route, outcome)) => {
-            note(&local, route, &outcome);
+            note(&local, route, is_answer(&outcome));
             local.detector.announce_news(direct.incarnation);
         }
         None => local.detector.failed_to_reach(direct.incarnation),

@@ -110,7 +110,9 @@ impl Dispatcher {
         client: Client,
         arrived: Instant,
     ) -> Response<Body> {
-        let id = TraceId(self.env.random());
+        // A proxy's connection carries the requests of many clients, which must not pass for one's.
+        let of_connection = request.extensions_mut().remove().filter(|_| !client.is_trusted);
+        let id = of_connection.unwrap_or_else(|| TraceId(self.env.random()));
         let address = machine_addressed(&request, &self.domain);
         let is_at_apis_origin = address.is_none();
         let named = match address {

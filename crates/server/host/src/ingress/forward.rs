@@ -27,6 +27,13 @@ pub struct RequestHead {
     pub framing: Framing,
 }
 
+impl RequestHead {
+    /// Whether it is a GET or a HEAD, and so may reach its guest twice.
+    pub fn is_safe(&self) -> bool {
+        self.bytes.starts_with(b"GET ") || self.bytes.starts_with(b"HEAD ")
+    }
+}
+
 /// How a request's head says that its body is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Framing {

@@ -2,6 +2,7 @@
 //! request that is using it.
 
 use std::future::poll_fn;
+use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use roost_driver::Stream;
 use roost_driver::panics::contain;
 use roost_listener::guessing::Hearer;
 use roost_peer::{Broken, Content, ContentStream, Piece};
+use roost_types::Instant;
 use tokio::io::AsyncWrite;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,6 +28,9 @@ use crate::tuning::{BODY_READ_BYTES, CLIENT_STALL_TIMEOUT, HALF_CLOSE_TIMEOUT, H
 pub enum Failure {
     /// Not one byte was written.
     NotDelivered,
+    /// The guest ended the connection before its response began.
+    HungUp,
+    /// The request was cut off at this end.
     Unanswered,
     InvalidResponse(InvalidResponse),
 }
@@ -42,11 +47,13 @@ pub enum UploadState {
 }
 
 pub struct GuestConnection {
+    pub opened: Instant,
     socket: Socket,
     input: BytesMut,
     /// What is still to come of the current response.
     rest: Rest,
     may_keep: bool,
+    may_be_spoilt: bool,
     /// Whether the current response is a 2xx. Any other says that no more of the body is wanted.
     is_accepted: bool,
     /// The task that writes what could not be written at once, since a guest may respond before it
@@ -57,33 +64,17 @@ pub struct GuestConnection {
     http2: Option<Box<Http2>>,
 }
 
-/// What is spoken on a connection.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Protocol {
-    Http1,
-    Http2,
-    Tunnel,
-}
-
-impl From<Framing> for Protocol {
-    fn from(framing: Framing) -> Self {
-        match framing {
-            Framing::Length(_) | Framing::Chunked | Framing::WebSocket => Self::Http1,
-            Framing::Http2 => Self::Http2,
-            Framing::Tunnel => Self::Tunnel,
-        }
-    }
-}
-
 impl GuestConnection {
-    pub fn new(stream: Stream) -> Self {
+    pub fn new(stream: Stream, opened: Instant) -> Self {
         let socket = Socket::new(stream);
         let (input, rest, still_for) = (BytesMut::new(), Rest::NOTHING, Duration::ZERO);
         Self {
+            opened,
             socket,
             input,
             rest,
             may_keep: true,
+            may_be_spoilt: false,
             is_accepted: false,
             upload: None,
             still_for,
@@ -91,9 +82,10 @@ impl GuestConnection {
         }
     }
 
-    /// Which requests it can carry, being idle. A tunnel's connection is never idle.
-    pub fn protocol(&self) -> Protocol {
-        if self.http2.is_some() { Protocol::Http2 } else { Protocol::Http1 }
+    /// Whether a careless server may be unfit for another request here. It may have left a body unread,
+    /// or be about to close after an error without having said so.
+    pub fn may_be_spoilt(&self) -> bool {
+        self.may_be_spoilt
     }
 
     /// Returns a function that tells whether the guest has yet to read any of the current request.
@@ -140,8 +132,9 @@ impl GuestConnection {
             self.spawn_upload(self.socket.clone().upload(unsent, framing, pieces));
         }
         let head = loop {
-            if !matches!(self.fill(HEAD_READ_BYTES).await, Ok(1..)) {
-                return Err(Failure::Unanswered);
+            let read = self.fill(HEAD_READ_BYTES).await.map_err(|Broken| Failure::Unanswered)?;
+            if !matches!(read, Ok(1..)) {
+                return Err(Failure::HungUp);
             }
             let taken = contain(|| Head::take(&mut self.input, is_for_head));
             let taken = taken.unwrap_or(Err(InvalidResponse::Malformed));
@@ -150,6 +143,7 @@ impl GuestConnection {
             }
         };
         (self.rest, self.may_keep) = (head.rest, head.may_keep);
+        self.may_be_spoilt |= framing != Framing::Length(0) || head.status >= 400;
         self.is_accepted = (200..300).contains(&head.status);
         if !self.is_accepted && self.upload.is_some() {
             self.socket.0.lock().set_unfinished(false);
@@ -185,7 +179,7 @@ impl GuestConnection {
         let response = poll_fn(|context| {
             self.poll_upload(context).map_err(|Broken| Failure::Unanswered)?;
             response.poll_unpin(context).map_err(|error| match error.is_io() {
-                true => Failure::Unanswered,
+                true => Failure::HungUp,
                 false => Failure::InvalidResponse(InvalidResponse::NotHttp2),
             })
         });
@@ -229,7 +223,7 @@ impl GuestConnection {
     }
 
     /// Reads more, unless the client's side breaks first.
-    async fn fill(&mut self, room: usize) -> Result<usize, Broken> {
+    async fn fill(&mut self, room: usize) -> Result<io::Result<usize>, Broken> {
         poll_fn(|context| {
             self.poll_upload(context)?;
             let read = self.socket.poll_fill(context, &mut self.input, room);
@@ -237,7 +231,7 @@ impl GuestConnection {
             if read.is_pending() && room > HEAD_READ_BYTES {
                 self.input = BytesMut::from(&self.input[..]);
             }
-            read.map_err(|_| Broken)
+            read.map(Ok)
         })
         .await
     }
@@ -313,7 +307,7 @@ impl GuestConnection {
             if piece.is_some() || self.is_done() {
                 return Ok(piece);
             }
-            if self.fill(BODY_READ_BYTES).await? == 0 {
+            if self.fill(BODY_READ_BYTES).await?.map_err(|_| Broken)? == 0 {
                 if self.rest != Rest::UntilClose {
                     return Err(Broken);
                 }
@@ -369,7 +363,7 @@ mod tests {
 
     fn pair() -> (GuestConnection, UnixStream) {
         let (near, far) = UnixStream::pair().unwrap();
-        (GuestConnection::new(Box::new(near)), far)
+        (GuestConnection::new(Box::new(near), Instant::default()), far)
     }
 
     fn streamed(pieces: &[&'static str]) -> Content {
@@ -479,7 +473,7 @@ mod tests {
     async fn an_agent_hears_confirmations_until_a_doubt_and_nothing_after_it() {
         let (near, mut agent) = UnixStream::pair().unwrap();
         near.writable().await.unwrap();
-        let mut connection = GuestConnection::new(Box::new(near));
+        let mut connection = GuestConnection::new(Box::new(near), Instant::default());
         for bytes in [3, 4] {
             connection.send_confirmation(bytes);
             connection.send_doubt();

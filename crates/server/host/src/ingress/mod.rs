@@ -20,6 +20,7 @@ mod http1;
 mod http2;
 mod in_flight;
 pub mod interpreter;
+mod kept;
 mod links;
 mod owner;
 mod pool;
@@ -184,6 +185,7 @@ impl Ingress {
             body: limit(content).into(),
             client,
             is_safe,
+            has_heard_host: false,
             deadline,
         };
         let lapsed = OptionFuture::from(grant.as_deref().map(Grant::lapsed));
@@ -316,6 +318,7 @@ struct RoutedRequest<'a> {
     client: Option<Arc<dyn Recipient>>,
     /// Whether it is a GET or a HEAD.
     is_safe: bool,
+    has_heard_host: bool,
     deadline: Instant,
 }
 
@@ -370,6 +373,7 @@ impl RoutedCall for RoutedRequest<'_> {
     }
 
     async fn there(&mut self, route: Route) -> Result<GuestResponse, RouteError> {
+        self.has_heard_host = false;
         let (peer_client, encoded) = (&self.ingress.peer_client, Bytes::from(self.head.encode()));
         let outcome = peer_client
             .forward_for(
@@ -381,6 +385,7 @@ impl RoutedCall for RoutedRequest<'_> {
                 self.deadline,
             )
             .await;
+        self.has_heard_host = outcome.is_ok();
         let outcome = outcome.map_err(|error| match error {
             CallError::NotDelivered => RouteError::Unreachable,
             CallError::Unanswered => RouteError::Unanswered,
@@ -388,6 +393,10 @@ impl RoutedCall for RoutedRequest<'_> {
         let outcome =
             outcome.and_then(forward::unpack).map_err(|route_error| self.classify(route_error));
         outcome.map(|response| self.within_lease(response, route.incarnation))
+    }
+
+    fn has_heard_host(&self) -> bool {
+        self.has_heard_host
     }
 
     fn may_repeat(&self) -> bool {

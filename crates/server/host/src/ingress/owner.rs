@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use roost_driver::GuestError;
 use roost_listener::guessing::{Delivery, Hearer, Unanswered};
 use roost_node::{Access, Credential, Permit, RouteError, Wake};
@@ -24,6 +24,7 @@ use roost_types::{Code, Env, Instant};
 use super::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use super::guest_connection::{Failure, GuestConnection, UploadState};
 use super::http1::{Head, Rest};
+use super::kept::Kind;
 use super::pool::GuestPool;
 use super::{Ingress, agent, grant};
 use crate::tuning::{
@@ -50,12 +51,17 @@ pub async fn call_guest(
     }
     let (mut admitted, mut wake_time, mut first_wake) = (env.now(), permit.wake_time(), None);
     let mut pause = MIN_CONNECT_BACKOFF;
+    let visit =
+        Visit { ingress, request, body, deadline, receipt, recipient: recipient.as_deref() };
     let (mut connection, head) = loop {
-        let sent =
-            send_request(ingress, &permit, request, body, deadline, receipt, recipient.as_deref());
-        let (code, why) = match sent.await? {
+        let (code, why) = match send_request(visit, &permit, false).await? {
             Ok(sent) => break sent,
-            Err(NotListening(code, why)) => (code, why),
+            Err(Setback::Crossed) => match Box::pin(send_request(visit, &permit, true)).await {
+                Ok(Ok(sent)) => break sent,
+                // No error may now say that it has had no effect.
+                _ => return Err(hung_up()),
+            },
+            Err(Setback::NotListening(code, why)) => (code, why),
         };
         // Only this loop tries again, since only here is it known what the request has waited for.
         if env.now() + 2 * pause >= deadline || !body.is_intact() {
@@ -85,16 +91,17 @@ pub async fn call_guest(
         guest_time: env.now() - admitted,
     };
     let whole = if connection.is_owed_body() { None } else { connection.take_whole() };
+    let kind = Kind::of(request, &permit);
     let content = match whole {
         Some(body) => {
-            permit.attachment::<GuestPool>().put(env, &permit, request.port, connection);
+            put_back(env, &permit, kind, connection);
             Content::Whole(body)
         }
         None => {
             let rest = ResponseStream {
                 env: env.clone(),
                 permit,
-                port: request.port,
+                kind,
                 connection: Some(connection),
                 delivery,
                 has_ended: false,
@@ -103,6 +110,10 @@ pub async fn call_guest(
         }
     };
     Ok(GuestResponse { head, content })
+}
+
+fn put_back(env: &Env, permit: &Permit, kind: Kind, connection: GuestConnection) {
+    permit.attachment::<GuestPool>().connections.put(env, permit, kind, connection);
 }
 
 /// Says for how long a suspend or a move is to wait for the response that has this `head`.
@@ -119,8 +130,24 @@ fn set_patience(permit: &mut Permit, request: &RequestHead, head: &Head) -> Resu
     Ok(())
 }
 
-/// Why a guest took no connection. The request has not reached it.
-struct NotListening(Code, String);
+/// Why a request is to be sent to its guest again.
+enum Setback {
+    /// The guest took no connection, so the request has not reached it.
+    NotListening(Code, String),
+    /// It is a GET or a HEAD, and may have crossed its server's close of a kept connection.
+    Crossed,
+}
+
+/// A request at its machine's owner.
+#[derive(Clone, Copy)]
+struct Visit<'a> {
+    ingress: &'a Ingress,
+    request: &'a RequestHead,
+    body: &'a RequestBody,
+    deadline: Instant,
+    receipt: Option<Receipt<'a>>,
+    recipient: Option<&'a dyn Recipient>,
+}
 
 /// A request's head, with its machine's environment if it takes that.
 async fn head_for_guest(
@@ -140,14 +167,10 @@ async fn head_for_guest(
 /// Sends the request, and returns the response head and its connection. The lease has been checked
 /// for all that the connection has read.
 async fn send_request(
-    ingress: &Ingress,
+    Visit { ingress, request, body, deadline, receipt, recipient }: Visit<'_>,
     permit: &Permit,
-    request: &RequestHead,
-    body: &RequestBody,
-    deadline: Instant,
-    receipt: Option<Receipt<'_>>,
-    recipient: Option<&dyn Recipient>,
-) -> Result<Result<(GuestConnection, Head), NotListening>, RouteError> {
+    needs_new: bool,
+) -> Result<Result<(GuestConnection, Head), Setback>, RouteError> {
     // A public port is open only to HTTP, whatever token has come with the tunnel.
     if request.framing == Framing::Tunnel && !permit.has_token() {
         let why = format!("this token has no machine {}", request.machine);
@@ -161,23 +184,24 @@ async fn send_request(
     let _concurrency = admitted.map_err(RouteError::Failed)?.map_err(|_| {
         RouteError::Failed(Code::Overloaded.because("the guest is busy with other requests"))
     })?;
+    let kind = Kind::of(request, permit);
     loop {
         if request.credential == Credential::None && permit.guest().is_crowded() {
-            return Ok(Err(NotListening(Code::Unavailable, "too many connections".into())));
+            return Ok(Err(Setback::NotListening(
+                Code::Unavailable,
+                "too many connections".into(),
+            )));
         }
-        let connect =
-            async { permit.guest().connect(request.port).await.map(GuestConnection::new) };
-        let taking = env.timeout_at(
-            deadline,
-            pool.connections.take_or((request.port, request.framing.into()), connect),
-        );
+        let taking = env.timeout_at(deadline, pool.connections.take(env, permit, kind, needs_new));
         let taken = ticket.wait_for(taking).await.map_err(RouteError::Failed)?;
         let (mut connection, is_new) = match taken.map_err(|_| too_late())? {
             Ok(taken) => taken,
             Err(error @ GuestError::NoSuchPort(_)) if request.framing == Framing::Tunnel => {
-                return Ok(Err(NotListening(Code::PortClosed, error.to_string())));
+                return Ok(Err(Setback::NotListening(Code::PortClosed, error.to_string())));
             }
-            Err(error) => return Ok(Err(NotListening(Code::Unavailable, error.to_string()))),
+            Err(error) => {
+                return Ok(Err(Setback::NotListening(Code::Unavailable, error.to_string())));
+            }
         };
         ticket.take_turn();
         let mut head = head.clone();
@@ -188,7 +212,7 @@ async fn send_request(
         if within.is_zero() {
             return Err(too_late());
         }
-        let is_unread = connection.is_unread();
+        let (is_unread, opened) = (connection.is_unread(), connection.opened);
         let _unanswered = Unanswered { recipient, reset: connection.resetter() };
         let answered = async {
             let head = connection.send(head, request.framing, body.offer(), within).await?;
@@ -203,17 +227,27 @@ async fn send_request(
             () = permit.expired(&is_unread) => return Err(interrupted("the guest did not answer in time, and may be waiting for the bucket")),
             () = lane.evicted(permit) => return Err(interrupted("the guest's volume is waiting for the bucket")),
             never = send_receipt(env, receipt, deadline, &is_unread) => match never {},
+            never = pool.connections.make_way(env, opened), if is_new && kind.is_private() => match never {},
         };
         match outcome {
             Ok(head) => return Ok(Ok((connection, head))),
             Err(Failure::NotDelivered) if !is_new => {}
             Err(Failure::NotDelivered) => {
-                return Ok(Err(NotListening(Code::Unavailable, "it hung up".into())));
+                return Ok(Err(Setback::NotListening(Code::Unavailable, "it hung up".into())));
             }
-            Err(Failure::Unanswered) => return Err(RouteError::Unanswered),
+            Err(Failure::HungUp) if has_hung_up_by_choice(permit) => {
+                let may_repeat = !is_new && request.is_safe() && body.is_intact();
+                return if may_repeat { Ok(Err(Setback::Crossed)) } else { Err(hung_up()) };
+            }
+            Err(Failure::HungUp | Failure::Unanswered) => return Err(RouteError::Unanswered),
             Err(Failure::InvalidResponse(why)) => return Err(interrupted(why)),
         }
     }
+}
+
+/// Whether it is a server that has ended a connection, and not the end of its guest. A probe does so only by dying.
+fn has_hung_up_by_choice(permit: &Permit) -> bool {
+    permit.guest().runs_any_server() && permit.closed().now_or_never().is_none()
 }
 
 /// Sends the `receipt` for a request that is slow to be answered, once the guest has read it.
@@ -235,6 +269,10 @@ async fn send_receipt(
 
 fn too_late() -> RouteError {
     RouteError::Failed(Code::Unavailable.because("the guest could not be reached in time"))
+}
+
+fn hung_up() -> RouteError {
+    interrupted("the guest closed the connection without an answer")
 }
 
 fn interrupted(why: impl Display) -> RouteError {
@@ -264,7 +302,7 @@ async fn finish_upload(
 struct ResponseStream {
     env: Env,
     permit: Permit,
-    port: Option<u16>,
+    kind: Kind,
     connection: Option<GuestConnection>,
     /// Whether the response has ended ahead of the request's body, or of its own confirmation.
     has_ended: bool,
@@ -311,12 +349,7 @@ impl ResponseStream {
         // The connection is returned now, because a reader that knows the length will not ask for
         // the end.
         if let Some(connection) = self.connection.take_if(|it| it.is_done() && !goes_on) {
-            self.permit.attachment::<GuestPool>().put(
-                &self.env,
-                &self.permit,
-                self.port,
-                connection,
-            );
+            put_back(&self.env, &self.permit, self.kind, connection);
         }
         self.cleared().await?;
         self.delivery.iter_mut().for_each(|it| it.note_piece(piece.as_ref()));
@@ -339,7 +372,7 @@ impl ResponseStream {
             }
         }
         let Some(connection) = self.connection.take() else { return };
-        self.permit.attachment::<GuestPool>().put(&self.env, &self.permit, self.port, connection);
+        put_back(&self.env, &self.permit, self.kind, connection);
     }
 
     /// Waits until a piece may leave. A command goes on writing meanwhile, and is told if that lasts.

@@ -1,17 +1,17 @@
 //! The pool of idle connections to one guest, and the limit on its concurrent requests.
 
-use roost_node::{Credential, GuestConnections, GuestQueue, MAX_GUEST_CONCURRENCY, Permit};
+use roost_node::{Credential, GuestQueue, MAX_GUEST_CONCURRENCY, Permit};
 use roost_types::Env;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use super::agent;
 use super::forward::RequestHead;
-use super::guest_connection::{GuestConnection, Protocol};
+use super::kept::KeptConnections;
 use crate::tuning::{EVICTION_INTERVAL, MAX_INPUT_CONCURRENCY};
 
 /// The idle connections to one guest. They are dropped when the guest is.
 pub struct GuestPool {
-    pub connections: GuestConnections<(Option<u16>, Protocol), GuestConnection>,
+    pub connections: KeptConnections,
     agent: Lane,
     /// Input waits until its command reads it, so it must not shut out the signal that would end that.
     agent_input: Lane,
@@ -74,13 +74,6 @@ impl GuestPool {
             _ => &self.with_token,
         }
     }
-
-    pub fn put(&self, env: &Env, permit: &Permit, port: Option<u16>, connection: GuestConnection) {
-        if let Some(connection) = connection.into_idle() {
-            let kind = (port, connection.protocol());
-            self.connections.put(env, kind, connection, permit.guest().idle_connection_limit());
-        }
-    }
 }
 
 impl Default for GuestPool {
@@ -91,7 +84,7 @@ impl Default for GuestPool {
             eviction: Notify::new(),
         };
         Self {
-            connections: GuestConnections::default(),
+            connections: KeptConnections::default(),
             agent: lane(MAX_GUEST_CONCURRENCY),
             agent_input: lane(MAX_INPUT_CONCURRENCY),
             agent_uploads: lane(MAX_GUEST_CONCURRENCY),

@@ -80,8 +80,15 @@ impl Ingress {
         let (framing, deadline) = (Framing::Tunnel, deadline_of_request(&self.env, arrived));
         let head = RequestHead { id, machine: machine.clone(), port, credential, bytes, framing };
         let body = grant::limit(grant.as_deref(), Content::Stream(sent.boxed())).into();
-        let mut routed =
-            RoutedRequest { ingress: self, head, body, client: None, is_safe: true, deadline };
+        let mut routed = RoutedRequest {
+            ingress: self,
+            head,
+            body,
+            client: None,
+            is_safe: true,
+            has_heard_host: false,
+            deadline,
+        };
         let GuestResponse { head, content } =
             self.node.dispatch(machine, deadline, &mut routed).await?;
         check_accepted(machine, &head.bytes)?;

@@ -34,8 +34,15 @@ impl Ingress {
             framing: Framing::Length(0),
         };
         let body = Content::Whole(Default::default()).into();
-        let mut routed =
-            RoutedRequest { ingress: self, head, body, client: None, is_safe: true, deadline };
+        let mut routed = RoutedRequest {
+            ingress: self,
+            head,
+            body,
+            client: None,
+            is_safe: true,
+            has_heard_host: false,
+            deadline,
+        };
         let failed =
             || Code::Unavailable.because(format!("the agent of {machine} does not answer"));
         let asking = async {

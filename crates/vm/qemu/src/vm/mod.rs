@@ -342,6 +342,10 @@ impl Guest for Vm {
         self.qemu.usage()
     }
 
+    fn runs_any_server(&self) -> bool {
+        true
+    }
+
     fn idle_connection_limit(&self) -> Option<Duration> {
         Some(IDLE_CONNECTION_LIMIT)
     }

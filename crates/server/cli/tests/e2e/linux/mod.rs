@@ -2,6 +2,7 @@
 
 mod any_image;
 mod builds;
+mod careless_servers;
 mod console;
 mod copies;
 mod dashboard;
