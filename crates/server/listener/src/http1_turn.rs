@@ -40,8 +40,12 @@ impl Http1Turn {
         (request, Self { socket, owed, stage, remainder, is_last, is_unframed })
     }
 
-    pub async fn answer(self, mut response: Response<Body>) -> Response<Body> {
-        let Self { socket, owed, stage, remainder, is_last, is_unframed } = self;
+    pub async fn answer(self, mut response: Response<Body>, is_leaving: bool) -> Response<Body> {
+        let Self { socket, owed, stage, remainder, mut is_last, is_unframed } = self;
+        if is_leaving && !response.status().is_informational() {
+            response.headers_mut().insert(CONNECTION, http::HeaderValue::from_static("close"));
+            is_last = true;
+        }
         let is_ended_by_close = is_unframed && is_open_ended(&response);
         if let Some(remainder) = remainder {
             remainder.settle(&mut response, &socket).await;

@@ -72,6 +72,12 @@ pub trait Handler: Send + Sync + 'static {
     /// The clock by which requests are dated.
     fn poll_clock(&self) -> &Arc<PollClock>;
 
+    /// Whether it will soon stop. Each connection in HTTP/1 then ends with its next response, since to
+    /// close one between two requests could cross with the second.
+    fn is_leaving(&self) -> bool {
+        false
+    }
+
     /// Responds to a request that reached this computer `from` that address, at `arrived`.
     fn respond(
         &self,
@@ -179,7 +185,7 @@ async fn serve_http(
         Box::pin(async move {
             let mut response = handler.respond(request, from, arrived).await;
             match turn {
-                Some(turn) => response = turn.answer(response).await,
+                Some(turn) => response = turn.answer(response, handler.is_leaving()).await,
                 None => account.track_headers(response.headers_mut()),
             }
             drop(charge);

@@ -52,8 +52,8 @@ impl Site {
             config = config.replace(&format!("192.0.2.{}:443", 17 + index), &address);
         }
         config = config.replace(" :443 ", &format!(" {} ", at(FRONT_PORT)));
-        config = config.replace("/etc/haproxy/wildcard.pem", &pem).replace("@system-ca", &pem);
-        config += &format!("listen stats\n bind {}\n stats uri /\n", at(STATS_PORT));
+        config = config.replace("@system-ca", &write("authority.pem", made.cert.pem()));
+        config += &format!("listen stats\n mode http\n bind {}\n stats uri /\n", at(STATS_PORT));
         let mut haproxy = Command::new("haproxy");
         haproxy.args(["-db", "-n", "200", "-f", &write("haproxy.cfg", config)]).kill_on_drop(true);
 
@@ -102,6 +102,19 @@ async fn a_rolling_restart_behind_haproxy_with_the_guides_settings_fails_no_requ
     tokio::join!(join_all((0..9).map(user)), operator);
 }
 
+/// HAProxy is given no key. So a client's TLS ends at a host, and nothing between can frame, repeat or add to a request.
+#[tokio::test]
+async fn haproxy_with_the_guides_settings_gives_hosts_each_clients_own_connection() {
+    let site = Site::start().await;
+    site.await_all_up().await;
+    let mut ids = Vec::new();
+    for _ in 0..4 {
+        let answer = site.front.call(&get("/v1/machines")).await.unwrap();
+        ids.push(u64::from_str_radix(answer.header("roost-request-id").unwrap(), 16).unwrap());
+    }
+    assert_eq!(ids, Vec::from_iter((0..4).map(|turn| ids[0].wrapping_add(turn))));
+}
+
 #[tokio::test]
 async fn a_lingering_host_hands_its_machines_over_at_once_and_forwards_until_it_is_signalled_again()
 {
@@ -116,7 +129,8 @@ async fn a_lingering_host_hands_its_machines_over_at_once_and_forwards_until_it_
     until("the machine has moved", is_elsewhere).await;
     // Without the flag it would be gone within a second or two.
     assert_eq!(lab.wait_exit(host, Duration::from_secs(5)).await, None);
-    assert_eq!(leaving.send(&get("/healthz")).await.unwrap().status, 503);
+    let health = leaving.send(&get("/healthz")).await.unwrap();
+    assert_eq!((health.status.as_u16(), health.header("connection")), (503, Some("close")));
     leaving.mark("vole", 2).await;
     leaving.make("mole").await;
 

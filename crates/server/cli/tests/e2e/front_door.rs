@@ -265,3 +265,16 @@ async fn mutated_requests_never_panic_a_host() {
         retried(async || client.hosts().await).await;
     }
 }
+
+#[tokio::test]
+async fn a_refused_head_has_no_body_in_http2() {
+    let lab = Lab::start(1).await;
+    let socket = TcpStream::connect(lab.client(0).addr()).await.unwrap();
+    let (mut requests, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    for url in ["http://vole.localhost/", "http://localhost/v1/machines"] {
+        let request = http::Request::head(url).body(()).unwrap();
+        let answer = requests.send_request(request, true).unwrap().0.await.unwrap();
+        assert!(answer.status() == 401 && answer.body().is_end_stream(), "{answer:?}");
+    }
+}

@@ -67,7 +67,7 @@ async fn neither_a_guest_nor_its_client_can_say_anything_in_roosts_name() {
     let names = ["host", "epoch", "wake", "error", "bounce", "failure", "clock", "request-id"];
     let lies = names.map(|name| format!("Roost-{name}: forged\r\n")).concat();
     let forged = format!(
-        "HTTP/1.1 103 Early Hints\r\n{lies}\r\nHTTP/1.1 200 OK\r\n{lies}Server-Timing: forged\r\n\
+        "HTTP/1.1 103 Early Hints\r\n{lies}\r\nHTTP/1.1 200 OK\r\n{lies}Server-Timing: db;dur=7\r\n\
          Connection: Roost-Epoch\r\nX-Own: kept\r\nContent-Length: 2\r\n\r\nhi"
     );
     for client in &clients {
@@ -78,6 +78,8 @@ async fn neither_a_guest_nor_its_client_can_say_anything_in_roosts_name() {
         assert!(!seen.contains("forged") && !seen.contains(&lab.spec().token), "{seen}");
         assert!(!format!("{:?}", answer.headers).contains("forged"), "{:?}", answer.headers);
         assert_eq!((answer.epoch(), answer.header("x-own")), (Some(1), Some("kept")));
+        let steps = Vec::from_iter(answer.server_timing().map(|(name, _)| name));
+        assert_eq!(steps, ["wake", "guest", "total", "db"]);
         assert_eq!(answer.body, "hi");
     }
 }

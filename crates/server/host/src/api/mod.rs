@@ -62,7 +62,7 @@ pub struct Api {
     vault: OnceLock<Arc<Vault>>,
     own_host: OnceLock<Arc<dyn Transport>>,
     has_tls: bool,
-    is_leaving: AtomicBool,
+    pub is_leaving: Arc<AtomicBool>,
     calls: CallLimit,
     hosts_seen: Arc<LastSeen>,
 }
@@ -81,7 +81,7 @@ impl Api {
             vault: OnceLock::new(),
             own_host: OnceLock::new(),
             has_tls: false,
-            is_leaving: false.into(),
+            is_leaving: Arc::default(),
             calls: CallLimit::new(),
             hosts_seen: Arc::default(),
         }

@@ -5,6 +5,7 @@ mod own_host;
 mod request_log;
 
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
@@ -42,6 +43,7 @@ pub struct Dispatcher {
     pub poll_clock: Arc<PollClock>,
     pub request_log: RequestLog,
     pub api: Router,
+    pub is_leaving: Arc<AtomicBool>,
     /// Counts the requests in flight, except those whose responses may be endless.
     pub finite_requests: TaskTracker,
     /// Counts the uploads that have outlived their responses.
@@ -52,6 +54,10 @@ pub struct Dispatcher {
 impl Handler for Dispatcher {
     fn poll_clock(&self) -> &Arc<PollClock> {
         &self.poll_clock
+    }
+
+    fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Relaxed)
     }
 
     async fn respond(
@@ -65,6 +71,8 @@ impl Handler for Dispatcher {
         // closed. A client that had not been told would have put it to another call.
         let is_input = has_http1_body && request.uri().path() == "/process.Process/StreamInput";
         let is_grpc = grpc::is_call(request.version(), request.headers());
+        // hyper leaves out the body only in HTTP/1.
+        let is_http2_head = request.version() == Version::HTTP_2 && request.method() == "HEAD";
         let counted = self.finite_requests.token();
         let mut response = self.dispatch(request, self.entrance.client_at(from), arrived).await;
         if !is_open_ended(&response) {
@@ -79,6 +87,9 @@ impl Handler for Dispatcher {
         spread_retries(response.headers_mut(), &self.env);
         if is_input {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        if is_http2_head {
+            *response.body_mut() = Body::default();
         }
         if is_grpc { grpc::reword(response) } else { response }
     }
@@ -264,6 +275,7 @@ mod tests {
             poll_clock: PollClock::start(env).unwrap(),
             request_log: RequestLog::new(env.clone()),
             api: Router::new(),
+            is_leaving: Arc::default(),
             finite_requests: TaskTracker::new(),
             uploads: TaskTracker::new(),
             ingress: OnceLock::new(),

@@ -32,9 +32,12 @@ impl Entrance {
     }
 }
 
-/// Whether only a proxy may say this of a request.
+/// Whether only a proxy may say this of a request. Servers in the manner of CGI take `_` for `-`.
 pub fn is_a_proxys(name: &HeaderName) -> bool {
-    matches!(name.as_str(), FORWARDED_FOR | FORWARDED_HOST | FORWARDED_PROTO | "forwarded")
+    let letters = || name.as_str().bytes().map(|byte| if byte == b'_' { b'-' } else { byte });
+    [FORWARDED_FOR, FORWARDED_HOST, FORWARDED_PROTO, "forwarded"]
+        .iter()
+        .any(|it| letters().eq(it.bytes()))
 }
 
 /// Whether a request says that it began in HTTPS. This will do for the URLs and the cookies that

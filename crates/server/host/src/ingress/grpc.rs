@@ -12,11 +12,13 @@ use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use crate::body::{Body, boxed};
 use crate::error::Reason;
 
+const CANCELLED: u16 = 1;
 const INVALID_ARGUMENT: u16 = 3;
 const NOT_FOUND: u16 = 5;
 const PERMISSION_DENIED: u16 = 7;
 const RESOURCE_EXHAUSTED: u16 = 8;
 const FAILED_PRECONDITION: u16 = 9;
+const INTERNAL: u16 = 13;
 const UNAVAILABLE: u16 = 14;
 const UNAUTHENTICATED: u16 = 16;
 
@@ -54,6 +56,19 @@ fn with_status_if_cut(body: Body) -> Body {
     let why = "the call was cut off: its machine was suspended, has moved or has failed";
     let cut = move |_| Ok::<_, Infallible>(Frame::trailers(status(UNAVAILABLE, why)));
     boxed(StreamBody::new(BodyStream::new(body).map(move |frame| frame.or_else(cut))))
+}
+
+/// The status that gRPC gives to a call whose server has reset it, if that is what `error` says.
+pub fn status_of_reset(error: &h2::Error) -> Option<HeaderMap> {
+    let reason = error.reason().filter(|_| error.is_reset() && error.is_remote())?;
+    let code = match reason {
+        h2::Reason::CANCEL => CANCELLED,
+        h2::Reason::REFUSED_STREAM => UNAVAILABLE,
+        h2::Reason::ENHANCE_YOUR_CALM => RESOURCE_EXHAUSTED,
+        h2::Reason::INADEQUATE_SECURITY => PERMISSION_DENIED,
+        _ => INTERNAL,
+    };
+    Some(status(code, &format!("the guest reset the call with {reason:?}")))
 }
 
 fn status(code: u16, message: &str) -> HeaderMap {

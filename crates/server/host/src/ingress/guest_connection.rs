@@ -178,9 +178,9 @@ impl GuestConnection {
         self.spawn_upload(http2::upload(body, pieces));
         let response = poll_fn(|context| {
             self.poll_upload(context).map_err(|Broken| Failure::Unanswered)?;
-            response.poll_unpin(context).map_err(|error| match error.is_io() {
-                true => Failure::HungUp,
-                false => Failure::InvalidResponse(InvalidResponse::NotHttp2),
+            response.poll_unpin(context).map(|response| match response {
+                Err(error) if error.is_io() => Err(Failure::HungUp),
+                response => Ok(response),
             })
         });
         let head = http2.accept(response.await?).map_err(Failure::InvalidResponse)?;

@@ -197,7 +197,9 @@ pub fn read_response_head(bytes: &Bytes) -> Option<(StatusCode, HeaderMap)> {
 
 /// What a client is to see of the trailers of its guest's response.
 pub fn read_trailers(bytes: &Bytes) -> Option<HeaderMap> {
-    match httparse::parse_headers(bytes, &mut [httparse::EMPTY_HEADER; MAX_HEADERS]) {
+    // HTTP/2 limits their size and not their number, and counts each for 32 bytes more than it has.
+    let lines = bytes.split(|&byte| byte == b'\n').count().min(MAX_HEAD_BYTES / 32);
+    match httparse::parse_headers(bytes, &mut vec![httparse::EMPTY_HEADER; lines]) {
         Ok(httparse::Status::Complete((_, headers))) => read_all(bytes, headers, &[]),
         _ => None,
     }
@@ -211,7 +213,7 @@ fn read_all(
     let mut map = HeaderMap::with_capacity(headers.len() + OWN_HEADERS);
     for header in headers {
         let name = HeaderName::from_bytes(header.name.as_bytes()).ok()?;
-        if may_cross(&name) && name != SERVER_TIMING && !private.contains(&name) {
+        if may_cross(&name) && !private.contains(&name) {
             map.append(name, HeaderValue::from_maybe_shared(bytes.slice_ref(header.value)).ok()?);
         }
     }
@@ -341,6 +343,8 @@ mod tests {
                 ("forwarded", "for=10.0.0.1"),
                 ("x-forwarded-for", "10.0.0.1"),
                 ("x-forwarded-for", "10.0.0.2"),
+                ("x_forwarded_for", "10.0.0.3"),
+                ("x-forwarded_host", "forged.example"),
                 ("x-forwarded-host", "shop.example"),
                 ("x-forwarded-proto", "https"),
             ];
@@ -363,7 +367,7 @@ mod tests {
         let written = write_trailers(request("/", &forged).headers());
         assert_eq!(written, "server-timing: x\r\ndigest: 1\r\n\r\n");
         let read = read_trailers(&[b"Roost-Epoch: 9\r\n", &written[..]].concat().into()).unwrap();
-        assert_eq!(read.keys().collect::<Vec<_>>(), ["digest"]);
+        assert_eq!(read.keys().collect::<Vec<_>>(), ["server-timing", "digest"]);
     }
 
     #[test]

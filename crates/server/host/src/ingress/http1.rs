@@ -16,7 +16,7 @@ pub enum InvalidResponse {
     TooLarge,
     #[error("the guest's answer is not HTTP/1.1")]
     Malformed,
-    #[error("the guest reset a gRPC call, or does not speak HTTP/2 without TLS on this port")]
+    #[error("the guest does not speak HTTP/2 without TLS on this port")]
     NotHttp2,
 }
 

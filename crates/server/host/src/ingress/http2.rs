@@ -12,14 +12,15 @@ use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{FlowControl, RecvStream, SendStream};
-use http::header::CONTENT_LENGTH;
-use http::{HeaderMap, Request, Response, Uri};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use http::{HeaderMap, HeaderValue, Request, Response, StatusCode, Uri};
 use roost_peer::{Broken, ContentStream, Piece};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::yield_now;
 use tokio_util::io::{ReaderStream, StreamReader};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::grpc::status_of_reset;
 use super::guest_socket::Socket;
 use super::headers::{read_trailers, write_trailers};
 use super::http1::{Head, InvalidResponse, Rest};
@@ -54,17 +55,25 @@ impl Http2 {
     }
 
     /// Takes a response, whose body [`Http2::poll_piece`] then gives.
-    pub fn accept(&mut self, response: Response<RecvStream>) -> Result<Head, InvalidResponse> {
-        let (mut head, body) = response.into_parts();
+    pub fn accept(
+        &mut self,
+        response: Result<Response<RecvStream>, h2::Error>,
+    ) -> Result<Head, InvalidResponse> {
+        let (mut head, body) = match response {
+            Ok(response) => response.into_parts(),
+            Err(error) => {
+                let mut status = status_of_reset(&error).ok_or(InvalidResponse::NotHttp2)?;
+                status.insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+                self.body = None;
+                return head_of(StatusCode::OK, &status, Rest::NOTHING);
+            }
+        };
         // With a length, the trailers would be taken for more than the response has.
         head.headers.remove(CONTENT_LENGTH);
-        let mut text = BytesMut::from(&*format!("HTTP/1.1 {} \r\n", head.status.as_str()));
-        text.extend_from_slice(&write_trailers(&head.headers));
-        let head = Head::take(&mut text, false)?.ok_or(InvalidResponse::Malformed)?;
         // A call that fails at once has its status in a head that ends the stream, and must keep it there.
         let rest = if body.is_end_stream() { Rest::NOTHING } else { Rest::UntilClose };
         self.body = Some(Body::new(body));
-        Ok(Head { rest, ..head })
+        head_of(head.status, &head.headers, rest)
     }
 
     pub fn poll_piece(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Piece>, Broken>> {
@@ -93,10 +102,14 @@ impl Body {
     fn new(mut frames: RecvStream) -> Self {
         let ((mut joined, data), window) = (duplex(UPSTREAM_BYTES), frames.flow_control().clone());
         let join = async move {
-            while let Some(bytes) = frames.data().await {
-                joined.write_all(&bytes.map_err(|_| Broken)?).await.map_err(|_| Broken)?;
-            }
-            frames.trailers().await.map_err(|_| Broken)
+            let end = loop {
+                match frames.data().await {
+                    Some(Ok(bytes)) => joined.write_all(&bytes).await.map_err(|_| Broken)?,
+                    Some(Err(error)) => break Err(error),
+                    None => break frames.trailers().await,
+                }
+            };
+            end.or_else(|error| status_of_reset(&error).map(Some).ok_or(Broken))
         };
         Self { data, window, trailers: AbortOnDropHandle::new(tokio::spawn(join)) }
     }
@@ -106,6 +119,13 @@ impl Body {
 fn in_turns(socket: Socket) -> impl AsyncRead + Unpin {
     let reads = ReaderStream::with_capacity(socket, TUNNEL_READ_BYTES);
     StreamReader::new(reads.then(|read| yield_now().map(|()| read)).boxed())
+}
+
+fn head_of(status: StatusCode, headers: &HeaderMap, rest: Rest) -> Result<Head, InvalidResponse> {
+    let mut text = BytesMut::from(&*format!("HTTP/1.1 {} \r\n", status.as_str()));
+    text.extend_from_slice(&write_trailers(headers));
+    let head = Head::take(&mut text, false)?.ok_or(InvalidResponse::Malformed)?;
+    Ok(Head { rest, ..head })
 }
 
 fn request_of(head: &[u8]) -> Option<Request<()>> {

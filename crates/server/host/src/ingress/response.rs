@@ -66,7 +66,11 @@ pub fn add_own_headers(fields: &mut HeaderMap, head: &ResponseHead, waited: Dura
     fields.insert(OWNER, head.host.as_str().try_into().expect("a host's name is checked"));
     fields.insert(EPOCH, head.epoch.0.into());
     fields.insert(WAKE, HeaderValue::from_static(head.wake.as_str()));
+    let guests = Vec::from_iter(fields.get_all(SERVER_TIMING).iter().cloned());
     fields.insert(SERVER_TIMING, timing(head, waited));
+    for value in guests {
+        fields.append(SERVER_TIMING, value);
+    }
 }
 
 /// A request's body, which goes on if a 2xx ends before it does.

@@ -215,6 +215,7 @@ fn dispatcher(
         poll_clock,
         request_log: RequestLog::new(env.clone()),
         api: api::router(api.clone()),
+        is_leaving: api.is_leaving.clone(),
         finite_requests: TaskTracker::new(),
         uploads: TaskTracker::new(),
         ingress: OnceLock::new(),

@@ -17,23 +17,33 @@ use tokio::net::{TcpListener, TcpStream};
 use super::ssh::logged_in;
 use super::*;
 
-/// `/echo` gives back its messages as they come, and then trailers. Any other call fails.
+/// `/echo` gives back its messages as they come, and then trailers. `/cancel` is reset. Any other call fails.
 async fn answer(
     call: http::Request<Incoming>,
-) -> http::Result<Response<impl Body<Data = Bytes, Error = Box<dyn std::error::Error + Send + Sync>>>>
-{
+) -> Result<
+    Response<impl Body<Data = Bytes, Error = Box<dyn std::error::Error + Send + Sync>>>,
+    h2::Error,
+> {
     let (head, body) = call.into_parts();
     let response = Response::builder().header("content-type", "application/grpc");
+    if head.uri.path() == "/cancel" {
+        return Err(h2::Reason::CANCEL.into());
+    }
     if head.uri != "http://50051-vole.localhost/echo" {
-        return response.header("grpc-status", 12).body(Either::Left(Empty::new()));
+        return Ok(response.header("grpc-status", 12).body(Either::Left(Empty::new())).unwrap());
     }
     assert!(
         head.headers["x-forwarded-proto"] == "http" && !head.headers.contains_key("roost-token")
     );
     let mut trailers = HeaderMap::new();
     trailers.insert("grpc-status", 0.into());
+    for detail in 0..120 {
+        trailers.append("detail", detail.into());
+    }
     let trailers = stream::iter([Ok(Frame::trailers(trailers))]);
-    response.body(Either::Right(StreamBody::new(BodyStream::new(body).chain(trailers))))
+    Ok(response
+        .body(Either::Right(StreamBody::new(BodyStream::new(body).chain(trailers))))
+        .unwrap())
 }
 
 #[tokio::test]
@@ -66,8 +76,10 @@ async fn a_grpc_call_reaches_its_guest_in_http2_with_its_streams_and_trailers() 
         (messages, response)
     };
 
-    let (_, refusal) = call("missing").await;
-    assert!(refusal.headers()["grpc-status"] == "12" && refusal.body().is_end_stream());
+    for (method, status) in [("missing", "12"), ("cancel", "1")] {
+        let (_, refusal) = call(method).await;
+        assert!(refusal.headers()["grpc-status"] == status && refusal.body().is_end_stream());
+    }
 
     let converse = async |byte: u8| {
         let (mut messages, mut response) = call("echo").await;
