@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 297: 278 fixed, 7 open, 12 assumed.
+There are 306: 287 fixed, 7 open, 12 assumed.
 
 ## Lost data
 
@@ -82,6 +82,7 @@ There are 297: 278 fixed, 7 open, 12 assumed.
 | L147 | [Saved memory that no host could resume was thrown away](L147-unresumable-memory-is-thrown-away.md) | fixed |  |
 | L192 | [Keys that had expired could not be replaced without losing the guests' memory](L192-expired-keys-cost-guests-their-memory.md) | fixed |  |
 | L202 | [A flush could act again after it had been answered, and give up saved memory](L202-dropped-try-acts-late.md) | fixed |  |
+| L654 | [The guide's HAProxy made broken uploads look whole, and had commands run twice](L654-guides-balancer-breaks-promises.md) | fixed |  |
 
 ## Security
 
@@ -109,6 +110,8 @@ There are 297: 278 fixed, 7 open, 12 assumed.
 | S13 | [A revoked token's stream went on holding its machine while its client read nothing](S13-unread-stream-outlives-its-token.md) | fixed | yes |
 | S14 | [A machine token swamped the bucket with `Roost-Moved-From`](S14-questions-about-moves-swamp-the-bucket.md) | fixed | yes |
 | S146 | [A KVM fleet could emulate its guests, and nobody was told](S146-kvm-fleet-emulates-unnoticed.md) | fixed |  |
+| S650 | [One client got another's answer, or read its body](S650-answer-goes-to-another-client.md) | fixed |  |
+| S657 | [A client could forge its address with `X_Forwarded_For`](S657-forwarded-header-with-underscores.md) | fixed |  |
 
 ## Wrong answers
 
@@ -211,6 +214,8 @@ There are 297: 278 fixed, 7 open, 12 assumed.
 | W421 | [A guest with `sleep_while_waiting` could stay awake past its project's cap](W421-waiting-guest-passes-its-awake-cap.md) | fixed |  |
 | W422 | [gRPC clients misread Roost's own errors](W422-grpc-clients-misread-errors.md) | fixed |  |
 | W423 | [`ssh vole yes` never ended after its reader had](W423-ssh-command-outlives-its-reader.md) | fixed |  |
+| W655 | [A gRPC call that its server cancelled was called unavailable, and so repeated](W655-cancelled-grpc-call-is-unavailable.md) | fixed |  |
+| W658 | [A guest's own `Server-Timing` was dropped](W658-guests-server-timing-is-dropped.md) | fixed |  |
 
 ## Hangs
 
@@ -254,6 +259,7 @@ There are 297: 278 fixed, 7 open, 12 assumed.
 | H111 | [A host that refused an upload unread closed the connection without saying so](H111-refused-upload-closes-without-saying.md) | fixed |  |
 | H119 | [A flush that had stalled was answered after 11 s](H119-stalled-flush-is-answered-late.md) | fixed |  |
 | H174 | [A repeated fork got 503, though it had made a machine](H174-refused-fork-was-born.md) | fixed |  |
+| H652 | [A kept connection starved other requests to a server with one thread](H652-kept-connection-starves-others.md) | fixed |  |
 
 ## Other broken promises
 
@@ -333,3 +339,6 @@ There are 297: 278 fixed, 7 open, 12 assumed.
 | P382 | [A boot can leave a Linux machine's commands far too little memory](P382-boot-gives-commands-too-little-memory.md) | open |  |
 | P383 | [An event stream can skip the events of a host that was cut off](P383-stream-skips-events-of-a-cut-off-host.md) | open |  |
 | P384 | [A starting host leaves no audit line for a project's call](P384-starting-host-writes-no-audit-line.md) | open |  |
+| P651 | [One client's 500 cost another its POST](P651-one-clients-error-loses-anothers-post.md) | fixed |  |
+| P653 | [A server that hung up was taken for a lost host](P653-hang-up-holds-up-neighbours.md) | fixed |  |
+| P656 | [A refused HEAD was malformed in HTTP/2](P656-refused-head-breaks-in-http2.md) | fixed |  |

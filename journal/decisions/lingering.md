@@ -21,3 +21,17 @@ connection on another host, which hides most of the problem. So a second test sh
 
 `<port>-<name>` is a DNS label only if the name has 57 characters or fewer. Generated names have at most 28, which a test now holds.
 To refuse a longer chosen one would break programs that never use a port's address, so the machine carries a `warning` instead.
+
+## A balancer of TCP
+
+The guide first had HAProxy read HTTP, which [broke five promises](../bugs/L654-guides-balancer-breaks-promises.md).
+
+| Option | Outcome |
+| --- | --- |
+| Offer clients only HTTP/1.1 | It mends broken uploads, cut answers and repeated commands. gRPC cannot work. |
+| HTTP/2 to the hosts too | HAProxy 2.6 still tells a client that a request was not processed when its host hangs up. |
+| **`mode tcp`** | All five hold, whatever HAProxy's version. Guests see the balancer's address. |
+| The same, with the PROXY protocol | Guests would see clients' addresses. It is a new feature, and was not built. |
+
+A client's connection now ends at one host, so the balancer can no longer move it. A host that closed it on exit could cross with
+a POST. So a leaving host says `Connection: close` in each response, and busy clients have gone elsewhere before it stops. HTTP/2 has GOAWAY for that.
