@@ -28,8 +28,9 @@ These were argued, and only the last was built.
 - **Each host posts its own events to webhooks.** It reads a project's webhooks once a minute while it keeps events of that project,
   and at once when it is told of a change. The events wait in its log meanwhile, so a lost message only delays them.
 - **A host that exits leaves what it has not delivered in the bucket,** as one object. To send it to a peer would lose it in a fleet of one
-  host, or when all stop together. Each host lists those objects when it starts, and the one with the lowest id does so for two minutes
-  after any has gone, so a steady fleet makes no such call. The object is deleted only once its events are queued: at worst, they come twice.
+  host, or when all stop together. Each host lists those objects when it starts, and about three, drawn by chance, do so every 5 s.
+  At first only the lowest id looked, after it had seen a host go. That spared a steady fleet the calls, but missed objects in three ways. The object was first deleted once its events were queued, and
+  [its heir's crash lost them](../bugs/L659-left-events-are-lost.md). Now it names its heir, and stays until they have been delivered.
 
 ## What it costs a wake
 

@@ -1,10 +1,10 @@
-//! The events that a host had yet to deliver when it exited. They are here until another host takes them.
+//! The events that a host had yet to deliver when it exited. They are here until another has delivered them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roost_store::{Class, StoreError};
-use roost_types::{Event, Name};
+use roost_store::{Class, ETag, StoreError};
+use roost_types::{Event, IncarnationId, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::{Fence, FenceError};
@@ -18,6 +18,8 @@ pub struct Undelivered {
     pub events: Vec<Arc<Event>>,
     /// Whom they are for.
     pub owed: Vec<Owed>,
+    /// The host that is delivering them. Others leave them alone while it lives.
+    pub heir: Option<IncarnationId>,
 }
 
 /// What one project's webhooks have yet to get.
@@ -42,13 +44,25 @@ impl Fence {
         Ok(self.bucket.list_all(PREFIX, Class::Flush).await?.into_iter().map(|it| it.key).collect())
     }
 
-    /// What is at one of those, unless another host has taken it.
-    pub async fn read_undelivered(&self, key: &str) -> Result<Option<Undelivered>, FenceError> {
-        let read = self.read_document(key.into(), "undelivered events", Class::Flush).await?;
-        Ok(read.map(|it| it.0))
+    /// What is at one of those, unless it has been delivered.
+    pub async fn read_undelivered(
+        &self,
+        key: &str,
+    ) -> Result<Option<(Undelivered, ETag)>, FenceError> {
+        self.read_document(key.into(), "undelivered events", Class::Flush).await
     }
 
-    /// Removes it, once it has been taken.
+    /// Replaces the version that was `read`, to name another heir.
+    pub async fn claim_undelivered(
+        &self,
+        key: &str,
+        left: &Undelivered,
+        read: ETag,
+    ) -> Result<(), StoreError> {
+        self.write_document(key.into(), left, Some(read), Class::Flush).await.map(drop)
+    }
+
+    /// Removes it, once it has been delivered.
     pub async fn delete_undelivered(&self, key: String) -> Result<(), StoreError> {
         self.bucket.delete(&[key], Class::Flush).await
     }

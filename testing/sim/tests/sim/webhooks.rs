@@ -135,3 +135,64 @@ fn events_that_await_a_retry_outlive_the_planned_exits_of_some_hosts_or_of_all()
         });
     }
 }
+
+/// Adds a host that delivers to `receiver`.
+async fn add_host(world: &World, receiver: &Receiver) -> Arc<Host> {
+    let host = world.add_host();
+    assert!(world.until(seconds(10), || host.node().is_some()).await);
+    host.env.spawn(host.node().expect("it has started").deliver_events(receiver.clone()));
+    host
+}
+
+#[test]
+fn events_that_are_left_after_a_successors_start_outlive_its_crash_too() {
+    for crashes in [false, true] {
+        scenario_times(4, hosts(1), async |world| {
+            let (receiver, first, vole) = (receive(world), world.hosts().remove(0), name("vole"));
+            make(&first, "not for vole").await;
+            world.call(create(2000).of(&vole)).await.expect("all is well");
+            world.call(Ask::Delete.of(&vole)).await.expect("all is well");
+            let node = first.node().expect("it has started");
+            let leaving = async move { (node.shut_down().await, node.end_lease().await).0 };
+            first.process.run(leaving).await.expect("it lives").expect("it has no machine");
+            let mut heir = add_host(world, &receiver).await;
+            world.pass_ms(3000).await;
+            exit(world, &first).await;
+            world.pass_ms(20_000).await;
+            if crashes {
+                world.kill(&heir);
+                heir = add_host(world, &receiver).await;
+            }
+            call(&heir, async |node, name| node.update_webhook(&name, |it| it.url.clear()).await)
+                .await;
+            world.pass_ms(62_000).await;
+            // They have been delivered, so nothing is left for the next host to send again.
+            world.kill(&heir);
+            add_host(world, &receiver).await;
+            world.pass_ms(62_000).await;
+            assert_eq!(receiver.heard.lock().of(&vole), [Created, Deleted], "{crashes}");
+        });
+    }
+}
+
+#[test]
+fn a_host_that_restarts_leaves_events_for_a_webhook_that_it_was_not_told_of() {
+    scenario_times(4, hosts(2), async |world| {
+        let (receiver, vole) = (receive(world), &populate(world, "vole", 1, 2000).await[0]);
+        let (owner, others) = owner_and_others(world, vole);
+        world.pass_ms(15_000).await;
+        let cut = split(world, std::slice::from_ref(&owner), &others);
+        make(&others[0], "").await;
+        drop(cut);
+        world.call_at(&owner, Ask::Delete.of(vole)).await.expect("all is well");
+        let node = owner.node().expect("it has started");
+        owner
+            .process
+            .run(async move { node.hand_deliveries_over().await })
+            .await
+            .expect("it lives");
+        assert!(world.terminate(&owner).await);
+        world.pass_ms(20_000).await;
+        assert!(receiver.heard.lock().of(vole).contains(&Deleted));
+    });
+}

@@ -1,21 +1,42 @@
-//! A host that exits leaves its undelivered events in the bucket, and another takes them from there.
+//! A host that exits leaves its undelivered events in the bucket, and they stay there until an heir has delivered them.
 //!
-//! Each host looks for them when it starts, and one host does for a while after any has gone. Two may take
-//! the same events, which are then delivered twice.
+//! Each host looks for them when it starts, and a few hosts, drawn by chance, do every few seconds.
+//! An heir that is wrongly taken for dead gets a successor, and some events are then delivered twice.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use roost_fence::FenceError;
 use roost_fence::undelivered::{Owed, Undelivered};
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Event, IncarnationId};
+use roost_types::{Event, IncarnationId, Name};
 
 use super::{Deliveries, Inheritance};
 use crate::tuning::events::{
-    INHERITED_BYTES, LEAVE_EVENTS_FOR, LOOK_FOR_LEFT_EVENTS_FOR, REVIEW_INTERVAL,
+    HOSTS_THAT_LOOK, INHERITED_BYTES, LEAVE_EACH_MIB_FOR, LEAVE_EVENTS_FOR, REVIEW_INTERVAL,
 };
+
+/// An object of events whose heir this host is.
+pub(super) struct Inherited {
+    /// Each lives only for as long as some webhook is owed it.
+    events: Vec<Weak<Event>>,
+    /// By project, those that no sender has yet.
+    unqueued: BTreeMap<Option<Name>, Inheritance>,
+}
+
+impl From<Undelivered> for Inherited {
+    fn from(Undelivered { events, owed, .. }: Undelivered) -> Self {
+        let event_at = |position: u32| events.get(position as usize).cloned();
+        let inheritance = |Owed { project, by_webhook }| {
+            let events_of =
+                |(name, at): (_, Vec<_>)| (name, at.into_iter().filter_map(event_at).collect());
+            (project, by_webhook.into_iter().map(events_of).collect())
+        };
+        let unqueued = owed.into_iter().map(inheritance).collect();
+        Self { events: events.iter().map(Arc::downgrade).collect(), unqueued }
+    }
+}
 
 impl Deliveries {
     /// Stops delivering, and leaves the rest for another host.
@@ -27,9 +48,29 @@ impl Deliveries {
                 self.env.sleep(SHORT_PAUSE).await;
             }
         };
-        let events = left.events.len();
-        if events > 0 && self.env.timeout(LEAVE_EVENTS_FOR, leaving).await.is_err() {
-            tracing::warn!(events, "the bucket is away, so events that await webhooks are lost");
+        let (events, bytes) =
+            (left.events.len(), left.events.iter().map(|it| it.bytes()).sum::<usize>());
+        let by = self.env.now() + LEAVE_EVENTS_FOR + LEAVE_EACH_MIB_FOR * (bytes >> 20) as u32;
+        if events > 0 && self.env.timeout_at(by, leaving).await.is_err() {
+            return tracing::warn!(
+                events,
+                "the bucket is away, so events that await webhooks are lost"
+            );
+        }
+        // What it had inherited and not delivered is among what it has just left.
+        let _ = self.env.timeout_at(by, self.delete_inherited(|_| true)).await;
+    }
+
+    /// Deletes the objects with all of whose events this host is done.
+    async fn delete_inherited(&self, is_done: impl Fn(&Weak<Event>) -> bool) {
+        let keys: Vec<_> = (self.inherited.lock().iter())
+            .filter(|(_, it)| it.unqueued.is_empty() && it.events.iter().all(&is_done))
+            .map(|(key, _)| key.clone())
+            .collect();
+        for key in keys {
+            if self.fence.delete_undelivered(key.clone()).await.is_ok() {
+                self.inherited.lock().remove(&key);
+            }
         }
     }
 
@@ -61,58 +102,75 @@ impl Deliveries {
         self: &Arc<Self>,
         fleet: impl Fn() -> (IncarnationId, BTreeSet<IncarnationId>),
     ) {
-        let (mut were_alive, mut look_until) = (BTreeSet::new(), self.env.now());
         let mut must_look = true;
         while !self.has_handed_over.load(SeqCst) {
-            let ((me, alive), now) = (fleet(), self.env.now());
-            if !were_alive.is_subset(&alive) {
-                look_until = now + LOOK_FOR_LEFT_EVENTS_FOR;
-            }
-            must_look |= now < look_until && alive.first() == Some(&me);
-            were_alive = alive;
+            let (me, alive) = fleet();
+            must_look |= self.env.random() % (alive.len().max(1) as u64) < HOSTS_THAT_LOOK;
             if must_look && self.env.formats().has_v6() {
-                must_look = !self.take_all_left().await.unwrap_or(false);
+                let is_anothers = |heir| heir != me && alive.contains(&heir);
+                must_look = !self.take_all_left(me, is_anothers).await.unwrap_or(false);
             }
+            self.queue_inherited().await;
+            let is_delivered =
+                |event: &Weak<_>| event.strong_count() == 0 && !self.has_handed_over.load(SeqCst);
+            self.delete_inherited(is_delivered).await;
             self.env.sleep(REVIEW_INTERVAL).await;
         }
     }
 
     /// Returns whether it has taken all.
-    async fn take_all_left(self: &Arc<Self>) -> Result<bool, FenceError> {
+    async fn take_all_left(
+        self: &Arc<Self>,
+        me: IncarnationId,
+        is_anothers: impl Fn(IncarnationId) -> bool,
+    ) -> Result<bool, FenceError> {
         for key in self.fence.list_undelivered().await? {
             if self.inherited_bytes() > INHERITED_BYTES {
                 return Ok(false);
             }
-            let Undelivered { events, owed } = match self.fence.read_undelivered(&key).await {
+            let read = match self.fence.read_undelivered(&key).await {
                 Err(error @ FenceError::Unreadable { .. }) => {
                     tracing::warn!(%error, "cannot deliver the events that a host has left");
                     continue;
                 }
-                read => read?.unwrap_or_default(),
+                read => read?,
             };
-            for Owed { project, by_webhook } in owed {
-                let event_at = |position: u32| events.get(position as usize).cloned();
-                let inheritance: Inheritance = (by_webhook.into_iter())
-                    .map(|(name, at)| (name, at.into_iter().filter_map(event_at).collect()))
-                    .collect();
-                while !self.read_and_inherit(project.clone(), &inheritance).await {
-                    self.env.sleep(REVIEW_INTERVAL).await;
-                }
+            let Some((mut left, version)) = read else { continue };
+            if left.heir.replace(me).is_some_and(&is_anothers)
+                || self.inherited.lock().contains_key(&key)
+            {
+                continue;
             }
-            // To begin again would take the same events once more.
-            while self.fence.delete_undelivered(key.clone()).await.is_err() {
-                self.env.sleep(REVIEW_INTERVAL).await;
-            }
+            self.fence.claim_undelivered(&key, &left, version).await?;
+            self.inherited.lock().insert(key, left.into());
         }
         Ok(true)
     }
 
+    /// Gives inherited events to their senders. Those of a project whose webhooks cannot be read wait.
+    async fn queue_inherited(self: &Arc<Self>) {
+        let unqueued: Vec<_> = self
+            .inherited
+            .lock()
+            .iter()
+            .map(|(key, it)| (key.clone(), it.unqueued.clone()))
+            .collect();
+        for (key, by_project) in unqueued {
+            for (project, inheritance) in by_project {
+                if self.read_and_inherit(project.clone(), &inheritance).await {
+                    self.inherited.lock().get_mut(&key).map(|it| it.unqueued.remove(&project));
+                }
+            }
+        }
+    }
+
     fn inherited_bytes(&self) -> usize {
-        let subscribers = self.subscribers.lock();
-        subscribers
+        let inherited = self.inherited.lock();
+        inherited
             .values()
-            .flat_map(|it| it.senders.values())
-            .map(|it| it.0.inherited_bytes())
+            .flat_map(|it| &it.events)
+            .filter_map(Weak::upgrade)
+            .map(|it| it.bytes())
             .sum()
     }
 }

@@ -68,6 +68,8 @@ pub(crate) struct Deliveries {
     posts: FairLimit<Option<Name>>,
     /// By project. The operator is None.
     subscribers: Mutex<BTreeMap<Option<Name>, Subscriber>>,
+    /// By key in the bucket.
+    inherited: Mutex<BTreeMap<String, hand_over::Inherited>>,
     has_handed_over: AtomicBool,
 }
 
@@ -83,7 +85,7 @@ struct Subscriber {
 
 impl Deliveries {
     pub fn new(env: Env, fence: Fence, log: Arc<EventLog>) -> Arc<Self> {
-        let (courier, subscribers, has_handed_over) = Default::default();
+        let (courier, subscribers, inherited, has_handed_over) = Default::default();
         Arc::new(Self {
             env,
             fence,
@@ -91,6 +93,7 @@ impl Deliveries {
             courier,
             posts: FairLimit::new(POSTS),
             subscribers,
+            inherited,
             has_handed_over,
         })
     }
@@ -165,16 +168,19 @@ impl Deliveries {
         sender.map(|it| it.0.backlog()).unwrap_or_default()
     }
 
-    /// Waits a little for the events that webhooks have yet to get, unless those are failing, and leaves
-    /// the rest for another host.
-    pub async fn finish(self: &Arc<Self>) {
+    /// Leaves the events that webhooks have yet to get for another host. If it `may_wait`, it first gives
+    /// those that are not failing a little time.
+    pub async fn finish(self: &Arc<Self>, may_wait: bool) {
+        // The host may not have been told of a new webhook.
+        self.subscribers.lock().values_mut().for_each(|it| it.read_again_at = Instant::default());
         let _ = self.env.timeout(LAST_READ_FOR, self.review()).await;
         let is_moving = |(sender, _): &(Arc<Sender>, Task)| {
             let backlog = sender.backlog();
             backlog.pending > 0 && backlog.failure.is_none()
         };
         let by = self.env.now() + FINISH_POSTS_FOR;
-        while self.env.now() < by
+        while may_wait
+            && self.env.now() < by
             && self.subscribers.lock().values().any(|it| it.senders.values().any(is_moving))
         {
             self.env.sleep(SHORT_PAUSE).await;

@@ -60,10 +60,6 @@ impl Sender {
         self.has_inherited.notify_one();
     }
 
-    pub fn inherited_bytes(&self) -> usize {
-        self.progress.lock().inherited.iter().map(|it| it.bytes()).sum()
-    }
-
     /// All that the webhook has yet to get, for a sender that is being stopped.
     pub fn undelivered(&self, log: &EventLog) -> VecDeque<Arc<Event>> {
         while !self.take(log, usize::MAX).is_empty() {}

@@ -59,10 +59,12 @@ pub const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// For how long a host that is exiting waits for webhooks that are not failing.
 pub const FINISH_POSTS_FOR: Duration = Duration::from_secs(5);
 /// For how long it tries to read the webhooks that it has yet to learn of.
-pub const LAST_READ_FOR: Duration = Duration::from_secs(1);
+pub const LAST_READ_FOR: Duration = Duration::from_secs(5);
 /// For how long it tries to leave in the bucket what it has not delivered.
 pub const LEAVE_EVENTS_FOR: Duration = Duration::from_secs(5);
-/// For how long after a host has gone another looks for those. A host may end its lease well before it exits.
-pub const LOOK_FOR_LEFT_EVENTS_FOR: Duration = Duration::from_secs(120);
+/// And for how much longer for each MiB of that. It is twice what the slowest supported link takes.
+pub const LEAVE_EACH_MIB_FOR: Duration = Duration::from_secs(1);
+/// How many hosts look for those in each [`REVIEW_INTERVAL`], on average.
+pub const HOSTS_THAT_LOOK: u64 = 3;
 /// A host takes no more of them while it has so much waiting.
 pub const INHERITED_BYTES: usize = 4 * KEPT_BYTES;

@@ -164,6 +164,15 @@ async fn head_for_guest(
     head.await.map_err(|_| too_late())?.map_err(RouteError::Failed)
 }
 
+/// A public port is open only to HTTP, whatever token has come with a tunnel.
+fn check_tunnel(request: &RequestHead, permit: &Permit) -> Result<(), RouteError> {
+    if request.framing == Framing::Tunnel && !permit.has_token() {
+        let why = format!("this token has no machine {}", request.machine);
+        return Err(RouteError::Failed(Code::NotFound.because(why)));
+    }
+    Ok(())
+}
+
 /// Sends the request, and returns the response head and its connection. The lease has been checked
 /// for all that the connection has read.
 async fn send_request(
@@ -171,11 +180,7 @@ async fn send_request(
     permit: &Permit,
     needs_new: bool,
 ) -> Result<Result<(GuestConnection, Head), Setback>, RouteError> {
-    // A public port is open only to HTTP, whatever token has come with the tunnel.
-    if request.framing == Framing::Tunnel && !permit.has_token() {
-        let why = format!("this token has no machine {}", request.machine);
-        return Err(RouteError::Failed(Code::NotFound.because(why)));
-    }
+    check_tunnel(request, permit)?;
     let head = head_for_guest(ingress, request, permit, deadline).await?;
     let (env, pool) = (&ingress.env, permit.attachment::<GuestPool>());
     let lane = pool.lane(request);

@@ -60,10 +60,9 @@ impl<'a> Exit<'a> {
             () = self.signals.next() => return self.leave().await.map(|()| None),
         }
         let outcome = self.give_up_machines().await;
-        node.end_lease().await;
+        tokio::join!(node.end_lease(), node.hand_deliveries_over());
         self.signals.stop_catching();
         let _ = env.timeout(RESTART_GRACE, self.signals.next()).await;
-        node.finish_deliveries().await;
         outcome.map(|()| (self.signals.count == 0).then_some(binary))
     }
 

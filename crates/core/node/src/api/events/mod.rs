@@ -86,7 +86,12 @@ impl Node {
 
     /// Gives that a few seconds to catch up, before the host exits. Another host delivers the rest.
     pub async fn finish_deliveries(&self) {
-        self.host.deliveries.finish().await;
+        self.host.deliveries.finish(true).await;
+    }
+
+    /// The same with no wait, for a host whose machines are waiting for its next binary.
+    pub async fn hand_deliveries_over(&self) {
+        self.host.deliveries.finish(false).await;
     }
 
     /// Confines `filter` to what the caller may see, and gives the caller a place.
