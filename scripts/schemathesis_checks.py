@@ -1,5 +1,6 @@
 """What scripts/schemathesis checks besides the OpenAPI document."""
 
+import os
 import re
 
 import requests
@@ -75,6 +76,15 @@ def before_call(ctx, case, kwargs):
         case.body["count"] = 3
     if case.operation.path.startswith("/v1/webhooks") and isinstance(case.body, dict):
         disarm_webhook(case.body)
+    if case.method.upper() == "DELETE":
+        spare_what_is_needed(case.path_parameters or {})
+
+
+def spare_what_is_needed(parameters: dict[str, object]) -> None:
+    """A tenant that deleted its own token, or the machine that it calls, would be refused all the rest."""
+    for name, value in parameters.items():
+        if str(value).rpartition("__")[2] in os.environ.get("SPARED_NAMES", "").split():
+            parameters[name] = "another"
 
 
 def disarm_webhook(body):
