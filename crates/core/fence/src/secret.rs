@@ -6,6 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roost_store::{Class, ETag, StoreError};
 use roost_types::egress::Domain;
 use roost_types::{Code, Error, Instant, Name, Pairs};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::SECRET_CALLS_AT_ONCE;
@@ -40,9 +41,9 @@ pub struct WrappedKey {
     pub wraps: Vec<String>,
 }
 
-/// A value that hosts put into guests' requests.
+/// A value that hosts put into guests' requests. `M` is what its metadata is read as.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Secret {
+pub struct Secret<M = Pairs> {
     /// As its creator wrote it. Its record's key has it in lower case.
     pub name: String,
     /// Tells it from other secrets that have had the name.
@@ -56,7 +57,7 @@ pub struct Secret {
     /// If it has this, a rule must give it, and the name is not enough.
     pub handle: Option<String>,
     /// Whatever its creator wants to keep with it.
-    pub metadata: Pairs,
+    pub metadata: M,
     /// When it was made, by the bucket's clock.
     pub created_unix_ms: u64,
     /// When it was last changed.
@@ -64,10 +65,10 @@ pub struct Secret {
 }
 
 #[derive(Serialize, Deserialize)]
-struct SecretRecord {
+struct SecretRecord<M = Pairs> {
     /// Tells each write from every other, so that its writer can see whether it has landed.
     write: u64,
-    secret: Option<Secret>,
+    secret: Option<Secret<M>>,
     /// Makes the record of a secret that is about to be made long enough to be listed.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     padding: String,
@@ -107,14 +108,23 @@ impl Fence {
 
     /// The secret whose record is at `key`, if there is one.
     pub async fn read_secret(&self, key: &str, class: Class) -> Result<Option<Secret>, FenceError> {
-        Ok(self.read_secret_record(key, class).await?.and_then(|(record, _)| record.secret))
+        self.read_secret_as(key, class).await
     }
 
-    async fn read_secret_record(
+    /// The same, for a reader that may skip the metadata, whose thousands of keys take long to decode.
+    pub async fn read_secret_as<M: DeserializeOwned>(
         &self,
         key: &str,
         class: Class,
-    ) -> Result<Option<(SecretRecord, ETag)>, FenceError> {
+    ) -> Result<Option<Secret<M>>, FenceError> {
+        Ok(self.read_secret_record(key, class).await?.and_then(|(record, _)| record.secret))
+    }
+
+    async fn read_secret_record<M: DeserializeOwned>(
+        &self,
+        key: &str,
+        class: Class,
+    ) -> Result<Option<(SecretRecord<M>, ETag)>, FenceError> {
         self.read_document(key.into(), "a secret's record", class).await
     }
 
@@ -144,7 +154,8 @@ impl Fence {
                 attempts += 1;
                 if !is_listed && next.secret.is_some() {
                     let padding = " ".repeat(EMPTY_RECORD_BYTES as usize);
-                    let intent = SecretRecord { write: self.env.random(), secret: None, padding };
+                    let intent: SecretRecord =
+                        SecretRecord { write: self.env.random(), secret: None, padding };
                     let Ok(written) = self.write_document(key.into(), &intent, etag, class).await
                     else {
                         self.back_off(attempts).await;

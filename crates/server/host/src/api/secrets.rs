@@ -53,8 +53,8 @@ pub struct Secret {
     updated_unix_ms: u64,
 }
 
-impl From<roost_fence::secret::Secret> for Secret {
-    fn from(stored: roost_fence::secret::Secret) -> Self {
+impl<M> From<roost_fence::secret::Secret<M>> for Secret {
+    fn from(stored: roost_fence::secret::Secret<M>) -> Self {
         let roost_fence::secret::Secret { name, version, created_unix_ms, updated_unix_ms, .. } =
             stored;
         let domains = stored.domains.map(|all| all.iter().map(ToString::to_string).collect());
@@ -105,8 +105,10 @@ pub async fn list(
     call: ProjectCall,
     page: Page,
 ) -> Reply<Json<Secrets>> {
-    let (secrets, next) =
-        api.vault()?.list(&call.node, page.after(), page.bounds()?.1, Secret::from).await?;
+    let (secrets, next) = api
+        .vault()?
+        .list::<serde::de::IgnoredAny, _>(&call.node, page.after(), page.bounds()?.1, Secret::from)
+        .await?;
     Ok(Json(Secrets { secrets, next }))
 }
 

@@ -15,7 +15,7 @@ use roost_fence::tuning::SECRET_CALLS_AT_ONCE;
 use roost_node::Node;
 use roost_store::Class;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Encrypted, Result};
+use roost_types::{Code, Encrypted, Pairs, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::tuning::{
@@ -71,7 +71,9 @@ impl Cache {
         let (read_at, changes) = (Instant::now(), self.node.secret_changes(hash_of(&key)));
         let reading = timeout(REQUEST_DEADLINE / 2, self.fence.read_secret(&key, Class::Waiting));
         let late = |_| Code::Unavailable.because("the bucket did not give a secret in time");
-        let secret = reading.await.map_err(late)??.map(Arc::new);
+        // No request needs the metadata, which may take far more memory than the value.
+        let kept = |secret: Secret| Arc::new(Secret { metadata: Pairs::new(), ..secret });
+        let secret = reading.await.map_err(late)??.map(kept);
         let mut entries = self.entries.lock();
         if entries.len() > MAX_CACHED_SECRETS {
             entries.retain(|_, _| rand::random());

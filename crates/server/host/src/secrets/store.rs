@@ -13,6 +13,7 @@ use roost_types::egress::{Domain, parse_list};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Encrypted, Error, Pairs, Result};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use super::{Vault, cache};
 use crate::tuning::{MAX_SECRET_BYTES, MAX_SECRET_METADATA_BYTES};
@@ -161,12 +162,12 @@ impl Vault {
 
     /// Up to `limit` secrets by name, and the next `after` if there are more. Only what is `shown` of each
     /// is kept, since a record with much metadata takes 400 KB.
-    pub async fn list<T>(
+    pub async fn list<M: DeserializeOwned, T>(
         &self,
         node: &Node,
         after: &str,
         limit: usize,
-        shown: fn(Secret) -> T,
+        shown: fn(Secret<M>) -> T,
     ) -> Result<(Vec<T>, Option<String>)> {
         let listing = async {
             let keys = self.fence.secrets_of(node.project(), after, limit + 1).await?;
@@ -175,7 +176,7 @@ impl Vault {
                 .flatten()
                 .map(String::from);
             let read = |key: String| async move {
-                self.fence.read_secret(&key, Class::Waiting).await.map(|it| it.map(shown))
+                self.fence.read_secret_as(&key, Class::Waiting).await.map(|it| it.map(shown))
             };
             let found: Vec<_> = stream::iter(keys)
                 .take(limit)
