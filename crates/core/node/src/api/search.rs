@@ -14,7 +14,7 @@ use roost_types::{Code, HostName, Name, Pairs, Result};
 use super::Node;
 use super::status::{MachineInfo, MachineState, state_of_all};
 use crate::local::LocalIncarnation;
-use crate::tuning::api::{MAX_OWNERS_ASKED, OWNERS_ASKED_AT_ONCE};
+use crate::tuning::api::{MAX_LABELS_PER_PAGE, MAX_OWNERS_ASKED, OWNERS_ASKED_AT_ONCE};
 
 /// What a machine must have, all of it, to be listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,13 +72,16 @@ impl Node {
             (listed.name.clone(), self.confirm(listed, wanted).await)
         };
         let mut answers = stream::iter(candidates).map(confirm).buffered(OWNERS_ASKED_AT_ONCE);
-        let (mut machines, mut settled) = (Vec::<MachineInfo>::new(), None);
+        let (mut machines, mut settled, mut labels) = (Vec::<MachineInfo>::new(), None, 0);
         while let Some((name, answer)) = answers.next().await {
             match answer {
-                Ok(Some(_)) if machines.len() == limit => {}
+                Ok(Some(_)) if machines.len() == limit || labels >= MAX_LABELS_PER_PAGE => {}
                 Err(_) if settled.is_some() && self.env().now() >= self.deadline() => {}
                 answer => {
-                    machines.extend(answer?);
+                    let machine = answer?;
+                    let asked = machine.as_ref().filter(|_| !wanted.is_empty());
+                    labels += asked.and_then(|it| it.labels.as_ref()).map_or(0, Pairs::len);
+                    machines.extend(machine);
                     settled = Some(name);
                     continue;
                 }

@@ -37,6 +37,9 @@ pub const COMPUTATIONS: Quota = Quota { total: 4, each: 2, each_when_crowded: 1 
 pub const MAX_OWNERS_ASKED: usize = 1000;
 /// See [`MAX_OWNERS_ASKED`].
 pub const OWNERS_ASKED_AT_ONCE: usize = 32;
+/// A page by label ends once its machines have this many labels. Each takes some 200 bytes, however
+/// short it is.
+pub const MAX_LABELS_PER_PAGE: usize = 64 * MAX_OWNERS_ASKED;
 
 // Tokens.
 

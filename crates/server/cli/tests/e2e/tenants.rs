@@ -179,3 +179,22 @@ async fn costly_recipes_and_lists_take_little_memory_and_stop_no_other_projects_
     });
     assert!(peak_mib() < before_mib + 256, "it grew from {before_mib} to {} MiB", peak_mib());
 }
+
+#[tokio::test]
+async fn a_list_by_label_has_short_pages_if_its_machines_have_thousands_of_labels() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    let labels = Value::from_iter((0..3000).map(|number| (format!("{number:x}"), "")));
+    let parent = json!({"name": "vole", "labels": labels});
+    client.call(&post("/v1/machines").json(&parent)).await.unwrap();
+    client.call(&post("/v1/machines/vole/fork").json(&json!({"count": 29}))).await.unwrap();
+    lab.converged(30).await;
+    let (mut sizes, mut after) = (Vec::new(), Some(String::new()));
+    while let Some(last) = after {
+        let list = get(format!("/v1/machines?label=a%3D&after={last}"));
+        let page: Value = client.call_json(&list).await.unwrap();
+        sizes.push(page["machines"].as_array().unwrap().len());
+        after = page["next"].as_str().map(String::from);
+    }
+    assert_eq!(sizes, [22, 8]);
+}
