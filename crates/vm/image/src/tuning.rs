@@ -60,6 +60,9 @@ pub const ROOM_FOR_STEPS_MIB: u32 = 8192;
 pub const MIN_STEPS_MEMORY_MIB: u32 = 1024;
 /// The most that a host downloads for one image, or takes in one upload.
 pub const MAX_SOURCE_BYTES: u64 = 32 << 30;
+/// A build fails rather than leave less than this free on its host's disk, which it looks at so often.
+pub const SPARE_DISK_BYTES: u64 = 1 << 30;
+pub const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 // Registries.
 

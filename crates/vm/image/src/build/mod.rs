@@ -8,6 +8,7 @@
 //! and looks for that in the cache. [`machine`] runs those that are not there.
 
 mod agent;
+mod disk_room;
 mod machine;
 mod sources;
 mod stage;

@@ -14,6 +14,7 @@ use roost_types::{Name, Shape};
 use tokio::io::AsyncWriteExt;
 
 use super::Build;
+use super::disk_room::while_there_is_room;
 use super::machine::{Action, Machine};
 use super::stage::Point;
 use crate::builder::Network;
@@ -156,9 +157,12 @@ impl Build {
         let why = "cannot take the kernel of the image `base`; `roost image build base --replace` renews it";
         let (boot, scratch) =
             (self.shop.boot_of(&base.image).await.context(why)?, self.shop.scratch()?);
-        self.fetch(&input, &scratch.path).await?;
-        self.log.say("Making the root filesystem");
-        let made = filesystem::make(&scratch.path, &boot, shape.disk_mib - BOOT_AREA_MIB).await?;
+        let make = async {
+            self.fetch(&input, &scratch.path).await?;
+            self.log.say("Making the root filesystem");
+            filesystem::make(&scratch.path, &boot, shape.disk_mib - BOOT_AREA_MIB).await
+        };
+        let made = while_there_is_room(&scratch.path, make).await?;
         made.warning.iter().for_each(|warning| self.log.say(format!("warning: {warning}")));
         drop(scratch);
         self.shop.clear_scratch();

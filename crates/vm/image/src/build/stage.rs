@@ -8,6 +8,7 @@ use roost_init::defaults::Defaults;
 use roost_types::{Pairs, Shape};
 
 use super::Build;
+use super::disk_room::while_there_is_room;
 use super::machine::{Action, Incoming, Machine, Placement, json_of};
 use crate::dockerfile::context::normal;
 use crate::dockerfile::{Budget, Word};
@@ -251,7 +252,8 @@ impl Build {
         let name = parsed.path().rsplit('/').next().filter(|name| !name.is_empty());
         let (name, scratch) = (name.unwrap_or("download").to_owned(), self.shop.scratch()?);
         let file = scratch.path.join("download");
-        registry::fetch(&self.rules, url, u64::from(shape.disk_mib) << 20, &file).await?;
+        let fetch = registry::fetch(&self.rules, url, u64::from(shape.disk_mib) << 20, &file);
+        while_there_is_room(&scratch.path, fetch).await?;
         let (to_hash, file) = (std::fs::File::open(&file)?, std::fs::File::open(&file)?);
         let hash = move || blake3::Hasher::new().update_reader(to_hash).map(|it| it.finalize());
         let hash = tokio::task::spawn_blocking(hash).await??;
