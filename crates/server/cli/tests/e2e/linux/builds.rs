@@ -292,3 +292,14 @@ async fn a_committed_image_has_its_machines_memory_and_outlives_that_machine_and
     );
     succeeds(&mut on_bucket(&lab, "fsck")).await;
 }
+
+#[tokio::test]
+async fn variables_that_are_filled_in_only_as_a_step_runs_count_towards_the_budget() {
+    let lab = Lab::with_linux(1).await;
+    let (long, patterns) = ("x".repeat(100_000), "$A ".repeat(200));
+    let text = format!("FROM base AS a\nFROM a\nENV A={long}\nCOPY --from=a {patterns}/d/\n");
+    std::fs::create_dir(lab.dir().join("context")).unwrap();
+    std::fs::write(lab.dir().join("Dockerfile"), text).unwrap();
+    let complaint = fails(&mut lab.cli("image build app -f Dockerfile context")).await;
+    assert!(complaint.contains("step 2") && complaint.contains("may take 8 MiB"), "{complaint}");
+}
