@@ -139,7 +139,7 @@ async fn strangers_cannot_lock_a_host_by_taking_every_connection() {
 }
 
 /// A host that may have only 512 descriptors, with a public machine.
-async fn cramped_host() -> (Lab, Client) {
+pub async fn cramped_host() -> (Lab, Client) {
     let lab = Lab::start(0).await;
     let mut spec = HostSpec::default();
     spec.process.prefix = ["sh", "-c", r#"ulimit -n 512 && exec "$0" "$@""#].map(Into::into).into();

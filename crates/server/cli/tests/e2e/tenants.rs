@@ -1,7 +1,7 @@
 //! Nothing that one project sends or stores ends a host, or uses up what all projects share.
 
 use futures::future::join_all;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::backups::{on_bucket, with_backup};
@@ -81,9 +81,9 @@ async fn every_list_takes_or_refuses_any_cursor() {
 }
 
 /// Sends the head of a call that is to have a body of `bytes`, and nothing more.
-async fn stalled(client: &Client, path: &str, bytes: usize) -> TcpStream {
+async fn stalled(client: &Client, call: &str, bytes: usize) -> TcpStream {
     let head = format!(
-        "POST {path} HTTP/1.1\r\nHost: api.localhost\r\nAuthorization: Bearer {}\r\n\
+        "{call} HTTP/1.1\r\nHost: api.localhost\r\nAuthorization: Bearer {}\r\n\
          Content-Type: application/json\r\nAccept: application/json, text/event-stream\r\n\
          Expect: 100-continue\r\nContent-Length: {bytes}\r\n\r\n",
         client.token().unwrap()
@@ -110,11 +110,32 @@ async fn one_projects_slow_uploads_hold_up_nobody_elses() {
     let lab = Lab::start(1).await;
     let ((greedy, modest), mut held) = (two_projects(&lab).await, Vec::new());
     for number in 0..40 {
-        held.push(stalled(&greedy, "/v1/uploads", 1 << 20).await);
+        held.push(stalled(&greedy, "POST /v1/uploads", 1 << 20).await);
         assert!(number >= 8 || is_taken(&held[number]).await);
     }
     for client in [modest, lab.client(0)] {
         client.call(&post("/v1/uploads").body("ten bytes.")).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_projects_uploads_to_a_signed_url_are_not_the_operators() {
+    // It takes 192 connections.
+    let (lab, _) = crate::floods::cramped_host().await;
+    let (greedy, _) = two_projects(&lab).await;
+    let offer: Value = greedy.call_json(&get("/templates/app/files/abc")).await.unwrap();
+    let call = format!("PUT /{}", offer["url"].as_str().unwrap().splitn(4, '/').last().unwrap());
+    let mut operators = stalled(&lab.client(0), "POST /v1/uploads", 1).await;
+    assert!(is_taken(&operators).await);
+    let mut held = Vec::new();
+    for number in 0..250 {
+        held.push(stalled(&greedy, &call, 0).await);
+        held[number].readable().await.unwrap();
+    }
+    operators.write_all(b"x").await.unwrap();
+    let mut heard = Vec::new();
+    while !String::from_utf8_lossy(&heard).contains("201 Created") {
+        assert!(operators.read_buf(&mut heard).await.unwrap() > 0, "the operator's call was cut");
     }
 }
 
@@ -130,7 +151,7 @@ async fn a_project_gets_no_more_room_for_calls_by_making_more_tokens() {
     let mut tokens = join_all((0..120).map(token)).await;
     for bytes in [4_000_000, 200_000, 10] {
         while let Some(token) = tokens.pop() {
-            let call = stalled(&token, "/mcp", bytes).await;
+            let call = stalled(&token, "POST /mcp", bytes).await;
             if !is_taken(&call).await {
                 break;
             }
