@@ -41,7 +41,7 @@ Its record is written every 3 s, and whoever finds it 20 s old marks it failed w
 
 ## Libraries
 
-- `oci-client` has no hook for redirects or for a token's realm, and reads manifests, tokens and errors whole. It can be given a proxy, so each pull has one on loopback that checks every connection and counts the bytes.
+- `oci-client` has no hook for redirects or for a token's realm, and reads manifests, tokens and errors whole. It can be given a proxy, so each pull has one on loopback that checks every connection. Counting the bytes there [did not suffice](containment.md#pulls).
 - `parse-dockerfile` 0.1.9 reads a here-document only at the start of a `RUN`, and so fails on `RUN cat <<EOF >file`. It leaves quotes and variables to its caller too. So the parser is Roost's own.
 - `glob` matches the patterns of `COPY` and `.dockerignore`. A library for `.gitignore` would not do: Docker's patterns are anchored, and can bring back a file under an ignored directory.
 
