@@ -14,15 +14,15 @@ const REFUSAL_COLUMNS: &[Column] =
 #[derive(clap::Args)]
 #[group(id = "rules", multiple = true)]
 pub struct Rules {
-    /// Let it reach only these domains, which may begin with `*.`, and CIDRs. This, --deny and --header
-    /// together replace all the rules that it had
+    /// Let it reach only these domains, which may begin with `*.`, and CIDRs. This and --deny
+    /// turn `outbound` on, and replace all the rules that it had
     #[arg(long, env = "ROOST_ALLOW", value_name = "DOMAIN|CIDR,…", value_delimiter = ',')]
     allow: Option<Vec<String>>,
     /// Let it reach all but these CIDRs
     #[arg(long, env = "ROOST_DENY", value_name = "CIDR,…", value_delimiter = ',')]
     deny: Option<Vec<String>>,
     /// Set a header on its HTTPS requests to a domain; repeat this for more. The value may contain
-    /// `${secret.NAME}`
+    /// `${secret.NAME}`. By itself this replaces only the headers, and allows nothing
     #[arg(long, env = "ROOST_HEADER", value_name = "'DOMAIN=NAME: VALUE'", value_parser = header)]
     #[arg(hide_env_values = true)]
     header: Vec<[String; 3]>,
@@ -36,26 +36,47 @@ fn header(text: &str) -> Result<[String; 3], &'static str> {
 }
 
 impl Rules {
-    /// Puts any rules into the `body` of a create or an update. They are of no use without `outbound`.
-    pub fn add_to(&self, body: &mut Value) {
+    /// Puts any rules into the `body` of a create, or of an update of `machine`.
+    pub async fn add_to(
+        &self,
+        body: &mut Value,
+        api: &Api,
+        machine: Option<&Name>,
+    ) -> anyhow::Result<()> {
         for (field, list) in [("allow", &self.allow), ("deny", &self.deny)] {
             if let Some(list) = list {
                 body["egress"][field] = list.iter().map(|it| it.trim()).collect();
+                body["outbound"] = body["outbound"].as_bool().unwrap_or(true).into();
+            }
+        }
+        // The API replaces the rules whole, so the lists go with headers that are given alone.
+        if !self.header.is_empty() && body.get("egress").is_none() {
+            let present = match machine {
+                Some(name) => api.call(Method::GET, &format!("/v1/machines/{name}"), None).await?,
+                None => Value::Null,
+            };
+            anyhow::ensure!(
+                body["outbound"] == true || present["outbound"] == true,
+                "--header allows nothing, and the machine has no network: add --allow with the \
+                 domains that it may reach"
+            );
+            for field in ["allow", "deny"] {
+                if let Some(list) = present["egress"].get(field).filter(|it| it.is_array()) {
+                    body["egress"][field] = list.clone();
+                }
             }
         }
         for [domain, name, value] in &self.header {
             body["egress"]["headers"][domain][name] = value.as_str().into();
         }
-        if body.get("egress").is_some() && body["outbound"].is_null() {
-            body["outbound"] = true.into();
-        }
+        Ok(())
     }
 }
 
 /// What `roost egress` can do.
 #[derive(clap::Subcommand)]
 pub enum Egress {
-    /// Replace all of a machine's rules, cut the connections that they refuse, and turn `outbound` on
+    /// Replace a machine's rules, and cut the connections that they refuse
     #[command(mut_group("rules", |group| group.required(true)))]
     Set {
         /// The machine's name
@@ -85,7 +106,7 @@ pub async fn run(api: &Api, output: Output, command: Egress) -> anyhow::Result<(
     let (method, machine, body) = match command {
         Egress::Set { machine, rules } => {
             let mut body = json!({});
-            rules.add_to(&mut body);
+            rules.add_to(&mut body, api, Some(&machine)).await?;
             (Method::PATCH, machine, Some(body))
         }
         Egress::Show { machine } => (Method::GET, machine, None),

@@ -217,7 +217,7 @@ pub async fn create(api: &Api, output: Output, create: Create) -> anyhow::Result
     (body["name"], body["image"]) = (json!(create.name), json!(create.image));
     (body["volume"], body["port"]) = (json!(create.volume), json!(create.default_port));
     body["service"] = json!(create.service);
-    create.settings.rules.add_to(&mut body);
+    create.settings.rules.add_to(&mut body, api, None).await?;
     let machine =
         api.call_repeatable(Method::POST, "/v1/machines", Some(without_nulls(body))).await?;
     repeat_warning(&machine);
@@ -237,7 +237,7 @@ pub async fn update(
     settings: Changeable,
 ) -> anyhow::Result<()> {
     let (path, mut body) = (format!("/v1/machines/{name}"), without_nulls(json!(settings)));
-    settings.rules.add_to(&mut body);
+    settings.rules.add_to(&mut body, api, Some(name)).await?;
     output.fields(&api.call(Method::PATCH, &path, Some(body)).await?)
 }
 

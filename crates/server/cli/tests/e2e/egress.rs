@@ -67,3 +67,24 @@ async fn bad_rules_and_a_machines_token_change_nothing_and_good_ones_write_no_ro
     assert_eq!(refusal(old.client(0).call(&create(&rules)).await), 422);
     assert!(old.objects("machines/").await.is_empty());
 }
+
+#[tokio::test]
+async fn a_header_that_is_given_alone_lets_a_machine_reach_nothing_more() {
+    let (lab, header) = (Lab::start(1).await, "--header a.test=X-Key:1");
+    succeeds(&mut lab.cli("create shut")).await;
+    for command in ["egress set shut", "update shut", "create new"] {
+        let complaint = processes::fails(&mut lab.cli(&format!("{command} {header}"))).await;
+        assert!(complaint.contains("--allow"), "{complaint}");
+    }
+    succeeds(&mut lab.cli(&format!("create vole {header} --outbound"))).await;
+    for command in ["egress set", "update"] {
+        for mut rules in
+            [json!({"allow": ["a.test"]}), json!({"allow": []}), json!({"deny": ["0.0.0.0/0"]})]
+        {
+            lab.client(0).call(&update("vole", json!({"egress": rules}))).await.unwrap();
+            succeeds(&mut lab.cli(&format!("{command} vole {header}"))).await;
+            rules["headers"] = json!({"a.test": {"X-Key": "1"}});
+            assert_eq!(rules_of(&lab.client(0), "vole").await, rules);
+        }
+    }
+}
