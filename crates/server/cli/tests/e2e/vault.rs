@@ -104,3 +104,26 @@ async fn a_secret_is_its_projects_alone_and_nothing_shows_its_value() {
     succeeds(&mut lab.cli("secret rm theirs")).await;
     assert_eq!(refusal(hosts[1].call(&get("/v1/secrets/theirs")).await), 404);
 }
+
+#[tokio::test]
+async fn a_secrets_domains_are_widened_only_together_with_its_value() {
+    let lab = Lab::start(1).await;
+    let change = |body| Request::api(Method::PATCH, "/v1/secrets/key").json(&body);
+    lab.client(0).call(&create("key", "telltale")).await.unwrap();
+    for (body, status) in [
+        (json!({"domains": ["*.a.test"]}), 200),
+        (json!({"domains": ["*.a.test", "b.test"]}), 422),
+        (json!({"domains": ["*.test"]}), 422),
+        (json!({"domains": ["a.test"]}), 422),
+        (json!({"domains": ["b.a.test", "*.c.a.test"]}), 200),
+        (json!({"domains": []}), 200),
+        (json!({"domains": ["b.test"]}), 422),
+        (json!({"domains": ["b.test"], "value": "new"}), 200),
+    ] {
+        assert_eq!(
+            lab.client(0).send(&change(body.clone())).await.unwrap().status,
+            status,
+            "{body}"
+        );
+    }
+}

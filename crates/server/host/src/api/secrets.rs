@@ -35,7 +35,7 @@ pub struct SecretUpdate {
     /// Replaces its value.
     #[schema(min_length = 1, max_length = 16384, pattern = "^[ -~]+$")]
     value: Option<String>,
-    /// Replaces the only domains to which it may be sent.
+    /// Replaces the only domains to which it may be sent. To add any, give `value` too.
     #[schema(max_items = 1000)]
     domains: Option<Vec<String>>,
 }

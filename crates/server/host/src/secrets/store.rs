@@ -137,6 +137,9 @@ impl Vault {
         };
         let update = |last: Option<Secret>| {
             let last = last.ok_or_else(|| name.not_found())?;
+            if let (None, Some(old), Some(new)) = (&value, &last.domains, &domains) {
+                check_narrows(old, new)?;
+            }
             Ok(Some(Secret {
                 version: last.version + u64::from(value.is_some()),
                 value: value.clone().unwrap_or(last.value),
@@ -213,6 +216,15 @@ impl Vault {
         self.keyring
             .decrypt(key, &Encrypted(hex::decode(&secret.value).unwrap_or_default().into()))
             .await
+    }
+}
+
+/// Whoever can send a secret to a server of their choice can read it, so they must know it already.
+fn check_narrows(old: &[Domain], new: &[Domain]) -> Result<()> {
+    match new.iter().find(|new| !old.iter().any(|old| old.covers(new))) {
+        Some(added) => Err(Code::Unprocessable
+            .because(format!("to add {added} to a secret's domains, give its value again"))),
+        None => Ok(()),
     }
 }
 
