@@ -1,6 +1,7 @@
 //! S3, or anything that speaks its protocol, through `object_store`.
 #![allow(clippy::disallowed_methods, reason = "the simulator has a backend of its own")]
 
+mod addresses;
 mod answers;
 mod checksums;
 mod counted;
@@ -22,6 +23,7 @@ use object_store::{
     GetOptions, GetRange, ObjectStore, PutMode, PutOptions, RetryConfig, UpdateVersion,
 };
 
+pub use self::addresses::is_address_of;
 use self::checksums::Upload;
 pub use self::keys::{KeySource, Keys};
 use crate::{
@@ -111,11 +113,7 @@ impl S3Backend {
         let (bucket, prefix) = parse_url(url).ok_or_else(|| ConnectError::Url(url.to_owned()))?;
         if let Some(given) = endpoint {
             let is_virtual_hosted = given.contains(BUCKET_IN_ENDPOINT);
-            let endpoint = given.trim_end_matches('/').replace(BUCKET_IN_ENDPOINT, bucket);
-            let uri = endpoint.parse::<http::Uri>().unwrap_or_default();
-            if !matches!(uri.scheme_str(), Some("http" | "https")) || endpoint.contains(',') {
-                return Err(ConnectError::Endpoint(given.to_owned()));
-            }
+            let (endpoint, _) = parse_endpoint(given, bucket)?;
             // This setting outranks the plain endpoint, so the environment cannot outrank us.
             builder = builder
                 .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
@@ -178,6 +176,37 @@ impl S3Backend {
 /// The prefix in `s3://BUCKET[/PREFIX]`, however it is spelled: empty, or ending in `/`.
 pub fn prefix_of(url: &str) -> Result<String, ConnectError> {
     parse_url(url).map(|(_, prefix)| prefix).ok_or_else(|| ConnectError::Url(url.to_owned()))
+}
+
+/// The hosts of the endpoints that are given for `url`, in `endpoints` or else in the AWS environment.
+pub fn servers_of(url: &str, endpoints: Option<&str>) -> Result<Vec<String>, ConnectError> {
+    servers_in(&AmazonS3Builder::from_env(), url, endpoints)
+}
+
+fn servers_in(
+    environment: &AmazonS3Builder,
+    url: &str,
+    endpoints: Option<&str>,
+) -> Result<Vec<String>, ConnectError> {
+    let (bucket, _) = parse_url(url).ok_or_else(|| ConnectError::Url(url.to_owned()))?;
+    let given = endpoints
+        .map(String::from)
+        .or_else(|| environment.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
+        .or_else(|| environment.get_config_value(&AmazonS3ConfigKey::Endpoint));
+    let each = given.iter().flat_map(|list| list.split(','));
+    each.map(|given| parse_endpoint(given, bucket).map(|(_, host)| host)).collect()
+}
+
+/// The endpoint's URL with the `bucket`'s name filled in, and its host.
+fn parse_endpoint(given: &str, bucket: &str) -> Result<(String, String), ConnectError> {
+    let endpoint = given.trim_end_matches('/').replace(BUCKET_IN_ENDPOINT, bucket);
+    let uri = endpoint.parse::<http::Uri>().unwrap_or_default();
+    match (uri.scheme_str(), uri.host()) {
+        (Some("http" | "https"), Some(host)) if !endpoint.contains(',') => {
+            Ok((endpoint, host.into()))
+        }
+        _ => Err(ConnectError::Endpoint(given.to_owned())),
+    }
 }
 
 /// The bucket's name, and the prefix of every key.
@@ -343,5 +372,18 @@ mod tests {
     fn an_endpoint_needs_a_scheme() {
         let outcome = S3Backend::connect_with_keys("s3://roost", Some("localhost:9000"), "a", "b");
         assert!(matches!(outcome, Err(ConnectError::Endpoint(_))));
+    }
+
+    #[test]
+    fn the_server_is_known_however_its_endpoint_is_given() {
+        let (none, url) = (AmazonS3Builder::new(), "s3://roost/a");
+        let servers = |environment, flag| servers_in(environment, url, flag);
+        assert_eq!(servers(&none, Some("http://{bucket}.s3.test:1/")).unwrap(), ["roost.s3.test"]);
+        assert!(servers(&none, Some("s3.test")).is_err());
+        let general = none.clone().with_endpoint("https://all.test");
+        assert_eq!(servers(&general, None).unwrap(), ["all.test"]);
+        let both = general.clone().with_config(AmazonS3ConfigKey::S3Endpoint, "https://s3.test");
+        assert_eq!(servers(&both, None).unwrap(), ["s3.test"]);
+        assert_eq!(servers(&both, Some("http://flag.test")).unwrap(), ["flag.test"]);
     }
 }

@@ -176,6 +176,14 @@ pub const MAX_PREFETCH_BYTES: u64 = 1 << 30;
 /// This is shorter than the kernel's first repeat of a SYN. A new attempt is as good as that
 /// repeat, and an attempt that never connected is known to have had no effect.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+/// How often the name of the bucket's server is looked up, at most.
+pub const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a look-up is waited for, when there is an earlier answer to go by.
+pub const LOOKUP_PATIENCE: Duration = Duration::from_millis(50);
+/// How long an address still counts as the bucket's once answers leave it out.
+pub const ADDRESS_MEMORY: Duration = Duration::from_secs(3600);
+/// How many such addresses are kept for one name.
+pub const MAX_KEPT_ADDRESSES: usize = 4096;
 /// S3 closes a connection after about 20 idle seconds, and a write sent just then has no clear
 /// answer. So the host closes it sooner.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -204,4 +212,4 @@ pub const COUNTED_PIECE_BYTES: usize = 128 << 10;
 pub const MAX_DOCUMENT_BYTES: usize = 8 << 20;
 
 // A lease call must learn that it could not connect before it is late, and so in doubt.
-const _: () = assert!(is_shorter(CONNECT_TIMEOUT, SLOW_CALL));
+const _: () = assert!(is_shorter(CONNECT_TIMEOUT.saturating_add(LOOKUP_PATIENCE), SLOW_CALL));

@@ -21,13 +21,14 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 
+use super::addresses::Dialer;
 use super::checksums::{Checksums, Upload};
 use super::counted::Counted;
 use super::signing::{Signer, are_far_apart};
 use super::{Keys, answers, causes};
 use crate::tuning::{
-    BUFFER_BYTES, CONNECT_TIMEOUT, IDLE_TIMEOUT, MAX_DOCUMENT_BYTES, MAX_IDLE_CONNECTIONS,
-    MAX_KEYS_BYTES, MIN_IDLE_CONNECTIONS,
+    BUFFER_BYTES, IDLE_TIMEOUT, MAX_DOCUMENT_BYTES, MAX_IDLE_CONNECTIONS, MAX_KEYS_BYTES,
+    MIN_IDLE_CONNECTIONS,
 };
 use crate::{Progress, StoreError};
 
@@ -93,11 +94,11 @@ async fn read_body(body: HttpResponseBody, max_bytes: usize) -> Result<Bytes, St
 }
 
 type Outgoing = Counted<HttpRequestBody>;
-type SecureClient = Client<HttpsConnector<connect::HttpConnector>, Outgoing>;
+type SecureClient = Client<HttpsConnector<Dialer>, Outgoing>;
 
 #[derive(Debug)]
 struct Pools {
-    plain: Client<connect::HttpConnector, Outgoing>,
+    plain: Client<Dialer, Outgoing>,
     /// Made at first use, so that a host on a plain endpoint never loads root certificates.
     secure: OnceLock<Result<SecureClient, StoreError>>,
 }
@@ -109,14 +110,6 @@ struct Transport {
     signer: Signer,
     region: String,
     checksums: Checksums,
-}
-
-fn tcp() -> connect::HttpConnector {
-    let mut tcp = connect::HttpConnector::new();
-    tcp.set_nodelay(true);
-    tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-    tcp.enforce_http(false);
-    tcp
 }
 
 fn pool<C: connect::Connect + Clone>(connector: C, idle: usize) -> Client<C, Outgoing> {
@@ -133,12 +126,12 @@ fn secure_pool() -> Result<SecureClient, StoreError> {
     let roots = HttpsConnectorBuilder::new()
         .with_provider_and_native_roots(rustls::crypto::ring::default_provider())
         .map_err(|error| StoreError::Unreachable(format!("no root certificates: {error}")))?;
-    Ok(pool(roots.https_only().enable_http1().wrap_connector(tcp()), MAX_IDLE_CONNECTIONS))
+    Ok(pool(roots.https_only().enable_http1().wrap_connector(Dialer), MAX_IDLE_CONNECTIONS))
 }
 
 impl Pools {
     fn new(idle: usize) -> Self {
-        Self { plain: pool(tcp(), idle), secure: OnceLock::new() }
+        Self { plain: pool(Dialer, idle), secure: OnceLock::new() }
     }
 
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, StoreError> {

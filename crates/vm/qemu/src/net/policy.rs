@@ -49,7 +49,7 @@ pub struct Policy {
     pub(super) name_servers: NameServers,
     pub(super) descriptors: Descriptors,
     secrets: SetOnce<Arc<dyn Secrets>>,
-    roots: OnceCell<Roots>,
+    pub(super) roots: OnceCell<Roots>,
 }
 
 impl Policy {
@@ -86,21 +86,27 @@ impl Policy {
 
     /// Whether a connection may be made to this address.
     pub async fn allows(&self, to: SocketAddrV4) -> bool {
-        // Only an address of this host can be bound. Any other failure leaves that unknown.
-        let bound = std::net::UdpSocket::bind((*to.ip(), 0));
-        let is_foreign =
-            bound.is_err_and(|error| error.kind() == std::io::ErrorKind::AddrNotAvailable);
-        if !self.is_in_range(to) || !is_foreign || self.peers.read().contains(&(*to.ip()).into()) {
+        if !self.is_in_range(to)
+            || !is_foreign(to)
+            || self.peers.read().contains(&(*to.ip()).into())
+        {
             return false;
         }
         for server in &self.bucket {
-            let found = tokio::net::lookup_host(format!("{server}:0")).await;
-            if !found.is_ok_and(|mut addresses| addresses.all(|it| it.ip() != *to.ip())) {
+            if roost_store::is_address_of(server, (*to.ip()).into()).await.unwrap_or(true) {
                 return false;
             }
         }
         true
     }
+}
+
+/// Whether the address is known not to be this host's. With `ip_nonlocal_bind` any address can be bound,
+/// but there is a route only from the host's own. Nothing is sent.
+fn is_foreign(to: SocketAddrV4) -> bool {
+    use std::io::ErrorKind::{AddrNotAvailable, NetworkUnreachable};
+    let routed = std::net::UdpSocket::bind((*to.ip(), 0)).and_then(|socket| socket.connect(to));
+    routed.is_err_and(|error| matches!(error.kind(), AddrNotAvailable | NetworkUnreachable))
 }
 
 #[cfg(test)]

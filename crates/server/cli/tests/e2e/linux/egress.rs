@@ -93,3 +93,17 @@ async fn python_sets_and_updates_a_sandboxs_network() {
     let lab = internet.fleet(3).await;
     succeeds(&mut e2b::sdk(&lab, "python", "python_network.py", &["Rules"])).await;
 }
+
+#[tokio::test]
+async fn a_host_that_may_bind_any_address_refuses_guests_only_its_own() {
+    if !is_inside_namespaces().await {
+        return;
+    }
+    let internet = Internet::start().await;
+    std::fs::write("/proc/sys/net/ipv4/ip_nonlocal_bind", "1").unwrap();
+    let lab = internet.fleet(1).await;
+    lab.create_linux("vole", "--outbound").await;
+    assert_eq!(lab.sh("vole", "curl -s http://own.test; curl -sS http://good.test").await, "ok");
+    let refusals = succeeds(&mut lab.cli("egress refusals vole")).await;
+    assert!(refusals.contains("203.0.113.1:80"), "{refusals}");
+}
