@@ -120,7 +120,19 @@ impl ClaimReader {
                 (*bytes, self.skip_bytes) = (&bytes[count as usize..], self.skip_bytes - count);
             }
             State::RequestLine if begins_line && may_be_space(bytes[0]) => *bytes = &bytes[1..],
-            // No method begins so, and every frame of a WebSocket does.
+            // The first fragment of a WebSocket's compressed message begins with one of these letters,
+            // and then the bit that says that it is masked.
+            State::RequestLine if begins_line && b"AB".contains(&bytes[0]) => {
+                self.line.extend(bytes.split_off_first());
+            }
+            State::RequestLine
+                if self.head.asks_for_websocket
+                    && matches!(self.line[..], [b'A' | b'B'])
+                    && !bytes[0].is_ascii() =>
+            {
+                self.settle(self.claim.clone());
+            }
+            // No method begins so, and every other frame of a WebSocket does.
             State::RequestLine if begins_line && !bytes[0].is_ascii_graphic() => {
                 match self.head.asks_for_websocket {
                     true => self.settle(self.claim.clone()),
@@ -318,6 +330,15 @@ mod tests {
         ] {
             assert_eq!(claim_of(&requests), Claim::Http(good()), "{requests}");
         }
+    }
+
+    #[test]
+    fn a_websocket_may_begin_with_a_fragment_of_a_compressed_message() {
+        let upgrade = post("Upgrade: websocket\r\n\r\n");
+        for start in [b"A\x83\n", b"B\xfe\n"] {
+            assert_eq!(claim_of([upgrade.as_bytes(), start].concat()), Claim::Http(good()));
+        }
+        assert!(matches!(claim_of(upgrade + &EVIL.replace("GET", "ACL")), Claim::Unclear(_)));
     }
 
     #[test]
