@@ -39,10 +39,29 @@ Each variable is encrypted by itself, so that the node, which has no key, can me
 Node and `certifi` ignore the system's bundle. They get variables, in the header that already carries a sandbox's `envs` to every agent.
 
 The host makes its handshake with the server first, and offers the guest only the protocol that the server chose. So nothing translates
-between HTTP/1.1 and HTTP/2, and a bad certificate looks to the guest like a failed handshake. hyper runs between two pipes, so that the
+between HTTP/1.1 and HTTP/2, and a bad certificate looks to the guest like a failed handshake. The interception runs between two pipes, so that the
 bytes that leave pass the same check of the lease as any others.
 
 Answers are not searched for the secret. A server that echoes it can also compress or encode it, so a search would promise more than it keeps.
+
+## Editing heads, and passing the rest
+
+At first a hyper server was joined to a hyper client. Each has its own limits, windows and ideas of an ending, and five bugs came of
+that ([W704](../bugs/W704-interception-rewrote-all-of-http.md)). The measurements below are of that design.
+
+| Option | Verdict |
+| --- | --- |
+| Mend each of hyper's settings | It has none for trailers or for `GOAWAY`, and the next difference would be the next bug. |
+| Join h2's streams in pairs | There are still two sets of windows. No stream may block another, so the host would need a buffer for each, and it must translate each way of ending. |
+| **Edit requests' heads, and pass all other bytes and frames** | Windows, resets and endings are between the guest and the server. The host holds one head at a time. |
+
+In HTTP/1 a head and the framing of chunks leave in their strict spelling, so the server cannot find a request where the host saw
+none. Answers are followed only to place a refusal, and to see a 101. An answer that cannot be followed still passes.
+
+In HTTP/2 the guest's header blocks are decoded, and written without compression, which costs some hundreds of bytes a request.
+Frames are read by hand, since h2 offers its codec only as an unstable feature, and that drops frames which it does not know.
+HPACK is `httlib-hpack`'s. It decodes one header at a time, so the size can be bounded, but it panics at a cut block, which is contained.
+`loona-hpack` builds its Huffman table anew for each string, and cannot be stopped within a block.
 
 ## Measured
 

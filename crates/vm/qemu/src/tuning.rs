@@ -216,10 +216,13 @@ pub const LOOKUP_AGAIN_AFTER: Duration = Duration::from_secs(10);
 pub const LOOKUPS_AT_ONCE: usize = 8;
 /// A certificate that is made for a guest is good for this long before and after, whatever its clock says.
 pub const CERTIFICATE_SLACK: Duration = Duration::from_secs(20 * 24 * 3600);
-/// The longest head of a request, or of its answer, on a connection whose headers the host sets.
-pub const INTERCEPTED_BUFFER_BYTES: usize = 128 << 10;
-/// How many requests such a connection may have at once, in HTTP/2.
-pub const INTERCEPTED_STREAMS: u32 = 100;
+/// The longest head of a request, on a connection whose headers the host sets.
+pub const MAX_INTERCEPTED_HEAD_BYTES: usize = 128 << 10;
+/// How many unfinished requests such a connection may have.
+pub const MAX_INTERCEPTED_REQUESTS: usize = 10_000;
+/// How much of a guest's HTTP/2 window the bodies of the host's refusals may use before it is widened.
+/// Clients widen it long before so little is left. Past this, a refusal has only its head.
+pub const MAX_REFUSAL_DEBT_BYTES: u32 = 8 << 10;
 /// The largest file of certificates that is read from a guest. Debian's has about 220 KiB.
 pub const MAX_BUNDLE_BYTES: usize = 2 << 20;
 

@@ -5,10 +5,12 @@
 
 use std::io;
 use std::net::SocketAddrV4;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
 use futures::FutureExt;
+use futures::future::maybe_done;
 use roost_types::egress::Domain;
 use roost_types::tuning::ACCESS_RECHECK_INTERVAL;
 use rustix::net::sockopt::set_socket_linger;
@@ -48,9 +50,7 @@ impl Relay {
             let (far, mut unsent) = timeout(CONNECT_TIMEOUT, self.open(&mut guest)).await??;
             self.await_hello(&mut guest, &far, &mut unsent).await?;
             match self.clearance.begin_interception() {
-                Some(name) => {
-                    Box::pin(self.intercept(name, &mut guest, far, &unsent)).await.map(|()| None)
-                }
+                Some(name) => Box::pin(self.intercept(name, &mut guest, far, &unsent)).await,
                 None => self.carry(&mut guest, far, unsent).await,
             }
         };
@@ -137,52 +137,57 @@ impl Relay {
         }
     }
 
-    /// Carries bytes between each side and an [`Interception`], until that has ended its data for the guest.
+    /// Like [`Self::carry`], with an [`Interception`] between the two sides.
     async fn intercept(
         &self,
         name: Domain,
         guest: &mut Connection,
-        mut far: TcpStream,
+        far: TcpStream,
         hello: &[u8],
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<Orphan>> {
         let [(guests_pipe, guests_end), (fars_pipe, fars_end)] =
             [RELAY_BYTES; 2].map(tokio::io::duplex);
-        let [(mut for_guest, mut of_guest), (mut for_far, mut of_far)] =
-            [guests_pipe, fars_pipe].map(tokio::io::split);
-        let ((from_guest, mut to_guest), (mut from_far, mut to_far)) =
-            (tokio::io::split(guest), far.split());
-        // The interception lets go of each pipe once it has no more use for it.
-        let unless_dropped = |carried: io::Result<()>| match carried {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            carried => carried,
-        };
+        let (forgotten, has_far_broken) = (guest.forgotten().shared(), SetOnce::new());
+        let ((mut for_guest, mut of_guest), (from_guest, mut to_guest)) =
+            (tokio::io::split(guests_pipe), tokio::io::split(guest));
         let requests = async {
             tokio::io::copy(&mut hello.chain(from_guest), &mut of_guest).await?;
             of_guest.shutdown().await
         };
-        let outward = async { self.send(&mut for_far, &mut to_far, &mut BytesMut::new()).await };
-        // TLS tells an end that is orderly from one that is not.
-        let inward = async {
-            self.receive(&mut from_far, &mut of_far, &SetOnce::new()).await?;
-            of_far.shutdown().await
-        };
-        let answers = async {
+        let serving = Interception::new(self.clearance.clone(), name).serve(guests_end, fars_end);
+        let mut answers = pin!(maybe_done(async {
             tokio::io::copy(&mut for_guest, &mut to_guest).await?;
+            if has_far_broken.initialized() {
+                return Ok(());
+            }
             to_guest.shutdown().await
+        }));
+        let carried = async {
+            let unsent = BytesMut::new();
+            let mut carrying =
+                pin!(self.carry_for(fars_pipe, forgotten.clone(), far, unsent, &has_far_broken));
+            let carried = tokio::select! {
+                biased;
+                carried = &mut carrying => carried,
+                () = &mut answers => {
+                    answers.take_output().transpose()?;
+                    return carrying.await;
+                }
+            };
+            // The far end is done with, but what it sent may still be on its way to the guest.
+            if matches!(carried, Ok(None)) || has_far_broken.initialized() {
+                answers.as_mut().await;
+                answers.take_output().transpose()?;
+            }
+            carried
         };
-        let serving =
-            Interception::new(self.clearance.clone(), name).serve(guests_end, fars_end).map(Ok);
-        let rest = futures::future::try_join4(
-            serving,
-            outward,
-            requests.map(unless_dropped),
-            inward.map(unless_dropped),
-        );
+        let given_up = futures::future::select(forgotten.clone(), Box::pin(has_far_broken.wait()));
         tokio::select! {
             biased;
             error = self.cut_off() => Err(error),
-            Err(error) = rest => Err(error),
-            ended = answers => ended,
+            Err(error) = futures::future::try_join(serving, requests) => Err(error),
+            carried = carried => carried,
+            () = given_up.map(drop).then(|()| sleep(LINGER)) => Err(io::ErrorKind::TimedOut.into()),
         }
     }
 
@@ -190,14 +195,24 @@ impl Relay {
     async fn carry(
         &self,
         guest: &mut Connection,
+        far: TcpStream,
+        unsent: BytesMut,
+    ) -> io::Result<Option<Orphan>> {
+        let forgotten = guest.forgotten();
+        self.carry_for(guest, forgotten, far, unsent, &SetOnce::new()).await
+    }
+
+    /// What the far end sent before it broke the connection still goes to `guest`, as in a kernel.
+    async fn carry_for(
+        &self,
+        guest: impl AsyncRead + AsyncWrite,
+        forgotten: impl Future<Output = ()>,
         mut far: TcpStream,
         mut unsent: BytesMut,
+        has_far_broken: &SetOnce<()>,
     ) -> io::Result<Option<Orphan>> {
         // Until the guest has ended its data, any close is a reset, even one by this process's death.
         far.set_zero_linger()?;
-        let forgotten = guest.forgotten();
-        // What the far end sent before it broke the connection still goes to the guest, as in a kernel.
-        let has_far_broken = SetOnce::new();
         let (mut from_far, mut to_far) = far.split();
         let (mut from_guest, mut to_guest) = tokio::io::split(guest);
         let carried = async {
@@ -213,7 +228,7 @@ impl Relay {
                 }
                 Ok(())
             };
-            let inward = self.receive(&mut from_far, &mut to_guest, &has_far_broken);
+            let inward = self.receive(&mut from_far, &mut to_guest, has_far_broken);
             tokio::try_join!(outward, inward)?;
             if has_far_broken.initialized() {
                 to_guest.flush().await?;

@@ -133,6 +133,30 @@ async fn a_running_guests_tools_use_a_secret_that_only_its_domain_ever_gets() {
 }
 
 #[tokio::test]
+async fn answers_end_in_the_same_way_with_headers_as_without() {
+    if !is_inside_namespaces().await {
+        return;
+    }
+    let internet = Internet::start().await;
+    let lab = internet.fleet(1).await;
+    lab.create_linux("vole", "--outbound").await;
+    lab.client(0).call(&create("key", "telltale")).await.unwrap();
+    lab.client(0).call(&set_headers("vole")).await.unwrap();
+    for (flags, path, printed) in [
+        ("--http1.1 -w '%{exitcode} %{size_download}'", "unframed/close", "0 1000000"),
+        ("--http1.1 -w '%{exitcode}'", "unframed/reset", "56"),
+        ("--http1.1 -w '%{exitcode}'", "unframed/spoil", "56"),
+        ("-Z --parallel-max 2 -w '%{exitcode}'", "retiring/[1-9]", "000000000"),
+    ] {
+        for domain in ["good.test", "api.test"] {
+            let script = format!("curl -sko /dev/null {flags} 'https://{domain}/{path}' || true");
+            assert_eq!(lab.sh("vole", &script).await, printed, "{script}");
+        }
+        assert!(requests(&internet).last().unwrap().ends_with("Bearer telltale"));
+    }
+}
+
+#[tokio::test]
 async fn python_keeps_secrets_and_has_them_filled_in() {
     if !is_inside_namespaces().await {
         return;

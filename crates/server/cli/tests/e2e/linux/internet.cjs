@@ -25,11 +25,34 @@ function hear({ headers, socket, url }) {
   note("http", socket.localAddress, headers.host ?? headers[":authority"], url, headers.authorization ?? "-");
 }
 
+// The connections under TLS, by their clients' ports.
+const bare = new Map();
+
+// Sends an answer that ends with its connection, and closes, resets or spoils that without telling TLS.
+function sendUnframed({ socket, url }) {
+  const under = bare.get(socket.remotePort);
+  const end = () => {
+    if (url.endsWith("reset")) under.resetAndDestroy();
+    else if (url.endsWith("spoil")) under.end("This is no record of TLS.");
+    else under.destroy();
+  };
+  socket.write(`HTTP/1.0 200 OK\r\n\r\n${"x".repeat(1e6)}`, end);
+}
+
+// Sends GOAWAY at a connection's third request, which it answers late.
+function retire({ stream: { session } }, response) {
+  session.count = (session.count ?? 0) + 1;
+  if (session.count === 3) session.close();
+  setTimeout(() => response.end(), session.count === 3 ? 500 : 0);
+}
+
 function answer(request, response) {
   hear(request);
   if (request.url === "/last") response.on("finish", () => setTimeout(() => request.socket.end(), 100));
   const mebibytes = request.url.match(/^\/zeros\/(\d+)/)?.[1];
-  if (request.url === "/echo") request.pipe(response);
+  if (request.url.startsWith("/unframed/")) sendUnframed(request);
+  else if (request.url.startsWith("/retiring/")) retire(request, response);
+  else if (request.url === "/echo") request.pipe(response);
   else if (request.url.includes("/info/refs")) response.end(`${"1".repeat(40)}\trefs/heads/main\n`);
   else request.resume().on("end", () => response.end(mebibytes ? Buffer.alloc(Number(mebibytes) << 20) : "ok"));
 }
@@ -60,7 +83,8 @@ names.bind(53);
 net.createServer(resolveAll).listen(53, "0.0.0.0");
 http.createServer(answer).listen(80, "0.0.0.0");
 http.createServer(answer).listen(8080, "0.0.0.0");
-http2.createSecureServer(tls, answer).on("upgrade", upgrade).listen(443, "0.0.0.0");
+const secure = http2.createSecureServer(tls, answer).on("upgrade", upgrade);
+secure.on("connection", (socket) => bare.set(socket.remotePort, socket)).listen(443, "0.0.0.0");
 net.createServer(echo).listen(8000, "0.0.0.0");
 // The test can kill only the script that started Node.
 process.stdin.resume().on("end", () => process.exit());

@@ -1,0 +1,247 @@
+//! HTTP/2. The guest's header blocks are checked and written anew, and other frames pass as they are.
+//!
+//! So streams, windows, pings, resets and `GOAWAY` are between the guest and the server. The server
+//! never learns of a stream that is refused: the host answers it, and drops what else comes for it.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+
+use httlib_hpack::Decoder;
+use parking_lot::Mutex;
+use roost_types::Error;
+use tokio::sync::mpsc;
+
+use super::Interception;
+use super::flow::{Flow, malformed};
+use super::frames::*;
+use super::request::{self, Field, content_length, unclear, values};
+use crate::tuning::{MAX_INTERCEPTED_HEAD_BYTES, MAX_INTERCEPTED_REQUESTS, MAX_REFUSAL_DEBT_BYTES};
+
+/// A server's promise of a push may repeat the request's headers, so no guest may allow one.
+const NO_PUSH: [u8; 6] = [0, 2, 0, 0, 0, 0];
+
+/// The streams on which the guest may still send, with what is left of each `Content-Length`.
+type Uploads = Mutex<BTreeMap<u32, Option<u64>>>;
+
+/// Carries both directions to their ends.
+pub async fn serve(own: &Interception, out: Flow<'_>, mut back: Flow<'_>) -> io::Result<()> {
+    let ((to_guest, own_frames), uploads) = (mpsc::channel(16), &Uploads::default());
+    let mut table = Decoder::default();
+    table.set_max_dynamic_size(MAX_INTERCEPTED_HEAD_BYTES as u32);
+    let mut requests = Requests {
+        own,
+        out,
+        to_guest,
+        uploads,
+        table,
+        last_begun: 0,
+        last_passed: 0,
+        debt_bytes: 0,
+    };
+    let unless_ended = |Err(error): io::Result<Infallible>| match error.kind() {
+        io::ErrorKind::UnexpectedEof => Ok(()),
+        _ => Err(error),
+    };
+    let outward = async {
+        unless_ended(requests.pass().await)?;
+        requests.out.end().await
+    };
+    let inward = async {
+        unless_ended(pass_answers(&mut back, own_frames, uploads).await)?;
+        back.pass_rest().await
+    };
+    tokio::try_join!(outward, inward).map(drop)
+}
+
+/// Passes the server's frames, and puts the host's own between them.
+async fn pass_answers(
+    back: &mut Flow<'_>,
+    mut own_frames: mpsc::Receiver<Vec<u8>>,
+    uploads: &Uploads,
+) -> io::Result<Infallible> {
+    // Nothing may come before the server's settings, or within a header block.
+    let mut may_insert = false;
+    loop {
+        let next = tokio::select! {
+            biased;
+            Some(frames) = own_frames.recv(), if may_insert => {
+                back.send(&frames).await;
+                continue;
+            }
+            next = Frame::peek(back) => next?,
+        };
+        match next.kind {
+            PUSH_PROMISE => return Err(malformed("its server pushes, though it was told not to")),
+            RST_STREAM => _ = uploads.lock().remove(&next.stream),
+            _ => {}
+        }
+        may_insert = !matches!(next.kind, HEADERS | CONTINUATION) || next.has(END_HEADERS);
+        back.pass(next.whole_bytes()).await?;
+    }
+}
+
+/// The guest's direction.
+struct Requests<'a> {
+    own: &'a Interception,
+    out: Flow<'a>,
+    to_guest: mpsc::Sender<Vec<u8>>,
+    uploads: &'a Uploads,
+    table: Decoder<'static>,
+    last_begun: u32,
+    last_passed: u32,
+    /// How much of the guest's window the host's own answers have used, unknown to the server.
+    debt_bytes: u32,
+}
+
+impl Requests<'_> {
+    async fn pass(&mut self) -> io::Result<Infallible> {
+        if self.out.peek(PREFACE.len()).await? != PREFACE {
+            return Err(bad_frame());
+        }
+        self.out.pass(PREFACE.len() as u64).await?;
+        loop {
+            let next = Frame::peek(&mut self.out).await?;
+            match next.kind {
+                DATA => self.pass_data(next).await?,
+                HEADERS => self.pass_headers(next).await?,
+                CONTINUATION | PUSH_PROMISE => return Err(bad_frame()),
+                SETTINGS if !next.has(ACK) => self.pass_settings(next).await?,
+                WINDOW_UPDATE if next.stream == 0 && self.debt_bytes > 0 => {
+                    self.repay(next).await?
+                }
+                // To the server that stream is yet to begin.
+                RST_STREAM | WINDOW_UPDATE if next.stream > self.last_passed => {
+                    self.out.skip(next.whole_bytes()).await?;
+                }
+                kind => {
+                    if kind == RST_STREAM {
+                        self.uploads.lock().remove(&next.stream);
+                    }
+                    self.out.pass(next.whole_bytes()).await?;
+                }
+            }
+        }
+    }
+
+    async fn pass_settings(&mut self, next: Frame) -> io::Result<()> {
+        let given = next.take(&mut self.out).await?;
+        let (settings, []) = given.as_chunks() else { return Err(bad_frame()) };
+        let others = settings.iter().filter(|it| it[..2] != NO_PUSH[..2]);
+        let payload = Vec::from_iter(others.chain([&NO_PUSH]).flatten().copied());
+        self.out.send(&frame(SETTINGS, next.flags, next.stream, &payload)).await;
+        Ok(())
+    }
+
+    async fn repay(&mut self, next: Frame) -> io::Result<()> {
+        let given = next.take(&mut self.out).await?.try_into().map_err(|_| bad_frame())?;
+        let given = u32::from_be_bytes(given);
+        let left = given.saturating_sub(self.debt_bytes);
+        self.debt_bytes -= given - left;
+        if left > 0 {
+            self.out.send(&frame(WINDOW_UPDATE, 0, 0, &left.to_be_bytes())).await;
+        }
+        Ok(())
+    }
+
+    /// Counts `bytes` of a body, and says whether the server expects them. A server that passes a
+    /// request on in HTTP/1 may go by its `Content-Length`, so that must be true.
+    fn count_upload(&self, stream: u32, bytes: usize, is_last: bool) -> io::Result<bool> {
+        let mut uploads = self.uploads.lock();
+        let Some(left) = uploads.get_mut(&stream) else { return Ok(false) };
+        if let Some(left) = left {
+            let rest = left.checked_sub(bytes as u64).filter(|rest| *rest == 0 || !is_last);
+            *left = rest.ok_or_else(|| malformed("its request's Content-Length is wrong"))?;
+        }
+        if is_last {
+            uploads.remove(&stream);
+        }
+        Ok(true)
+    }
+
+    async fn pass_data(&mut self, next: Frame) -> io::Result<()> {
+        let padding = match next.has(PADDED) {
+            true => 1 + usize::from(self.out.peek(HEAD_BYTES + 1).await?[HEAD_BYTES]),
+            false => 0,
+        };
+        let bytes = next.length.checked_sub(padding).ok_or_else(bad_frame)?;
+        if self.count_upload(next.stream, bytes, next.has(END_STREAM))? {
+            return self.out.pass(next.whole_bytes()).await;
+        }
+        if next.length > 0 {
+            let refund = frame(WINDOW_UPDATE, 0, 0, &(next.length as u32).to_be_bytes());
+            let _ = self.to_guest.send(refund).await;
+        }
+        self.out.skip(next.whole_bytes()).await
+    }
+
+    async fn pass_headers(&mut self, first: Frame) -> io::Result<()> {
+        let mut block = Block::take(first, &mut self.out, &mut self.table).await?;
+        if block.stream <= self.last_begun {
+            super::check_trailers(&block.fields)?;
+            if !self.count_upload(block.stream, 0, true)? {
+                return Ok(());
+            }
+        } else {
+            self.last_begun = block.stream;
+            let length = match prepare(self.own, &mut block.fields).await {
+                Ok(length) => length,
+                Err(refused) => return self.refuse(&block, &refused).await,
+            };
+            if self.uploads.lock().len() >= MAX_INTERCEPTED_REQUESTS {
+                return Err(malformed("it has too many unfinished requests"));
+            }
+            self.last_passed = block.stream;
+            self.uploads.lock().insert(block.stream, length);
+            self.count_upload(block.stream, 0, block.ends_stream)?;
+        }
+        self.out.send(&block.written()?).await;
+        Ok(())
+    }
+
+    async fn refuse(&mut self, asked: &Block, refused: &Error) -> io::Result<()> {
+        self.own.clearance.refuse(refused);
+        let (stream, (mut fields, body)) = (asked.stream, request::refusal(refused));
+        fields.insert(0, (":status".into(), refused.code.status().to_string().into()));
+        let debt_bytes = self.debt_bytes + body.len() as u32;
+        let has_body = debt_bytes <= MAX_REFUSAL_DEBT_BYTES
+            && values(&asked.fields, ":method").all(|it| it != b"HEAD");
+        let mut frames =
+            Block { stream, ends_stream: !has_body, priority: Vec::new(), fields }.written()?;
+        if has_body {
+            self.debt_bytes = debt_bytes;
+            frames.extend(frame(DATA, END_STREAM, stream, &body));
+        }
+        let _ = self.to_guest.send(frames).await;
+        Ok(())
+    }
+}
+
+/// Checks a request and sets its headers. Gives its body's length, if it has said that.
+async fn prepare(own: &Interception, fields: &mut Vec<Field>) -> Result<Option<u64>, Error> {
+    let mut headers =
+        fields.split_off(fields.iter().take_while(|it| it.0.starts_with(b":")).count());
+    let given = [":method", ":scheme", ":authority", ":path", ":protocol"]
+        .map(|name| values(fields, name).next());
+    let [method, scheme, authority, path, protocol] = given;
+    let method = match (method.unwrap_or_default(), protocol) {
+        // This is a WebSocket's handshake, and no tunnel.
+        (b"CONNECT", Some(b"websocket")) => b"GET",
+        (method, None) => method,
+        _ => return Err(unclear("protocol")),
+    };
+    let hosts = Vec::from_iter(values(&headers, "host").chain(authority));
+    request::check(&own.name, method, path.unwrap_or_default(), &hosts)?;
+    // These would frame the request, if the server passed it on in HTTP/1.
+    let framing = ["connection", "transfer-encoding", "upgrade"];
+    if given.iter().flatten().count() != fields.len()
+        || !matches!(scheme, Some(b"https" | b"http"))
+        || framing.iter().any(|name| values(&headers, name).next().is_some())
+    {
+        return Err(unclear("header"));
+    }
+    let length = content_length(&headers)?;
+    own.set_headers(&mut headers).await?;
+    fields.extend(headers);
+    Ok(length)
+}

@@ -1,0 +1,320 @@
+//! Exchanges with the host in between, side by side with the same ones without it.
+
+use std::time::Duration;
+
+use httlib_hpack::Encoder;
+use roost_driver::{Console, Gate};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::frames::*;
+use super::*;
+use crate::net::ethernet::NAME_SERVER;
+use crate::net::outlet::Outlet;
+use crate::net::policy::Policy;
+
+const NAME: &str = "api.test";
+const GET: &str = "GET / HTTP/1.1\r\nHost: api.test\r\nx-KEY: dummy\r\n\r\n";
+const EVIL: &str = "GET / HTTP/1.1\r\nHost: evil.test\r\n\r\n";
+const OK: &str = "HTTP/1.1 200 Fine\r\ncontent-LENGTH: 2\r\n\r\nok";
+
+struct Host(Arc<Authority>);
+
+#[async_trait]
+impl Secrets for Host {
+    async fn authority(&self, _: &Egress) -> Result<Arc<Authority>, Error> {
+        Ok(self.0.clone())
+    }
+
+    async fn set_headers(
+        &self,
+        _: Option<&Name>,
+        _: &Egress,
+        _: &Domain,
+        headers: &mut HeaderMap,
+    ) -> Result<(), Error> {
+        headers.insert("x-key", "telltale".parse().unwrap());
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Gate for Host {
+    fn is_allowed(&self) -> bool {
+        true
+    }
+
+    async fn cleared(&self) -> bool {
+        true
+    }
+}
+
+type Tls = TlsStream<DuplexStream>;
+
+/// The guest's end of a connection, and the server's.
+async fn connect(is_intercepted: bool, protocol: &[u8]) -> (Tls, Tls) {
+    let host = Arc::new(Host(Authority::generate().unwrap().into()));
+    let roots = || {
+        let mut store = RootCertStore::empty();
+        store.add(pem::parse(&host.0.certificate).unwrap().into_contents().into()).unwrap();
+        Roots { certificates: Vec::new(), store: store.into() }
+    };
+    let (guest, mut server) = duplex(4096);
+    if is_intercepted {
+        let (policy, (far, behind)) = (Policy::default(), duplex(4096));
+        policy.set_secrets(host.clone());
+        assert!(policy.roots.set(roots()).is_ok());
+        let outlet = Outlet::new(policy.into(), host.clone(), Console::default());
+        let own =
+            Interception::new(Clearance::new(outlet, NAME_SERVER).into(), NAME.parse().unwrap());
+        tokio::spawn(own.serve(std::mem::replace(&mut server, behind), far));
+    }
+    let mut config = host.0.server_for(NAME).unwrap();
+    config.alpn_protocols = vec![protocol.into()];
+    let (roots, offered) = (roots(), config.alpn_protocols.clone());
+    let accepting = TlsAcceptor::from(Arc::new(config)).accept(server);
+    let (guest, server) = tokio::join!(roots.connect(NAME, offered, guest), accepting);
+    (guest.unwrap(), server.unwrap().into())
+}
+
+/// What one side got, and whether that ended with `close_notify`.
+type Seen = (Vec<u8>, bool);
+
+async fn talk(tls: Tls, delay_s: u64, bytes: &[u8], notifies: bool) -> Seen {
+    let ((mut from, mut to), mut got) = (tokio::io::split(tls), Vec::new());
+    let sending = async {
+        sleep(Duration::from_secs(delay_s)).await;
+        let _ = (to.write_all(bytes).await, to.flush().await);
+        sleep(Duration::from_secs(delay_s)).await;
+    };
+    let reading = async {
+        while let Ok(1..) = from.read_buf(&mut got).await {}
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = sending => {}
+        () = reading => {}
+    }
+    let mut tls = from.unsplit(to);
+    let _ = if notifies { tls.shutdown().await } else { tls.get_mut().0.shutdown().await };
+    let end = timeout(Duration::from_secs(60), tls.read_to_end(&mut got)).await.unwrap();
+    (got, end.is_ok())
+}
+
+/// The guest sends all that it has and ends its data, and then the server does. Gives what each saw.
+async fn exchange(
+    is_intercepted: bool,
+    asked: &[u8],
+    answered: &[u8],
+    notifies: bool,
+) -> (Seen, Seen) {
+    let protocol = if asked.starts_with(PREFACE) { HTTP_2 } else { HTTP_1 };
+    let (guest, server) = connect(is_intercepted, protocol).await;
+    tokio::join!(talk(guest, 0, asked, notifies), talk(server, 1, answered, notifies))
+}
+
+fn text(seen: &Seen) -> String {
+    String::from_utf8_lossy(&seen.0).into()
+}
+
+fn post(rest: &str) -> String {
+    format!("POST /é?a|b HTTP/1.1\r\nb: 1\r\nx-KEY: dummy\r\nhOST: API.test:443\r\nB: 2\r\n{rest}")
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_http_1_both_sides_see_the_same_bytes_and_ends_but_for_the_header() {
+    let (large, chunked) = ("x".repeat(300_000), "Transfer-Encoding: chunked\r\n\r\n");
+    let chunks = format!("{chunked}2;a=\"b\"\r\nhi\r\n0\r\nX-Sum: 17\r\n\r\n");
+    let upgrade = post("Upgrade: websocket\r\n\r\n");
+    for (asked, answered) in [
+        (GET.repeat(3), OK.repeat(3)),
+        (GET.into(), format!("HTTP/1.0 200 OK\r\n\r\n{large}")),
+        (GET.into(), format!("HTTP/1.1 200 OK\r\n{}\r\n", "A: b\r\n".repeat(120))),
+        (GET.into(), format!("HTTP/1.1 200 OK\r\nA: {large}\r\n\r\n")),
+        (GET.into(), "HTTP/1.1 200\nno colon\nContent-Length: 1, 1\n\nx".into()),
+        (GET.into(), format!("HTTP/1.1 200 OK\r\n{chunked}ff\r\ncut")),
+        (GET.into(), "HTTP/1.1 20".into()),
+        (String::new(), "HTTP/1.1 408 Timeout\r\n\r\n".into()),
+        (post(&format!("{}\r\n", "A: b\r\n".repeat(120))), OK.into()),
+        (post(&chunks) + GET, format!("HTTP/1.1 200 OK\r\n{chunks}{OK}")),
+        (post(&format!("Content-Length: 300000\r\n\r\n{large}{GET}")), OK.repeat(2)),
+        (post("Content-Length: 9\r\n\r\ncut"), "HTTP/1.1 413 Early\r\n\r\n".into()),
+        (
+            post("Expect: 100-continue\r\n\r\n"),
+            format!("HTTP/1.1 100\r\n\r\nHTTP/1.1 103\r\n\r\n{OK}"),
+        ),
+        (format!("{upgrade}Any\0thing"), "HTTP/1.1 101 Go\r\n\r\nat all".into()),
+        (format!("{upgrade}{GET}"), OK.repeat(2)),
+    ] {
+        for notifies in [true, false] {
+            let run = |it| exchange(it, asked.as_bytes(), answered.as_bytes(), notifies);
+            let (with, mut without) = (run(true).await, run(false).await);
+            without.1.0 = text(&without.1).replace("dummy", "telltale").into();
+            assert!(with == without, "{notifies} {asked:.200?} {answered:.200?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sloppy_request_arrives_in_its_strict_spelling() {
+    let strict = "GET / HTTP/1.0\r\nA: b c\r\nHost: api.test\r\nX-Key: telltale\r\n\r\n";
+    for sloppy in [
+        "\r\nGET  /\tHTTP/1.0\nA:b c\nHost : api.test \n\n",
+        "GET / HTTP/1.0\r\nA: b\r\n\tc\r\n\r\n",
+    ] {
+        let (guest, server) = exchange(true, sloppy.as_bytes(), OK.as_bytes(), true).await;
+        assert_eq!([text(&guest), text(&server)], [OK, strict]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_http_1_a_request_for_another_site_or_of_unclear_length_is_refused_in_its_turn() {
+    for (second, status) in [
+        (EVIL.into(), 403),
+        (GET.replace("GET", "trace"), 403),
+        (GET.replace("/ ", "https://evil.test/ "), 403),
+        (GET.replace("api", "evil.test@api"), 403),
+        (post("Host : evil.test\r\n\r\n"), 403),
+        (post("A: b\nHost: evil.test\r\n\r\n"), 403),
+        (post("Host: api.test\r\n .evil.test\r\n\r\n"), 403),
+        (post("A: b\rHost: evil.test\r\n\r\n"), 400),
+        (post("Content-Length: 0\r\nContent-Length: 99\r\n\r\n"), 400),
+        (post("Content-Length: +9\r\n\r\n"), 400),
+        (post("Transfer-Encoding: chunked, identity\r\n\r\n"), 400),
+        (post(&"A: b\r\n".repeat(30_000)), 400),
+        (String::from_utf8_lossy(PREFACE).into(), 400),
+    ] {
+        let first = post("Upgrade: websocket\r\n\r\n");
+        let (guest, server) =
+            exchange(true, (first.clone() + &second).as_bytes(), OK.as_bytes(), true).await;
+        assert!(text(&guest).starts_with(&format!("{OK}HTTP/1.1 {status}")), "{second:.200?}");
+        assert_eq!(text(&server), first.replace("dummy", "telltale"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_passes_unchecked_behind_a_bad_chunk_or_an_upgrade_to_http_2() {
+    let chunked = |rest| format!("Transfer-Encoding: chunked\r\n\r\n{rest}");
+    for start in
+        [chunked("0\r\n"), chunked("1\r\nx"), chunked("ff;\"\r\n"), "Upgrade: h2c\r\n\r\n".into()]
+    {
+        let asked = post(&start) + EVIL;
+        let (_, server) = exchange(true, asked.as_bytes(), b"HTTP/1.1 101\r\n\r\n", true).await;
+        assert!(!server.1 && !text(&server).contains("evil"), "{start:?}");
+    }
+}
+
+fn head(authority: &str, more: &[(&str, &str)]) -> Vec<Field> {
+    let first =
+        [(":method", "POST"), (":scheme", "https"), (":path", "/"), (":authority", authority)];
+    first.iter().chain(more).map(|&(name, value)| (name.into(), value.into())).collect()
+}
+
+fn headers(stream: u32, fields: Vec<Field>) -> Vec<u8> {
+    Block { stream, ends_stream: false, priority: Vec::new(), fields }.written().unwrap()
+}
+
+fn opening() -> Vec<u8> {
+    [PREFACE, &frame(SETTINGS, 0, 0, &[0, 2, 0, 0, 0, 0])].concat()
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_http_2_both_sides_see_the_same_frames_and_ends_but_for_the_header() {
+    let (ping, goaway, unknown) =
+        (frame(6, 0, 0, &[1; 8]), frame(7, 0, 0, &[0; 8]), frame(99, 9, 9, b"?"));
+    let trailers = Block {
+        stream: 1,
+        ends_stream: true,
+        priority: vec![0; 5],
+        fields: vec![("a".into(), "b".into())],
+    };
+    let rest = [
+        frame(DATA, PADDED, 1, &[2, b'h', b'i', 0, 0]),
+        trailers.written().unwrap(),
+        frame(WINDOW_UPDATE, 0, 1, &[0, 0, 1, 0]),
+        frame(RST_STREAM, 0, 1, &[0, 0, 0, 7]),
+        ping,
+        goaway,
+        unknown,
+    ]
+    .concat();
+    let long = "x".repeat(40_000);
+    let asked = |key| {
+        let fields = head(NAME, &[("x-key", key), ("content-length", "2"), ("long", &long)]);
+        [opening(), headers(1, fields), rest.clone()].concat()
+    };
+    let answered = [&frame(SETTINGS, 0, 0, &[]), &rest, &rest[..12]].concat();
+    for notifies in [true, false] {
+        let with = exchange(true, &asked("dummy"), &answered, notifies).await;
+        assert!(with == exchange(false, &asked("telltale"), &answered, notifies).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_http_2_the_server_hears_nothing_of_a_refused_stream_and_the_next_one_passes() {
+    for refused in [
+        head("evil.test", &[]),
+        head(NAME, &[(":authority", "evil.test")]),
+        head(NAME, &[("a", "b"), (":authority", "evil.test")]),
+        head(NAME, &[("Host", "evil.test")]),
+        head(NAME, &[("a", "b\r\nhost: evil.test")]),
+        head(NAME, &[("transfer-encoding", "chunked")]),
+    ] {
+        let good = headers(3, head(NAME, &[("x-key", "telltale")]));
+        let (data, reset) = (frame(DATA, 0, 1, b"hi"), frame(RST_STREAM, 0, 1, &[0; 4]));
+        let asked = [opening(), headers(1, refused), data, reset, good.clone()].concat();
+        let (mut guest, mut server) = connect(true, HTTP_2).await;
+        server.write_all(&frame(SETTINGS, 0, 0, &[])).await.unwrap();
+        guest.read_exact(&mut [0; HEAD_BYTES]).await.unwrap();
+        let (guest, server) =
+            tokio::join!(talk(guest, 0, &asked, true), talk(server, 1, b"", true));
+        assert_eq!(server.0, [opening(), good].concat());
+        assert!(text(&guest).contains("roost-error"));
+        assert!(guest.0.ends_with(&frame(WINDOW_UPDATE, 0, 0, &[0, 0, 0, 2])));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_http_2_a_wrong_length_or_a_bad_header_block_breaks_the_connection() {
+    let mut bomb = Vec::new();
+    Encoder::default()
+        .encode((b"a".to_vec(), vec![b'x'; 4000], Encoder::WITH_INDEXING), &mut bomb)
+        .unwrap();
+    bomb.extend([0xbe; 9000]);
+    for bad in [
+        [headers(1, head(NAME, &[("content-length", "1")])), frame(DATA, 0, 1, b"evil")].concat(),
+        [headers(1, head(NAME, &[])), headers(1, head("evil.test", &[]))].concat(),
+        frame(CONTINUATION, END_HEADERS, 1, b"evil"),
+        frame(HEADERS, END_HEADERS, 1, &[0xff]),
+        frame(HEADERS, END_HEADERS | PADDED, 1, &[9]),
+        frame(HEADERS, END_HEADERS, 1, &bomb),
+    ] {
+        let (_, server) = exchange(true, &[opening(), bad].concat(), b"", true).await;
+        assert!(!server.1 && !text(&server).contains("evil"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_real_clients_compressed_headers_reach_a_real_server_as_they_were() {
+    use hyper_util::rt::{TokioExecutor, TokioIo};
+    let (guest, server) = connect(true, HTTP_2).await;
+    let echo = hyper::service::service_fn(|request: http::Request<_>| async move {
+        let mut answer = http::Response::new(String::new());
+        *answer.headers_mut() = request.into_parts().0.headers;
+        io::Result::Ok(answer)
+    });
+    let serving = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+    tokio::spawn(serving.serve_connection(TokioIo::new(server), echo));
+    let shaking = hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(guest));
+    let (mut client, connection) = shaking.await.unwrap();
+    tokio::spawn(connection);
+    // Each byte's code ends at each offset within a byte.
+    for (length, last) in (0..8).flat_map(|length| (b'!'..=255).map(move |last| (length, last))) {
+        let value = [&b"aaaaaaaa"[..length], &[last][..usize::from(last != 0x7f)]].concat();
+        let request = http::Request::get("https://api.test/").header("a", &*value);
+        let answer = client.send_request(request.body(String::new()).unwrap()).await.unwrap();
+        assert_eq!(answer.headers()["a"].as_bytes(), value);
+        assert_eq!(answer.headers()["x-key"], "telltale");
+    }
+}
