@@ -52,6 +52,7 @@ done"""
 os.environ.update(
     {name: secrets.token_hex(20) for name in ("AWS_SECRET_ACCESS_KEY", "ROOST_CLUSTER_KEY", "ROOST_TOKEN")},
     AWS_ACCESS_KEY_ID="roost",
+    ROOST_ACCEL=os.environ.get("ROOST_ACCEL", "auto"),
     ROOST_BUCKET="s3://roost",
     ROOST_DOWNLOADS=DOWNLOADS,
     ROOST_LOG="error",

@@ -133,7 +133,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has started guests under emulation, in a fleet that has KVM."
-          description: Emulation does not isolate them. Give the host --accel kvm, and reboot the machines whose status has `emulated`.
+          description: Emulation does not isolate them. Reboot the machines whose status has `emulated`, and then give the host --accel kvm.
 
       - alert: RoostCacheIsDamaged
         expr: increase(roost_cache_damaged_total[1h]) > 0

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import os
 import re
 import shutil
 import signal
@@ -76,6 +77,8 @@ class Hosts(Role):
             as_user = ["setpriv", f"--reuid={network.FIRST_USER + slot}"]
             as_user += [f"--inh-caps={powers}", f"--ambient-caps={powers}"]
         return [
+            # A flag outranks this, and a build that has no such setting ignores it.
+            *("env", f"ROOST_ACCEL={os.environ.get('ROOST_ACCEL', 'auto')}"),
             *("taskset", "-c", ",".join(map(str, self.cores)), *as_user, *command),
             *("--name", f"host-{host}", "--cache", self.scratch / f"cache-{host}"),
             *("--listen", f"0.0.0.0:{FIRST_PORT + slot}"),

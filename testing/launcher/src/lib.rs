@@ -447,6 +447,8 @@ impl Fleet {
         if member != Member::Bucket {
             command
                 .args(["--name", &state.name])
+                // A flag outranks this, and a build that has no such setting ignores it.
+                .env("ROOST_ACCEL", "auto")
                 .env("ROOST_CLUSTER_KEY", &self.spec.cluster_key)
                 .env("ROOST_TOKEN", &self.spec.token);
         }

@@ -47,6 +47,9 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("threads can be started")
 });
 
+const NEEDS_KVM: &str = "KVM does not work on this host, and it emulates guests only with \
+    `--accel auto` or `--accel tcg`, since that does not isolate them";
+
 /// Runs Linux guests. It needs QEMU 9, `/dev/fuse`, and either root or user namespaces.
 ///
 /// QEMU is started through a second run of this very program, so its `main` must begin with
@@ -83,6 +86,10 @@ impl QemuDriver {
         if accel == Accel::Kvm {
             crate::sys::check_kvm()
                 .context("`--accel kvm` was given, but /dev/kvm is of no use")?;
+        }
+        if accel == Accel::ProvenKvm {
+            crate::sys::check_kvm().context(NEEDS_KVM)?;
+            anyhow::ensure!(installed.may_have_kvm, NEEDS_KVM);
         }
         jail::self_test()?;
         let spares = (cores() / CORES_PER_WARM_SPARE).min(MAX_WARM_SPARES);
@@ -154,7 +161,8 @@ async fn watch_for_upgrades(shared: Weak<Shared>) {
 #[async_trait]
 impl Driver for QemuDriver {
     fn drivers(&self) -> Drivers {
-        Drivers::LINUX
+        let lacks_kvm = self.0.accel == Accel::ProvenKvm && self.0.kvm_trial.has_failed();
+        if lacks_kvm { Drivers::NONE } else { Drivers::LINUX }
     }
 
     fn platform(&self) -> Option<Platform> {
@@ -196,7 +204,7 @@ impl Shared {
     fn platform(&self) -> Platform {
         let has_kvm = match self.accel {
             Accel::Auto => self.installed.may_have_kvm && !self.kvm_trial.has_failed(),
-            accel => accel == Accel::Kvm,
+            accel => !accel.may_emulate(),
         };
         self.installed.platform(has_kvm, self.cpu_model)
     }
@@ -221,6 +229,10 @@ impl Shared {
             Accel::Auto if self.installed.may_have_kvm => {
                 self.kvm_trial.works(&self.installed, &*launch.disk).await
             }
+            Accel::ProvenKvm => match self.kvm_trial.works(&self.installed, &*launch.disk).await? {
+                true => Ok(true),
+                false => Err(GuestError::unavailable(NEEDS_KVM)),
+            },
             accel => Ok(accel == Accel::Kvm),
         }
     }
@@ -324,7 +336,7 @@ impl Shared {
     }
 
     /// A new machine is isolated as well as this host can, whatever its image was made on. A machine's
-    /// own memory is worth more, so it is resumed as it was saved, and the operator is told.
+    /// own memory is worth more, so a host that may emulate resumes it as it was saved, and tells the operator.
     async fn check_isolation(
         &self,
         saved: &DeviceState,
@@ -332,6 +344,9 @@ impl Shared {
     ) -> Result<(), GuestError> {
         let is_images = saved.image.is_some();
         if saved.platform.has_kvm() {
+            if self.accel == Accel::ProvenKvm && is_images {
+                self.boots_under_kvm(launch).await?;
+            }
             let could_be_confined = saved.may_nest() && launch.has_v6;
             if is_images && could_be_confined && self.boots_under_kvm(launch).await? {
                 return Err(GuestError::CannotResume(
@@ -347,6 +362,10 @@ impl Shared {
         } else if is_images && self.boots_under_kvm(launch).await? {
             return Err(GuestError::CannotResume(
                 "it was saved under emulation, and this host has KVM".into(),
+            ));
+        } else if !self.accel.may_emulate() {
+            return Err(GuestError::CannotResume(
+                "it was saved under emulation, which takes a host with `--accel auto`".into(),
             ));
         } else if self.platform().has_kvm() {
             tracing::warn!(machine = %launch.name, "emulating a guest until it boots, as its memory was saved so");

@@ -10,7 +10,7 @@ use roost_driver::{Disk, GuestError};
 use roost_types::PAGES_PER_MIB;
 use roost_types::tuning::SHORT_PAUSE;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::boot::{AREA_PAGES, Boot};
 use crate::platform::Installed;
@@ -19,8 +19,8 @@ use crate::tuning::{KVM_RETRIAL_INTERVAL, KVM_TRIAL_CPU_TIME, KVM_TRIAL_TIMEOUT}
 
 #[derive(Default)]
 pub struct KvmTrial {
-    /// When the last trial began. It is locked while the first is under way.
-    tried_at: Mutex<Option<Instant>>,
+    /// It is locked while the first trial is under way.
+    is_tried: Mutex<bool>,
     has_failed: AtomicBool,
 }
 
@@ -30,27 +30,30 @@ impl KvmTrial {
         self.has_failed.load(SeqCst)
     }
 
-    /// Tries the kernel on `disk`, if a trial is due. Only the first one is waited for.
+    /// Tries the kernel on `disk`, unless a trial has been made.
     pub async fn works(
         self: &Arc<Self>,
         installed: &Arc<Installed>,
         disk: &dyn Disk,
     ) -> Result<bool, GuestError> {
-        let mut tried_at = self.tried_at.lock().await;
-        let is_first = tried_at.is_none();
-        if is_first
-            || self.has_failed() && tried_at.is_some_and(|at| at.elapsed() > KVM_RETRIAL_INTERVAL)
-        {
-            let trial = self.clone().run(installed.clone(), Boot::read(disk).await?);
-            if is_first {
-                // A shortage that keeps QEMU from starting says nothing of KVM.
-                trial.await.map_err(GuestError::unavailable)?;
-            } else {
-                tokio::spawn(trial);
-            }
-            *tried_at = Some(Instant::now());
+        let mut is_tried = self.is_tried.lock().await;
+        if !*is_tried {
+            let boot = Boot::read(disk).await?;
+            // A shortage that keeps QEMU from starting says nothing of KVM.
+            let trial = self.clone().run(installed.clone(), boot.clone());
+            trial.await.map_err(GuestError::unavailable)?;
+            tokio::spawn(self.clone().retry(installed.clone(), boot));
+            *is_tried = true;
         }
         Ok(!self.has_failed())
+    }
+
+    /// This waits for no later boot, since a host that may not emulate is given none.
+    async fn retry(self: Arc<Self>, installed: Arc<Installed>, boot: Boot) {
+        while self.has_failed() {
+            sleep(KVM_RETRIAL_INTERVAL).await;
+            let _ = self.clone().run(installed.clone(), boot.clone()).await;
+        }
     }
 
     async fn run(self: Arc<Self>, installed: Arc<Installed>, boot: Boot) -> std::io::Result<()> {
@@ -78,7 +81,7 @@ impl KvmTrial {
         match works {
             true => tracing::info!("KVM works"),
             false => tracing::warn!(
-                "KVM does not work, so guests are emulated, which does not isolate them"
+                "KVM does not work, so guests run only if `--accel auto` has them emulated, which does not isolate them"
             ),
         }
         self.has_failed.store(!works, SeqCst);

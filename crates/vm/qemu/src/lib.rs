@@ -39,7 +39,7 @@ pub use self::jail::{enter_tool_jail, jailed, main_if_jailer};
 pub use self::limits::{Limits, Rates};
 pub use self::net::{Authority, Policy, Secrets};
 pub use self::parent::run_beside_parent;
-pub use self::platform::Accel;
+pub use self::platform::{Accel, is_emulating};
 pub use self::process::ControlGroups;
 pub use self::vm::{Inheritance, as_image, keep_captured_guests, pass_on_kept_guests};
 pub use self::warm_up::run_a_command;

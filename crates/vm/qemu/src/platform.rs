@@ -19,7 +19,7 @@ const PROGRAM: &str = "qemu-system-x86_64";
 const OLDEST_MAJOR: u16 = 9;
 
 /// How guests' instructions are run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Accel {
     /// KVM, if it proves able to boot a guest's kernel; otherwise emulation
     Auto,
@@ -27,6 +27,29 @@ pub enum Accel {
     Kvm,
     /// Software emulation
     Tcg,
+    /// KVM, if it proves able to boot a guest's kernel; otherwise no guest is run
+    #[default]
+    #[value(skip)]
+    ProvenKvm,
+}
+
+impl Accel {
+    /// Emulation isolates nothing, so it has to be asked for.
+    pub fn may_emulate(self) -> bool {
+        matches!(self, Self::Auto | Self::Tcg)
+    }
+}
+
+/// Whether the process `host` has a QEMU that emulates. A host of any release can be asked so.
+pub fn is_emulating(host: u32) -> std::io::Result<bool> {
+    let parent = format!("\nPPid:\t{host}\n");
+    Ok(std::fs::read_dir("/proc")?.flatten().any(|process| {
+        let has = |file, text: &str| {
+            let bytes = std::fs::read(process.path().join(file)).unwrap_or_default();
+            memchr::memmem::find(&bytes, text.as_bytes()).is_some()
+        };
+        has("status", &parent) && has("cmdline", "\0-accel\0tcg")
+    }))
 }
 
 /// What is installed here.

@@ -314,7 +314,8 @@ impl Node {
             |it: &roost_gossip::Summary| it.slots > 0 && !it.drivers.covers(settings.needs());
         if members.iter().all(|it| it.status == roost_gossip::Status::Dead || lacks(&it.summary)) {
             return refuse(format!(
-                "no host can run image {name}: their logs say why, such as no QEMU"
+                "no host can run image {name}: a host needs QEMU, and either working KVM or `--accel auto`, \
+                 which emulates guests without isolating them. Each host's log says what it lacks"
             ));
         }
         // The image's memory fits only the hardware that it was saved on. Any other machine boots.

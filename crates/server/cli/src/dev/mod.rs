@@ -42,9 +42,9 @@ pub struct Args {
     /// The most memory that each host's paused guests may keep; 0 for none [default: a host's]
     #[arg(long, env = "ROOST_PAUSED_MIB", value_name = "N")]
     paused_mib: Option<u32>,
-    /// How the hosts run Linux guests [default: a host's]
-    #[arg(long, env = "ROOST_ACCEL")]
-    accel: Option<roost_qemu::Accel>,
+    /// How the hosts run Linux guests
+    #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
+    accel: roost_qemu::Accel,
 }
 
 impl Args {
@@ -52,7 +52,7 @@ impl Args {
     fn host_flags(&self) -> Vec<String> {
         let ride_out = self.ride_out_s.map(|seconds| format!("--ride-out-s={seconds}"));
         let paused = self.paused_mib.map(|mib| format!("--paused-mib={mib}"));
-        let accel = self.accel.and_then(|accel| accel.to_possible_value());
+        let accel = self.accel.to_possible_value();
         let accel = accel.map(|accel| format!("--accel={}", accel.get_name()));
         [ride_out, paused, accel].into_iter().flatten().collect()
     }

@@ -192,17 +192,18 @@ fn qemu() -> Finding {
             .because(format!("Linux guests cannot run here: {error:#}"))
             .fix("set ROOST_CPU_MODEL to a model that every host can run");
     }
-    let is_kvm = std::env::var_os("ROOST_ACCEL").is_some_and(|accel| accel == "kvm");
+    let accel = std::env::var("ROOST_ACCEL").ok();
+    let accel = accel.and_then(|it| clap::ValueEnum::from_str(&it, false).ok());
     match File::options().read(true).write(true).open("/dev/kvm") {
         Ok(_) => Fine.because("it and its jail are fit; a host tries KVM at its first boot"),
-        Err(error) => without_kvm(if is_kvm { Accel::Kvm } else { Accel::Auto }, error),
+        Err(error) => without_kvm(accel.unwrap_or_default(), error),
     }
 }
 
 fn without_kvm(accel: Accel, error: impl Display) -> Finding {
-    let outcome = match accel {
-        Accel::Kvm => "cannot run here, since ROOST_ACCEL is kvm",
-        Accel::Auto | Accel::Tcg => "will be emulated, and slow",
+    let outcome = match accel.may_emulate() {
+        false => "cannot run here, since ROOST_ACCEL does not ask for emulation",
+        true => "will be emulated, and slow",
     };
     Weak.because(format!("Linux guests {outcome}: /dev/kvm: {error}"))
         .fix("use a computer with KVM, and put the host's user in the group kvm")

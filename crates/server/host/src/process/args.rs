@@ -114,9 +114,9 @@ pub struct Args {
     // and remove it afterwards. See "The format" in journal/decisions/fleet-record.md.
     #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
     pub(crate) max_format: FleetFormat,
-    /// How Linux guests are run
-    #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
-    pub(crate) accel: roost_qemu::Accel,
+    /// How Linux guests are run. Emulation does not isolate them [default: KVM if it works, and otherwise not at all]
+    #[arg(long, env = "ROOST_ACCEL")]
+    pub(crate) accel: Option<roost_qemu::Accel>,
     /// The processor that guests under KVM boot on, such as EPYC-Milan-v2 [default: this computer's]
     // Unset by default. It keeps sleeping machines' memory through a change of kernel, microcode or
     // hardware; its cost in speed was not measured. It is off because no one model suits every fleet, and

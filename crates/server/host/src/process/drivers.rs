@@ -20,7 +20,7 @@ pub struct HostDrivers {
 impl HostDrivers {
     /// A host that cannot run Linux guests says why, and runs probes.
     pub async fn new(args: &Args, policy: Arc<Policy>) -> anyhow::Result<Self> {
-        let (accel, model) = (args.accel, args.cpu_model);
+        let (accel, model) = (args.accel.unwrap_or_default(), args.cpu_model);
         let groups = ControlGroups::adopt().inspect_err(|error| {
             tracing::info!("guests get priorities in place of control groups: {error:#}");
         });
@@ -68,8 +68,7 @@ impl Driver for HostDrivers {
 }
 
 /// Where this host's guests may connect.
-pub fn outbound_policy(args: &Args) -> Policy {
-    let endpoints = args.bucket_endpoint.iter().flat_map(|list| list.split(','));
-    let servers = endpoints.filter_map(|url| Some(url.parse::<http::Uri>().ok()?.host()?.into()));
-    Policy::new(args.outbound_allow.clone(), servers.collect())
+pub fn outbound_policy(args: &Args) -> anyhow::Result<Policy> {
+    let servers = roost_store::servers_of(&args.bucket, args.bucket_endpoint.as_deref())?;
+    Ok(Policy::new(args.outbound_allow.clone(), servers))
 }

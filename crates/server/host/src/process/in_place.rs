@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, ensure};
-use roost_qemu::Inheritance;
+use roost_qemu::{Accel, Inheritance};
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -91,6 +91,16 @@ impl Upgrades {
             }
         }
     }
+}
+
+/// Fails if the host that is trying this binary has guests which it would not run.
+pub fn check_guests(accel: Accel) -> anyhow::Result<()> {
+    ensure!(
+        accel.may_emulate() || !roost_qemu::is_emulating(std::os::unix::process::parent_id())?,
+        "this host emulates its guests, which the new binary does only with `--accel auto` or \
+         `--accel tcg`: stop the host, and start it with one of those"
+    );
+    Ok(())
 }
 
 pub fn inherit() -> anyhow::Result<Inheritance> {

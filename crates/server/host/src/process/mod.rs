@@ -58,7 +58,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     check_advertised(args.peer_listen, args.peer_advertise)?;
     let secrets = Secrets::from_environment()?;
     let inheritance = match args.restart_step {
-        Some(Step::Check) => return Ok(()),
+        Some(Step::Check) => {
+            outbound_policy(&args)?;
+            return in_place::check_guests(args.accel.unwrap_or_default());
+        }
         Some(Step::Inherit) => Some(in_place::inherit()?),
         None => None,
     };
@@ -125,7 +128,7 @@ async fn serve(
     let tls = files.map(|(chain, key)| tls::acceptor(&env, chain, key)).transpose()?;
     let poll_clock = PollClock::start(&env)?;
     let (clients, sockets) = listen(&args)?;
-    let policy = Arc::new(outbound_policy(&args));
+    let policy = Arc::new(outbound_policy(&args)?);
     let (bucket, chunks, driver) = assemble(&args, &env, policy.clone()).await?;
     driver.inherit(inheritance);
     tracing::info!(host = %args.name, listen = %clients.local_addr()?, peers = %sockets.address(), "starting");

@@ -81,3 +81,19 @@ async fn a_kept_guest_is_ended_if_its_machine_has_run_elsewhere_meanwhile() {
     assert_eq!(adopted(&lab).await, 0.0);
     until("it is gone", async || !earlier.iter().any(|&pid| processes::exists(pid))).await;
 }
+
+#[tokio::test]
+async fn a_restart_in_place_is_refused_if_the_new_binary_would_not_emulate_the_guests() {
+    let lab = Lab::start(0).await;
+    let mut host = HostSpec::default();
+    host.process.env.push(("ROOST_ACCEL".into(), "tcg".into()));
+    lab.add_host(host).await.unwrap();
+    lab.add_base_image().await;
+    lab.make_upgradable().await;
+    lab.create_linux("vole", "--idle-timeout-ms 0").await;
+    lab.sh("vole", "echo kept >/dev/shm/note").await;
+    lab.install(&format!(r#"unset ROOST_ACCEL; exec '{ROOST}' "$@""#));
+    lab.signal(0, Signal::USR2);
+    until("it refuses", async || lab.log_tail(0, 50).contains("only with `--accel auto`")).await;
+    assert_eq!(lab.sh("vole", "cat /dev/shm/note").await, "kept");
+}

@@ -331,6 +331,18 @@ async fn a_host_that_is_told_to_use_kvm_and_has_none_says_so_and_is_given_no_lin
 }
 
 #[tokio::test]
+async fn a_host_without_kvm_emulates_nothing_unless_it_is_told_to() {
+    let lab = Lab::start(0).await;
+    let script =
+        "unset ROOST_ACCEL; [ ! -e /dev/kvm ] || mount --bind /dev/null /dev/kvm && exec \"$@\"";
+    let prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
+    let bare = add_host(&lab, |host| host.prefix = prefix.map(String::from).into()).await;
+    lab.add_base_image().await;
+    assert!(fails(&mut lab.cli("create vole --image base")).await.contains("--accel auto"));
+    assert!(lab.log_tail(bare, 20).contains("KVM does not work on this host"));
+}
+
+#[tokio::test]
 async fn when_memory_runs_out_the_kernel_would_kill_any_guest_before_its_host() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "--idle-timeout-ms 0").await;
