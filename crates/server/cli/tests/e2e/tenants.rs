@@ -219,3 +219,22 @@ async fn a_list_by_label_has_short_pages_if_its_machines_have_thousands_of_label
     }
     assert_eq!(sizes, [22, 8]);
 }
+
+#[tokio::test]
+async fn streams_of_events_keep_none_of_their_projects_turns_for_lists() {
+    let lab = Lab::start(1).await;
+    let (client, mut streams) = (project(&lab.client(0), "acme", json!({})).await, Vec::new());
+    let head = format!(
+        "GET /v1/events HTTP/1.1\r\nHost: api.localhost\r\nAuthorization: Bearer {}\r\n\
+         Accept: text/event-stream\r\n\r\n",
+        client.token().unwrap()
+    );
+    for _ in 0..10 {
+        let (mut stream, mut start) = (TcpStream::connect(client.addr()).await.unwrap(), [0; 12]);
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stream.read_exact(&mut start).await.unwrap();
+        assert_eq!(&start, b"HTTP/1.1 200");
+        streams.push(stream);
+    }
+    client.machines().await.unwrap();
+}

@@ -97,6 +97,11 @@ fn profile_of(machine: &MachineInfo) -> Result<&Profile> {
     machine.profile.as_deref().ok_or_else(|| Code::Unavailable.because(why()))
 }
 
+/// A list keeps its items as text, since a tree with thousands of short keys takes twenty times as much.
+fn as_text(item: &serde_json::Value) -> Box<serde_json::value::RawValue> {
+    serde_json::value::to_raw_value(item).expect("a tree of JSON can be written")
+}
+
 #[cfg(test)]
 mod tests {
     use tower_service::Service;

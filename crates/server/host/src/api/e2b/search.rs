@@ -101,7 +101,8 @@ impl Search {
             match api.env.timeout_at(deadline, answers.next()).await {
                 // An owner that there was no time left to ask must not be shown as unknown.
                 Ok(Some(_)) if asked > 0 && api.env.now() >= deadline => break,
-                Ok(Some(Ok(machine))) => found.extend(show(&machine, profile_of(&machine)?)?),
+                Ok(Some(Ok(machine))) => found
+                    .extend(show(&machine, profile_of(&machine)?)?.as_ref().map(super::as_text)),
                 Ok(Some(Err(error))) if error.code == Code::NotFound => {}
                 Ok(Some(Err(error))) => return Err(error),
                 Err(late) if asked == 0 => return Err(Code::Unavailable.because(late)),

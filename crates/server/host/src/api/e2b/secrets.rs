@@ -11,7 +11,6 @@ use roost_fence::secret::Secret;
 use roost_node::Node;
 use roost_types::{Code, Pairs, Result};
 use serde::Deserialize;
-use serde_json::value::to_raw_value;
 use serde_json::{Value, json};
 
 use super::templates::date;
@@ -92,8 +91,8 @@ pub async fn create(
 pub async fn list(State(api): State<Arc<Api>>, call: ProjectCall, uri: Uri) -> Reply<Response> {
     let Query(Options { limit, next_token, .. }) = Query::try_from_uri(&uri).map_err(bad)?;
     let limit = limit.map_or(MAX_PAGE, |it| it.get().min(MAX_PAGE));
-    let as_text = |it| to_raw_value(&describe(&it, true)).expect("a tree of JSON can be written");
-    let (secrets, next) = api.vault()?.list(&call.node, &next_token, limit, as_text).await?;
+    let shown = |it| super::as_text(&describe(&it, true));
+    let (secrets, next) = api.vault()?.list(&call.node, &next_token, limit, shown).await?;
     Ok((next.map(|it| [("x-next-token", it)]), Json(secrets)).into_response())
 }
 
