@@ -27,6 +27,7 @@ mod oracle;
 pub mod peak;
 mod ride_out;
 mod settle;
+mod tenants;
 mod versions;
 mod workload;
 mod world;
@@ -34,7 +35,7 @@ mod world;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use roost_types::Safeguard;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -68,6 +69,8 @@ pub struct Overrides {
     pub has_large_guests: bool,
     /// Whether hosts list the index only where they have a reason, as in a large fleet.
     pub has_large_index: bool,
+    /// Whether to have projects in any case.
+    pub has_projects: bool,
 }
 
 /// Draws a fleet of 1 to 40 hosts. Most are small, because a small fleet is quick to simulate and
@@ -131,14 +134,20 @@ pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard
     let workload = workload::Workload::draw(&chance, has_large_guests);
     let nemesis = nemesis::Nemesis::draw(&chance, &setup);
     let (length, clear_out) = (chance.millis(10_000..70_000), chance.percent(50));
+    let has_projects = overrides.has_projects;
     World::run(chance, setup, async |world| {
         tracing::info!(seed, setup = ?world.setup, ?workload, ?nemesis, ?length, "the plan");
         world.gather().await;
         let end = world.now() + length;
         let links =
             OptionFuture::from(has_large_guests.then(|| nemesis::narrow_links(&world, end)));
-        futures::join!(workload.run(&world, end), nemesis.run(&world, end), links);
+        let tenants = Vec::from_iter(
+            has_projects.then(|| tenants::Tenant::draw_two(&world)).into_iter().flatten(),
+        );
+        let teams = join_all(tenants.iter().map(|it| it.run(&world, end)));
+        futures::join!(workload.run(&world, end), nemesis.run(&world, end), links, teams);
         world.settle(clear_out).await;
+        join_all(tenants.iter().map(|it| it.demand_room_and_deletion(&world))).await;
     })
 }
 

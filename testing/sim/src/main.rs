@@ -44,6 +44,9 @@ struct Args {
     /// Have hosts list the index only where they have a reason, as in a large fleet
     #[arg(long)]
     large_index: bool,
+    /// Have projects in every seed [default: in one of four from 1000000 on]
+    #[arg(long)]
+    projects: bool,
     /// Plant a bug, to see it caught
     #[arg(long)]
     without: Option<Removed>,
@@ -109,6 +112,7 @@ fn main() -> ExitCode {
         hosts: args.hosts.map(NonZero::get),
         has_large_index: args.large_index,
         has_large_guests: args.large,
+        has_projects: args.projects,
     };
     let began = Instant::now();
     let work = || {

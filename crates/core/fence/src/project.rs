@@ -49,13 +49,6 @@ impl Project {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProjectLife(u64);
 
-impl ProjectLife {
-    /// Whether the project before it may still have existed at that date.
-    pub fn began_after(self, unix_ms: u64) -> bool {
-        self.0 > unix_ms
-    }
-}
-
 /// How far a project's deletion has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -105,7 +98,7 @@ pub struct Account {
 /// Room that is kept for a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
-    /// Tells it from other calls.
+    /// Tells it from other calls. Its lower half is the [`crate::record::Birth::call`] of what it makes.
     pub call: u64,
     /// The size that it asks for.
     pub mib: u32,

@@ -114,6 +114,8 @@ tagged! {
         ignorable went_back: Option<WentBack>,
         /// If it has a schedule, the date up to which that has been kept. Its next owner makes up for the rest.
         ignorable on_schedule_unix_ms: u64,
+        /// For a project's machine, the memory of a guest that has more than `settings` and `saved` say.
+        ignorable larger_guest_mib: u32,
     }
 }
 
@@ -521,6 +523,11 @@ impl Machine {
         row.labels = PackedLabels::if_small(&self.profile.labels);
         row.project.clone_from(&self.profile.project);
         row.wake_every_s = self.profile.wake_every_s;
+        let kept_mib =
+            self.snapshots().map(Snapshot::memory_mib).fold(self.larger_guest_mib, u32::max);
+        if self.profile.project.is_some() && kept_mib > self.settings.memory_mib {
+            row.kept_memory_mib = kept_mib;
+        }
         if self.settings.needs() != Drivers::NONE {
             row.created_unix_ms = self.profile.created_unix_ms;
         }
@@ -592,6 +599,11 @@ impl Machine {
 }
 
 impl Snapshot {
+    /// The memory that it is resumed with, or 0 if it has to boot.
+    pub fn memory_mib(&self) -> u32 {
+        self.resume.as_ref().map_or(0, |resume| resume.shape.memory_mib)
+    }
+
     /// Every pack needed to read it.
     pub fn packs(&self) -> impl Iterator<Item = PackId> {
         [&self.memory, &self.devices, &self.disk, &self.staged]

@@ -48,6 +48,9 @@ pub struct Secret<M = Pairs> {
     pub name: String,
     /// Tells it from other secrets that have had the name.
     pub id: String,
+    /// If its create had an idempotency key, the hash of what that asked for, encrypted as the value is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request: Option<String>,
     /// The value, encrypted and in hex.
     pub value: String,
     /// Counts its values, from 1.

@@ -157,7 +157,7 @@ pub(crate) async fn execute(
             Ok(Answer::Backlog(local.host.deliveries.backlog(&project, &name)))
         }
         Call::ReadTokens(project) => {
-            let read = Box::pin(crate::api::tokens::read_again(local, &project, deadline)).await;
+            let read = Box::pin(local.replica.read_tokens_of(&project, deadline)).await;
             read.map(|()| Answer::Done).map_err(RouteError::Failed)
         }
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_fence::log::{Fenced, Log, Tail};
 use roost_fence::record::Record;
@@ -16,7 +17,7 @@ use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Position, Resu
 use crate::fair_limit::FairLimit;
 use crate::gc::collect_deleted;
 use crate::rate_limit::RateLimit;
-use crate::tuning::api::COMPUTATIONS;
+use crate::tuning::api::{COMPUTATIONS, TOKEN_LOOKUPS_AT_ONCE};
 use crate::tuning::machine::BIRTH_TAKES;
 use crate::tuning::reconcile::ROWS_PER_PAGE;
 use crate::tuning::routing::{
@@ -127,6 +128,20 @@ impl Replica {
         }
         let exists = |record: &Record| record.birth().is_some() && record.awaited_fork().is_none();
         record.filter(exists).ok_or_else(|| not_found(log.name()))
+    }
+
+    /// Brings the replica up to the revocations of a deleted project's tokens.
+    pub async fn read_tokens_of(&self, project: &Name, deadline: Instant) -> Result<()> {
+        let mut after = project.space();
+        loop {
+            let mut rows = self.gossip.list(Kind::Token, Some(&after), TOKEN_LOOKUPS_AT_ONCE);
+            rows.retain(|row| row.name().project().as_ref() == Some(project));
+            let Some(last) = rows.last() else { return Ok(()) };
+            after = last.name().clone();
+            let reads = join_all(rows.iter().map(|row| self.read(&row.key, deadline))).await;
+            let mut errors = reads.into_iter().filter_map(Result::err);
+            errors.find(|error| error.code != Code::NotFound).map_or(Ok(()), Err)?;
+        }
     }
 
     /// Confirms or ends the provisional volume in `last`, and tells the other hosts. False if its fork

@@ -65,6 +65,9 @@ tagged! {
         ignorable project: Option<Name>,
         /// The period of its schedule, or 0.
         ignorable wake_every_s: u32,
+        /// For a project's machine whose guest or checkpoints have more memory than its settings, the most
+        /// that any has. Otherwise 0.
+        ignorable kept_memory_mib: u32,
     }
 }
 
@@ -74,6 +77,11 @@ impl MachineRow {
         let pairs = PackedLabels::pairs_in(self.labels.as_bytes());
         let labels: Pairs = pairs.map(|(key, value)| (key.into(), value.into())).collect();
         (!labels.is_empty() || self.settings.sketch == Sketch::default()).then_some(labels)
+    }
+
+    /// The most memory that it can run with, which is what counts against its project's quota.
+    pub fn most_memory_mib(&self) -> u32 {
+        self.settings.memory_mib.max(self.kept_memory_mib)
     }
 
     /// As much of it as format 5 can say.

@@ -210,7 +210,8 @@ impl Oracle {
         self.commits += 1;
         self.count("commits");
         let commit = Commit { number: self.commits, at: self.now(), record, packs, volume };
-        self.logs.entry(log).or_default().push(commit);
+        self.logs.entry(log.clone()).or_default().push(commit);
+        self.check_birth_in_project(&log);
         if is_fence && !self.is_measured {
             self.check_attachments();
         }

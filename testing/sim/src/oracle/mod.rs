@@ -8,6 +8,7 @@
 //! | `epoch_state` | that what is committed, resumed and answered is a lawful state of the machine |
 //! | `flushes` | that a root disk's writes are flushed in a minute |
 //! | `paused` | that a frozen guest is only a cache, and ends with its epoch |
+//! | `projects` | that nothing outlives its project, or passes a quota |
 //! | `calls`, `replies` | that what clients are told is what happened |
 
 mod calls;
@@ -16,6 +17,7 @@ mod flushes;
 mod leases;
 mod logs;
 mod paused;
+mod projects;
 mod reader;
 mod replies;
 mod troubles;
@@ -104,6 +106,7 @@ pub struct Oracle {
     /// The guests that are frozen, and have not been killed.
     frozen: BTreeSet<GuestId>,
     ledger: calls::Ledger,
+    projects: projects::Records,
 }
 
 impl Oracle {
@@ -135,6 +138,7 @@ impl Oracle {
             guests: Vec::new(),
             frozen: BTreeSet::new(),
             ledger: calls::Ledger::default(),
+            projects: BTreeMap::new(),
         }
     }
 
@@ -173,6 +177,9 @@ impl Oracle {
     pub(crate) fn was_put(&mut self, key: &str, bytes: u64, writer: ProcessId) {
         if let Some(incarnation) = run_of(key) {
             return self.lease_was_put(incarnation, writer);
+        }
+        if let Some(Ok(name)) = key.strip_prefix(roost_fence::project::PREFIX).map(str::parse) {
+            self.project_was_put(name);
         }
         match PackId::parse(key) {
             Some(pack) => self.object_was_put(pack, bytes, writer),

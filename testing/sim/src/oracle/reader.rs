@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PackId, PageRun, Space};
 use roost_fence::lease::LeaseRecord;
+use roost_fence::project::Project;
 use roost_fence::record::Record;
 use roost_fence::{Fence, FenceError};
 use roost_store::{Bucket, Class, MemoryBackend};
-use roost_types::{Env, IncarnationId, PAGE_BYTES};
+use roost_types::{Env, IncarnationId, Name, PAGE_BYTES};
 
 use crate::Chance;
 use crate::executor::Executor;
@@ -38,6 +39,10 @@ impl Reader {
     pub fn lease(&self, incarnation: IncarnationId) -> Option<LeaseRecord> {
         let read = self.fence.read_lease(incarnation, Class::Lease);
         Some(self.executor.block_on(read).ok()??.record)
+    }
+
+    pub fn project(&self, name: &Name) -> Option<Project> {
+        Some(self.executor.block_on(self.fence.read_project(name, Class::Lease)).ok()??.0)
     }
 
     pub fn record(&self, entry: &PackId) -> Result<Option<Record>, FenceError> {

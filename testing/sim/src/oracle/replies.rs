@@ -219,7 +219,8 @@ impl Oracle {
     fn check_error(&self, id: CallId, attempt: &Attempt, error: &Error) {
         let (call, ask) = (&attempt.call, &attempt.call.ask);
         let log = match ask {
-            Ask::CreateVolume | Ask::DeleteVolume => LogName::volume(&call.name),
+            Ask::CreateVolume => LogName::volume(&call.name.within(call.project.as_ref())),
+            Ask::DeleteVolume => LogName::volume(&call.name),
             _ => LogName::machine(&call.name),
         };
         let volume = match ask {
@@ -230,6 +231,7 @@ impl Oracle {
         let had_effect = is_write && attempt.deliveries > 0 && error.code.status() != 502;
         demand!(self, !had_effect, "refusal-no-effect", "{id:?} reached the guest, got {error:?}");
         let (promise, is_true) = match (error.code, ask) {
+            (Code::NotFound, _) if self.was_outside_project(attempt, &log) => return,
             (Code::NotFound, Ask::Create { .. }) => {
                 let is_absent =
                     |name| self.ever(attempt, &LogName::volume(name), |it| it.is_none());
@@ -246,8 +248,10 @@ impl Oracle {
             }
             (Code::NotFound, _) => ("never-404", self.ever(attempt, &log, |it| it.is_none())),
             (Code::NameTaken, Ask::Fork { child, .. }) => {
-                let mut logs =
-                    call.copy.iter().map(LogName::volume).chain([LogName::machine(child)]);
+                let mut logs = self
+                    .copies_meant_by(attempt, &log)
+                    .into_iter()
+                    .chain([LogName::machine(child)]);
                 ("unique-name", logs.any(|log| self.ever(attempt, &log, |it| it.is_some())))
             }
             (Code::NameTaken, _) => ("unique-name", self.ever(attempt, &log, |it| it.is_some())),
@@ -265,7 +269,7 @@ impl Oracle {
                 ("if-epoch", self.ever(attempt, &log, |it| it.map(|it| it.epoch) != call.if_epoch))
             }
             (Code::FleetFull, _) => ("slots", self.had_no_free_slot(attempt)),
-            (Code::QuotaExceeded, _) => ("answer-shape", call.project.is_some()),
+            (Code::QuotaExceeded, _) => ("quotas", self.may_have_had_no_room(attempt, &log)),
             (Code::Unprocessable, Ask::Fork { .. }) if call.copy.is_some() => {
                 let has_none =
                     |it: &Record| it.machine().is_some_and(|it| it.settings.volume.is_none());

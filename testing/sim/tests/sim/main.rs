@@ -30,6 +30,7 @@ mod peak;
 mod phases;
 mod placement;
 mod platforms;
+mod project_lives;
 mod projects;
 mod refusals;
 mod regressions;

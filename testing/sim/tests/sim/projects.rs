@@ -10,7 +10,7 @@ use roost_types::{Code, Kind, Name, ProjectId, Result, Update};
 use crate::script::*;
 
 /// Makes a `call` on `host` with the token of `project`.
-async fn call_as<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+pub async fn call_as<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
     host: &Host,
     project: &str,
     call: impl FnOnce(Node) -> F,
@@ -20,23 +20,38 @@ async fn call_as<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'stat
     outcome.map_or(Err(Code::Interrupted), |outcome| outcome.map_err(|error| error.code))
 }
 
-async fn make_project(host: &Host, project: &'static str, quotas: Quotas) {
+pub async fn make_project(host: &Host, project: &'static str, quotas: Quotas) {
     let create =
         |node: Node| async move { node.create_project(&name(project), quotas, None).await };
     call_as(host, project, create).await.expect("all is well");
 }
 
 /// The same, for a call that the oracle has to know of.
-async fn ask_as(world: &World, host: &Arc<Host>, project: &str, call: Call) -> Result<(), Code> {
+pub async fn ask_as(
+    world: &World,
+    host: &Arc<Host>,
+    project: &str,
+    call: Call,
+) -> Result<(), Code> {
     let outcome = world.call_at(host, Call { project: Some(name(project)), ..call }).await;
     outcome.as_ref().map(drop).map_err(|_| code(&outcome).unwrap_or(Code::Interrupted))
 }
 
-async fn make(world: &World, host: &Arc<Host>, project: &str, machine: Name) -> Result<(), Code> {
+pub async fn make(
+    world: &World,
+    host: &Arc<Host>,
+    project: &str,
+    machine: Name,
+) -> Result<(), Code> {
     ask_as(world, host, project, create(0).of(&machine)).await
 }
 
-async fn remove(world: &World, host: &Arc<Host>, project: &str, machine: Name) -> Result<(), Code> {
+pub async fn remove(
+    world: &World,
+    host: &Arc<Host>,
+    project: &str,
+    machine: Name,
+) -> Result<(), Code> {
     ask_as(world, host, project, Ask::Delete.of(&machine)).await
 }
 
@@ -341,5 +356,117 @@ fn a_dead_hosts_machines_count_once_while_only_some_have_been_taken() {
         assert_eq!((after.machines, after.memory_mib), (12, before.memory_mib));
         let error = after.stored_bytes.abs_diff(before.stored_bytes);
         assert!(error < before.stored_bytes / 24, "{before:?} {after:?}");
+    });
+}
+
+#[test]
+fn memory_counts_for_as_long_as_a_guest_a_checkpoint_or_a_fork_can_run_with_it() {
+    scenario_times(3, hosts(2), async |world| {
+        let (host, vole) = (world.hosts().remove(0), name("vole"));
+        make_project(&host, "alpha", Quotas { memory_mib: Some(40), ..Quotas::default() }).await;
+        let resize = |mib| {
+            let update = Update { memory_mib: Some(mib), ..Update::default() };
+            call_as(&host, "alpha", |node| async move {
+                node.update((&name("vole")).into(), update).await
+            })
+        };
+        let has_room = async || make(world, &host, "alpha", name("mole")).await.is_ok();
+        make(world, &host, "alpha", vole.clone()).await.unwrap();
+        resize(40).await.unwrap();
+        count(world, &vole).await.unwrap();
+        resize(8).await.unwrap();
+        assert!(!has_room().await);
+        for ask in [Ask::Suspend, Ask::Request(roost_sim::Work::Disk), Ask::Flush] {
+            world.call(ask.of(&vole)).await.unwrap();
+            assert!(!has_room().await);
+        }
+        let kept = world.call(Ask::Checkpoint.of(&vole)).await.unwrap().checkpoint;
+        world.call(Ask::Reboot.of(&vole)).await.unwrap();
+        assert!(!has_room().await);
+
+        let raise = |old| Quotas { memory_mib: Some(79), ..old };
+        call_as(&host, "alpha", |node: Node| async move {
+            node.update_quotas(&name("alpha"), raise).await
+        })
+        .await
+        .unwrap();
+        let fork = |checkpoint| Ask::Fork { child: name("pup"), checkpoint }.of(&vole);
+        assert_eq!(
+            ask_as(world, &host, "alpha", fork(kept.clone())).await,
+            Err(Code::QuotaExceeded)
+        );
+        world.call(Ask::DropCheckpoint(kept.unwrap()).of(&vole)).await.unwrap();
+        burst(world, std::slice::from_ref(&host), "m", 9).await;
+        assert_eq!(machines(world), 9);
+    });
+}
+
+#[test]
+fn names_that_are_used_again_count_against_a_quota_that_has_been_lowered() {
+    scenario_times(2, hosts(1), async |world| {
+        let all = world.hosts();
+        make_project(&all[0], "alpha", Quotas { machines: Some(6), ..Quotas::default() }).await;
+        burst(world, &all, "m", 6).await;
+        for machine in world.living(Kind::Machine) {
+            remove(world, &all[0], "alpha", machine).await.unwrap();
+        }
+        let lower = |old| Quotas { machines: Some(2), ..old };
+        call_as(&all[0], "alpha", |node: Node| async move {
+            node.update_quotas(&name("alpha"), lower).await
+        })
+        .await
+        .unwrap();
+        burst(world, &all, "m", 6).await;
+        assert_eq!(machines(world), 2);
+    });
+}
+
+#[test]
+fn refused_forks_leave_nothing_in_their_projects_record() {
+    scenario_times(1, hosts(1), async |world| {
+        let host = world.hosts().remove(0);
+        make_project(&host, "alpha", Quotas { machines: Some(500), ..Quotas::default() }).await;
+        make(world, &host, "alpha", name("vole")).await.unwrap();
+        let fork = |node: Node| async move {
+            let (vole, checkpoint, extras) =
+                (name("vole"), Some("none".into()), Default::default());
+            node.fork_many((&vole).into(), 100, checkpoint, &extras, None, |it| it).await.map(drop)
+        };
+        assert_eq!(call_as(&host, "alpha", fork).await, Err(Code::NotFound));
+        let record = world.store.contents().into_iter().find(|it| it.0 == "projects/alpha");
+        assert!(record.unwrap().1.len() < 500);
+    });
+}
+
+#[test]
+fn a_delete_frees_the_room_of_a_create_whose_host_died_before_it_could_settle() {
+    scenario_times(3, hosts(2), async |world| {
+        let (all, data) = (world.hosts(), name("data"));
+        make_project(&all[0], "alpha", Quotas { stored_mib: Some(8), ..Quotas::default() }).await;
+        let dying = async {
+            while world.living(Kind::Volume).is_empty() {
+                world.pass_ms(1).await;
+            }
+            world.kill(&all[0])
+        };
+        let _ = tokio::join!(biased; ask_as(world, &all[0], "alpha", Ask::CreateVolume.of(&data)), dying);
+        ask_as(world, &all[1], "alpha", Ask::DeleteVolume.of(&name("alpha__data"))).await.unwrap();
+        ask_as(world, &all[1], "alpha", Ask::CreateVolume.of(&name("next"))).await.unwrap();
+    });
+}
+
+#[test]
+fn the_operator_cannot_resize_past_a_quota_through_a_host_that_has_not_heard_of_the_machine() {
+    scenario_times(12, roost_sim::Setup { bucket_ms: 2, ..hosts(8) }, async |world| {
+        let all = world.hosts();
+        make_project(&all[0], "alpha", Quotas { memory_mib: Some(8), ..Quotas::default() }).await;
+        let cut = split(world, &all[..7], &all[7..]);
+        while make(world, &all[0], "alpha", name("vole")).await.is_err_and(Code::is_retryable) {}
+        drop(cut);
+        let update = Update { memory_mib: Some(16), ..Update::default() };
+        let resize = |node: Node| async move {
+            node.for_project(None).update((&name("vole")).into(), update).await
+        };
+        assert!(call_as(&all[7], "alpha", resize).await.is_err());
     });
 }

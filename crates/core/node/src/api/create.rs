@@ -24,7 +24,7 @@ type Made = (MachineInfo, Epoch);
 /// The name that a request for a new machine takes, and what tells a repeat of that request.
 pub struct Naming {
     request: RequestId,
-    call: u32,
+    pub(super) call: u32,
     name: Name,
     /// The only life of the name that the caller's token may begin.
     life: Option<Life>,
@@ -401,17 +401,19 @@ impl Node {
         create: Create,
         deadline: Instant,
     ) -> Result<Made> {
-        let want = (Kind::Machine, std::slice::from_ref(&naming.name), create.settings.memory_mib);
+        let resumed_mib = create.forked.as_ref().map_or(0, |it| it.snapshot.memory_mib());
+        let mib = create.settings.memory_mib.max(resumed_mib);
+        let want = (Kind::Machine, std::slice::from_ref(&naming.name), mib);
         let (project, copied_mib) =
             (create.profile.project.as_ref(), create.volume.as_ref().map_or(0, |it| it.size_mib));
         let copy = (Kind::Volume, create.settings.volume.as_slice(), copied_mib);
         let placing = |project_life| {
             let create = Create { project_life, ..create.clone() };
             let place = Box::pin(async move { self.place(&naming.name, &create, deadline).await });
-            Box::pin(self.within_quotas(project, copy, |_| place, |_| true))
+            Box::pin(self.within_quotas(project, copy, naming.call, |_| place, |_| true))
         };
         let Placed { settings, receipt, is_repeat } =
-            self.within_quotas(project, want, placing, |_| true).await?;
+            self.within_quotas(project, want, naming.call, placing, |_| true).await?;
         let (mut machine, parent_epoch) =
             first_answer(&naming.name, settings, &create.profile, receipt);
         let forked =

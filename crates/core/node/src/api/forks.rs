@@ -32,12 +32,14 @@ impl Node {
     ) -> Result<(Vec<Result<MachineInfo>>, Epoch)> {
         Settings::validate_size("count", count, 1..=MAX_FORKS)?;
         let naming = |number| self.naming(None, key, &what(number));
-        let (first, rest) = (naming(0)?, (1..count).map(naming).collect::<Result<Vec<_>>>()?);
+        let (first, mut rest) = (naming(0)?, (1..count).map(naming).collect::<Result<Vec<_>>>()?);
         let Some((project, memory_mib)) = self.cost_of_fork(parent).await? else {
             return self.fork_all(parent, checkpoint, extras, first, rest).await;
         };
         // Room is reserved for all at once, so that a call which would pass a quota makes none.
         let names = Vec::from_iter(rest.iter().chain([&first]).map(|it| it.name().clone()));
+        let call = first.call;
+        rest.iter_mut().for_each(|it| it.call = call);
         let forking = |reserved_in| {
             let node = Self { reserved_mib: memory_mib, reserved_in, ..self.clone() };
             Box::pin(async move { node.fork_all(parent, checkpoint, extras, first, rest).await })
@@ -45,16 +47,26 @@ impl Node {
         let is_certain = |(made, _): &(Vec<Result<MachineInfo>>, Epoch)| {
             !made.iter().any(|it| it.as_ref().is_err_and(|error| error.code == Code::Interrupted))
         };
-        self.within_quotas(Some(&project), (Kind::Machine, &names, memory_mib), forking, is_certain)
-            .await
+        self.within_quotas(
+            Some(&project),
+            (Kind::Machine, &names, memory_mib),
+            call,
+            forking,
+            is_certain,
+        )
+        .await
     }
 
     /// The project of `parent`, if it has one, and the memory that each fork of it counts for.
     async fn cost_of_fork(&self, parent: Target<'_>) -> Result<Option<(Name, u32)>> {
+        let row = self.host.gossip.get(&roost_types::LogName::machine(parent.name));
+        let kept_mib = row.and_then(|it| Some(it.machine()?.kept_memory_mib)).unwrap_or(0);
         match self.machine_in_project(parent).await {
             // The call may be a repeat, which needs no parent.
             Err(error) if !error.code.is_retryable() => Ok(None),
-            found => Ok(found?.and_then(|it| Some((it.project?, it.settings.memory_mib)))),
+            found => {
+                Ok(found?.and_then(|it| Some((it.project?, it.settings.memory_mib.max(kept_mib)))))
+            }
         }
     }
 

@@ -94,15 +94,11 @@ impl Node {
 
     /// Carries out a `command` that sets a machine's memory, if its project has room for that.
     async fn resize(&self, target: Target<'_>, mib: u32, command: Command) -> Result<MachineInfo> {
-        let project = self.project_of(target).await?;
+        // The replica may show an earlier machine of the name, which was in no project.
+        let project = Box::pin(self.machine(Target { if_epoch: None, ..target })).await?.project;
         let want = (Kind::Machine, std::slice::from_ref(target.name), mib);
-        self.within_quotas(
-            project.as_ref(),
-            want,
-            |_| self.command_and_describe(target, command),
-            |_| true,
-        )
-        .await
+        let resize = |_| self.command_and_describe(target, command);
+        self.within_quotas(project.as_ref(), want, 0, resize, |_| true).await
     }
 
     /// Whose quotas a call on `target` counts against.
@@ -110,13 +106,15 @@ impl Node {
         Ok(self.machine_in_project(target).await?.and_then(|machine| machine.project))
     }
 
-    /// A machine, from its owner, if the caller or the replica suggests that it is in a project.
+    /// A machine, from its owner, unless both the caller and the replica suggest that it is in no project.
     pub(super) async fn machine_in_project(
         &self,
         target: Target<'_>,
     ) -> Result<Option<MachineInfo>> {
         let row = self.host.gossip.get(&LogName::machine(target.name));
-        if self.project.is_none() && row.and_then(|it| it.machine()?.project.clone()).is_none() {
+        let is_operators =
+            row.is_some_and(|it| it.machine().is_some_and(|it| it.project.is_none()));
+        if self.project.is_none() && is_operators || !self.env().formats().has_v6() {
             return Ok(None);
         }
         Box::pin(self.machine(Target { if_epoch: None, ..target })).await.map(Some)

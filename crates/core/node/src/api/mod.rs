@@ -87,7 +87,6 @@ pub struct Node {
 
 /// What the steps of one call share.
 struct ClientCall {
-    began_unix_ms: u64,
     deadline: Instant,
     /// See [`Node::saved_after_going_back`].
     went_back: Option<roost_types::WentBack>,
@@ -159,7 +158,7 @@ impl Node {
     /// which is put off only while the call's data is moving. Each step leaves the
     /// [`time_to_refuse`] that the host needs when that step begins.
     pub fn for_call(&self, deadline: Instant) -> Self {
-        let call = ClientCall { began_unix_ms: self.unix_time_ms(), deadline, went_back: None };
+        let call = ClientCall { deadline, went_back: None };
         Self { call: Some(Arc::new(call.into())), ..self.clone() }
     }
 

@@ -11,7 +11,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::log::{Log, Tail};
@@ -275,24 +274,6 @@ impl Node {
 pub(crate) fn info(row: &Row) -> Option<TokenInfo> {
     let Value::Token { expires_unix_ms } = row.value else { return None };
     Some(TokenInfo { id: row.name().clone(), expires_unix_ms })
-}
-
-/// Brings the replica up to the revocations of a deleted project's tokens.
-pub(crate) async fn read_again(
-    local: &LocalIncarnation,
-    project: &Name,
-    deadline: Instant,
-) -> Result<()> {
-    let mut after = project.space();
-    loop {
-        let mut rows = local.gossip().list(Kind::Token, Some(&after), TOKEN_LOOKUPS_AT_ONCE);
-        rows.retain(|row| row.name().project().as_ref() == Some(project));
-        let Some(last) = rows.last() else { return Ok(()) };
-        after = last.name().clone();
-        let reads = join_all(rows.iter().map(|row| local.replica.read(&row.key, deadline))).await;
-        let mut errors = reads.into_iter().filter_map(Result::err);
-        errors.find(|error| error.code != Code::NotFound).map_or(Ok(()), Err)?;
-    }
 }
 
 async fn create_token(

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use roost_fence::log::Fenced;
 use roost_fence::project::ProjectLife;
-use roost_fence::record::{RequestId, State, Volume};
+use roost_fence::record::{Birth, RequestId, State, Volume};
 use roost_store::Class;
 use roost_types::{
     Code, Env, Epoch, Error, Instant, Kind, LogName, Name, Result, Row, Settings, Value,
@@ -43,11 +43,19 @@ impl Node {
         let request = self.request_id(idempotency_key, &("volume", &name, size_mib));
         let (stored, deadline) = (self.stored_name(&name)?, self.deadline());
         let (local, log) = (self.local(), LogName::volume(&stored));
+        let call = self.project.as_ref().map_or(0, |_| self.env().random() as u32);
         let create = |life| {
-            Box::pin(self.see_through(create_volume(local, log, life, size_mib, request, deadline)))
+            Box::pin(self.see_through(create_volume(
+                local,
+                log,
+                life,
+                size_mib,
+                (request, call),
+                deadline,
+            )))
         };
         let want = (Kind::Volume, std::slice::from_ref(&stored), size_mib);
-        self.within_quotas(self.project(), want, create, |()| true).await?;
+        self.within_quotas(self.project(), want, call, create, |()| true).await?;
         self.show_volume(&stored, None, deadline).await;
         Ok(VolumeInfo { name, size_mib, machine: None })
     }
@@ -131,7 +139,7 @@ async fn create_volume(
     log: LogName,
     project_life: Option<ProjectLife>,
     size_mib: u32,
-    request: RequestId,
+    (request, call): (RequestId, u32),
     deadline: Instant,
 ) -> Result<()> {
     let (log, class) = (local.fence.log(log), Class::Waiting);
@@ -153,6 +161,7 @@ async fn create_volume(
         let volume = |birth| Volume::new(birth, request, size_mib, None, data, 0);
         let state = |birth| State::Volume(Box::new(volume(birth)));
         let birth = log.announce_birth(last.as_ref(), class).await?;
+        let birth = Birth::for_call(birth.position, call, birth.nonce);
         if let Some(project) = log.name().name.project() {
             local.host.project_checks.keep(&local.fence, &project, project_life).await?;
         }

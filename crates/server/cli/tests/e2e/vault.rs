@@ -127,3 +127,19 @@ async fn a_secrets_domains_are_widened_only_together_with_its_value() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_repeated_create_gets_its_first_answer_though_the_secret_has_changed() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    let create = |value: &str| {
+        post("/v1/secrets")
+            .json(&json!({"name": "it", "value": value}))
+            .header("idempotency-key", "key")
+    };
+    let first: Value = client.call_json(&create("one")).await.unwrap();
+    let change = Request::api(Method::PATCH, "/v1/secrets/it").json(&json!({"value": "two"}));
+    client.call(&change).await.unwrap();
+    assert_eq!(client.call_json::<Value>(&create("one")).await.unwrap(), first);
+    assert_eq!(refusal(client.call(&create("two")).await), 409);
+}

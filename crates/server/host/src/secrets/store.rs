@@ -101,7 +101,14 @@ impl Vault {
         let (key, now_unix_ms) = (key_of(node.project(), name.as_str()), node.unix_time_ms());
         let id =
             idempotency_key.map_or_else(rand::random, |it| *blake3::hash(it.as_bytes()).as_bytes());
+        let asked =
+            serde_json::json!([idempotency_key, changes.value, changes.domains]).to_string();
+        let asked = blake3::hash(asked.as_bytes()).to_string();
         let new = Secret {
+            request: match idempotency_key {
+                Some(_) => Some(self.encrypt_value(&key, &asked).await?),
+                None => None,
+            },
             name: name.to_string(),
             id: hex::encode(&id[..8]),
             domains: changes.check()?,
@@ -120,10 +127,24 @@ impl Vault {
             |last: Option<Secret>| last.map_or_else(|| Ok(Some(new.clone())), |_| Err(taken()));
         match self.change(node, &key, create).await {
             Err(error) if error.code == Code::NameTaken => {
-                let same = |it: &Secret| (&it.id, &it.domains) == (&new.id, &new.domains);
-                let first = in_time(self.fence.read_secret(&key, Class::Waiting)).await?;
-                let first = first.filter(same).ok_or_else(taken)?;
-                (self.value_of(&key, &first).await? == changes.value).then_some(first).ok_or(error)
+                let now = in_time(self.fence.read_secret(&key, Class::Waiting)).await?;
+                let now = now.filter(|it| it.id == new.id).ok_or_else(taken)?;
+                let is_repeat = match &now.request {
+                    Some(request) => self.decrypt_value(&key, request).await? == Some(asked),
+                    None => {
+                        now.domains == new.domains
+                            && self.value_of(&key, &now).await? == changes.value
+                    }
+                };
+                let Secret { name, handle, created_unix_ms, .. } = now;
+                let first = Secret {
+                    name,
+                    handle,
+                    created_unix_ms,
+                    updated_unix_ms: created_unix_ms,
+                    ..new
+                };
+                is_repeat.then_some(first).ok_or(error)
             }
             made => made.map(|_| new),
         }
@@ -213,9 +234,11 @@ impl Vault {
 
     /// The value of the secret at `key`, or None if that has been lost.
     pub(super) async fn value_of(&self, key: &str, secret: &Secret) -> Result<Option<String>> {
-        self.keyring
-            .decrypt(key, &Encrypted(hex::decode(&secret.value).unwrap_or_default().into()))
-            .await
+        self.decrypt_value(key, &secret.value).await
+    }
+
+    async fn decrypt_value(&self, key: &str, digits: &str) -> Result<Option<String>> {
+        self.keyring.decrypt(key, &Encrypted(hex::decode(digits).unwrap_or_default().into())).await
     }
 }
 

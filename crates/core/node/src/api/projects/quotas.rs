@@ -15,6 +15,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roost_fence::project::{Project, ProjectLife, Reservation, Stage};
+use roost_fence::record::State;
 use roost_gossip::Query;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
@@ -54,11 +55,12 @@ struct Seen {
 
 impl Node {
     /// Runs `work`, which gives each of `names` a size of `mib`, unless `project` has no room for that.
-    /// It is told the life of the project that has the room.
+    /// It is told the life of the project that has the room. Its births, if any, are made for `call`.
     pub(in crate::api) async fn within_quotas<T, F: Future<Output = Result<T>>>(
         &self,
         project: Option<&Name>,
         (kind, names, mib): (Kind, &[Name], u32),
+        call: u32,
         work: impl FnOnce(Option<ProjectLife>) -> F,
         is_certain: impl FnOnce(&T) -> bool,
     ) -> Result<T> {
@@ -66,7 +68,7 @@ impl Node {
             return work(self.reserved_in).await;
         };
         let (want, reservation) =
-            (Arc::new(Want { kind, names: names.into(), mib }), self.reservation(mib));
+            (Arc::new(Want { kind, names: names.into(), mib }), self.reservation(mib, call));
         let change = |step| self.change_ledger(project, step, want.clone(), reservation);
         let seen = change(Step::Reserve).await?;
         let outcome = async { work(self.life_to_act_in(project, seen).await?).await }.await;
@@ -86,29 +88,25 @@ impl Node {
     pub async fn check_storage(&self, project: Option<&Name>) -> Result<()> {
         let Some(project) = project else { return Ok(()) };
         let want = Arc::new(Want { kind: Kind::Machine, names: Vec::new(), mib: 0 });
-        let seen = self.change_ledger(project, Step::Reserve, want, self.reservation(0)).await?;
+        let seen = self.change_ledger(project, Step::Reserve, want, self.reservation(0, 0)).await?;
         self.life_to_act_in(project, seen).await.map(drop)
     }
 
-    /// Refuses a call that began in an earlier project than the one that it has now `seen`.
+    /// Refuses a project's call that began in an earlier project than the one that it has now `seen`.
+    ///
+    /// Others can only fork a project's machine, which is found to live after this, and so keeps its project.
+    /// If it was imported, that project may have yet to be made again.
     async fn life_to_act_in(&self, project: &Name, seen: Seen) -> Result<Option<ProjectLife>> {
-        let began_unix_ms = self.call.as_ref().map(|call| call.lock().began_unix_ms);
-        match self.project {
-            Some(_) if !seen.exists => return Err(no_project(project)),
-            Some(_) => Box::pin(self.check_token_is_of(seen.life)).await?,
-            None if began_unix_ms.is_some_and(|it| seen.life.began_after(it)) => {
-                let why = format!("a project {project} was deleted a moment ago");
-                return Err(Code::Unavailable.because(why));
-            }
-            // After an import, the operator may fork a machine whose project has yet to be made again.
-            None => {}
+        if self.project.is_some() && !seen.exists {
+            return Err(no_project(project));
         }
+        Box::pin(self.check_token_is_of(seen.life)).await?;
         Ok(seen.exists.then_some(seen.life))
     }
 
-    fn reservation(&self, mib: u32) -> Reservation {
+    fn reservation(&self, mib: u32, call: u32) -> Reservation {
         let until_unix_ms = self.unix_time_ms() + RESERVATION_LASTS.as_millis() as u64;
-        Reservation { call: self.env().random(), mib, until_unix_ms }
+        Reservation { call: self.env().random() << 32 | u64::from(call), mib, until_unix_ms }
     }
 
     async fn change_ledger(
@@ -130,7 +128,8 @@ impl Node {
             Entry::Occupied(mut queue) => queue.get_mut().push(change),
             Entry::Vacant(free) => {
                 free.insert(vec![change]);
-                let node = Self { call: None, ..self.clone() }.for_project(Some(project.clone()));
+                let node = Self { call: None, token: None, ..self.clone() }
+                    .for_project(Some(project.clone()));
                 self.env().spawn(node.write_changes(project.clone()));
             }
         }
@@ -264,7 +263,11 @@ impl Node {
             for (name, account) in ledger_of(&mut project, kind) {
                 settle(account, |it| it.until_unix_ms <= now_unix_ms);
                 let log = LogName { kind, name: name.clone() };
-                if account.mib > 0 && (is_small || shown.get(&log) != Some(&account.mib)) {
+                let may_be_too_high = match account.mib {
+                    0 => self.host.gossip.get(&log).is_some_and(|row| row.value == Value::Gone),
+                    mib => is_small || shown.get(&log) != Some(&mib),
+                };
+                if may_be_too_high {
                     doubted.push(log);
                 }
             }
@@ -276,26 +279,44 @@ impl Node {
     fn size_in(&self, row: &Row) -> Option<u32> {
         match &row.value {
             Value::Machine(machine) if machine.project == self.project => {
-                Some(machine.settings.memory_mib)
+                Some(machine.most_memory_mib())
             }
             Value::Volume { size_mib } => Some(*size_mib),
             _ => None,
         }
     }
 
+    /// The call that made what was last deleted at `log`. It makes nothing more there, even if its host
+    /// has failed to settle its reservation.
+    async fn call_behind_tombstone(&self, log: &LogName) -> Option<u32> {
+        let (hint, log) = (self.host.replica.known_position(log), self.host.fence.log(log.clone()));
+        match log.tail_near(hint, Class::Waiting).await.ok()??.record.state {
+            State::Tombstone(tombstone) => Some(tombstone.birth?.call()),
+            _ => None,
+        }
+    }
+
     /// Sets the accounts of `logs` to what the bucket has.
     async fn check_accounts(&self, project: &mut Project, logs: Vec<LogName>) -> Result<()> {
-        let read = |log: LogName| async move {
+        let read = |(is_reserved, log): (bool, LogName)| async move {
             match self.host.replica.read(&log, self.deadline()).await {
-                Ok(record) => Ok(Some((self.size_in(&record.row(&log)).unwrap_or(0), log))),
-                Err(error) if error.code == Code::NotFound => Ok(Some((0, log))),
+                Ok(record) => Ok(Some((self.size_in(&record.row(&log)).unwrap_or(0), None, log))),
+                Err(error) if error.code == Code::NotFound && is_reserved => {
+                    Ok(Some((0, self.call_behind_tombstone(&log).await, log)))
+                }
+                Err(error) if error.code == Code::NotFound => Ok(Some((0, None, log))),
                 Err(error) if error.code == Code::Damaged => Ok(None),
                 Err(error) => Err::<_, Error>(error),
             }
         };
-        for (mib, log) in try_join_all(logs.into_iter().map(read)).await?.into_iter().flatten() {
+        let reads = Vec::from_iter(logs.into_iter().map(|log| {
+            let account = ledger_of(project, log.kind).get(&log.name);
+            read((account.is_some_and(|it| !it.reservations.is_empty()), log))
+        }));
+        for (mib, spent_call, log) in try_join_all(reads).await?.into_iter().flatten() {
             if let Entry::Occupied(mut account) = ledger_of(project, log.kind).entry(log.name) {
                 account.get_mut().mib = mib;
+                account.get_mut().reservations.retain(|it| Some(it.call as u32) != spent_call);
                 if *account.get() == Default::default() {
                     account.remove();
                 }

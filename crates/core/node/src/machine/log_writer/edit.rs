@@ -25,7 +25,7 @@ pub enum Edit {
     },
     ForkCleanup(ForkCleanup),
     Timeout(Option<u64>),
-    Update(Box<Update>),
+    Update(Arc<Updating>),
     Service(Option<String>),
     /// Have the next owner wake the machine, should this host crash.
     KeepRunning {
@@ -51,7 +51,28 @@ pub enum Edit {
     Delete,
 }
 
+/// A change of settings on its way to the log.
+#[derive(Debug)]
+pub struct Updating {
+    pub update: Box<Update>,
+    /// The memory of the guest that the machine has meanwhile, or 0.
+    pub guest_mib: u32,
+}
+
 impl Edit {
+    /// The [`Machine::larger_guest_mib`] of the record that this leads to. A guest keeps its memory until
+    /// it ends, though its settings are lowered and its saved memory is withdrawn.
+    pub(super) fn larger_guest_mib(&self, before: &Machine, after: &Machine) -> u32 {
+        let is_captured = after.saved.resume.is_some() && after.saved.resume != before.saved.resume;
+        let mib = match self {
+            Self::Update(updating) => updating.guest_mib,
+            _ if self.ends_run() || is_captured => 0,
+            _ => before.larger_guest_mib.max(before.saved.memory_mib()),
+        };
+        let is_told = mib <= after.settings.memory_mib.max(after.saved.memory_mib());
+        if is_told || after.profile.project.is_none() { 0 } else { mib }
+    }
+
     pub(super) fn begins_epoch(&self) -> bool {
         self.ends_run() || matches!(self, Self::Reclaim(_))
     }
@@ -116,7 +137,8 @@ impl Edit {
                 Arc::make_mut(&mut machine.profile).timeout_unix_ms = None;
             }
             Self::Service(command) => Arc::make_mut(&mut machine.profile).service = command.clone(),
-            Self::Update(update) => {
+            Self::Update(updating) => {
+                let update = &updating.update;
                 let new = update.apply(&machine.settings)?;
                 if new != machine.settings {
                     let old = std::mem::replace(&mut machine.settings, new);

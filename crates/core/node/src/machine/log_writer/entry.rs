@@ -224,6 +224,7 @@ impl WriterTask {
             true => self.packs_to_hold(&machine.saved.disk, &manifests),
             false => Vec::new(),
         };
+        machine.larger_guest_mib = edit.larger_guest_mib(self.machine(), &machine);
         let (last, is_new_epoch) = (self.writer.last(), edit.begins_epoch());
         if packed.staged.is_some() || is_new_epoch || machine != *self.machine() {
             let epoch = if is_new_epoch { last.epoch.next() } else { last.epoch };

@@ -25,7 +25,9 @@ use tokio_util::sync::CancellationToken;
 
 use self::contents::Moment;
 pub use self::contents::{Capture, Contents};
-pub use self::edit::{Edit, check_room_for_checkpoint, check_share, checkpoint, list_checkpoints};
+pub use self::edit::{
+    Edit, Updating, check_room_for_checkpoint, check_share, checkpoint, list_checkpoints,
+};
 use self::jobs::{Job, Jobs, Order};
 use super::disks::{CommitError, RootDisk};
 use super::memory_age::MemoryAge;
@@ -61,6 +63,8 @@ pub struct LogWriter {
     queue: CommitQueue,
     /// The ids of the checkpoints that jobs not yet done will drop. Each job keeps its own alive.
     drops: Mutex<Vec<Weak<str>>>,
+    /// The same for changes of settings.
+    updates: Mutex<Vec<Weak<Updating>>>,
     /// The last capture that was queued, while any job has it.
     last_moment: Mutex<Weak<Moment>>,
     /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
@@ -106,6 +110,7 @@ impl LogWriter {
             env: services.env.clone(),
             orders,
             queue: commits,
+            updates: Mutex::default(),
             drops: Mutex::default(),
             last_moment: Mutex::default(),
             is_cancelled: Arc::default(),
@@ -132,6 +137,12 @@ impl LogWriter {
         self.cancel_waiting();
         self.deleting.cancel();
         self.commit(Edit::Delete).await
+    }
+
+    /// Whether some job that is not done yet will set the machine's memory to less than `mib`.
+    pub fn is_lowering_memory(&self, mib: u32) -> bool {
+        let updates = self.updates.lock();
+        updates.iter().filter_map(|it| it.upgrade()?.update.memory_mib).any(|new| new < mib)
     }
 
     /// Whether some job that is not done yet will drop the checkpoint `id`.
@@ -167,6 +178,11 @@ impl LogWriter {
             let mut drops = self.drops.lock();
             drops.retain(|id| id.strong_count() > 0);
             drops.push(Arc::downgrade(job.dropped.insert(Arc::from(id.as_str()))));
+        }
+        if let Edit::Update(updating) = &job.edit {
+            let mut updates = self.updates.lock();
+            updates.retain(|it| it.strong_count() > 0);
+            updates.push(Arc::downgrade(updating));
         }
         // If the log writer has stopped, dropping the reply says so.
         drop(self.orders.send(Order::Commit(job)));

@@ -91,13 +91,19 @@ impl Owner<'_> {
             }
             Command::ForkCleanup(step) => Edit::ForkCleanup(step),
             Command::SetTimeout(timeout) => self.set_timeout(timeout),
-            Command::Update(update) => Edit::Update(update),
+            Command::Update(update) => self.edit_for(update),
             Command::SetService(command) => Edit::Service(command),
             Command::AcceptGoingBack { at_unix_ms } => Edit::AcceptGoingBack(at_unix_ms),
         };
         self.settle();
         self.log_writer.submit(Contents::None, edit, Some(reply));
         Continue(())
+    }
+
+    fn edit_for(&self, update: Box<roost_types::Update>) -> Edit {
+        let has_guest = !matches!(self.guest, super::Guest::Gone(None));
+        let guest_mib = if has_guest { self.spaces.shape.memory_mib } else { 0 };
+        Edit::Update(log_writer::Updating { update, guest_mib }.into())
     }
 
     /// Refuses a restore, a delete or a reboot before it troubles the guest.

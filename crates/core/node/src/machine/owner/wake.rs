@@ -73,6 +73,21 @@ impl Owner<'_> {
         }
     }
 
+    fn prepare_boot(&mut self) -> Result<(), RouteError> {
+        // The entry that lowers its memory would tell its project's quota that it has no larger guest.
+        let is_a_projects = super::machine_of(&self.record()).profile.project.is_some();
+        if is_a_projects && self.log_writer.is_lowering_memory(self.settings().memory_mib) {
+            return Err(RouteError::Later(Code::Unavailable.because("it is being resized")));
+        }
+        self.spaces.prepare_boot(
+            &self.context.machines.services,
+            &self.context.name,
+            &self.settings(),
+        );
+        self.guest = Guest::Gone(None);
+        Ok(())
+    }
+
     async fn wake_new_guest(&mut self, why: WakeFor) -> Woken {
         let Guest::Gone(resume) = &self.guest else { unreachable!("the machine is asleep") };
         let (resume, machines) = (resume.clone(), self.context.machines.clone());
@@ -89,8 +104,7 @@ impl Owner<'_> {
         self.check_may_wake()?;
         let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
         if resume.is_none() {
-            self.spaces.prepare_boot(&machines.services, &self.context.name, &self.settings());
-            self.guest = Guest::Gone(None);
+            self.prepare_boot()?;
         } else {
             self.offer_before_boot()?;
         }
