@@ -50,6 +50,11 @@ impl Manifest {
         bytes_of(self.0.packs.values().filter(|pack| pack.id.log == *log).map(Pack::live))
     }
 
+    /// How much it keeps of each of its packs, live or not, before compression.
+    pub fn pack_bytes(&self) -> impl Iterator<Item = (&PackId, u64)> {
+        self.0.packs.values().map(|it| (&it.id, bytes_of([it.start, it.count].into_iter())))
+    }
+
     /// How much these spaces keep of the packs of `log`, live or not, before compression. It leaves
     /// out the end of a pack if that belongs to a space which has since moved out.
     pub fn stored_bytes_in(spaces: &[&Self], log: &LogName) -> u64 {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use roost_store::{Class, ETag, StoreError};
-use roost_types::{HostName, IncarnationId, Name};
+use roost_types::{Epoch, HostName, IncarnationId, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::{Fence, FenceError};
@@ -20,10 +20,40 @@ pub struct HostUsage {
     pub additions: Vec<u64>,
     /// Each project's running totals.
     pub spent: BTreeMap<Name, Spent>,
-    /// The incarnation that wrote `held`, which counts only while that one lasts.
+    /// The incarnation that wrote it last.
     pub holder: Option<IncarnationId>,
     /// The machines that it owns, by project.
     pub held: BTreeMap<Name, Held>,
+    /// The machines that hosts of this name have, or had last.
+    #[serde(default)]
+    pub machines: BTreeMap<Name, ListedMachine>,
+    /// What they may share with other machines. Forks of one moment have the same item here.
+    #[serde(default)]
+    pub shared: Vec<SharedPacks>,
+    /// The part of `held` that is not in `machines`. None if that is all of it.
+    #[serde(default)]
+    pub unlisted: Option<BTreeMap<Name, Held>>,
+}
+
+/// The bytes of each commit's packs, by a hash of its log and its position.
+pub type SharedPacks = BTreeMap<u64, u64>;
+
+/// What one machine stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedMachine {
+    /// Whose it is.
+    pub project: Name,
+    /// The owner that measured it.
+    pub holder: IncarnationId,
+    /// Its epoch then. Of several entries for one name, that of the highest counts.
+    pub epoch: Epoch,
+    /// What no other machine keeps.
+    pub own_bytes: u64,
+    /// Its index in [`HostUsage::shared`].
+    pub shared: usize,
+    /// Since when it has been seen to have another owner.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved_unix_ms: Option<u64>,
 }
 
 /// Amounts that only rise.

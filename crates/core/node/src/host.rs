@@ -1,12 +1,13 @@
 //! What a host is given when it starts, and what it keeps from one incarnation to the next.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use roost_chunks::Chunks;
-use roost_driver::Driver;
+use roost_driver::{Driver, Guest};
 use roost_fence::Fence;
 use roost_fence::fleet::FleetMember;
 use roost_fence::gc::DeleteQueue;
@@ -66,6 +67,10 @@ pub struct Parts {
     pub driver: Arc<dyn Driver>,
 }
 
+/// How much of each guest's processor time is in its project's usage. A guest keeps its process, and so
+/// that time, while it is paused and through a restart in place.
+type CountedCpu = parking_lot::Mutex<BTreeMap<Name, (Weak<dyn Guest>, u64)>>;
+
 /// What all of a host's incarnations share.
 pub(crate) struct Host {
     pub config: Config,
@@ -80,6 +85,7 @@ pub(crate) struct Host {
     pub events: Arc<EventLog>,
     pub deliveries: Arc<Deliveries>,
     pub project_checks: ProjectChecks,
+    pub counted_cpu_ms: CountedCpu,
     /// The clients' calls that peers have sent here, by machine and priority.
     pub forwarded_calls: FairLimit<(Name, Priority)>,
     /// How far a kill has got, for each life of a name whose guest has to sync before it.

@@ -63,6 +63,7 @@ impl Node {
             homes,
             relays,
             forwarded_calls: FairLimit::new(FORWARDED_CALLS),
+            counted_cpu_ms: Default::default(),
             project_checks: Default::default(),
             secret_changes: Default::default(),
             kills: Recent::new(FORGET_KILL_AFTER),

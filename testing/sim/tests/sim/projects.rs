@@ -470,3 +470,73 @@ fn the_operator_cannot_resize_past_a_quota_through_a_host_that_has_not_heard_of_
         assert!(call_as(&all[7], "alpha", resize).await.is_err());
     });
 }
+
+#[test]
+fn what_forks_keep_counts_once_and_no_move_or_crash_changes_a_figure() {
+    scenario_times(3, hosts(4), async |world| {
+        let (all, vole) = (world.hosts(), name("vole"));
+        all.iter().for_each(|host| host.env.spawn(host.node().unwrap().meter_usage()));
+        make_project(&all[0], "alpha", Quotas::default()).await;
+        make(world, &all[0], "alpha", vole.clone()).await.unwrap();
+        for number in 0..6 {
+            if number % 2 == 0 {
+                world.call(Ask::Request(roost_sim::Work::FillDisk(2)).of(&vole)).await.unwrap();
+            }
+            let fork = Ask::Fork { child: name(format!("fork{number}")), checkpoint: None };
+            world.call(fork.of(&vole)).await.unwrap();
+        }
+        world.pass_ms(40_000).await;
+        assert_eq!(usage(&all[0]).await.held.stored_bytes >> 20, 6);
+        let mut awake_ms = 0;
+        for host in all.iter().cycle().take(40) {
+            let before = std::mem::replace(&mut awake_ms, usage(host).await.spent.awake_ms);
+            assert!(awake_ms >= before);
+            world.pass_ms(900).await;
+        }
+        remove(world, &all[0], "alpha", vole).await.unwrap();
+        world.pass_ms(40_000).await;
+        let before = usage(&all[0]).await;
+        assert_eq!((before.held.machines, before.held.stored_bytes >> 20), (6, 6));
+        let faults = async { assert!(world.terminate(&all[1]).await && world.kill(&all[2])) };
+        let readings = async {
+            for _ in 0..100 {
+                assert_eq!(usage(&all[0]).await, before);
+                world.pass_ms(1000).await;
+            }
+        };
+        tokio::join!(biased; faults, readings);
+    });
+}
+
+#[test]
+fn machines_count_on_hosts_of_one_name_and_on_a_host_that_cannot_list_them_all() {
+    for (namesakes, rounds) in [(2, 1), (0, 30)] {
+        scenario_times(1, roost_sim::Setup { is_measured: true, ..hosts(1) }, async |world| {
+            let first = world.hosts().remove(0);
+            (0..namesakes).for_each(|_| drop(world.add_host_named(first.name.clone())));
+            world.gather().await;
+            world
+                .hosts()
+                .iter()
+                .for_each(|host| host.env.spawn(host.node().unwrap().meter_usage()));
+            make_project(&first, "alpha", Quotas::default()).await;
+            for round in 0..rounds {
+                burst(world, std::slice::from_ref(&first), &format!("m{round}"), 20).await;
+            }
+            let mut bytes = 0;
+            for machine in world.living(Kind::Machine) {
+                world.call(Ask::Request(roost_sim::Work::Disk).of(&machine)).await.unwrap();
+                world.call(Ask::Suspend.of(&machine)).await.unwrap();
+                let log = roost_types::LogName::machine(&machine);
+                let saved = world.oracle().tail(&log).unwrap().machine().unwrap().saved.clone();
+                bytes += roost_chunks::Manifest::stored_bytes_in(
+                    &[&saved.memory, &saved.devices, &saved.disk],
+                    &log,
+                );
+            }
+            world.pass_ms(60_000).await;
+            let held = usage(&first).await.held;
+            assert_eq!((held.machines, held.stored_bytes), (20 * rounds, bytes));
+        });
+    }
+}

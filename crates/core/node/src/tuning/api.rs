@@ -97,5 +97,14 @@ pub const MAX_QUEUED_RESERVATIONS: usize = 4096;
 pub const USAGE_SAMPLED_EVERY: Duration = Duration::from_secs(1);
 /// How often it adds that to its record in the bucket. A crash loses what it has not added.
 pub const USAGE_WRITTEN_EVERY: Duration = Duration::from_secs(15);
-/// For how long a host goes by the usage records that it has read.
+/// For how long an exiting host tries to add the rest.
+pub const LAST_USAGE_WRITTEN_WITHIN: Duration = Duration::from_secs(4);
+/// How many of its machines a host lists one by one there. This bounds what a reader fetches for each host.
+pub const MAX_MACHINES_LISTED: usize = 512;
+/// For how long it goes on listing one that has moved, so that the new owner has time to.
+pub const MOVED_MACHINE_LISTED_FOR: Duration = Duration::from_secs(300);
+/// In a large fleet a host keeps the records longer, by a millisecond for so many machines, up to the most.
+pub const LISTED_MACHINES_READ_PER_MS: usize = 10;
+pub const USAGE_KNOWN_AT_MOST: Duration = Duration::from_secs(30);
+/// For how long a host checks quotas by the usage records that it has read.
 pub const USAGE_KNOWN_FOR: Duration = Duration::from_secs(5);

@@ -30,9 +30,7 @@ impl<'a> Exit<'a> {
         tracing::info!("handing over every machine");
         let (env, began) = (&self.dispatcher.env, self.dispatcher.env.now());
         let outcome = self.give_up_machines().await;
-        let meter = self.node.clone();
-        env.spawn(async move { meter.write_usage().await });
-        env.sleep(EXIT_GRACE).await;
+        tokio::join!(self.node.write_last_usage(), env.sleep(EXIT_GRACE));
         let signalled = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN);
         let _ = env.timeout_at(began + self.linger, signalled).await;
         self.stop_serving(env.now().min(began + self.linger)).await;
@@ -52,7 +50,7 @@ impl<'a> Exit<'a> {
         let clients_gone = self.stop_serving(env.now() + self.linger);
         let ready = async {
             clients_gone.await;
-            let _ = env.timeout(EXIT_GRACE, node.write_usage()).await;
+            node.write_last_usage().await;
             node.promise_to_restart().await;
         };
         tokio::select! {

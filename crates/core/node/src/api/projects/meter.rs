@@ -3,23 +3,22 @@
 //! It samples, so neither a request nor a wake does anything for it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_chunks::Manifest;
-use roost_driver::Guest;
 use roost_fence::FenceError;
-use roost_fence::record::Machine;
-use roost_fence::usage::{Held, HostUsage, Spent};
+use roost_fence::usage::{HostUsage, Spent};
 use roost_store::Class;
-use roost_types::{IncarnationId, LogName, Name, Result};
+use roost_types::tuning::SHORT_PAUSE;
+use roost_types::{IncarnationId, LogName, Name, Result, Row};
 
 use super::Node;
-use crate::tuning::api::{USAGE_SAMPLED_EVERY, USAGE_WRITTEN_EVERY};
+use super::stored::{Measured, list};
+use crate::tuning::api::{LAST_USAGE_WRITTEN_WITHIN, USAGE_SAMPLED_EVERY, USAGE_WRITTEN_EVERY};
 
-/// Only a host and the one that replaces it add to one record at the same time.
-const ADDITIONS_REMEMBERED: usize = 16;
+/// Only hosts of one name add to one record.
+const ADDITIONS_REMEMBERED: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Meter {
@@ -33,7 +32,7 @@ struct Writer {
     /// An addition, with its id, that is sent again until it is known to have landed.
     in_doubt: Option<(u64, BTreeMap<Name, Spent>)>,
     /// What the record was last told that this host has, and under which incarnation.
-    held: BTreeMap<Name, Held>,
+    held: Arc<BTreeMap<Name, Measured>>,
     holder: Option<IncarnationId>,
 }
 
@@ -44,21 +43,25 @@ impl Node {
         let write = async {
             loop {
                 self.env().sleep(USAGE_WRITTEN_EVERY).await;
-                self.write_usage().await;
+                // A host of the same name may have written at the same moment.
+                if self.write_usage().await.is_err()
+                    && let Err(error) = self.write_usage().await
+                {
+                    tracing::warn!(%error, "cannot record projects' usage yet");
+                }
             }
         };
         futures::join!(self.sample_usage(), write);
     }
 
     async fn sample_usage(&self) {
-        // A paused guest keeps its process, and so the time that has been counted of it.
-        let mut counted = BTreeMap::<Name, (Weak<dyn Guest>, u64)>::new();
         let mut last = self.env().now();
         loop {
             self.env().sleep(USAGE_SAMPLED_EVERY).await;
             let now = self.env().now();
             // While a host is stopped, its guests serve nobody.
             let passed = (now - std::mem::replace(&mut last, now)).min(5 * USAGE_SAMPLED_EVERY);
+            let mut counted = self.host.counted_cpu_ms.lock();
             counted.retain(|_, (guest, _)| guest.strong_count() > 0);
             for (name, project, guest) in self.local().machines.running_for_projects() {
                 let (ms, this) = (|time: Duration| time.as_millis() as u64, Arc::downgrade(&guest));
@@ -72,37 +75,52 @@ impl Node {
         }
     }
 
+    /// Adds all that this host has yet to record, as it exits.
+    pub async fn write_last_usage(&self) {
+        let writing = async {
+            // The first write may only repeat an addition that was in doubt.
+            let mut writes =
+                1 + usize::from(self.state.projects.meter.writer.lock().await.in_doubt.is_some());
+            while writes > 0 {
+                match self.write_usage().await {
+                    Ok(()) => writes -= 1,
+                    Err(_) => self.env().sleep(SHORT_PAUSE).await,
+                }
+            }
+        };
+        if self.env().timeout(LAST_USAGE_WRITTEN_WITHIN, writing).await.is_err() {
+            tracing::warn!("cannot record projects' latest usage");
+        }
+    }
+
     /// Adds to this host's usage record what it lacks. If that fails, the next call does it.
-    pub async fn write_usage(&self) {
+    async fn write_usage(&self) -> Result<()> {
         let mut writer = self.state.projects.meter.writer.lock().await;
-        let (node, holder) = (self.clone(), Some(self.local().id()));
-        let held = self.env().offload(move || node.held_here()).await;
+        let (node, holder) = (self.clone(), self.local().id());
+        let held = Arc::new(self.env().offload(move || node.held_here()).await);
         if writer.in_doubt.is_none() {
             let fresh = std::mem::take(&mut *self.state.projects.meter.fresh.lock());
-            if fresh.is_empty()
-                && held == writer.held
-                && (held.is_empty() || holder == writer.holder)
-            {
-                return;
+            let is_same_holder = held.is_empty() || Some(holder) == writer.holder;
+            if fresh.is_empty() && held == writer.held && is_same_holder {
+                return Ok(());
             }
             writer.in_doubt = Some((self.env().random(), fresh));
         }
         let addition = writer.in_doubt.as_ref().expect("it has just been set");
-        if let Err(error) = self.in_time(self.add_usage(addition, holder, &held)).await {
-            return tracing::warn!(%error, "cannot record projects' usage yet");
-        }
-        *writer = Writer { in_doubt: None, held, holder };
+        self.in_time(self.add_usage(addition, holder, held.clone())).await?;
+        *writer = Writer { in_doubt: None, held, holder: Some(holder) };
+        Ok(())
     }
 
     async fn add_usage(
         &self,
         (id, more): &(u64, BTreeMap<Name, Spent>),
-        holder: Option<IncarnationId>,
-        held: &BTreeMap<Name, Held>,
+        holder: IncarnationId,
+        held: Arc<BTreeMap<Name, Measured>>,
     ) -> Result<(), FenceError> {
-        let (fence, host) = (self.local().fence.clone(), &self.host.config.host);
+        let (fence, host) = (&self.host.fence, &self.host.config.host);
         let (record, etag) = fence.read_usage(host, Class::Flush).await?.unzip();
-        let mut record = HostUsage { holder, held: held.clone(), ..record.unwrap_or_default() };
+        let mut record: HostUsage = record.unwrap_or_default();
         if !record.additions.contains(id) {
             record.additions.drain(..record.additions.len().saturating_sub(ADDITIONS_REMEMBERED));
             record.additions.push(*id);
@@ -110,42 +128,23 @@ impl Node {
                 *record.spent.entry(project.clone()).or_default() += spent;
             }
         }
-        Ok(fence.write_usage(host, &record, etag).await.map(drop)?)
+        let (gossip, now_unix_ms) = (self.host.gossip.clone(), self.unix_time_ms());
+        let listing = move || {
+            let row = |name: &Name| gossip.get(&LogName::machine(name));
+            list(&mut record, holder, &held, row, |id| !gossip.has_ended(id), now_unix_ms);
+            record
+        };
+        Ok(fence.write_usage(host, &self.env().offload(listing).await, etag).await.map(drop)?)
     }
 
-    /// The machines that this host owns, by project.
-    fn held_here(&self) -> BTreeMap<Name, Held> {
-        let (local, mut held) = (self.local(), BTreeMap::<Name, Held>::new());
-        let mut inherited = BTreeMap::<(Name, LogName), u64>::new();
-        for row in local.gossip().rows_by(local.id()) {
-            let is_a_projects = row.machine().is_some_and(|it| it.project.is_some());
-            let record = is_a_projects.then(|| local.machines.record(row.name())).flatten();
-            let Some(machine) = record.as_deref().and_then(|it| it.machine()) else { continue };
-            let Some(project) = machine.profile.project.clone() else { continue };
-            let (stored_bytes, of_ancestors) = bytes_of(machine, &row.key);
-            // What forks keep of a deleted parent is counted by no other machine. They share it.
-            if let Some(parent) = machine.origin.as_ref().map(|it| &it.parent)
-                && local.gossip().get(parent).is_none_or(|row| row.machine().is_none())
-            {
-                let most = inherited.entry((project.clone(), parent.clone())).or_default();
-                *most = of_ancestors.max(*most);
-            }
-            let memory_mib = machine.settings.memory_mib.into();
-            *held.entry(project).or_default() += Held { machines: 1, memory_mib, stored_bytes };
-        }
-        for ((project, _), bytes) in inherited {
-            held.entry(project).or_default().stored_bytes += bytes;
-        }
-        held
+    /// The machines of projects that this host owns.
+    fn held_here(&self) -> BTreeMap<Name, Measured> {
+        let local = self.local();
+        let measure = |row: Row| {
+            row.machine()?.project.as_ref()?;
+            let measured = Measured::of(&row.key, &*local.machines.record(row.name())?)?;
+            Some((row.key.name, measured))
+        };
+        local.gossip().rows_by(local.id()).into_iter().filter_map(measure).collect()
     }
-}
-
-/// What a machine and its checkpoints keep in its own `log`, and what it shares with the machines that it
-/// was forked from. Neither includes its image.
-fn bytes_of(machine: &Machine, log: &LogName) -> (u64, u64) {
-    let spaces =
-        Vec::from_iter(machine.snapshots().flat_map(|it| [&it.memory, &it.devices, &it.disk]));
-    let shared = [&machine.saved.memory, &machine.saved.disk]
-        .map(|it| it.written_bytes() - it.live_bytes_in(log));
-    (Manifest::stored_bytes_in(&spaces, log), shared.iter().sum())
 }

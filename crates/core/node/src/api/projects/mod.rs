@@ -10,6 +10,7 @@ mod ledger;
 mod lives;
 mod meter;
 mod quotas;
+mod stored;
 mod usage;
 
 use futures::{StreamExt, TryStreamExt, stream};

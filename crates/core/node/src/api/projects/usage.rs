@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::usage::{Held, HostUsage, Spent};
-use roost_gossip::{Gossip, Status};
+use roost_gossip::Query;
 use roost_store::{Class, ETag};
 use roost_types::{HostName, Instant, Kind, Name, Result};
 
 use super::Node;
-use crate::tuning::api::{PROJECT_READS_AT_ONCE, USAGE_KNOWN_FOR};
+use super::stored::add_up;
+use crate::replica::machine_rows;
+use crate::tuning::api::{
+    LISTED_MACHINES_READ_PER_MS, PROJECT_READS_AT_ONCE, USAGE_KNOWN_AT_MOST, USAGE_KNOWN_FOR,
+};
 
 /// What a project has used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,15 +32,36 @@ pub(super) type KnownUsage = tokio::sync::Mutex<Known>;
 /// The records as this host last read them. Only those that have changed are read again.
 #[derive(Default)]
 pub(super) struct Known {
-    until: Instant,
-    records: BTreeMap<HostName, (HostUsage, ETag)>,
-    sums: Arc<BTreeMap<Name, ProjectUsage>>,
+    /// When the last reading began.
+    read_at: Option<Instant>,
+    records: BTreeMap<HostName, (Arc<HostUsage>, ETag)>,
+    /// What is wrong with a record that cannot be read.
+    damage: Option<FenceError>,
+}
+
+impl Known {
+    fn lasts(&self) -> Duration {
+        let listed: usize = self.records.values().map(|(it, _)| it.machines.len()).sum();
+        let more = Duration::from_millis((listed / LISTED_MACHINES_READ_PER_MS) as u64);
+        (USAGE_KNOWN_FOR + more).min(USAGE_KNOWN_AT_MOST)
+    }
 }
 
 impl Node {
     /// What `project` has used, or else what each has. A deleted one is included if it used anything.
     pub async fn project_usage(&self, project: Option<&Name>) -> Result<Vec<(Name, ProjectUsage)>> {
-        let of_machines = &self.use_by_machines().await?;
+        // The times would seem to fall if this went by an earlier reading, or did without a record.
+        let (records, damage) = self.usage_records(|_| Duration::ZERO).await?;
+        damage.map_or(Ok(()), Err)?;
+        let mut of_machines = BTreeMap::<Name, ProjectUsage>::new();
+        for (project, &spent) in records.iter().flat_map(|it| &it.spent) {
+            of_machines.entry(project.clone()).or_default().spent += spent;
+        }
+        let only = project.cloned();
+        for (project, held) in self.off_thread(move |node| node.held_by(only, &records)).await? {
+            of_machines.entry(project).or_default().held = held;
+        }
+        let of_machines = &of_machines;
         let names = match project {
             Some(name) if of_machines.contains_key(name) => BTreeSet::from([name.clone()]),
             Some(name) => self.quotas(name).await.map(|_| [name.clone()].into())?,
@@ -60,74 +86,63 @@ impl Node {
         .await
     }
 
-    /// What the machines and the images of `project` take up.
+    /// What the machines and the images of `project` take up. A damaged record holds up no create.
     pub(super) async fn saved_bytes(&self, project: &Name) -> Result<u64> {
-        let machines =
-            self.use_by_machines().await?.get(project).map_or(0, |it| it.held.stored_bytes);
+        let (records, _) = self.usage_records(Known::lasts).await?;
+        let (node, only) = (self.clone(), Some(project.clone()));
+        let held = self.env().offload(move || node.held_by(only, &records)).await;
+        let machines = held.get(project).map_or(0, |it| it.stored_bytes);
         Ok(machines + self.local().fence.bytes_of(project, Kind::Image).await?)
     }
 
-    async fn use_by_machines(&self) -> Result<Arc<BTreeMap<Name, ProjectUsage>>> {
+    /// What the machines of `project` amount to, or those of each project.
+    fn held_by(&self, project: Option<Name>, records: &[Arc<HostUsage>]) -> BTreeMap<Name, Held> {
+        let gossip = &self.host.gossip;
+        let has_machines = |holder| gossip.owned_by(holder) > 0;
+        let only = project.as_ref();
+        match only {
+            Some(_) => add_up(
+                records,
+                only,
+                gossip.search(Query { project: project.clone(), ..Query::default() }, None),
+                has_machines,
+            ),
+            None => add_up(records, only, machine_rows(gossip, None), has_machines),
+        }
+    }
+
+    /// Every host's record, from a reading that began no longer ago than it `lasts`, and any damage.
+    async fn usage_records(
+        &self,
+        lasts: fn(&Known) -> Duration,
+    ) -> Result<(Vec<Arc<HostUsage>>, Option<FenceError>)> {
+        let asked = self.env().now();
         self.in_time(async {
             let mut known = self.state.projects.known_usage.lock().await;
-            if self.env().now() >= known.until {
+            if known.read_at.is_none_or(|at| at + lasts(&known) <= asked) {
                 self.read_usage(&mut known).await?;
             }
-            Ok::<_, FenceError>(known.sums.clone())
+            let records = known.records.values().map(|(record, _)| record.clone());
+            Ok::<_, FenceError>((records.collect(), known.damage.clone()))
         })
         .await
     }
 
     async fn read_usage(&self, known: &mut Known) -> Result<(), FenceError> {
-        let (fence, until) = (&self.local().fence.clone(), self.env().now() + USAGE_KNOWN_FOR);
+        let (fence, began, mut damage) = (&self.local().fence.clone(), self.env().now(), None);
         let mut changed = fence.usage_versions().await?;
         changed.retain(|(host, etag)| {
             etag.is_none() || known.records.get(host).map(|it| &it.1) != etag.as_ref()
         });
-        let read = |(host, _)| async move {
-            fence.read_usage(&host, Class::Waiting).await.map(|it| (host, it))
-        };
+        let read = |(host, _)| async move { (fence.read_usage(&host, Class::Waiting).await, host) };
         let mut reads = stream::iter(changed).map(read).buffered(PROJECT_READS_AT_ONCE);
-        while let Some((host, record)) = reads.try_next().await? {
-            known.records.extend(record.map(|record| (host, record)));
-        }
-        let (gossip, mut sums) = (&self.host.gossip, BTreeMap::<Name, ProjectUsage>::new());
-        for (record, _) in known.records.values() {
-            for (project, &spent) in &record.spent {
-                sums.entry(project.clone()).or_default().spent += spent;
-            }
-            for (project, held) in still_held(gossip, record) {
-                sums.entry(project).or_default().held += held;
+        while let Some((read, host)) = reads.next().await {
+            match read {
+                Err(error) if error.is_damage() => damage = Some(error),
+                read => known.records.extend(read?.map(|(it, etag)| (host, (it.into(), etag)))),
             }
         }
-        (known.sums, known.until) = (sums.into(), until);
+        (known.read_at, known.damage) = (Some(began), damage);
         Ok(())
     }
-}
-
-/// What the writer of `record` still has. A dead one cannot say which machines others have taken, so the replica
-/// does. The record has only each project's sum of bytes, of which each machine then counts for an equal part.
-fn still_held(gossip: &Gossip, record: &HostUsage) -> BTreeMap<Name, Held> {
-    let has_any = |holder: &_| !record.held.is_empty() && gossip.owned_by(*holder) > 0;
-    let Some(holder) = record.holder.filter(has_any) else { return BTreeMap::new() };
-    if gossip.member(holder).is_some_and(|it| it.status != Status::Dead) {
-        return record.held.clone();
-    }
-    // A machine whose row another host has written may be any project's.
-    let (mut unseen, mut left) = (gossip.owned_by(holder) as u64, BTreeMap::<_, u64>::new());
-    for row in gossip.rows_by(holder) {
-        if let Some(machine) = row.machine().filter(|it| it.owner == Some(holder)) {
-            *left.entry(machine.project.clone()).or_default() += 1;
-            unseen = unseen.saturating_sub(1);
-        }
-    }
-    let mut held = record.held.clone();
-    for (project, held) in &mut held {
-        let all = held.machines.max(1);
-        let count = all.min(unseen + left.get(&Some(project.clone())).unwrap_or(&0));
-        for amount in [&mut held.machines, &mut held.memory_mib, &mut held.stored_bytes] {
-            *amount = (u128::from(*amount) * u128::from(count) / u128::from(all)) as u64;
-        }
-    }
-    held
 }

@@ -26,6 +26,9 @@ impl Owner<'_> {
             kept.adopt(self.launch(Some(devices), &Loan::new(), &CpuMeter::default())).await
         };
         let guest = self.env.timeout(THAW_TIMEOUT, adopting).await.ok()??;
+        let cpu_ms = guest.usage().map_or(0, |it| it.cpu_time.as_millis() as u64);
+        let counted = (std::sync::Arc::downgrade(&guest), cpu_ms);
+        machines.host.counted_cpu_ms.lock().insert(self.context.name.clone(), counted);
         let paused = machines.guest_memory.keep(guest, self.history);
         self.guest = Guest::Paused { resume: resume.clone(), paused, holding: None };
         is_asleep.then(|| self.settle())
