@@ -14,8 +14,7 @@ A host's record has one sum for each project. `read_usage` counted all of it for
 
 ## Fix
 
-A dead host's sum counts in proportion to the project's machines that the replica still gives it. The number of machines is then exact, and memory
-and bytes are estimates until the last is taken. Exact bytes would need a figure for each machine in every record, each of which every host reads.
+[Records list machines one by one](W542-usage-is-counted-by-host.md). A first fix scaled a dead host's sum by the machines that it still had, which was only an estimate.
 
 ## Test
 

@@ -1,16 +1,27 @@
-# W380. A project's usage can fall between two readings
+# W380. A project's usage could fall between two readings
 
-**State:** open
+**State:** fixed
 
 **Found by:** the mix `projects` of [the check from outside](../runs/outside-checks.md#4f9b157d).
 
-## Known issue
+**Reproduction:** wrong/billed-time-goes-back
 
-A reading of `awake_seconds` can be lower than one that another host gave up to 5 s before, though the times are said only to rise.
-No usage is lost. Take readings further apart, or from one host.
-`testing/blackbox/known-bugs/run W380` shows it.
+## How it showed
 
-## What has been tried
+With no fault, one host said 29 s, and the next 14 s.
 
-It needs no fault: one host said 29 s, and the next 14 s. No host's own readings fell. Each seems to keep its answer for about 5 s.
-A first test asked all hosts in step, and missed it in 3 of 5 tries. With their first readings 1.5 s apart it showed in 3 of 3.
+## Cause
+
+Each host answered from its own copy of the records for 5 s.
+
+## Fix
+
+A call goes by a reading that began after it came. Only quotas use the copy.
+
+## Test
+
+`what_forks_keep_counts_once_and_no_move_or_crash_changes_a_figure`
+
+## Cost
+
+Each call lists the records, and reads those that have changed.

@@ -25,6 +25,26 @@ The replica keeps a name's length in one byte, which leaves 60 characters for a 
 A project is known by its name and not by a random id, so an import needs no project records. In return, a delete must revoke every
 token before the name comes free, and a token that is made meanwhile revokes itself.
 
+## A project's life
+
+That was not enough: [creates, secrets and tokens all crossed into the next project of a name](../bugs/S530-next-project-inherits.md).
+
+| option | what is wrong with it |
+| --- | --- |
+| a random id in every token, request and stored name | Hosts of the last release compare a hash of the name, and an import could not rejoin its project. |
+| every create reserves in the project's record | A project with no quota would fall from 605 creates a second to 139. |
+| a create looks again afterwards, and undoes itself | A host that dies in between leaves the machine behind. |
+| the delete asks every host | A dead host may have made a machine that no other has heard of. |
+| close first, and reopen if anything is left | A delete that dies leaves a project in use closed. |
+| **the delete marks the record and lists the index, and a create takes the mark off** | A create reads the record once more, and a delete lists the whole index. |
+
+The life is the date at which the name was last freed. The record had that already, and the last release keeps it when it rewrites one.
+
+Lists and requests check a token against the replica alone, so a used name also waits until every host must refuse the old tokens. A fixed
+wait would have broken scripts that delete a project and make it again, so hosts are asked, and the 50 s pass only if one does not answer.
+
+A first version refused the operator's forks by comparing dates. That was needless, since a fork's parent is found alive after its project is read.
+
 ## Quotas
 
 | option | passes a quota by | what else |
@@ -46,6 +66,11 @@ limit without failing a guest's writes or its saves. Volumes count at their size
 Each host adds to one object under its own name every 15 s, so hosts do not contend, and a reader fetches only those that have
 changed. An object for each project would have been written by every host. Sampling once a second puts nothing on a wake's path, and is right on
 average. It misses the processor time of a guest's last second before a sleep.
+
+A record first had one sum for each project, which could not follow a machine that moved. It now lists machines, and the replica says which of
+them live. To list all of 2.4 million would have each reader fetch some 250 MB, so a host lists its 512 largest, and the rest count for their
+average. An object for each project and host would have been exact, at a write for each of them every 15 s. Shared packs are keyed by
+their commits and not by the share that a fork came from, since two shares of one parent have most of their packs in common.
 
 ## Measured
 

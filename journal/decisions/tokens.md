@@ -34,6 +34,18 @@ After a rotation an old token's tag no longer checks, and its row alone carries 
 missing, such a token gets 401 where a newer one would get a look. That can happen for some seconds after a large fleet
 is wiped, because each host reads only its own part of the bucket. So since format 3 the tag is [made with the fleet's identity](../bugs/W18-good-token-refused-after-a-new-key.md).
 
+## What is derived from a token
+
+A derived credential names the tokens behind it, and a host checks those against its replica.
+
+| choice | what lost, and why |
+| --- | --- |
+| A machine token names its maker in its claims. | To revoke each one with its maker takes thousands of writes, and a crash would leave some standing. That is still done, but only to tidy the list. |
+| The maker's id goes at the end of the list of machines. | Hosts of the last release would refuse a new variant. |
+| Leases say who reads the new access tokens, links and upload URLs, and hosts hand out the old kinds until all do. | Without that, E2B's clients would get 401 all through an upgrade. A new format would have closed the way back. |
+| A signed URL is tried with each of its project's tokens. | The SDKs make the URL, so it cannot carry an id. |
+| A tenant's link is proved with a data key. | The key that tags machine tokens is no secret. To keep the operator's old keys would let a stolen token forge links for good. |
+
 ## Measured
 
 Eight hosts of a development build (`roost dev --hosts 8`), on a shared 32-core machine at a load average near 100.

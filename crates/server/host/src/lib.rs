@@ -9,8 +9,8 @@
 //! | `dispatch` | gives each request from [`roost_listener`] to `api` or `ingress` |
 //! | `api` | serves Roost's API, E2B's API and the dashboard |
 //! | `ingress` | carries requests to guests, and their responses back |
-//! | `secrets` | keeps projects' secrets, and encrypts what must not lie in the bucket as it is |
 //! | `auth` | makes and checks tokens |
+//! | `secrets` | keeps projects' secrets, and encrypts what must not lie in the bucket as it is |
 //! | `metrics`, `error` | Prometheus metrics, and the shape of errors |
 //! | `tuning` | holds the timeouts and limits |
 

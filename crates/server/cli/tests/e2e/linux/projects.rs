@@ -119,3 +119,26 @@ async fn a_sandboxs_tokens_and_signed_urls_do_no_more_and_last_no_longer_than_th
     assert_eq!(traffic.send(&read).await.unwrap().status, 401);
     assert_eq!(refusal(traffic.delete(sandbox).await), 401);
 }
+
+#[tokio::test]
+async fn a_restart_in_place_does_not_bill_a_guests_processor_time_again() {
+    let lab = Lab::with_linux(1).await;
+    lab.make_upgradable().await;
+    let alpha = project(&lab.client(0), "alpha", json!({})).await;
+    let fields = json!({"name": "vole", "image": "base", "idle_timeout_ms": 0});
+    alpha.call(&post("/v1/machines").json(&fields)).await.unwrap();
+    let cpu_seconds = async |path: &str| {
+        let figures: Value = retried(async || alpha.call_json(&get(path)).await).await;
+        figures["cpu_seconds"].as_f64().unwrap()
+    };
+    while cpu_seconds("/v1/machines/vole/metrics").await < 3.0 {
+        lab.sh("vole", "timeout 2 sh -c 'while :; do :; done'; true").await;
+    }
+    for _ in 0..2 {
+        lab.restart_in_place(0).await;
+        lab.sh("vole", "sleep 2").await;
+    }
+    let (billed, used) =
+        (cpu_seconds("/v1/usage").await, cpu_seconds("/v1/machines/vole/metrics").await);
+    assert!(billed > 0.0 && billed <= used, "{billed} s were billed for {used} s");
+}
