@@ -105,6 +105,10 @@ pub(super) fn list(
     (record.holder, record.held, record.unlisted) = (Some(holder), held, Some(unlisted));
 }
 
+/// A project's sums so far, how many of its machines nobody lists, and the record and the index of each set
+/// of packs that the others may share.
+type Tally = (Held, u64, BTreeSet<(usize, usize)>);
+
 /// What each project, or `only` one, has of the machines in `rows`, going by all hosts' `records`.
 pub(super) fn add_up(
     records: &[Arc<HostUsage>],
@@ -127,7 +131,7 @@ pub(super) fn add_up(
             *unlisted.entry((project.clone(), is_current)).or_default() += held;
         }
     }
-    let mut projects = BTreeMap::<Name, (Held, u64, BTreeSet<_>)>::new();
+    let mut projects = BTreeMap::<Name, Tally>::new();
     for row in rows {
         let Some(machine) = row.machine() else { continue };
         let Some(project) = &machine.project else { continue };
@@ -138,23 +142,21 @@ pub(super) fn add_up(
         let stored_bytes = entry.map_or(0, |(entry, _)| entry.own_bytes);
         *held += Held { machines: 1, memory_mib: machine.most_memory_mib().into(), stored_bytes };
     }
-    let finish =
-        |(project, (mut held, not_listed, sets)): (Name, (Held, u64, BTreeSet<(usize, usize)>))| {
-            let mut shared = SharedPacks::new();
-            let sets = sets.into_iter().filter_map(|(record, set)| records[record].shared.get(set));
-            for (&key, &bytes) in sets.flatten() {
-                let most = shared.entry(key).or_default();
-                *most = bytes.max(*most);
-            }
-            held.stored_bytes += shared.values().sum::<u64>();
-            // Hosts that have lost all their machines count only until one that has some has written.
-            if let Some(sum) =
-                [true, false].iter().find_map(|&it| unlisted.get(&(project.clone(), it)))
-            {
-                let bytes = u128::from(sum.stored_bytes) * u128::from(not_listed.min(sum.machines));
-                held.stored_bytes += (bytes / u128::from(sum.machines.max(1))) as u64;
-            }
-            (project, held)
-        };
+    let finish = |(project, (mut held, not_listed, sets)): (Name, Tally)| {
+        let mut shared = SharedPacks::new();
+        let sets = sets.into_iter().filter_map(|(record, set)| records[record].shared.get(set));
+        for (&key, &bytes) in sets.flatten() {
+            let most = shared.entry(key).or_default();
+            *most = bytes.max(*most);
+        }
+        held.stored_bytes += shared.values().sum::<u64>();
+        // Hosts that have lost all their machines count only until one that has some has written.
+        if let Some(sum) = [true, false].iter().find_map(|&it| unlisted.get(&(project.clone(), it)))
+        {
+            let bytes = u128::from(sum.stored_bytes) * u128::from(not_listed.min(sum.machines));
+            held.stored_bytes += (bytes / u128::from(sum.machines.max(1))) as u64;
+        }
+        (project, held)
+    };
     projects.into_iter().map(finish).collect()
 }

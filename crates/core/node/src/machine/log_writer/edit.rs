@@ -137,27 +137,7 @@ impl Edit {
                 Arc::make_mut(&mut machine.profile).timeout_unix_ms = None;
             }
             Self::Service(command) => Arc::make_mut(&mut machine.profile).service = command.clone(),
-            Self::Update(updating) => {
-                let update = &updating.update;
-                let new = update.apply(&machine.settings)?;
-                if new != machine.settings {
-                    let old = std::mem::replace(&mut machine.settings, new);
-                    machine.receipt.settings.get_or_insert_with(|| Box::new(old));
-                }
-                if let Some(labels) = &update.labels {
-                    Arc::make_mut(&mut machine.profile).labels.clone_from(labels);
-                }
-                if let Some(rules) = &update.egress {
-                    let rules = (!rules.is_empty()).then(|| rules.clone().into());
-                    Arc::make_mut(&mut machine.profile).egress = rules;
-                }
-                if let Some(is_on) = update.sleep_while_waiting {
-                    Arc::make_mut(&mut machine.profile).sleep_while_waiting = is_on;
-                }
-                if let Some(period_s) = update.wake_every_s {
-                    schedule::set(machine, period_s, now_unix_ms);
-                }
-            }
+            Self::Update(updating) => apply_update(&updating.update, machine, now_unix_ms)?,
             Self::KeepRunning { drops_timeout } => {
                 machine.keeps_running = true;
                 Arc::make_mut(&mut machine.profile).timeout_unix_ms.take_if(|_| *drops_timeout);
@@ -210,6 +190,28 @@ impl Edit {
         let forked = Forked { snapshot, origin, parent_epoch: writer.last().epoch };
         Ok(Detail::Shared(Box::new(forked), machine.profile.clone()))
     }
+}
+
+fn apply_update(update: &Update, machine: &mut Machine, now_unix_ms: u64) -> Result<(), Error> {
+    let new = update.apply(&machine.settings)?;
+    if new != machine.settings {
+        let old = std::mem::replace(&mut machine.settings, new);
+        machine.receipt.settings.get_or_insert_with(|| Box::new(old));
+    }
+    if let Some(labels) = &update.labels {
+        Arc::make_mut(&mut machine.profile).labels.clone_from(labels);
+    }
+    if let Some(rules) = &update.egress {
+        let rules = (!rules.is_empty()).then(|| rules.clone().into());
+        Arc::make_mut(&mut machine.profile).egress = rules;
+    }
+    if let Some(is_on) = update.sleep_while_waiting {
+        Arc::make_mut(&mut machine.profile).sleep_while_waiting = is_on;
+    }
+    if let Some(period_s) = update.wake_every_s {
+        schedule::set(machine, period_s, now_unix_ms);
+    }
+    Ok(())
 }
 
 /// What a fork of the checkpoint `id`, or else of `moment`, starts from. With it comes the open
