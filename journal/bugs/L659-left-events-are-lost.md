@@ -22,6 +22,8 @@
 
 **Reproduction:** lost/old-host-keeps-left-events-from-being-taken
 
+**Reproduction:** lost/successor-misses-left-events
+
 ## How it showed
 
 After the fix of [W420](W420-planned-restart-drops-webhook-events.md), events were lost if their heir crashed, if a successor started just before they were left, if the host had

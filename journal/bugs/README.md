@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 306: 287 fixed, 7 open, 12 assumed.
+There are 332: 314 fixed, 6 open, 12 assumed.
 
 ## Lost data
 
@@ -82,7 +82,17 @@ There are 306: 287 fixed, 7 open, 12 assumed.
 | L147 | [Saved memory that no host could resume was thrown away](L147-unresumable-memory-is-thrown-away.md) | fixed |  |
 | L192 | [Keys that had expired could not be replaced without losing the guests' memory](L192-expired-keys-cost-guests-their-memory.md) | fixed |  |
 | L202 | [A flush could act again after it had been answered, and give up saved memory](L202-dropped-try-acts-late.md) | fixed |  |
+| L620 | [A kill dropped a healthy guest's files in an outage or on a slow link](L620-kill-drops-a-healthy-guests-files.md) | fixed |  |
+| L621 | [An outage killed a sandbox whose client kept putting its timeout off](L621-outage-kills-a-sandbox-that-is-kept-alive.md) | fixed |  |
+| L622 | [A snapshot that was retried after a crash saved the older state](L622-retried-snapshot-saves-the-older-state.md) | fixed |  |
+| L623 | [A guest that had freed much memory lost its processes in a crash](L623-freed-memory-costs-processes.md) | fixed |  |
+| L624 | [A neighbour's large save cost a flush its memory](L624-neighbours-save-costs-a-flush-its-memory.md) | fixed |  |
+| L627 | [A checkpoint that waited behind a flush had no memory](L627-checkpoint-behind-a-flush-has-no-memory.md) | fixed |  |
+| L628 | [A restore that had been given up followed a move, and undid a flushed write](L628-given-up-restore-follows-a-move.md) | fixed |  |
+| L629 | [E2B's fork of a sandbox with a volume lost its processes](L629-e2b-fork-with-a-volume-loses-its-processes.md) | fixed |  |
 | L654 | [The guide's HAProxy made broken uploads look whole, and had commands run twice](L654-guides-balancer-breaks-promises.md) | fixed |  |
+| L659 | [A planned exit could still lose a webhook's events](L659-left-events-are-lost.md) | fixed |  |
+| L660 | [A tunnel dropped what its client had sent, and closed as a success](L660-tunnel-drops-what-was-sent.md) | fixed |  |
 
 ## Security
 
@@ -110,6 +120,7 @@ There are 306: 287 fixed, 7 open, 12 assumed.
 | S13 | [A revoked token's stream went on holding its machine while its client read nothing](S13-unread-stream-outlives-its-token.md) | fixed | yes |
 | S14 | [A machine token swamped the bucket with `Roost-Moved-From`](S14-questions-about-moves-swamp-the-bucket.md) | fixed | yes |
 | S146 | [A KVM fleet could emulate its guests, and nobody was told](S146-kvm-fleet-emulates-unnoticed.md) | fixed |  |
+| S505 | [A project's uploads had the operator's connections cut](S505-uploads-count-as-the-operators.md) | fixed |  |
 | S650 | [One client got another's answer, or read its body](S650-answer-goes-to-another-client.md) | fixed |  |
 | S657 | [A client could forge its address with `X_Forwarded_For`](S657-forwarded-header-with-underscores.md) | fixed |  |
 
@@ -209,11 +220,13 @@ There are 306: 287 fixed, 7 open, 12 assumed.
 | W270 | [A new project could use a secret of the deleted project whose name it took](W270-namesake-project-uses-a-remembered-secret.md) | fixed |  |
 | W280 | [A download that broke off left part of a new file under its name](W280-broken-download-leaves-part-of-a-new-file.md) | fixed |  |
 | W380 | [A project's usage can fall between two readings](W380-usage-falls-between-two-readings.md) | open |  |
-| W381 | [A suspend can end a probe's tunnel as if its data had ended](W381-suspend-ends-a-probes-tunnel-cleanly.md) | open |  |
+| W381 | [A suspend ended a probe's tunnel as if its data were complete](W381-suspend-ends-a-probes-tunnel-cleanly.md) | fixed |  |
 | W420 | [A planned restart dropped the events that awaited a webhook](W420-planned-restart-drops-webhook-events.md) | fixed |  |
 | W421 | [A guest with `sleep_while_waiting` could stay awake past its project's cap](W421-waiting-guest-passes-its-awake-cap.md) | fixed |  |
 | W422 | [gRPC clients misread Roost's own errors](W422-grpc-clients-misread-errors.md) | fixed |  |
 | W423 | [`ssh vole yes` never ended after its reader had](W423-ssh-command-outlives-its-reader.md) | fixed |  |
+| W509 | [A busy registry was said to refuse the password](W509-busy-registry-is-said-to-refuse.md) | fixed |  |
+| W630 | [A template lacked files that its snapshot had](W630-template-lacks-files-of-its-snapshot.md) | fixed |  |
 | W655 | [A gRPC call that its server cancelled was called unavailable, and so repeated](W655-cancelled-grpc-call-is-unavailable.md) | fixed |  |
 | W658 | [A guest's own `Server-Timing` was dropped](W658-guests-server-timing-is-dropped.md) | fixed |  |
 
@@ -259,6 +272,11 @@ There are 306: 287 fixed, 7 open, 12 assumed.
 | H111 | [A host that refused an upload unread closed the connection without saying so](H111-refused-upload-closes-without-saying.md) | fixed |  |
 | H119 | [A flush that had stalled was answered after 11 s](H119-stalled-flush-is-answered-late.md) | fixed |  |
 | H174 | [A repeated fork got 503, though it had made a machine](H174-refused-fork-was-born.md) | fixed |  |
+| H500 | [A project's volume with a long name ended every host](H500-long-name-ends-every-host.md) | fixed |  |
+| H501 | [A panic in one call or pull ended the host](H501-panic-in-a-call-ends-the-host.md) | fixed |  |
+| H502 | [A short Dockerfile took all of a host's memory, or its guests' threads](H502-recipe-has-no-budget.md) | fixed |  |
+| H503 | [A registry's error took gigabytes of a host's memory](H503-registrys-answer-takes-gigabytes.md) | fixed |  |
+| H504 | [One project's slow calls shut every other project out of a host](H504-one-project-takes-every-turn.md) | fixed |  |
 | H652 | [A kept connection starved other requests to a server with one thread](H652-kept-connection-starves-others.md) | fixed |  |
 
 ## Other broken promises
@@ -339,6 +357,14 @@ There are 306: 287 fixed, 7 open, 12 assumed.
 | P382 | [A boot can leave a Linux machine's commands far too little memory](P382-boot-gives-commands-too-little-memory.md) | open |  |
 | P383 | [An event stream can skip the events of a host that was cut off](P383-stream-skips-events-of-a-cut-off-host.md) | open |  |
 | P384 | [A starting host leaves no audit line for a project's call](P384-starting-host-writes-no-audit-line.md) | open |  |
+| P506 | [Lists of secrets, or of machines by label, took gigabytes](P506-lists-take-gigabytes.md) | fixed |  |
+| P507 | [A busy project erased others' events from the operator's list](P507-busy-project-erases-the-operators-events.md) | fixed |  |
+| P508 | [A pull never sent its password to a registry that also has public images](P508-pull-never-sends-its-password.md) | fixed |  |
+| P510 | [An import with a large disk filled the filesystem of the host's cache](P510-import-fills-the-disk.md) | fixed |  |
+| P625 | [A save of many zeros failed on a sound bucket](P625-save-of-zeros-fails.md) | fixed |  |
+| P626 | [Freed memory stayed in every later save](P626-freed-memory-stays-saved.md) | fixed |  |
+| P631 | [A machine with a volume could not be committed while a command ran](P631-commit-fails-while-a-command-runs.md) | fixed |  |
 | P651 | [One client's 500 cost another its POST](P651-one-clients-error-loses-anothers-post.md) | fixed |  |
 | P653 | [A server that hung up was taken for a lost host](P653-hang-up-holds-up-neighbours.md) | fixed |  |
 | P656 | [A refused HEAD was malformed in HTTP/2](P656-refused-head-breaks-in-http2.md) | fixed |  |
+| P661 | [A tunnel was cut if its reader paused for over a minute](P661-paused-reader-loses-its-tunnel.md) | fixed |  |

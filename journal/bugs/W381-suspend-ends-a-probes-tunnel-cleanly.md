@@ -1,16 +1,27 @@
-# W381. A suspend can end a probe's tunnel as if its data had ended
+# W381. A suspend ended a probe's tunnel as if its data were complete
 
-**State:** open
+**State:** fixed
 
-**Found by:** the mix `access` of [the check from outside](../runs/outside-checks.md#4f9b157d).
+**Found by:** a separate test of the record of requests.
 
-## Known issue
+**Reproduction:** wrong/cut-tunnel-looks-complete
 
-If a probe is suspended while a slow client reads from a tunnel to it, the client is told that the data has ended, against `tunnels`.
-It has not been seen with Linux machines.
-`testing/blackbox/known-bugs/run W381` shows it.
+## How it showed
 
-## What has been tried
+A client that was behind with reading got 4 of 60 MiB, and `roost proxy` exited with 0.
 
-In one run 23 downloads ended cleanly with bytes missing, each after a suspend. Crashes, moves and the suspend of a quiet tunnel showed as breaks.
-So did two suspends, a forced reboot and a delete of a Linux machine.
+## Cause
+
+The kernel closes a killed process's Unix sockets in good order.
+
+## Fix
+
+The end of a probe's data is a reset if its process has begun to exit.
+
+## Test
+
+`a_suspend_is_a_break_to_a_tunnels_client_that_is_behind_with_reading`
+
+## Cost
+
+A host reads a file in `/proc` whenever a probe closes a connection.

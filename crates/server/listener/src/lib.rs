@@ -33,7 +33,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use http::{Request, Response, Version};
 use roost_peer::STREAM_ACK_TIMEOUT_MS;
@@ -158,7 +158,9 @@ async fn serve_http(
     let stream = WatchedStream::new(stream, socket.clone());
     let stream = HalfClosable::new(stream, socket.clone(), account.clone(), exchange.clone());
     let next_id = AtomicU64::new(RandomState::new().hash_one(from));
+    let may_be_upgraded = AtomicBool::new(false);
     let respond = |mut request: Request<_>| {
+        may_be_upgraded.store(asks_for_websocket(&request), Relaxed);
         socket.attach(request.extensions_mut());
         request.extensions_mut().insert(TraceId(next_id.fetch_add(1, Relaxed)));
         let client = guessing::is_for_output(request.uri().path())
@@ -209,16 +211,33 @@ async fn serve_http(
         age.begin_batch();
         serving.as_mut().poll(context)
     });
-    let mut reader = PausedReader::new(&socket, STREAM_ACK_TIMEOUT_MS, READER_CHECK_INTERVAL);
-    let serving = async {
-        tokio::select! {
-            biased;
-            () = repoll_on_self_wake(serving) => {}
-            never = reader.watch() => match never {},
-        }
-        stop.run_until_cancelled(reader.finish()).await;
-    };
+    let serving = with_paused_reader(serving, &socket, stop, &may_be_upgraded);
     received.unless_cut(account.unless_cut(kept_bodies.outlast(serving))).await;
     // A WebSocket outlives this task, which alone could cut it. It counts as a request in flight.
     received.close();
+}
+
+/// Runs `serving`, and keeps the connection of a client that only pauses, then and afterwards.
+async fn with_paused_reader(
+    serving: impl Future<Output = ()>,
+    socket: &Arc<Connection>,
+    stop: &CancellationToken,
+    may_be_upgraded: &AtomicBool,
+) {
+    let mut reader = PausedReader::new(socket, STREAM_ACK_TIMEOUT_MS, READER_CHECK_INTERVAL);
+    tokio::select! {
+        biased;
+        () = repoll_on_self_wake(serving) => {}
+        never = reader.watch() => match never {},
+    }
+    if may_be_upgraded.load(Relaxed) {
+        tokio::spawn(reader.watch_until_closed());
+    } else {
+        stop.run_until_cancelled(reader.finish()).await;
+    }
+}
+
+fn asks_for_websocket<B>(request: &Request<B>) -> bool {
+    let protocol = request.headers().get(http::header::UPGRADE);
+    protocol.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"websocket"))
 }

@@ -159,7 +159,7 @@ pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {
     }
 
     /// How many written bytes the guest has yet to take, on a stream that may lose them once it is
-    /// dropped or its guest sleeps. A flush waits until there are none.
+    /// dropped or its guest sleeps. A flush waits until there are none, and fails if they are lost.
     fn queued_bytes(&self) -> usize {
         0
     }

@@ -19,13 +19,21 @@ pub struct ProcessUsage {
 impl ProcessUsage {
     /// Asks the kernel, which takes some microseconds.
     pub fn of(pid: u32) -> Option<Self> {
-        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        // The fields are counted from the one after the program's name, which may have any text.
-        let fields = stat.rsplit_once(") ")?.1.split(' ');
-        let field = |number| fields.clone().nth(number)?.parse::<u32>().ok();
+        let field = stat_of(pid)?;
         Some(Self {
             cpu_time: TICK * field(11)? + TICK * field(12)?,
             resident_bytes: u64::from(field(21)?) * PAGE_BYTES as u64,
         })
     }
+}
+
+/// Whether a process has gone, or has begun to exit. It begins before any of its files is closed.
+pub(crate) fn is_ending(pid: u32) -> bool {
+    stat_of(pid).and_then(|field| field(6)).is_none_or(|flags| flags & libc::PF_EXITING as u32 != 0)
+}
+
+/// The numbers in a process's `stat`, counted from the field after its program's name, which may have any text.
+fn stat_of(pid: u32) -> Option<impl Fn(usize) -> Option<u32>> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    Some(move |number| stat.rsplit_once(") ")?.1.split(' ').nth(number)?.parse().ok())
 }

@@ -3,11 +3,16 @@
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::process::Stdio;
+use std::time::Duration;
 
+use futures::{SinkExt, StreamExt};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::Role;
 
 use crate::harness::processes::{fails, succeeds};
 use crate::harness::*;
@@ -27,6 +32,26 @@ pub async fn listening(proxy: &mut Command) -> (Child, SocketAddr) {
     let mut child = proxy.arg("--listen=127.0.0.1:0").stdout(Stdio::piped()).spawn().unwrap();
     let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap();
     (child, line.unwrap().split(' ').next().unwrap().parse().unwrap())
+}
+
+type Tunnel = WebSocketStream<roost_client::Upgraded>;
+
+/// Opens a tunnel to `vole` as any program may, at a host that does not own it.
+pub async fn open_tunnel(lab: &Lab, query: &str) -> Tunnel {
+    let request = as_websocket(get(format!("/v1/machines/vole/tunnel{query}")));
+    let (_, socket) = lab.besides(lab.owner("vole").await).upgrade(&request).await.unwrap();
+    WebSocketStream::from_raw_socket(socket, Role::Client, None).await
+}
+
+/// Reads to the end, and gives the code that a browser would: 1006 if the host has sent no close.
+pub async fn close_code(mut tunnel: Tunnel) -> u16 {
+    loop {
+        match timeout(TEST_TIMEOUT, tunnel.next()).await.unwrap() {
+            Some(Ok(Message::Close(frame))) => return frame.map_or(1000, |it| it.code.into()),
+            Some(Ok(_)) => {}
+            Some(Err(_)) | None => return 1006,
+        }
+    }
 }
 
 /// A connection on which the probe has answered once.
@@ -128,4 +153,31 @@ async fn a_tunnel_needs_a_token_for_its_machine_even_if_that_is_public() {
     let stale = as_websocket(get("/v1/machines/vole/tunnel")).header("roost-if-epoch", 99);
     assert_eq!(refusal(operator.call(&stale).await), 409);
     assert_eq!(refusal(operator.call(&get("/v1/machines/vole/tunnel")).await), 422);
+}
+
+/// A tunnel on which a probe has begun to send far more than the buffers on the way can hold.
+async fn downloading() -> (Lab, Tunnel) {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    let mut tunnel = open_tunnel(&lab, "").await;
+    for text in ["GET /disk/0?count=15000 HTTP/1.1\r\nConnection: close\r\n\r\n", ""] {
+        tunnel.send(Message::binary(text)).await.unwrap();
+    }
+    tunnel.next().await.unwrap().unwrap();
+    (lab, tunnel)
+}
+
+#[tokio::test]
+async fn a_suspend_is_a_break_to_a_tunnels_client_that_is_behind_with_reading() {
+    let (lab, tunnel) = downloading().await;
+    sleep(Duration::from_secs(2)).await;
+    retried(async || lab.client(0).suspend("vole").await).await;
+    assert_eq!(close_code(tunnel).await, 1011);
+}
+
+#[tokio::test]
+async fn a_tunnels_client_may_read_nothing_for_over_a_minute() {
+    let (_lab, tunnel) = downloading().await;
+    sleep(Duration::from_secs(70)).await;
+    assert_eq!(close_code(tunnel).await, 1000);
 }

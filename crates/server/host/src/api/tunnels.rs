@@ -29,7 +29,8 @@ pub struct ToPort {
 /// Open a TCP connection to a port of a machine, as a WebSocket
 ///
 /// Each message holds up to 64 KiB of the connection's bytes, and an empty one ends its direction. The
-/// host closes with 1000 once the guest has ended its data and takes no more, and with 1011 after a break.
+/// host closes with 1000 once the guest has ended its data and taken all of the client's, and with 1011 after a
+/// break. It answers a client's own close only if the guest takes all within a minute, and otherwise hangs up.
 #[utoipa::path(get, path = "/v1/machines/{name}/tunnel", operation_id = "open_tunnel",
     tag = "machines", params(Named, ToPort, IfEpoch),
     responses((status = 101, description = "The machine runs, and has taken the connection"),

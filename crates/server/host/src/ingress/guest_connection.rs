@@ -42,8 +42,10 @@ pub enum UploadState {
     UnderWay,
     /// Its guest has all that has been sent, and its client has sent nothing lately.
     Silent,
-    /// The guest has taken all of it or has hung up, or it has broken or stalled.
-    Over,
+    /// Its guest has taken all of it.
+    Whole,
+    /// It has broken or stalled, or its guest has hung up on it.
+    Cut,
 }
 
 pub struct GuestConnection {
@@ -56,9 +58,11 @@ pub struct GuestConnection {
     may_be_spoilt: bool,
     /// Whether the current response is a 2xx. Any other says that no more of the body is wanted.
     is_accepted: bool,
+    is_tunnel: bool,
     /// The task that writes what could not be written at once, since a guest may respond before it
     /// has read everything. It returns whether the guest took all of it.
     upload: Option<AbortOnDropHandle<Result<bool, Broken>>>,
+    is_upload_cut: bool,
     /// For how long it has not moved, since the response ended.
     still_for: Duration,
     http2: Option<Box<Http2>>,
@@ -76,7 +80,9 @@ impl GuestConnection {
             may_keep: true,
             may_be_spoilt: false,
             is_accepted: false,
+            is_tunnel: false,
             upload: None,
+            is_upload_cut: false,
             still_for,
             http2: None,
         }
@@ -158,7 +164,7 @@ impl GuestConnection {
 
     /// From now on it is a 2xx that ends with the guest's data, and an upload that may outlast that.
     fn begin_tunnel(&mut self, pieces: ContentStream) {
-        (self.rest, self.may_keep, self.is_accepted) = (Rest::UntilClose, false, true);
+        (self.rest, self.may_keep, self.is_tunnel) = (Rest::UntilClose, false, true);
         self.socket.0.lock().set_unfinished(true);
         self.spawn_upload(self.socket.clone().relay(pieces));
     }
@@ -239,16 +245,17 @@ impl GuestConnection {
     fn poll_upload(&mut self, context: &mut Context<'_>) -> Result<(), Broken> {
         if let Some(Poll::Ready(ended)) = self.upload.as_mut().map(|it| it.poll_unpin(context)) {
             self.upload = None;
+            self.is_upload_cut = !matches!(ended, Ok(Ok(true)));
             self.may_keep &= ended.unwrap_or(Err(Broken))?;
         }
         Ok(())
     }
 
-    /// Whether the guest has accepted the request, and has not yet taken all of its body.
+    /// Whether the guest has accepted the request, and may not yet have taken all of its body.
     pub fn is_owed_body(&self) -> bool {
         // The queue is looked at last, since the upload may fill it just before it finishes.
         let is_writing = self.upload.as_ref().is_some_and(|upload| !upload.is_finished());
-        self.is_accepted && (is_writing || self.socket.queued_bytes() > 0)
+        self.is_tunnel || self.is_accepted && (is_writing || self.socket.queued_bytes() > 0)
     }
 
     /// Lets the upload go on after the response for a moment, and says how it then stands.
@@ -263,16 +270,19 @@ impl GuestConnection {
             // A guest that has only shut down its sending half still reads. One that has closed
             // answers the next byte with a reset.
             let is_sound = self.poll_upload(context).is_ok()
+                && !self.is_upload_cut
                 && matches!(read, Poll::Pending | Poll::Ready(Ok(0)));
             self.may_keep &= is_sound && read.is_pending();
             match (is_sound, &self.upload) {
-                (false, _) => Poll::Ready(()),
+                (false, _) => Poll::Ready(false),
                 (true, Some(_)) => Poll::Pending,
-                (true, None) => Pin::new(&mut *self.socket.0.lock()).poll_flush(context).map(drop),
+                (true, None) => {
+                    Pin::new(&mut *self.socket.0.lock()).poll_flush(context).map(|it| it.is_ok())
+                }
             }
         });
-        if tokio::time::timeout(HALF_CLOSE_TIMEOUT, ended).await.is_ok() {
-            return UploadState::Over;
+        if let Ok(is_whole) = tokio::time::timeout(HALF_CLOSE_TIMEOUT, ended).await {
+            return if is_whole { UploadState::Whole } else { UploadState::Cut };
         }
         let is_still = self.socket.progress() == before;
         self.still_for =
@@ -280,7 +290,7 @@ impl GuestConnection {
         if self.still_for >= CLIENT_STALL_TIMEOUT {
             self.may_keep = false;
             self.socket.0.lock().reset();
-            return UploadState::Over;
+            return UploadState::Cut;
         }
         let has_all_so_far = is_still && self.socket.queued_bytes() == 0;
         if has_all_so_far { UploadState::Silent } else { UploadState::UnderWay }
@@ -431,10 +441,10 @@ mod tests {
         assert!(sent.is_ok() && connection.take_whole().is_some());
         tokio::time::pause();
         let mut states = Vec::new();
-        while states.last() != Some(&UploadState::Over) {
+        while !matches!(states.last(), Some(UploadState::Whole | UploadState::Cut)) {
             states.push(connection.follow_upload().await);
         }
-        (connection.upload.is_none(), states)
+        (states.last() == Some(&UploadState::Whole), states)
     }
 
     #[tokio::test]

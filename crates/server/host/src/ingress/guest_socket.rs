@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -15,11 +15,18 @@ use roost_peer::{Broken, ContentStream, Piece};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use super::forward::Framing;
-use crate::tuning::HALF_CLOSE_TIMEOUT;
+use crate::tuning::{HALF_CLOSE_TIMEOUT, TUNNEL_READ_BYTES};
 
-/// The stream, for a reader and a writer that may be two tasks, and a count of its writes.
+/// The stream, for a reader and a writer that may be two tasks.
 #[derive(Clone)]
-pub struct Socket(pub Arc<Mutex<Stream>>, Arc<AtomicUsize>);
+pub struct Socket(pub Arc<Mutex<Stream>>, Arc<Traffic>);
+
+#[derive(Default)]
+struct Traffic {
+    writes: AtomicUsize,
+    /// Whether the client has closed its tunnel. The guest's data ends there, and the rest is discarded.
+    has_no_reader: AtomicBool,
+}
 
 impl Socket {
     pub fn new(stream: Stream) -> Self {
@@ -32,7 +39,7 @@ impl Socket {
 
     /// Changes whenever something is written, or the guest takes something.
     pub fn progress(&self) -> (usize, usize) {
-        (self.1.load(Relaxed), self.queued_bytes())
+        (self.1.writes.load(Relaxed), self.queued_bytes())
     }
 
     pub fn poll_fill(
@@ -44,7 +51,13 @@ impl Socket {
         if input.capacity() - input.len() < room / 2 {
             input.reserve(room);
         }
-        pin!(self.0.lock().read_buf(input)).poll(context)
+        let mut stream = self.0.lock();
+        if !self.1.has_no_reader.load(Relaxed) {
+            return pin!(stream.read_buf(input)).poll(context);
+        }
+        let mut discarded = [0; TUNNEL_READ_BYTES];
+        while let Poll::Ready(1..) = pin!(stream.read(&mut discarded)).poll(context)? {}
+        Poll::Ready(Ok(0))
     }
 
     /// Writes until nothing is left.
@@ -61,7 +74,7 @@ impl Socket {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 written => unsent.advance(written),
             }
-            self.1.fetch_add(1, Relaxed);
+            self.1.writes.fetch_add(1, Relaxed);
         }
         Poll::Ready(Ok(()))
     }
@@ -124,15 +137,23 @@ impl Socket {
         Ok(self.write(Buf::chain(&b"0\r\n"[..], trailers)).await)
     }
 
-    /// Writes `pieces` as they are, and then shuts down the sending half.
+    /// Writes `pieces` as they are, and then shuts down the sending half. Returns whether all were written.
     pub async fn relay(mut self, mut pieces: ContentStream) -> Result<bool, Broken> {
         self.0.lock().mark_lasting();
-        while let Some(Piece::Data(bytes)) = pieces.try_next().await?
-            && self.write(bytes).await
-        {}
+        let end = loop {
+            match pieces.try_next().await? {
+                Some(Piece::Data(bytes)) => {
+                    if !self.write(bytes).await {
+                        return Ok(false);
+                    }
+                }
+                end => break end,
+            }
+        };
         self.0.lock().set_unfinished(false);
         drop(poll_fn(|context| Pin::new(&mut self).poll_shutdown(context)).await);
-        Ok(false)
+        self.1.has_no_reader.store(end.is_some(), Relaxed);
+        Ok(true)
     }
 
     pub async fn relay_websocket(self, pieces: ContentStream) -> Result<bool, Broken> {

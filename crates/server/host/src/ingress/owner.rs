@@ -284,7 +284,7 @@ fn interrupted(why: impl Display) -> RouteError {
     RouteError::Failed(Code::Interrupted.because(why))
 }
 
-/// Lets an upload go on after its response, until it is over.
+/// Lets an upload go on after its response, and succeeds if the guest takes all of it.
 async fn finish_upload(
     permit: &mut Permit,
     connection: &mut GuestConnection,
@@ -296,10 +296,11 @@ async fn finish_upload(
             state = connection.follow_upload() => state,
             () = permit.closed() => return Err(Broken),
         };
-        if state == UploadState::Over {
-            return Ok(());
+        match state {
+            UploadState::Whole => return Ok(()),
+            UploadState::Cut => return Err(Broken),
+            _ => permit.set_silent(state == UploadState::Silent),
         }
-        permit.set_silent(state == UploadState::Silent);
     }
 }
 

@@ -9,6 +9,7 @@
 //! since its messages can tell the end of one direction from a break.
 
 use bytes::Bytes;
+use futures::future::join;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, StatusCode};
 use hyper::upgrade::OnUpgrade;
@@ -29,11 +30,13 @@ use super::grant::{self, Basis, Grant};
 use super::{Ingress, RoutedRequest, agent, deadline_of_request, headers, response};
 use crate::auth::Source;
 use crate::tuning::{
-    CLIENT_STALL_TIMEOUT, HALF_CLOSE_TIMEOUT, MAX_TUNNEL_MESSAGE_BYTES, TUNNEL_PING_INTERVAL,
-    TUNNEL_READ_BYTES, UPSTREAM_BYTES,
+    CLIENT_STALL_TIMEOUT, MAX_TUNNEL_MESSAGE_BYTES, TUNNEL_PING_INTERVAL, TUNNEL_READ_BYTES,
+    UPSTREAM_BYTES,
 };
 
 const BROKEN: &str = "the guest reset it, the machine was moved or stopped, or the token has ended";
+/// Tells the owner that the client has closed both directions.
+const CLOSED: Piece = Piece::Trailers(Bytes::from_static(b"\r\n"));
 
 /// Where in a guest a tunnel leads.
 #[derive(Clone, Copy)]
@@ -49,8 +52,8 @@ pub struct Tunnel {
     pub epoch: Epoch,
     /// Those that come with any answer of a guest's.
     pub headers: HeaderMap,
-    /// An empty piece ends the client's data. If this is dropped before that, the guest gets a reset.
-    to_guest: mpsc::Sender<Bytes>,
+    /// An empty piece or [`CLOSED`] ends the client's data. If this is dropped before that, the guest gets a reset.
+    to_guest: mpsc::Sender<Piece>,
     from_guest: ContentStream,
 }
 
@@ -69,8 +72,9 @@ impl Ingress {
         let grant = token.map(|token| Grant::new(&self.env, &self.node, Basis::Secret(token)));
         let (to_guest, sent) = mpsc::channel(1);
         let sent = stream::try_unfold(sent, async |mut sent| {
-            let bytes: Bytes = sent.recv().await.ok_or(Broken)?;
-            Ok((!bytes.is_empty()).then_some((Piece::Data(bytes), sent)))
+            let piece = sent.recv().await.ok_or(Broken)?;
+            let is_end = matches!(&piece, Piece::Data(bytes) if bytes.is_empty());
+            Ok((!is_end).then_some((piece, sent)))
         });
         let (port, bytes) = match destination {
             Destination::Port(port) => (port, Bytes::new()),
@@ -125,45 +129,63 @@ impl Tunnel {
             WebSocketStream::from_raw_socket(TokioIo::new(client), Role::Server, Some(limits));
         let (mut to_client, mut from_client) = socket.await.split();
         let account = SEND_BUFFERS.open_account();
+        // Each gives whether the client has closed the tunnel, and awaits the host's word on it.
         let inward = async {
             while let Some(Ok(message)) = from_client.next().await {
                 let _charge = account.charge(2 * message.len());
                 // A guest that takes no more may still have something to say, so no failure ends this.
                 match message {
                     Message::Binary(_) | Message::Text(_) => {
-                        drop(to_guest.send(message.into_data()).await);
+                        drop(to_guest.send(Piece::Data(message.into_data())).await);
                     }
-                    Message::Close(_) => {
-                        drop((to_guest.send(Bytes::new()).await, from_client.next().await));
-                        return sleep(HALF_CLOSE_TIMEOUT).await;
-                    }
+                    Message::Close(_) => return true,
                     _ => {}
                 }
             }
+            false
         };
+        let mut end = None;
         let outward = async {
-            let mut is_last = false;
-            while !is_last {
+            while end.is_none() {
                 let message = next_message(&mut from_guest).await;
                 let _charge = account.charge(message.len() + UPSTREAM_BYTES);
-                is_last = message.is_close();
+                if let Message::Close(Some(frame)) = &message {
+                    (end, from_guest) = (Some(frame.code), stream::empty().boxed());
+                }
                 if to_client.send(message).await.is_err() {
-                    return;
+                    return false;
                 }
             }
-            drop(from_guest);
             // A client that is behind with reading may still be sending. If the socket were closed now,
             // that would reset it, and drop the end of what the client has to read.
             sleep(CLIENT_STALL_TIMEOUT).await;
+            false
         };
         let both = async {
             tokio::select! {
-                () = inward => {}
-                () = outward => {}
+                has_closed = inward => has_closed,
+                has_closed = outward => has_closed,
             }
         };
-        account.unless_cut(both).await;
+        if account.unless_cut(both).await != Some(true) {
+            return;
+        }
+        // The library has queued an echo of the close, which would pass for success. So it leaves only once
+        // the guest has all, and otherwise the connection ends without it.
+        let is_whole = match end {
+            Some(code) => code == CloseCode::Normal,
+            None => deliver_rest(to_guest, from_guest).await,
+        };
+        if is_whole {
+            let _ = timeout(CLIENT_STALL_TIMEOUT, to_client.flush()).await;
+        }
     }
+}
+
+/// Returns whether the guest takes all that a client sent before it closed.
+async fn deliver_rest(to_guest: mpsc::Sender<Piece>, from_guest: ContentStream) -> bool {
+    let ending = join(to_guest.send(CLOSED), from_guest.try_for_each(async |_| Ok(())));
+    matches!(timeout(CLIENT_STALL_TIMEOUT, ending).await, Ok((_, Ok(()))))
 }
 
 async fn next_message(from_guest: &mut ContentStream) -> Message {

@@ -5,6 +5,7 @@
 //! The limits on connections and on unread responses still apply.
 
 use std::convert::Infallible;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use roost_peer::socket::tcp_info;
@@ -13,17 +14,17 @@ use rustix::net::sockopt::set_tcp_user_timeout;
 use super::limit::Connection;
 
 /// Watches one connection, and puts its timeout back when it is dropped.
-pub struct PausedReader<'a> {
-    connection: &'a Connection,
+pub struct PausedReader {
+    connection: Weak<Connection>,
     timeout_ms: u32,
     interval: Duration,
     is_lifted: bool,
 }
 
-impl<'a> PausedReader<'a> {
+impl PausedReader {
     /// The `interval` of the checks must be well under the socket's `timeout_ms`.
-    pub fn new(connection: &'a Connection, timeout_ms: u32, interval: Duration) -> Self {
-        Self { connection, timeout_ms, interval, is_lifted: false }
+    pub fn new(connection: &Arc<Connection>, timeout_ms: u32, interval: Duration) -> Self {
+        Self { connection: Arc::downgrade(connection), timeout_ms, interval, is_lifted: false }
     }
 
     /// Watches while the connection is being served.
@@ -41,13 +42,21 @@ impl<'a> PausedReader<'a> {
         }
     }
 
+    /// Watches a WebSocket, which other tasks serve, until they are done with it.
+    pub async fn watch_until_closed(mut self) {
+        while self.connection.strong_count() > 0 {
+            self.check();
+            tokio::time::sleep(self.interval).await;
+        }
+    }
+
     /// Lifts the timeout or puts it back, and says whether anything is still to be sent.
     fn check(&mut self) -> bool {
-        if self.connection.is_anonymous() {
+        let Some(connection) = self.connection.upgrade().filter(|it| !it.is_anonymous()) else {
             return false;
-        }
-        let Some(info) = self.connection.with_socket(tcp_info).flatten() else { return false };
-        let has_unsent = info.tcpi_notsent_bytes > 0 && !self.connection.is_reset();
+        };
+        let Some(info) = connection.with_socket(tcp_info).flatten() else { return false };
+        let has_unsent = info.tcpi_notsent_bytes > 0 && !connection.is_reset();
         // With nothing in flight, only a lack of room holds data back. One probe may be on its way.
         let has_no_room = (has_unsent && info.tcpi_unacked == 0) || info.tcpi_snd_wnd == 0;
         self.set_lifted(has_no_room && info.tcpi_probes <= 1);
@@ -55,14 +64,16 @@ impl<'a> PausedReader<'a> {
     }
 
     fn set_lifted(&mut self, is_lifted: bool) {
-        if std::mem::replace(&mut self.is_lifted, is_lifted) != is_lifted {
+        if std::mem::replace(&mut self.is_lifted, is_lifted) != is_lifted
+            && let Some(connection) = self.connection.upgrade()
+        {
             let timeout_ms = if is_lifted { 0 } else { self.timeout_ms };
-            self.connection.with_socket(|socket| set_tcp_user_timeout(socket, timeout_ms));
+            connection.with_socket(|socket| set_tcp_user_timeout(socket, timeout_ms));
         }
     }
 }
 
-impl Drop for PausedReader<'_> {
+impl Drop for PausedReader {
     fn drop(&mut self) {
         self.set_lifted(false);
     }

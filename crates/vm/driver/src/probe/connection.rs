@@ -19,6 +19,8 @@ use super::sys::{queued_bytes, read_into, watch};
 /// A Unix stream socket that does not block.
 pub struct Connection {
     socket: AsyncFd<OwnedFd>,
+    /// The guest's process.
+    pid: u32,
     /// A second descriptor of the socket, while a write waits for room.
     room: Option<AsyncFd<OwnedFd>>,
     /// How much of the request in hand has been written.
@@ -26,8 +28,8 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(socket: OwnedFd) -> io::Result<Self> {
-        Ok(Self { socket: watch(socket, Interest::READABLE)?, room: None, written_bytes: 0 })
+    pub fn new(socket: OwnedFd, pid: u32) -> io::Result<Self> {
+        Ok(Self { socket: watch(socket, Interest::READABLE)?, pid, room: None, written_bytes: 0 })
     }
 }
 
@@ -48,9 +50,14 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let room = buffer.remaining();
         loop {
             let mut ready = ready!(self.socket.poll_read_ready(context))?;
             match read_into(self.socket.get_ref(), buffer) {
+                // The kernel closes a dead process's sockets in good order.
+                Ok(()) if buffer.remaining() == room && crate::usage::is_ending(self.pid) => {
+                    return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
+                }
                 Ok(()) => {
                     // A short read has emptied the socket, and there is no need to hear that again.
                     if buffer.remaining() > 0 {

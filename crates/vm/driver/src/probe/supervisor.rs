@@ -202,7 +202,7 @@ impl Guest for ProbeGuest {
         }
         let room = self.outbox.reserve().await.map_err(|_| GuestError::Gone)?;
         let (ours, theirs) = socket_pair(SocketType::STREAM).map_err(GuestError::unavailable)?;
-        let ours = Connection::new(ours).map_err(GuestError::unavailable)?;
+        let ours = Connection::new(ours, self.pid).map_err(GuestError::unavailable)?;
         room.send((ToGuest::Connect, Some(theirs)));
         Ok(Box::new(ours))
     }

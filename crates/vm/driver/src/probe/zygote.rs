@@ -144,7 +144,7 @@ impl Zygote {
             memory: GuestMemory::new(process, userfaultfd)?,
             channel,
             inbox,
-            connection: Connection::new(connection)?,
+            connection: Connection::new(connection, process.pid.cast_unsigned())?,
         })
     }
 }

@@ -179,7 +179,9 @@ impl AsyncWrite for Connection {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_delivered(context).map(Ok)
+        std::task::ready!(self.poll_delivered(context));
+        let is_whole = self.shared.stack.lock().socket(self.handle).send_queue() == 0;
+        Poll::Ready(is_whole.then_some(()).ok_or(io::ErrorKind::BrokenPipe.into()))
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {

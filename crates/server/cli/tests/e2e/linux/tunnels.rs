@@ -1,12 +1,14 @@
 //! What a Linux guest's own servers see of tunnels, links and clients.
 
+use futures::{SinkExt, StreamExt};
 use rand::RngCore;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::Message;
 
 use super::*;
 use crate::links::cookie_of;
-use crate::tunnels::{cli_elsewhere, listening, until_reset};
+use crate::tunnels::{cli_elsewhere, close_code, listening, open_tunnel, until_reset};
 
 const ECHO_HEADERS: &str = "
 import http.server
@@ -48,6 +50,36 @@ async fn each_direction_of_a_tunnel_ends_by_itself_and_a_cut_is_no_end() {
     let connection = greeted("echo at the end\nhalf").await;
     retried(async || lab.client(0).suspend("vole").await).await;
     assert_eq!(until_reset(connection).await, "");
+}
+
+#[tokio::test]
+async fn a_tunnel_ends_well_only_once_its_guest_has_taken_all_whichever_side_closes_first() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "").await;
+    succeeds(lab.cli("exec vole -- python3 -c").arg(include_str!("tcp_server.py"))).await;
+    for (client_closes, is_cut) in [(true, true), (false, true), (true, false), (false, false)] {
+        let mut tunnel = open_tunnel(&lab, "?port=7000").await;
+        assert_eq!(tunnel.next().await.unwrap().unwrap().into_data(), ">");
+        let line = if client_closes { "read when told\n" } else { "end, and read when told\n" };
+        tunnel.send(Message::binary(line)).await.unwrap();
+        for _ in 0..5 {
+            tunnel.send(Message::binary(vec![0; 60_000])).await.unwrap();
+        }
+        let end = if client_closes { Message::Close(None) } else { Message::binary("") };
+        tunnel.send(end).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        if is_cut {
+            retried(async || lab.client(0).suspend("vole").await).await;
+        }
+        lab.sh("vole", "touch /tmp/read").await;
+        let expected = if is_cut { if client_closes { 1006 } else { 1011 } } else { 1000 };
+        assert_eq!(close_code(tunnel).await, expected);
+        if !is_cut {
+            let heard = "until readlink /tmp/heard; do sleep 0.1; done; rm /tmp/heard";
+            assert_eq!(lab.sh("vole", heard).await, "300000");
+        }
+        lab.sh("vole", "rm /tmp/read").await;
+    }
 }
 
 #[tokio::test]
