@@ -146,11 +146,39 @@ async fn edits_of_the_hosts_file_outlast_a_reboot_and_a_fork() {
 async fn cp_copies_a_pipe() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "").await;
-    let mut talk = Talk::start(lab.cli("cp /dev/stdin vole:piped"));
-    talk.say("through a pipe").await;
-    talk.child.stdin = None;
-    assert_eq!(talk.end().await, (0, String::new()));
-    assert_eq!(lab.sh("vole", "cat piped").await, "through a pipe");
+    lab.sh("vole", "install -m 640 /dev/null old").await;
+    for (name, mode) in [("piped", "600"), ("old", "640")] {
+        let mut talk = Talk::start(lab.cli(&format!("cp /dev/stdin vole:{name}")));
+        talk.say("through a pipe").await;
+        talk.child.stdin = None;
+        assert_eq!(talk.end().await, (0, String::new()));
+        assert_eq!(lab.sh("vole", &format!("cat {name}")).await, "through a pipe");
+        assert_eq!(lab.sh("vole", &format!("stat -c %a {name}")).await, mode);
+    }
+}
+
+#[tokio::test]
+async fn cp_follows_no_link_in_the_machine_that_was_not_named_and_keeps_directories_read_only() {
+    let lab = lab("").await;
+    let here = async |script: &str| {
+        succeeds(Command::new("bash").args(["-ec", script]).current_dir(lab.dir())).await
+    };
+    here("mkdir -p tree/in/way; echo new | tee tree/in/small >tree/in/way/data; truncate -s 3M tree/large").await;
+    lab.sh("vole", "mkdir -p tree/in own; echo old >own/data; ln -s ~/own tree/in/way").await;
+    lab.sh("vole", "ln -s ~/own/data tree/large; ln -s ~/own/data tree/in/small").await;
+    for words in ["cp tree vole:", "cp tree/large vole:tree"] {
+        assert!(fails(&mut lab.cli(words)).await.contains("is a symbolic link"), "{words}");
+    }
+    lab.sh("vole", "rm tree/in/way").await;
+    text(&lab, "cp tree vole:").await;
+    assert_eq!(lab.sh("vole", "cat own/data tree/in/small; find tree -type l").await, "old\nnew");
+
+    lab.sh("vole", "chmod 555 tree/in; chmod 500 tree/in/way").await;
+    for _ in 0..2 {
+        text(&lab, "cp vole:tree/. back").await;
+        assert_eq!(here("find back -type d ! -perm -200").await, "back/in\nback/in/way\n");
+    }
+    here("chmod -R u+w back").await;
 }
 
 #[tokio::test]

@@ -10,18 +10,24 @@ use futures::TryStreamExt;
 use http::Method;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
+use roost_agent::protocol::Blob;
 use roost_agent::protocol::filesystem::{
     Batch, Contents, Entry, Found, Kind, Listing, Paths, exactly,
 };
-use roost_agent::protocol::{Blob, Code};
 use roost_agent::{Staged, replace_with_link};
 use rustix::fs::OFlags;
 
-use super::super::{Body, is_fault, printable};
+use super::super::{Body, printable};
 use super::{BYTES_TYPE, Copying, destination};
 
 /// A machine may not make a file here set-user-id, or open to others' writes.
 const ALLOWED_MODE: u32 = 0o755;
+
+/// What a directory's owner needs to fill it.
+const OWNERS_MODE: u32 = 0o700;
+
+/// The read-only directories that are writable while they are filled, parents first, with their own modes.
+type Opened = Vec<(PathBuf, Permissions)>;
 
 /// Something in the machine, and where it is to go.
 struct Wanted {
@@ -40,15 +46,15 @@ impl Wanted {
         || format!("cannot write {}", printable(&self.to.to_string_lossy()))
     }
 
-    fn make_directory(&self, mode: u32) -> anyhow::Result<()> {
-        fs::create_dir_all(self.to.parent().unwrap_or(&self.to))
-            .with_context(self.cannot_write())?;
-        // Its owner must be able to fill it.
-        DirBuilder::new()
-            .recursive(true)
-            .mode(mode | 0o700)
-            .create(&self.to)
-            .with_context(self.cannot_write())
+    fn make_directory(&self, mode: u32, opened: &mut Opened) -> io::Result<()> {
+        fs::create_dir_all(self.to.parent().unwrap_or(&self.to))?;
+        DirBuilder::new().recursive(true).mode(mode).create(&self.to)?;
+        let own = self.to.metadata()?.permissions();
+        if mode & OWNERS_MODE != OWNERS_MODE && own.mode() & OWNERS_MODE != OWNERS_MODE {
+            fs::set_permissions(&self.to, Permissions::from_mode(own.mode() | OWNERS_MODE))?;
+            opened.push((self.to.clone(), own));
+        }
+        Ok(())
     }
 }
 
@@ -112,15 +118,8 @@ impl Sink {
 
 impl Copying<'_> {
     pub async fn download(&self, from: &str, to: &Path) -> anyhow::Result<()> {
-        let Found { mut entry } = self.agent.at("Stat", from.as_ref()).await?;
-        // A link's own mode allows everything.
-        if let Some(target) = entry.symlink_target.take() {
-            entry.mode = match self.agent.at::<Found>("Stat", target.as_ref()).await {
-                // A link in /proc may lead to a file that has no name.
-                Err(error) if is_fault(&error, Code::NotFound) => entry.mode & 0o700,
-                found => found?.entry.mode,
-            };
-        }
+        let Found { entry } = self.agent.at("Stat", from.as_ref()).await?;
+        let (mode, mut opened) = (self.agent.mode_behind(&entry).await?, Opened::new());
         let top = Wanted {
             from: from.into(),
             to: destination(from.as_ref(), to, to.is_dir()),
@@ -136,7 +135,26 @@ impl Copying<'_> {
         } else {
             Contents::LargeFile
         };
-        let mut unseen = self.receive(&top, entry.mode, contents).await?;
+        let mut outcome = self.receive_all(&top, mode, contents, &mut opened).await;
+        for (directory, own) in opened.into_iter().rev() {
+            outcome =
+                outcome.and(fs::set_permissions(directory, own).with_context(top.cannot_write()));
+        }
+        outcome?;
+        // What has arrived stays here, so it need only be from one history of the machine.
+        let has_one_epoch = self.agent.epochs.borrow().len() == 1;
+        if has_one_epoch { Ok(()) } else { self.agent.confirm().await }
+    }
+
+    /// Makes `top` here, with all that it holds.
+    async fn receive_all(
+        &self,
+        top: &Wanted,
+        mode: u32,
+        contents: Contents,
+        opened: &mut Opened,
+    ) -> anyhow::Result<()> {
+        let mut unseen = self.receive(top, mode, contents, opened).await?;
         while !unseen.is_empty() {
             let read = self.read_last(&unseen).await?;
             let taken = unseen.split_off(unseen.len().saturating_sub(read.len()));
@@ -145,12 +163,10 @@ impl Copying<'_> {
                 if wanted.to.is_symlink() && !matches!(contents, Contents::Special) {
                     fs::remove_file(&wanted.to).with_context(wanted.cannot_write())?;
                 }
-                unseen.extend(self.receive(wanted, mode, contents).await?);
+                unseen.extend(self.receive(wanted, mode, contents, opened).await?);
             }
         }
-        // What has arrived stays here, so it need only be from one history of the machine.
-        let has_one_epoch = self.agent.epochs.borrow().len() == 1;
-        if has_one_epoch { Ok(()) } else { self.agent.confirm().await }
+        Ok(())
     }
 
     /// The modes and the contents of one or more of `unseen`, from its end backwards.
@@ -179,15 +195,16 @@ impl Copying<'_> {
         wanted: &Wanted,
         mode: u32,
         contents: Contents,
+        opened: &mut Opened,
     ) -> anyhow::Result<Vec<Wanted>> {
         let mode = mode & ALLOWED_MODE;
         match contents {
             Contents::Directory(names) => {
-                wanted.make_directory(mode)?;
+                wanted.make_directory(mode, opened).with_context(wanted.cannot_write())?;
                 return names.iter().map(|name| wanted.child(name.as_path())).collect();
             }
             Contents::LargeDirectory => {
-                wanted.make_directory(mode)?;
+                wanted.make_directory(mode, opened).with_context(wanted.cannot_write())?;
                 let Listing { entries } = self.agent.at("ListDir", &wanted.from).await?;
                 let child = |entry: Entry| {
                     let child = wanted.child(exactly(&entry.name, &entry.raw))?;

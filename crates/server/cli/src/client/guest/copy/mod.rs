@@ -1,6 +1,7 @@
 //! `roost cp`. Directories, links and small files travel in batches, and any other file by itself.
 
 mod download;
+mod links;
 mod upload;
 
 use std::cell::Cell;

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use http::Method;
 use http_body_util::{BodyExt, StreamBody};
@@ -16,14 +16,17 @@ use roost_agent::protocol::{Blob, Code, Empty};
 use tokio_util::io::ReaderStream;
 
 use super::super::{is_fault, whole};
+use super::links::is_in_the_way;
 use super::{BYTES_TYPE, Copying, destination};
 use crate::tuning::READ_BYTES;
 
 /// Something here, and where it is to go.
-struct Source {
+pub struct Source {
     from: PathBuf,
-    to: PathBuf,
-    metadata: Metadata,
+    pub to: PathBuf,
+    pub metadata: Metadata,
+    /// The mode that it is to have there.
+    mode: u32,
 }
 
 fn cannot_read(path: &Path) -> impl Fn() -> String + Copy {
@@ -45,7 +48,7 @@ fn spool(from: &Path, metadata: &Metadata) -> anyhow::Result<Option<File>> {
 impl Source {
     /// It as part of a batch, unless it is a file that is too large for that.
     fn item(&self) -> std::io::Result<Option<Item>> {
-        let Self { from, to, metadata } = self;
+        let Self { from, to, metadata, mode } = self;
         let mut bytes = Vec::new();
         let contents = if metadata.is_dir() {
             Contents::Directory(Vec::new())
@@ -59,27 +62,39 @@ impl Source {
         } else {
             return Ok(None);
         };
-        Ok(Some(Item { path: Blob::of_path(to), mode: metadata.mode(), contents }))
+        Ok(Some(Item { path: Blob::of_path(to), mode: *mode, contents }))
     }
 }
 
 impl Copying<'_> {
     pub async fn upload(&self, from: &Path, to: &str) -> anyhow::Result<()> {
-        let is_directory = match self.agent.at::<Found>("Stat", to.as_ref()).await {
-            Err(error) if is_fault(&error, Code::NotFound) => false,
-            found => found?.entry.kind == Kind::Directory,
-        };
-        let metadata = fs::metadata(from).with_context(cannot_read(from))?;
-        let (to, spool) = (destination(from, to.as_ref(), is_directory), spool(from, &metadata)?);
+        let (named, metadata) =
+            (Path::new(to), fs::metadata(from).with_context(cannot_read(from))?);
+        let mut old = self.agent.entry(named).await?;
+        let to =
+            destination(from, named, old.as_ref().is_some_and(|it| it.kind == Kind::Directory));
+        if to != named {
+            old = self.agent.entry(&to).await?;
+            ensure!(!old.as_ref().is_some_and(|it| it.is_symlink), is_in_the_way(&to));
+        }
+        let spool = spool(from, &metadata)?;
         let top = match &spool {
-            Some(spool) => Source {
-                from: format!("/proc/self/fd/{}", spool.as_raw_fd()).into(),
-                to,
-                metadata: spool.metadata()?,
-            },
-            None => Source { from: from.into(), to, metadata },
+            Some(spool) => {
+                let (from, own) =
+                    (format!("/proc/self/fd/{}", spool.as_raw_fd()), spool.metadata()?);
+                // A pipe's mode says nothing of its data, so a file that is there keeps its own.
+                let mode = match &old {
+                    Some(old) => self.agent.mode_behind(old).await?,
+                    None => metadata.mode() & own.mode(),
+                };
+                Source { from: from.into(), to, metadata: own, mode }
+            }
+            None => Source { from: from.into(), to, mode: metadata.mode(), metadata },
         };
         let all = self.walk(top)?;
+        if old.is_some_and(|it| it.kind == Kind::Directory) {
+            self.agent.remove_links(&all[0].to, &all[1..]).await?;
+        }
         self.send_alone(&all[0]).await?;
         let mut unsent = &all[1..];
         while !unsent.is_empty() {
@@ -92,13 +107,13 @@ impl Copying<'_> {
     fn walk(&self, top: Source) -> anyhow::Result<Vec<Source>> {
         let (mut all, mut unseen) = (Vec::new(), vec![top]);
         while let Some(source) = unseen.pop() {
-            let Source { from, to, metadata } = &source;
+            let Source { from, to, metadata, .. } = &source;
             if metadata.is_dir() {
                 for child in fs::read_dir(from).with_context(cannot_read(from))? {
                     let child = child.with_context(cannot_read(from))?;
                     let (from, to) = (child.path(), to.join(child.file_name()));
                     let metadata = child.metadata().with_context(cannot_read(&from))?;
-                    unseen.push(Source { from, to, metadata });
+                    unseen.push(Source { from, to, mode: metadata.mode(), metadata });
                 }
             } else if metadata.is_file() {
                 self.progress.inc_length(metadata.len());
@@ -135,15 +150,14 @@ impl Copying<'_> {
         Ok(batch.items.len())
     }
 
-    async fn send_alone(&self, Source { from, to, metadata }: &Source) -> anyhow::Result<()> {
+    async fn send_alone(&self, Source { from, to, metadata, mode }: &Source) -> anyhow::Result<()> {
         if metadata.is_dir() {
-            return self.make_directory(to, metadata.mode()).await;
+            return self.make_directory(to, *mode).await;
         } else if metadata.is_symlink() {
             self.skip(from, true);
             return Ok(());
         }
-        let (url, before) =
-            (self.agent.file_url(to, Some(metadata.mode()))?, self.progress.position());
+        let (url, before) = (self.agent.file_url(to, Some(*mode))?, self.progress.position());
         let body = || {
             let file = tokio::fs::File::from(File::open(from).with_context(cannot_read(from))?);
             let progress = self.progress.clone().with_position(before);
