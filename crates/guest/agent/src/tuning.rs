@@ -132,6 +132,19 @@ pub const CPU_SAMPLE_TIME: Duration = Duration::from_millis(250);
 
 /// How much a client may send on one channel ahead of what its process has read.
 pub const SSH_WINDOW_BYTES: u32 = 2 << 20;
+/// How long a command whose input has broken off runs before it is hung up. A client may leave as soon as it has
+/// asked for `nohup job &`, and `nohup` needs time to start.
+pub const SSH_HANG_UP_DELAY: Duration = Duration::from_secs(2);
+/// How long standard error waits for room, once the client has thrown standard output away.
+pub const SSH_LOST_WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
+/// How much a terminal may write after its reader has gone. OpenSSH's server blocks a job long before this.
+pub const MAX_UNREAD_TERMINAL_BYTES: usize = 256 << 10;
+/// How much a forwarded socket may write after its client has gone, before it has read what the client sent.
+pub const MAX_UNREAD_FORWARD_BYTES: u64 = 8 * SSH_WINDOW_BYTES as u64;
+/// How often a server that runs as a command asks a silent client whether it is there. It gives up after three tries.
+pub const SSH_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+/// How long a server that an older agent has started waits for its connection.
+pub const SSH_HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often a terminal is read after its shell has exited. That is enough to empty it, and what the shell
 /// has left in the background may write for ever.
 pub const TERMINAL_DRAIN_READS: usize = 256;

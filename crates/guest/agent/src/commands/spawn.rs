@@ -59,6 +59,11 @@ impl Pipe {
         drop(self.0.writable().await);
     }
 
+    /// Returns once no process has the other end of this pipe open for reading.
+    pub async fn without_reader(&self) {
+        drop(self.0.ready(Interest::ERROR).await);
+    }
+
     /// Writes as many of `bytes` as there is room for, which may be none, and says how many.
     pub fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
         let Some(mut ready) = unconstrained(self.0.writable()).now_or_never().transpose()? else {

@@ -30,7 +30,26 @@ pub fn describe(user: &User, path: &Path, accounts: &Accounts) -> io::Result<Ent
     };
     let target = own.is_symlink().then(|| path.canonicalize().or_else(|_| path.read_link()));
     let modified = Duration::new(own.mtime().clamp(0, LAST_SECOND) as u64, own.mtime_nsec() as u32);
-    let letter = match FileType::from_raw_mode(own.mode()) {
+    Ok(Entry {
+        name: name_of(path),
+        raw: path.file_name().and_then(|name| spell(name.as_ref()).1),
+        kind,
+        path: path.display().to_string(),
+        size: own.len(),
+        mode: own.mode() & 0o777,
+        permissions: mode_letters(own.mode()),
+        owner: accounts.user_name(own.uid()),
+        group: accounts.group_name(own.gid()),
+        modified_time: humantime::format_rfc3339(UNIX_EPOCH + modified).to_string(),
+        is_symlink: own.is_symlink(),
+        symlink_target: target.and_then(Result::ok).map(|target| target.display().to_string()),
+        metadata: metadata(&reached),
+    })
+}
+
+/// A file's kind and its nine permission bits, as `ls -l` writes them.
+pub fn mode_letters(mode: u32) -> String {
+    let letter = match FileType::from_raw_mode(mode) {
         FileType::RegularFile => '-',
         FileType::Directory => 'd',
         FileType::Symlink => 'l',
@@ -40,22 +59,8 @@ pub fn describe(user: &User, path: &Path, accounts: &Accounts) -> io::Result<Ent
         _ => 'c',
     };
     let allowed =
-        |(bit, letter): (usize, _)| if own.mode() & (0o400_u32 >> bit) == 0 { '-' } else { letter };
-    Ok(Entry {
-        name: name_of(path),
-        raw: path.file_name().and_then(|name| spell(name.as_ref()).1),
-        kind,
-        path: path.display().to_string(),
-        size: own.len(),
-        mode: own.mode() & 0o777,
-        permissions: [letter].into_iter().chain("rwxrwxrwx".char_indices().map(allowed)).collect(),
-        owner: accounts.user_name(own.uid()),
-        group: accounts.group_name(own.gid()),
-        modified_time: humantime::format_rfc3339(UNIX_EPOCH + modified).to_string(),
-        is_symlink: own.is_symlink(),
-        symlink_target: target.and_then(Result::ok).map(|target| target.display().to_string()),
-        metadata: metadata(&reached),
-    })
+        |(bit, letter): (usize, _)| if mode & (0o400_u32 >> bit) == 0 { '-' } else { letter };
+    [letter].into_iter().chain("rwxrwxrwx".char_indices().map(allowed)).collect()
 }
 
 pub fn name_of(path: &Path) -> String {

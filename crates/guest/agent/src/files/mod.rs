@@ -3,7 +3,7 @@
 
 pub mod batches;
 pub mod copies;
-mod entry;
+pub mod entry;
 mod form;
 pub mod links;
 mod overwrites;

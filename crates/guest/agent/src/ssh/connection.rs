@@ -12,6 +12,7 @@ use russh::server::{Auth, ChannelOpenHandle, Handler, Msg, Session as Transport}
 use russh::{Channel, ChannelId, Disconnect, Pty, Sig};
 use tokio::net::UnixStream;
 
+use super::channels::Channels;
 use super::forwarding::{self, Listening};
 use super::session::{Running, Session, Task};
 use crate::protocol::USUAL_SSH_USER;
@@ -21,6 +22,7 @@ type Outcome<T = ()> = anyhow::Result<T>;
 
 pub struct Connection {
     environment: Pairs,
+    channels: Channels,
     user: Option<User>,
     /// The sessions that have yet to say what they are to run.
     opened: HashMap<ChannelId, Session>,
@@ -32,9 +34,9 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(environment: Pairs) -> Self {
+    pub fn new(environment: Pairs, channels: Channels) -> Self {
         let (user, opened, running, forwarded, key_agent) = Default::default();
-        Self { environment, user, opened, running, forwarded, key_agent }
+        Self { environment, channels, user, opened, running, forwarded, key_agent }
     }
 
     fn user(&self) -> Outcome<&User> {
@@ -46,7 +48,13 @@ impl Connection {
             return Ok(transport.channel_failure(id)?);
         };
         transport.channel_success(id)?;
-        match session.start(task, self.user()?, &self.environment, transport.handle()) {
+        match session.start(
+            task,
+            self.user()?,
+            &self.environment,
+            transport.handle(),
+            &self.channels,
+        ) {
             Ok(running) => drop(self.running.insert(id, running)),
             // A client shows no reason for a request that has failed, so this fails as a shell would.
             Err(error) => {
@@ -133,8 +141,12 @@ impl Handler for Connection {
     async fn agent_request(&mut self, id: ChannelId, transport: &mut Transport) -> Outcome<bool> {
         if self.key_agent.is_none() {
             let path = format!("/run/ssh-agent-{}", std::process::id());
-            let listening =
-                forwarding::listen_for_key_agent(&path, self.user()?, transport.handle());
+            let listening = forwarding::listen_for_key_agent(
+                &path,
+                self.user()?,
+                transport.handle(),
+                &self.channels,
+            );
             self.key_agent = listening.ok().map(|listening| (path, listening));
         }
         let Some((session, (path, _))) = self.opened.get_mut(&id).zip(self.key_agent.as_ref())
@@ -189,7 +201,9 @@ impl Handler for Connection {
     }
 
     async fn channel_close(&mut self, id: ChannelId, _: &mut Transport) -> Outcome {
-        self.opened.remove(&id);
+        if self.opened.remove(&id).is_none() {
+            self.channels.close(id);
+        }
         self.running.remove(&id);
         Ok(())
     }
@@ -204,7 +218,8 @@ impl Handler for Connection {
         reply: ChannelOpenHandle,
         _: &mut Transport,
     ) -> Outcome {
-        tokio::spawn(forwarding::open(channel, reply, forwarding::connect(host.into(), port)));
+        let connecting = forwarding::connect(host.into(), port);
+        tokio::spawn(forwarding::open(channel, reply, connecting, self.channels.clone()));
         Ok(())
     }
 
@@ -215,7 +230,8 @@ impl Handler for Connection {
         reply: ChannelOpenHandle,
         _: &mut Transport,
     ) -> Outcome {
-        tokio::spawn(forwarding::open(channel, reply, UnixStream::connect(PathBuf::from(path))));
+        let connecting = UnixStream::connect(PathBuf::from(path));
+        tokio::spawn(forwarding::open(channel, reply, connecting, self.channels.clone()));
         Ok(())
     }
 
@@ -225,7 +241,8 @@ impl Handler for Connection {
         port: &mut u32,
         transport: &mut Transport,
     ) -> Outcome<bool> {
-        let listening = forwarding::listen_on_port(address, port, transport.handle()).await;
+        let listening =
+            forwarding::listen_on_port(address, port, transport.handle(), &self.channels).await;
         Ok(listening.map(|it| self.forwarded.insert((address.into(), *port), it)).is_ok())
     }
 
@@ -243,7 +260,8 @@ impl Handler for Connection {
         path: &str,
         transport: &mut Transport,
     ) -> Outcome<bool> {
-        let listening = forwarding::listen_at_path(path, self.user()?, transport.handle());
+        let listening =
+            forwarding::listen_at_path(path, self.user()?, transport.handle(), &self.channels);
         Ok(listening.map(|it| self.forwarded.insert((path.into(), 0), it)).is_ok())
     }
 

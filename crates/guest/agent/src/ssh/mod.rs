@@ -4,10 +4,13 @@
 //! command anyway. It is a process of its own, in a command's cgroup, so its buffers are not the agent's,
 //! and what it starts is limited as one command is.
 
+mod channels;
 mod closed_output;
 mod connection;
 mod forwarding;
 mod hand_over;
+mod input;
+mod output;
 mod session;
 mod sftp;
 
@@ -23,10 +26,12 @@ use russh::{MethodKind, SshId, server};
 use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::unix::pipe;
+use tokio::signal::unix::{SignalKind, signal};
 
+use self::channels::Channels;
 use self::connection::Connection;
 pub(crate) use self::hand_over::hand_over;
-use crate::tuning::{SSH_WINDOW_BYTES, WIDE_PIECE_BYTES};
+use crate::tuning::{SSH_KEEPALIVE_INTERVAL, SSH_WINDOW_BYTES, WIDE_PIECE_BYTES};
 
 /// With this argument, the server gets its connection from the agent.
 const FOR_AGENT: &str = "for-agent";
@@ -42,15 +47,37 @@ pub fn run(argument: Option<&OsStr>) -> anyhow::Result<()> {
             sftp::serve(stdio()?).await;
             return Ok(());
         }
-        let connection = Connection::new(machines_environment());
-        let config = Arc::new(config()?);
         if argument == Some(FOR_AGENT) {
-            hand_over::take_over()?;
+            let environment = hand_over::take_over()?.unwrap_or_else(machines_environment);
+            return serve(config()?, environment).await;
         }
-        server::run_stream(config, stdio()?, connection).await?.await
+        // A command's input stays open when its client has gone.
+        let mut config = config()?;
+        config.keepalive_interval = Some(SSH_KEEPALIVE_INTERVAL);
+        config.inactivity_timeout = Some(5 * SSH_KEEPALIVE_INTERVAL);
+        serve(config, machines_environment()).await
     });
     // A look-up of a name may still be waiting.
     runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(config: server::Config, environment: Pairs) -> anyhow::Result<()> {
+    let channels = Channels::default();
+    let connection = Connection::new(environment, channels.clone());
+    // To die of a signal would end the commands' input in good order.
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    let connected =
+        async { server::run_stream(Arc::new(config), stdio()?, connection).await?.await };
+    let outcome = tokio::select! {
+        outcome = connected => outcome,
+        _ = interrupts.recv() => Ok(()),
+        _ = terminations.recv() => Ok(()),
+    };
+    // The channels may take long, and an open tunnel keeps its machine awake.
+    let _ = rustix::net::shutdown(io::stdout(), rustix::net::Shutdown::Both);
+    channels.finish().await;
     outcome
 }
 

@@ -4,22 +4,25 @@ use std::ffi::OsStr;
 use std::future::pending;
 use std::mem::discriminant;
 use std::os::unix::process::ExitStatusExt;
+use std::pin::pin;
 use std::process::ExitStatus;
 
-use futures::future::join_all;
+use futures::future::maybe_done;
 use roost_init::accounts::User;
 use roost_init::programs::{SSH_SERVER, or_own_shell};
 use roost_types::Pairs;
 use russh::server::{Handle, Msg};
-use russh::{Channel, ChannelMsg, ChannelReadHalf, ChannelWriteHalf, Sig};
+use russh::{Channel, ChannelWriteHalf, Sig};
 use rustix::process::{Pid, Signal, kill_process_group};
-use tokio::process::{Child, Command};
+use tokio::process::Command;
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
-use crate::commands::{Channel as Output, Pipe, Pipes, spawn_as};
+use super::channels::Channels;
+use super::input::feed;
+use super::output::Output;
+use crate::commands::{Pipe, spawn_as};
 use crate::protocol::process::{Program, Reading, Size, Start, Terminal};
-use crate::tuning::TERMINAL_DRAIN_READS;
 
 const SIGNALS: [(Sig, Signal); 12] = [
     (Sig::ABRT, Signal::ABORT),
@@ -50,11 +53,11 @@ pub struct Session {
     pub variables: Pairs,
 }
 
-/// A session that has its process. To drop it closes that one's pipes, or hangs its terminal up.
+/// A session that has its process. Its terminal is hung up once this is dropped and its channel is closed.
 pub struct Running {
     group: Option<Pid>,
     terminal: Option<Pipe>,
-    serving: AbortOnDropHandle<()>,
+    serving: JoinHandle<()>,
 }
 
 impl Session {
@@ -70,6 +73,7 @@ impl Session {
         user: &User,
         environment: &Pairs,
         transport: Handle,
+        channels: &Channels,
     ) -> anyhow::Result<Running> {
         let command = command_for(task, user)?;
         let process = Program {
@@ -81,12 +85,18 @@ impl Session {
         };
         let (pty, reading) = (self.terminal, Reading::default());
         let start = Start { process, pty, tag: None, stdin: None, reading, client: None };
-        let (child, pipes) = spawn_as(command, &start, user, environment)?;
+        let (child, mut pipes) = spawn_as(command, &start, user, environment)?;
         let (group, terminal) =
             (child.id().and_then(|id| Pid::from_raw(id as i32)), pipes.terminal.clone());
-        let unread = super::closed_output::watch();
-        let serving = tokio::spawn(serve(self.channel, child, pipes, transport, unread));
-        Ok(Running { group, terminal, serving: AbortOnDropHandle::new(serving) })
+        let (id, (from_client, to_client)) = (self.channel.id(), self.channel.split());
+        let output = Output { to_client, unread: super::closed_output::watch() };
+        let feeding = feed(from_client, pipes.input.take(), group);
+        let running = async move {
+            let status = output.until_end(child, pipes).await;
+            report(status, &output.to_client, transport).await;
+        };
+        let serving = channels.serve(id, |closed| serve(feeding, running, closed, pty.is_some()));
+        Ok(Running { group, terminal, serving })
     }
 }
 
@@ -117,28 +127,41 @@ fn command_for(task: Task, user: &User) -> std::io::Result<Command> {
         Task::Shell => command.arg0(format!("-{name}")),
         Task::Command(line) => command.arg0(name).arg("-c").arg(line),
         Task::Sftp => {
-            command = Command::new(std::env::current_exe()?);
+            // The file that this process runs may have been replaced, so it is found by its name.
+            command = Command::new(std::env::args_os().next().ok_or(std::io::ErrorKind::NotFound)?);
             command.arg0(SSH_SERVER).arg(super::SFTP)
         }
     };
     Ok(command)
 }
 
+/// A close hangs a terminal up at once. A pipe is first given all the input that has arrived.
 async fn serve(
-    channel: Channel<Msg>,
-    child: Child,
-    mut pipes: Pipes,
-    transport: Handle,
-    unread: CancellationToken,
+    feeding: impl Future<Output = ()>,
+    running: impl Future<Output = ()>,
+    closed: CancellationToken,
+    has_terminal: bool,
 ) {
-    let (id, (from_client, to_client)) = (channel.id(), channel.split());
-    let feeding = feed(from_client, pipes.input.take());
-    let status = tokio::select! {
-        never = async { feeding.await; pending().await } => never,
-        status = until_end(child, pipes, &to_client, &unread) => status,
-    };
-    // Each of these fails only once the client has gone.
-    let _ = to_client.eof().await;
+    let mut feeding = pin!(maybe_done(feeding));
+    tokio::select! {
+        biased;
+        () = closed.cancelled() => {}
+        never = async { feeding.as_mut().await; pending().await } => never,
+        () = running => return,
+    }
+    if !has_terminal {
+        feeding.await;
+    }
+}
+
+/// The status goes first, since a client may close the channel as soon as it has the end of the output.
+/// Each message fails only once the client has gone.
+async fn report(
+    status: std::io::Result<ExitStatus>,
+    to_client: &ChannelWriteHalf<Msg>,
+    transport: Handle,
+) {
+    let id = to_client.id();
     let signal = status.as_ref().ok().and_then(ExitStatus::signal);
     if let Some((name, _)) = SIGNALS.into_iter().find(|(_, it)| Some(it.as_raw()) == signal) {
         let _ = transport.exit_signal_request(id, name, false, String::new(), String::new()).await;
@@ -146,60 +169,6 @@ async fn serve(
         let code = signal.map(|signal| 128 + signal).or_else(|| status.ok()?.code());
         let _ = to_client.exit_status(code.unwrap_or(255) as u32).await;
     }
+    let _ = to_client.eof().await;
     let _ = to_client.close().await;
-}
-
-/// Passes on the client's data until that ends, or the process takes no more.
-async fn feed(mut from_client: ChannelReadHalf, input: Option<Pipe>) -> Option<()> {
-    let input = input?;
-    loop {
-        match from_client.wait().await? {
-            ChannelMsg::Data { data } => input.write_all(&data).await.ok()?,
-            ChannelMsg::Eof => return None,
-            _ => {}
-        }
-    }
-}
-
-/// As with OpenSSH, pipes are read until nothing holds them, and a terminal until its shell exits. Standard
-/// output is closed once it is `unread`.
-async fn until_end(
-    mut child: Child,
-    pipes: Pipes,
-    to_client: &ChannelWriteHalf<Msg>,
-    unread: &CancellationToken,
-) -> std::io::Result<ExitStatus> {
-    let Some(terminal) = &pipes.terminal else {
-        let pass_on = |(output, pipe): (Output, Pipe)| async move {
-            let is_wanted = || matches!(output, Output::Stderr) || !unread.is_cancelled();
-            while is_wanted() && send(to_client, output, pipe.read().await).await {}
-        };
-        join_all(pipes.outputs.into_iter().map(pass_on)).await;
-        return child.wait().await;
-    };
-    loop {
-        let bytes = tokio::select! {
-            bytes = terminal.read() => bytes,
-            _ = child.wait() => break,
-            () = unread.cancelled() => return Err(std::io::ErrorKind::BrokenPipe.into()),
-        };
-        if !send(to_client, Output::Pty, bytes).await {
-            break;
-        }
-    }
-    for _ in 0..TERMINAL_DRAIN_READS {
-        if !send(to_client, Output::Pty, terminal.read_now()).await {
-            break;
-        }
-    }
-    child.wait().await
-}
-
-/// Returns whether there was anything to send, and a client to send it to.
-async fn send(to_client: &ChannelWriteHalf<Msg>, output: Output, bytes: Vec<u8>) -> bool {
-    match output {
-        _ if bytes.is_empty() => false,
-        Output::Stderr => to_client.extended_data_bytes(1, bytes).await.is_ok(),
-        _ => to_client.data_bytes(bytes).await.is_ok(),
-    }
 }

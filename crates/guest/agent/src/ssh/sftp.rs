@@ -2,10 +2,10 @@
 //! time, so it may block.
 
 use std::collections::HashMap;
-use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, ReadDir};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions, ReadDir};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt, chown, symlink};
+use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 
 use russh_sftp::extensions::{FSYNC, FsyncExtension, HARDLINK, HardlinkExtension, POSIX_RENAME};
@@ -14,10 +14,13 @@ use russh_sftp::protocol::{
     Status, StatusCode, Version,
 };
 use russh_sftp::server::{Handler, StatusReply};
-use rustix::fs::{AtFlags, CWD, RenameFlags, Timespec, Timestamps, renameat_with, utimensat};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, RenameFlags, Timespec, Timestamps, renameat_with, utimensat,
+};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 
+use crate::files::entry::mode_letters;
 use crate::tuning::{MAX_SFTP_READ_BYTES, SFTP_NAMES_AT_ONCE};
 
 type Answer<T = Status> = Result<T, Failure>;
@@ -82,6 +85,37 @@ fn named(id: u32, path: PathBuf) -> Answer<Name> {
     Ok(Name { id, files: vec![protocol::File::dummy(path)] })
 }
 
+/// SFTP's flags are independent, as the kernel's are. `OpenOptions` would refuse some of their combinations.
+fn open_flags(flags: OpenFlags) -> OFlags {
+    let writes = flags.intersects(OpenFlags::WRITE | OpenFlags::APPEND);
+    let mut all = match (flags.contains(OpenFlags::READ), writes) {
+        (true, true) => OFlags::RDWR,
+        (false, true) => OFlags::WRONLY,
+        (_, false) => OFlags::RDONLY,
+    };
+    all.set(OFlags::APPEND, flags.contains(OpenFlags::APPEND));
+    all.set(OFlags::CREATE, flags.contains(OpenFlags::CREATE));
+    all.set(OFlags::TRUNC, flags.contains(OpenFlags::TRUNCATE));
+    all.set(OFlags::EXCL, flags.contains(OpenFlags::CREATE | OpenFlags::EXCLUDE));
+    all | OFlags::CLOEXEC
+}
+
+/// Clients show an entry's line as it comes, and the library's knows only directories and nine bits.
+fn listed(name: SftpString, metadata: &Metadata) -> protocol::File {
+    let (mut file, mode) =
+        (protocol::File::new(name, metadata.into()), metadata.permissions().mode());
+    let mut letters = mode_letters(mode);
+    for (bit, at, with_x, alone) in
+        [(0o4000, 3, "s", "S"), (0o2000, 6, "s", "S"), (0o1000, 9, "t", "T")]
+    {
+        if mode & bit != 0 {
+            letters.replace_range(at..=at, if &letters[at..=at] == "x" { with_x } else { alone });
+        }
+    }
+    file.longname.replace_range(..letters.len(), &letters);
+    file
+}
+
 /// Sets all but the size. The owner comes first, since a change of it clears some of the mode.
 fn set_attributes(path: &Path, attributes: &FileAttributes) -> io::Result<()> {
     let &FileAttributes { uid, gid, permissions, atime, mtime, .. } = attributes;
@@ -129,8 +163,9 @@ impl Handler for Server {
         flags: OpenFlags,
         attributes: FileAttributes,
     ) -> Answer<Handle> {
-        let mode = attributes.permissions.unwrap_or(0o666);
-        let (file, handle) = (OpenOptions::from(flags).mode(mode).open(path)?, self.new_handle());
+        let mode = Mode::from_raw_mode(attributes.permissions.unwrap_or(0o666));
+        let opened = rustix::fs::open(path.as_bytes(), open_flags(flags), mode);
+        let (file, handle) = (opened.map_err(io::Error::from)?.into(), self.new_handle());
         self.files.insert(handle.clone(), file);
         Ok(Handle { id, handle })
     }
@@ -211,7 +246,7 @@ impl Handler for Server {
         {
             match entry.metadata() {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
-                metadata => files.push(protocol::File::new(entry.file_name(), (&metadata?).into())),
+                metadata => files.push(listed(entry.file_name().into(), &metadata?)),
             }
         }
         if files.is_empty() { Err(Failure(StatusCode::Eof.into())) } else { Ok(Name { id, files }) }

@@ -68,7 +68,8 @@ pub(super) fn config(flags: &Flags, machine: Option<Name>) -> anyhow::Result<()>
     let hosts = machine.map_or(format!("*{SUFFIX}"), |name| format!("{name}{SUFFIX} {name}"));
     let settings = settings(flags)?;
     let lines = settings.iter().map(|(name, value)| format!("\n    {name} {value}"));
-    let text = format!("Host {hosts}{}", String::from_iter(lines));
+    // The file that this is added to may have no newline at its end.
+    let text = format!("\nHost {hosts}{}", String::from_iter(lines));
     let fields = settings.into_iter().chain([("Host", hosts)]);
     let fields = Map::from_iter(fields.map(|(name, value)| (name.into(), value.into())));
     Output { json: flags.json }.say(&json!(fields), text)

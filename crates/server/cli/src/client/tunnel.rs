@@ -1,10 +1,11 @@
 //! The client's end of a tunnel: a WebSocket that carries one TCP connection to a guest.
 
 use std::cell::Cell;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 
 use anyhow::{Context, bail, ensure};
 use bytes::BytesMut;
+use futures::stream::Peekable;
 use futures::{SinkExt, StreamExt};
 use http::StatusCode;
 use http::header::{CONNECTION, SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION, UPGRADE};
@@ -21,7 +22,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use super::api::{Api, explain};
 
 /// A connection that a guest has taken.
-pub struct Tunnel(WebSocketStream<TokioIo<Upgraded>>);
+pub struct Tunnel(Peekable<WebSocketStream<TokioIo<Upgraded>>>);
 
 /// A host's last word on a tunnel that it has not opened.
 #[derive(Debug, thiserror::Error)]
@@ -45,7 +46,13 @@ impl Tunnel {
             bail!(Refusal { status: answer.status(), why: explain(&answer) });
         }
         let connection = TokioIo::new(hyper::upgrade::on(answer).await?);
-        Ok(Self(WebSocketStream::from_raw_socket(connection, Role::Client, None).await))
+        Ok(Self(WebSocketStream::from_raw_socket(connection, Role::Client, None).await.peekable()))
+    }
+
+    /// Waits for the guest's first bytes, and says whether they begin so. They are still to be carried.
+    pub async fn begins_with(&mut self, prefix: &[u8]) -> bool {
+        let first = Pin::new(&mut self.0).peek().await;
+        matches!(first, Some(Ok(Message::Binary(bytes))) if bytes.starts_with(prefix))
     }
 
     /// Carries bytes both ways. It shuts `output` down, and drops it, only if the guest has ended its data

@@ -326,7 +326,7 @@ impl<'a> Session<'a> {
 
     /// Returns false if the command has ended or takes no more input, and its own stream will tell
     /// why; or if the agent is too old for the call.
-    async fn tell(&self, call: &str, message: &impl Serialize) -> anyhow::Result<bool> {
+    pub async fn tell(&self, call: &str, message: &impl Serialize) -> anyhow::Result<bool> {
         let refusals = [Code::NotFound, Code::FailedPrecondition, Code::Unimplemented];
         match self.agent.call::<Empty>(&format!("/process.Process/{call}"), message).await {
             Err(error) if refusals.iter().any(|code| is_fault(&error, *code)) => Ok(false),

@@ -20,12 +20,21 @@ pub async fn logged_in(ssh: &mut Command) -> Child {
 
 #[tokio::test]
 async fn openssh_runs_commands_and_terminals_and_carries_files_and_git() {
+    run(include_str!("ssh.sh")).await;
+}
+
+#[tokio::test]
+async fn wherever_an_ssh_stream_is_cut_both_ends_have_every_byte_or_an_error() {
+    run(include_str!("ssh_endings.sh")).await;
+}
+
+async fn run(text: &str) {
     let lab = Lab::with_linux(2).await;
     lab.create_linux("vole", "").await;
     let (roost, directory) = (cli_elsewhere(&lab, "").await, lab.dir().join("ssh"));
     std::fs::create_dir(&directory).unwrap();
     let mut script = Command::new("bash");
-    script.args(["-c", include_str!("ssh.sh")]).current_dir(directory).stdin(Stdio::null());
+    script.args(["-c", text]).current_dir(directory).stdin(Stdio::null());
     script.envs(roost.as_std().get_envs().filter_map(|(name, value)| Some((name, value?))));
     let output = script.env("ROOST", ROOST).env_remove("TMPDIR").output().await.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

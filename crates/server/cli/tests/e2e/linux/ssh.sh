@@ -4,7 +4,9 @@ set -euo pipefail
 trap 'echo "line $LINENO failed" >&2' ERR
 same() { [[ $1 == "$2" ]] || ! echo "expected '$2', and got '$1'" >&2; }
 
-"$ROOST" ssh-config >config
+# A user's own settings may have no newline at their end.
+printf 'Host other\n    Port 2222' >config
+"$ROOST" ssh-config >>config
 ssh() { command ssh -F config "$@"; }
 
 # Commands.
@@ -45,6 +47,11 @@ rm 3
 rmdir empty
 -put short /etc/short'
 same "$(ssh vole.roost 'cat tree/link; stat -c %U tree/2; ls -d tree/3 tree/empty /etc/short 2>/dev/null')" $'short\nuser'
+MODES=$(ssh vole.roost 'mkdir kinds; cd kinds; ln -s /etc a; mkfifo b; install -m 6745 /dev/null c; mkdir -m 1777 d; stat -c %A *')
+same "$(sftp -F config -b - vole.roost <<<'@ls -l kinds' | cut -c -10)" "$MODES"
+# These packets start SFTP, and open the file `lock` with the flags READ and CREAT.
+printf '\0\0\0\5\1\0\0\0\3\0\0\0\25\3\0\0\0\0\0\0\0\4lock\0\0\0\11\0\0\0\0' | ssh -s vole.roost sftp >/dev/null
+ssh vole.roost test -f lock
 
 # git.
 export GIT_SSH_COMMAND="ssh -F $PWD/config"

@@ -115,6 +115,8 @@ async fn check_data(lab: &Lab, client: &Client, left: &Left) {
             succeeds(lab.cli("ssh fresh").arg("echo $USER $HOME; cat /var/tmp/letter")).await;
         assert_eq!(seen, "user /home/user\nhello");
     }
+    let servers = "cat /proc/[0-9]*/comm | grep -c guest-ssh || true";
+    until("the servers have ended", async || lab.sh("fresh", servers).await == "0").await;
     assert_eq!(lab.sh("fresh", "cat /var/tmp/letter").await, "hello");
     client.delete("fresh").await.unwrap();
 }
