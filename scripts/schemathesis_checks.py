@@ -41,6 +41,13 @@ def a_valid_secret_is_a_bad_request_only_for_its_domains(ctx, response, case):
         assert case.body.get("domains") and '"in `domains`, ' in response.text, f"400 for {case.body}"
 
 
+@schemathesis.check
+def a_secrets_update_is_unprocessable_only_if_it_adds_a_domain_without_the_value(ctx, response, case):
+    if case.operation.label == "PATCH /v1/secrets/{name}" and response.status_code == 422:
+        adds_alone = case.body.get("domains") and case.body.get("value") is None
+        assert adds_alone and "give its value again" in response.text, f"422 for {case.body}"
+
+
 def has_port(name):
     """Whether it is a port, a hyphen and a name that a machine may have."""
     parts = re.fullmatch(r"([1-9]\d{0,4})-([a-z0-9].*)", name)
