@@ -1,17 +1,34 @@
 //! Objects in JSON that any host may replace, on condition that they have not changed since it read them.
+//!
+//! One that is never removed leaves a mark, so that `roost fsck` can tell its loss from its absence.
 
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
 use roost_store::{Class, Condition, ETag, Part, StoreError};
 use roost_types::codec::DecodeError;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fence, FenceError};
+use crate::tuning::MAX_UNMARKED_DOCUMENTS;
+use crate::{Fence, FenceError, json};
+
+/// The key of a document's mark is this, and then the document's own key.
+pub const MARKS: &str = "written/";
+
+/// Documents that were read without a checksum. An earlier build wrote those, and left no mark.
+pub(crate) type Unmarked = Mutex<BTreeSet<String>>;
 
 /// The one key of the object names its version, so that a later one is not read on a guess.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Versioned<T> {
+pub(crate) enum Versioned<T> {
     V1(T),
+}
+
+/// Earlier builds allow nothing beside the version, so the checksum goes inside it.
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    json::encode_at_depth(&Versioned::V1(value), 2)
 }
 
 impl Fence {
@@ -25,10 +42,17 @@ impl Fence {
             Err(StoreError::NotFound) => return Ok(None),
             object => object?,
         };
-        match serde_json::from_slice(&object.bytes) {
-            Ok(Versioned::V1(value)) => Ok(Some((value, object.etag))),
-            Err(_) => Err(self.unreadable(key, DecodeError::Malformed(what))),
+        let Some(Versioned::V1(value)) = json::decode(&object.bytes) else {
+            return Err(self.unreadable(key, DecodeError::Malformed(what)));
+        };
+        if json::matches_checksum(&object.bytes).is_none() {
+            let mut unmarked = self.unmarked.lock();
+            if unmarked.len() >= MAX_UNMARKED_DOCUMENTS {
+                unmarked.pop_first();
+            }
+            unmarked.insert(key);
         }
+        Ok(Some((value, object.etag)))
     }
 
     /// Replaces the version that was `read`, or else creates the object. After any error, even a
@@ -40,8 +64,15 @@ impl Fence {
         read: Option<ETag>,
         class: Class,
     ) -> Result<ETag, StoreError> {
-        let body = serde_json::to_vec(&Versioned::V1(value)).expect("it is plain data");
+        let lacks_mark = self.unmarked.lock().remove(&key) || read.is_none();
         let condition = read.map_or(Condition::Absent, Condition::Matches);
-        self.bucket.put(&key, vec![body.into()], condition, class).await
+        let etag = self.bucket.put(&key, vec![encode(value).into()], condition, class).await?;
+        if lacks_mark {
+            let mark = format!("{MARKS}{key}");
+            if let Err(error) = self.bucket.put(&mark, Vec::new(), Condition::None, class).await {
+                tracing::warn!(%error, mark, "cannot mark a document as written");
+            }
+        }
+        Ok(etag)
     }
 }

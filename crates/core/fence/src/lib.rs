@@ -11,18 +11,20 @@
 //! | `notices/<whose>` | changes when the hosts should look for what gossip will not bring | [`notice`] |
 //! | `forks/<parent>/<share>/<child>…` | a fork needs its parent's packs | [`fork`] |
 //! | `projects/<name>` | a project's quotas, and what counts against them | [`project`] |
-//! | `secrets/keys`, `secrets/of/<project>/<name>` | the fleet's data keys, and a project's secret | [`secret`] |
+//! | `secrets/keys`, `secrets/of/<project>/<name>` | the fleet's data keys, and a project's secret | [`data_keys`], [`secret`] |
 //! | `usage/<host>` | what each project's machines have used on the hosts of one name | [`usage`] |
 //! | `webhooks/<project>` | where a project's events are sent | [`webhooks`] |
 //! | `undelivered/<id>` | the events that an exiting host had yet to send | [`undelivered`] |
+//! | `written/<key>` | the mark that a document which is never removed has been written | [`document`] |
 //!
 //! [`gc`] removes what none of them needs any longer, and [`damage`] notices what was lost.
 
 pub mod claim;
 pub mod damage;
+pub mod data_keys;
 mod delete_batches;
 mod delete_queue;
-mod document;
+pub mod document;
 mod entry;
 mod evidence;
 pub mod fleet;
@@ -32,6 +34,7 @@ mod held_up;
 pub mod image;
 pub mod index;
 mod inheritance;
+pub mod json;
 pub mod lease;
 pub mod listing;
 pub mod log;
@@ -73,6 +76,7 @@ pub struct Fence {
     seen_ends: Arc<takeover::SeenEnds>,
     stalled_imports: Arc<scavenge::StalledImports>,
     sweeps: Arc<sweep::Sweeps>,
+    unmarked: Arc<document::Unmarked>,
     warnings: Arc<damage::Warnings>,
 }
 
@@ -90,6 +94,7 @@ impl Fence {
             seen_ends: Arc::default(),
             stalled_imports: Arc::default(),
             sweeps: Arc::default(),
+            unmarked: Arc::default(),
             warnings: Arc::default(),
         }
     }

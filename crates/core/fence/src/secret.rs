@@ -1,9 +1,9 @@
-//! Projects' secrets, and the keys that they are encrypted under. Nothing here can read either.
+//! Projects' secrets. Nothing here can read their values.
 //!
 //! A secret's record is emptied and never removed, since a delete has no condition, and could land late.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_store::{Class, ETag, StoreError};
+use roost_store::{Class, ETag};
 use roost_types::egress::Domain;
 use roost_types::{Code, Error, Instant, Name, Pairs};
 use serde::de::DeserializeOwned;
@@ -12,34 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::tuning::SECRET_CALLS_AT_ONCE;
 use crate::{Fence, FenceError};
 
-/// Where the fleet's data keys are.
-pub const KEYS: &str = "secrets/keys";
 /// What the keys of secrets' records begin with.
 pub const PREFIX: &str = "secrets/of/";
 /// The most characters in a secret's name.
 pub const MAX_NAME_CHARS: usize = 128;
 /// An emptied record is shorter than this, and any other is longer.
 const EMPTY_RECORD_BYTES: u64 = 96;
-
-/// The fleet's data keys, oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WrappedKeys {
-    /// Counts the writes, so that no version comes twice and a late write is always refused.
-    pub revision: u64,
-    /// None is ever dropped, since a machine may sleep for years.
-    pub keys: Vec<WrappedKey>,
-}
-
-/// A data key, as the bucket has it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WrappedKey {
-    /// What is encrypted under it begins with this.
-    pub id: u64,
-    /// What a cluster key is stretched with, before it wraps this one.
-    pub salt: String,
-    /// The key under each cluster key that may open it, in hex.
-    pub wraps: Vec<String>,
-}
 
 /// A value that hosts put into guests' requests. `M` is what its metadata is read as.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,23 +70,6 @@ pub fn key_of(project: Option<&Name>, name: &str) -> String {
 }
 
 impl Fence {
-    /// The fleet's data keys, of which there may be none yet.
-    pub async fn read_keys(&self, class: Class) -> Result<(WrappedKeys, Option<ETag>), FenceError> {
-        let read = self.read_document(KEYS.into(), "the fleet's data keys", class).await?;
-        Ok(read.map(|(keys, etag)| (keys, Some(etag))).unwrap_or_default())
-    }
-
-    /// Writes the revision after `keys`, in place of the one that was `read`. After any error it may
-    /// have landed.
-    pub async fn write_keys(
-        &self,
-        keys: WrappedKeys,
-        read: Option<ETag>,
-    ) -> Result<(), StoreError> {
-        let keys = WrappedKeys { revision: keys.revision + 1, ..keys };
-        self.write_document(KEYS.into(), &keys, read, Class::Waiting).await.map(drop)
-    }
-
     /// The secret whose record is at `key`, if there is one.
     pub async fn read_secret(&self, key: &str, class: Class) -> Result<Option<Secret>, FenceError> {
         self.read_secret_as(key, class).await
@@ -227,6 +188,11 @@ mod tests {
     #[test]
     fn fixtures() {
         roost_fixtures::check_json::<super::SecretRecord>("secret");
-        roost_fixtures::check_json::<super::WrappedKeys>("data-keys");
+    }
+
+    #[test]
+    fn an_emptied_record_is_too_short_to_be_listed_even_with_its_checksum() {
+        let emptied = super::SecretRecord { write: u64::MAX, secret: None, padding: String::new() };
+        assert!((crate::document::encode(&emptied).len() as u64) < super::EMPTY_RECORD_BYTES);
     }
 }

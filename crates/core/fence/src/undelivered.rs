@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roost_store::{Class, ETag, StoreError};
+use roost_store::{Class, Condition, ETag, StoreError};
 use roost_types::{Event, IncarnationId, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fence, FenceError};
+use crate::{Fence, FenceError, document};
 
-const PREFIX: &str = "undelivered/";
+/// What the keys of these records begin with.
+pub const PREFIX: &str = "undelivered/";
 
 /// What one host has left.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,9 +35,8 @@ pub struct Owed {
 impl Fence {
     /// Leaves events under a new `id`. After any error they may have landed.
     pub async fn leave_undelivered(&self, id: u64, left: &Undelivered) -> Result<(), StoreError> {
-        self.write_document(format!("{PREFIX}{id:016x}"), left, None, Class::Waiting)
-            .await
-            .map(drop)
+        let (key, body) = (format!("{PREFIX}{id:016x}"), document::encode(left));
+        self.bucket.put(&key, vec![body.into()], Condition::Absent, Class::Waiting).await.map(drop)
     }
 
     /// The keys of all that has been left.

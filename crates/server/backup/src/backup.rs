@@ -4,7 +4,8 @@
 //! | --- | --- |
 //! | `backup.json` | whose backup this is |
 //! | `<kind>s/<name>/<position>[.<tag>]` | the chunks of a pack, under the name that [`crate::copier`] gave it |
-//! | `keys/<id>/<hash>` | a [data key](crate::keys), as it was wrapped at one time |
+//! | `keys/<id>/<hash>[.<number>]` | a [data key](crate::keys), as it was wrapped at one time |
+//! | `notes/<hash>` | the [`Notes`] on the catalog that has this hash, which are written before it |
 //! | `exports/<number>` | a catalog, which is written once all of its packs are there and verified |
 
 use std::cell::Cell;
@@ -15,6 +16,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use roost_chunks::PackId;
+use roost_fence::json;
 use roost_fence::record::Record;
 use roost_store::{Backend, Bucket, Condition, Part, StoreError};
 use roost_types::codec::Format;
@@ -47,12 +49,26 @@ impl Format for StoredCatalog {
     const VERSION: u8 = 1;
 }
 
+/// For each data key, the hashes of its copies.
+pub type KeyHashes = BTreeMap<u64, Vec<String>>;
+
+/// What a catalog has no place for, if earlier builds are to read it. Their exports have no notes.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Notes {
+    /// The data keys, as they were wrapped at the export.
+    pub keys: KeyHashes,
+    /// What the fleet had, and the export could not copy.
+    pub left_out: Vec<LogName>,
+}
+
 /// What one export holds.
 pub struct Catalog {
     pub number: u64,
     /// By the clock of the fleet's bucket.
     pub began_unix_ms: u64,
     pub items: BTreeMap<LogName, Item>,
+    /// The error says that they are damaged, which keeps nothing from being restored.
+    pub notes: Result<Notes, String>,
 }
 
 /// Where a backup is.
@@ -96,7 +112,7 @@ impl Backup {
     pub async fn open_for(place: Place, fleet_id: &str) -> anyhow::Result<Self> {
         if place.bucket().list("", None, CLASS).await?.objects.is_empty() {
             let marker = Marker { version: MARKER_VERSION, fleet: fleet_id.to_owned() };
-            place.create(MARKER_KEY, serde_json::to_vec(&marker)?.into()).await?;
+            place.create(MARKER_KEY, json::encode(&marker).into()).await?;
         }
         let backup = Self::open(place).await?;
         ensure!(backup.fleet_id == fleet_id, "it is another fleet's backup. Choose a new place");
@@ -113,7 +129,7 @@ impl Backup {
             marker => marker?.bytes,
         };
         let Marker { version, fleet } =
-            serde_json::from_slice(&marker).with_context(|| format!("{MARKER_KEY} is damaged"))?;
+            json::decode(&marker).with_context(|| format!("{MARKER_KEY} is damaged"))?;
         ensure!(version == MARKER_VERSION, "another version of Roost made it. Use that version");
         let (mut packs, mut exports) = (BTreeMap::new(), BTreeMap::new());
         // A catalog is written after its packs and listed before them, so none of them is missed.
@@ -151,7 +167,7 @@ impl Backup {
         let size = size.with_context(|| format!("there is no export {number}. Try --list"))?;
         let bytes = self.bucket().get(&key_of(number), Part::Suffix(*size), CLASS).await?.bytes;
         let body = bytes.split_last_chunk().filter(|(body, hash)| blake3::hash(body) == **hash);
-        let (body, _) = body.with_context(|| {
+        let (body, hash) = body.with_context(|| {
             format!("the catalog of export {number} is damaged. Choose another with --export")
         })?;
         let StoredCatalog { began_unix_ms, records } = StoredCatalog::decode(body)?;
@@ -160,7 +176,12 @@ impl Backup {
             let item = Item::new(log.clone(), Record::decode(&record, &formats)?);
             items.insert(log, item.context("the catalog is malformed")?);
         }
-        Ok(Catalog { number, began_unix_ms, items })
+        let key = key_of_notes((*hash).into());
+        let notes = match self.bucket().get(&key, Part::Whole, CLASS).await {
+            Err(StoreError::NotFound) => Ok(Notes::default()),
+            object => json::decode(&object?.bytes).ok_or(format!("{key} is damaged")),
+        };
+        Ok(Catalog { number, began_unix_ms, items, notes })
     }
 
     /// Writes a catalog of `items`, and returns its number. Its records are in the `format` of their
@@ -169,13 +190,20 @@ impl Backup {
         &self,
         began_unix_ms: u64,
         items: &[&Item],
+        notes: &Notes,
         format: FleetFormat,
     ) -> anyhow::Result<u64> {
         let encode =
             |item: &&Item| anyhow::Ok((item.log.clone(), item.record.encode(format)?.into()));
         let records = items.iter().map(encode).collect::<Result<_, _>>()?;
         let mut bytes = StoredCatalog { began_unix_ms, records }.encode();
-        bytes.extend(*blake3::hash(&bytes).as_bytes());
+        let hash = blake3::hash(&bytes);
+        bytes.extend(hash.as_bytes());
+        if !notes.keys.is_empty() || !notes.left_out.is_empty() {
+            let key = key_of_notes(hash);
+            crate::retried(async || Ok(self.create(&key, json::encode(notes).into()).await?))
+                .await?;
+        }
         let (bytes, mut number) = (Bytes::from(bytes), self.last_export().unwrap_or(0));
         loop {
             number += 1;
@@ -212,6 +240,19 @@ impl Backup {
 }
 
 impl Catalog {
+    /// Says what the fleet had and this export lacks, so that nobody takes it for the whole.
+    pub fn print_gaps(&self) {
+        let number = self.number;
+        match &self.notes {
+            Err(damage) => {
+                eprintln!("{damage}, so export {number} may not have all that it should")
+            }
+            Ok(notes) => notes.left_out.iter().for_each(|log| {
+                eprintln!("{log} could not be copied into export {number}. Try another --export");
+            }),
+        }
+    }
+
     /// The items that have these names, with their volumes, or all of them if there are no names.
     pub fn choose(&self, names: &BTreeSet<LogName>) -> anyhow::Result<Vec<&Item>> {
         let mut names =
@@ -224,6 +265,10 @@ impl Catalog {
         };
         names.iter().map(find).collect()
     }
+}
+
+fn key_of_notes(catalog: blake3::Hash) -> String {
+    format!("notes/{catalog}")
 }
 
 fn key_of(number: u64) -> String {
@@ -239,6 +284,7 @@ mod tests {
     #[test]
     fn fixtures() {
         check_json::<Marker>("backup-marker");
+        check_json::<Notes>("backup-notes");
         check_format::<StoredCatalog>("backup-catalog", Kept::Stored);
     }
 }

@@ -29,6 +29,16 @@ pub struct Copier<'a> {
     copies: Mutex<BTreeMap<PackId, Arc<tokio::sync::Mutex<Option<Copies>>>>>,
 }
 
+/// Marks an error as the backup's, and not that of the item which met it.
+#[derive(Debug)]
+pub struct BackupFailed;
+
+impl std::fmt::Display for BackupFailed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("cannot write to the backup")
+    }
+}
+
 /// What the backup has of one pack.
 struct Copies {
     first: PackId,
@@ -82,7 +92,7 @@ impl<'a> Copier<'a> {
                 let (key, size) = (copies.name(copies.count).key(), bytes.len());
                 // If another export or attempt was first, its copy is verified in place of this one.
                 let write = async || Ok(self.backup.create(&key, bytes.clone()).await?);
-                crate::retried(write).await.context("cannot write to the backup")?;
+                crate::retried(write).await.context(BackupFailed)?;
                 self.progress.add_copied(size);
                 copies.count += 1;
             }

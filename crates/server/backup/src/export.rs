@@ -17,14 +17,15 @@ use roost_store::{Bucket, StoreError};
 use roost_types::tuning::{PROMISED_WAIT, RETRY_INTERVAL};
 use roost_types::{Env, Kind, LogName};
 
-use crate::backup::Backup;
+use crate::backup::{Backup, Notes};
 use crate::check::Checker;
-use crate::copier::Copier;
+use crate::copier::{BackupFailed, Copier};
 use crate::item::{self, Item};
 use crate::progress::Progress;
-use crate::tuning::{CLASS, MAX_ROUNDS, MAX_TOMBSTONE_BYTES, PACKS_AT_ONCE};
+use crate::tuning::{CLASS, MAX_LISTINGS, MAX_ROUNDS, MAX_TOMBSTONE_BYTES, PACKS_AT_ONCE};
 
 /// A fleet, and what is to be exported of it.
+#[derive(Clone)]
 pub struct Source {
     pub fleet_id: String,
     env: Env,
@@ -34,6 +35,7 @@ pub struct Source {
     /// Sorted.
     intents: Vec<Intent>,
     logs: BTreeSet<LogName>,
+    is_whole_fleet: bool,
 }
 
 impl Source {
@@ -61,6 +63,7 @@ impl Source {
             bucket,
             began_unix_ms,
             intents,
+            is_whole_fleet: chosen.is_empty(),
             logs: chosen,
         };
         for log in &source.logs {
@@ -92,11 +95,11 @@ impl Source {
         Ok(logs)
     }
 
-    /// Adds an export to `backup`. Whatever fails is left out of it, and makes this an error.
+    /// Adds an export to `backup`. An item that fails is left out of it, and makes this an error. If the
+    /// backup fails, no export is added.
     pub async fn export(&self, backup: &Backup) -> anyhow::Result<()> {
         let progress = Progress::new();
         let mut exporter = Exporter {
-            source: self,
             backup,
             previous: BTreeMap::new(),
             copier: Copier::new(&self.fence, &self.bucket, backup, &progress),
@@ -108,32 +111,41 @@ impl Source {
         {
             exporter.previous = catalog.items;
         }
-        let (mut items, mut problems) = (BTreeMap::new(), Vec::new());
-        // A volume goes with its machine, so only those that are left over are copied alone.
-        for (what, are_volumes) in [("Machines and images", false), ("Volumes", true)] {
-            let is_due = |log: &&LogName| {
-                (log.kind == Kind::Volume) == are_volumes && !items.contains_key(*log)
-            };
-            let copy = async |log| (log, crate::retried(async || exporter.copy(log).await).await);
-            for (log, copied) in
-                progress.step(what, self.logs.iter().filter(is_due).map(copy)).await
-            {
-                match copied {
-                    Ok(copied) => add(&mut items, copied),
-                    Err(error) => problems.push(format!("{log}: {error:#}")),
-                }
-            }
+        let mut haul = Haul::default();
+        let gone = exporter.copy_all(self, &progress, &mut haul).await?;
+        if self.is_whole_fleet {
+            exporter.copy_newcomers(self, gone, &progress, &mut haul).await?;
+        } else {
+            haul.failed.extend(gone.into_iter().map(|log| (log, DELETED.into())));
         }
-        let items = Vec::from_iter(items.values());
+        let items = Vec::from_iter(haul.items.values());
+        let problems = Vec::from_iter(haul.failed.iter().map(|(log, why)| format!("{log}: {why}")));
         if items.is_empty() {
             crate::ensure_none(&problems, "nothing was exported")?;
         }
         let keys = crate::retried(async || crate::keys::export(&self.fence, backup, &items).await);
-        keys.await.context("cannot copy the fleet's data keys")?;
-        let number =
-            backup.add_export(self.began_unix_ms, &items, self.env.formats().current()).await?;
+        let (keys, keyless) = keys.await.context("cannot copy the fleet's data keys")?;
+        let notes = Notes { keys, left_out: haul.failed.into_keys().collect() };
+        let format = self.env.formats().current();
+        let number = backup.add_export(self.began_unix_ms, &items, &notes, format).await?;
         println!("export {number}: {}; {} copied", item::count(&items), progress.copied());
-        crate::ensure_none(&problems, &format!("these are not in export {number}"))
+        let summary =
+            format!("these are in export {number} without their variables and headers. {FSCK}");
+        let keyless = crate::ensure_none(&keyless, &summary);
+        match (crate::ensure_none(&problems, &format!("these are not in export {number}")), keyless)
+        {
+            (Err(left_out), Err(keyless)) => bail!("{left_out}\n{keyless}"),
+            (left_out, keyless) => left_out.and(keyless),
+        }
+    }
+
+    /// The same fleet, with the logs in which a birth has begun since this listing.
+    async fn newcomers(&self) -> anyhow::Result<Self> {
+        let intents = self.fence.intents(&Shard::all().collect(), CLASS).await?;
+        let new = intents.iter().filter(|it| self.intents.binary_search(it).is_err());
+        let logs =
+            new.map(|it| it.log.clone()).filter(|it| item::KINDS.contains(&it.kind)).collect();
+        Ok(Self { intents, logs, ..self.clone() })
     }
 
     /// The last record of a log, once its name is not passing from one image to another. Meanwhile the
@@ -235,6 +247,7 @@ impl Source {
 }
 
 const FSCK: &str = "`roost fsck` says what to do";
+const DELETED: &str = "it was deleted before its turn";
 const TOO_FAST: &str = "it changes faster than it can be copied. Suspend it, or try again later";
 
 /// Adds an item and its volume. If the volume went from one machine to another during the export,
@@ -251,8 +264,14 @@ fn add(items: &mut BTreeMap<LogName, Item>, copied: Vec<Item>) {
     items.extend(copied.into_iter().map(|item| (item.log.clone(), item)));
 }
 
+/// What an export has copied so far, and why it could not copy the rest.
+#[derive(Default)]
+struct Haul {
+    items: BTreeMap<LogName, Item>,
+    failed: BTreeMap<LogName, String>,
+}
+
 struct Exporter<'a> {
-    source: &'a Source,
     backup: &'a Backup,
     /// The items of the export before this one.
     previous: BTreeMap<LogName, Item>,
@@ -261,11 +280,68 @@ struct Exporter<'a> {
 }
 
 impl Exporter<'_> {
+    /// Copies the logs of `source`, and returns those in which nothing lives.
+    async fn copy_all(
+        &self,
+        source: &Source,
+        progress: &Progress,
+        haul: &mut Haul,
+    ) -> anyhow::Result<BTreeSet<LogName>> {
+        let mut empty = BTreeSet::new();
+        // A volume goes with its machine, so only those that are left over are copied alone.
+        for (what, are_volumes) in [("Machines and images", false), ("Volumes", true)] {
+            let is_due = |log: &&LogName| match log.kind {
+                Kind::Volume => are_volumes && !haul.items.contains_key(*log),
+                _ => !are_volumes,
+            };
+            let copy =
+                async |log| (log, crate::retried(async || self.copy(source, log).await).await);
+            let outcomes = progress.step(what, source.logs.iter().filter(is_due).map(copy)).await;
+            for (log, copied) in outcomes {
+                match copied {
+                    Ok(copied) if copied.is_empty() => drop(empty.insert(log.clone())),
+                    Ok(copied) => add(&mut haul.items, copied),
+                    Err(error) if error.is::<BackupFailed>() => {
+                        return Err(error.context("nothing was exported"));
+                    }
+                    Err(error) => drop(haul.failed.insert(log.clone(), format!("{error:#}"))),
+                }
+            }
+        }
+        Ok(empty)
+    }
+
+    /// Copies what has been born since `first` was listed. A machine that was deleted before its turn
+    /// may live on in a fork, which that listing lacked or had as `empty`. The same may befall the fork.
+    async fn copy_newcomers(
+        &self,
+        first: &Source,
+        mut empty: BTreeSet<LogName>,
+        progress: &Progress,
+        haul: &mut Haul,
+    ) -> anyhow::Result<()> {
+        let (mut source, mut missed) = (first.clone(), BTreeSet::new());
+        for _ in 1..MAX_LISTINGS {
+            source = crate::retried(async || source.newcomers().await).await?;
+            missed.clone_from(&source.logs);
+            source.logs.append(&mut empty);
+            empty = self.copy_all(&source, progress, haul).await?;
+            missed.retain(|log| empty.contains(log));
+            if missed.is_empty() {
+                break;
+            }
+        }
+        for log in missed {
+            eprintln!("{log} came or went as the export ended. Neither it nor its forks are in it");
+        }
+        Ok(())
+    }
+
     /// Copies and verifies what lives in `log`, with its volume. What it gives names the copies.
-    async fn copy(&self, log: &LogName) -> anyhow::Result<Vec<Item>> {
+    async fn copy(&self, source: &Source, log: &LogName) -> anyhow::Result<Vec<Item>> {
         let mut failed_before = BTreeSet::new();
         for _ in 0..MAX_ROUNDS {
-            let items = self.source.read(log).await?;
+            let items = source.read(log).await?;
             let mut failed = BTreeSet::from_iter(items.iter().flat_map(Item::packs));
             let copies = self.copy_packs(&failed).await?;
             failed.retain(|pack| !copies.contains_key(pack));

@@ -16,7 +16,7 @@ use roost_fence::log::{Fenced, Log, Tail};
 use roost_fence::record::{Birth, Holder, Image, Machine, Record, RequestId, State, Volume};
 use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::{Bucket, Condition, Part};
-use roost_types::{Env, Epoch, Kind, LogName, Position};
+use roost_types::{Env, Epoch, Kind, LogName, Name, Position, Purpose};
 
 use crate::backup::{Backup, Catalog};
 use crate::check::Checker;
@@ -56,14 +56,16 @@ pub async fn run(
 
     // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
     importer.fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
-    let fits = async |item: &Item| Ok(item.record.encode(env.formats().current()).map(drop)?);
+    let fits =
+        async |item: &Item| crate::format::check(env, backup, item, env.formats().current()).await;
     let problems = each(&importer.progress, "Checking the format", &due, fits).await;
     crate::ensure_none(&problems, "nothing was imported")?;
     importer.bucket.read_clock(roost_fence::fleet::KEY).await.context("cannot use the bucket")?;
     let writable = crate::retried(async || importer.check_writable().await).await;
     writable.context("cannot write to the fleet's bucket")?;
-    let keys = crate::retried(async || crate::keys::import(&importer.fence, backup, &due).await);
-    keys.await.context("cannot copy the backup's data keys")?;
+    // What was imported before is included, so that a rerun gives the fleet a key that it has lost.
+    let keys = async || crate::keys::import(&importer.fence, backup, catalog, items).await;
+    let keyless = crate::retried(keys).await.context("cannot copy the backup's data keys")?;
     let (machines, others): (Vec<&Item>, Vec<&Item>) =
         due.iter().partition(|item| item.log.kind == Kind::Machine);
     for (what, items) in [("Volumes and images", others), ("Machines", machines)] {
@@ -84,7 +86,8 @@ pub async fn run(
     if due.len() < items.len() {
         println!("{} more had been imported before, and were left alone", items.len() - due.len());
     }
-    Ok(())
+    // To refuse these machines would lose their disks and memory as well.
+    crate::ensure_none(&keyless, "these were imported, but their variables and headers may be lost")
 }
 
 /// Does `work` on every item, and returns what went wrong.
@@ -131,7 +134,10 @@ impl Importer<'_> {
         let look = async |item: &Item| {
             if let Stage::Done = self.stage(item).await? {
                 done.lock().insert(item.log.clone());
-            } else if let Some(volume) = item.volume()
+                return Ok(());
+            }
+            self.refuse_namesake(item).await?;
+            if let Some(volume) = item.volume()
                 && let Ok(Stage::Done) = self.stage(&self.catalog.items[&volume]).await
                 && let Err(error) = self.untouched_volume(&volume, item).await
                 && !matches!(self.stage(item).await?, Stage::Done)
@@ -144,6 +150,36 @@ impl Importer<'_> {
         crate::ensure_none(&problems, "nothing was imported")?;
         let done = done.into_inner();
         Ok(items.iter().copied().filter(|item| !done.contains(&item.log)).collect())
+    }
+
+    /// E2B's clients name images and snapshots alike, so one of each may not share a name. A pair that
+    /// the export has is restored as it was.
+    async fn refuse_namesake(&self, item: &Item) -> anyhow::Result<()> {
+        let is_template = |record: &Record| {
+            let purpose = record.machine().map(|machine| &machine.profile.purpose);
+            record.image().is_some() || matches!(purpose, Some(Purpose::SnapshotOf(_)))
+        };
+        let project_of = |log: &LogName, record: &Record| {
+            record.machine().map_or(log.name.project(), |it| it.profile.project.clone())
+        };
+        let (name, project) = (&item.log.name, project_of(&item.log, &item.record));
+        project.iter().try_for_each(Name::validate_for_project)?;
+        let other = match item.log.kind {
+            _ if !is_template(&item.record) => return Ok(()),
+            Kind::Image => LogName::machine(&name.unqualified()),
+            _ => LogName::image(&name.within(project.as_ref())),
+        };
+        let clashes = |it: &Record| is_template(it) && project_of(&other, it) == project;
+        if !self.catalog.items.get(&other).is_some_and(|it| clashes(&it.record))
+            && let Some(tail) = self.fence.log(other.clone()).tail(CLASS).await?
+            && clashes(&tail.record)
+        {
+            bail!(
+                "an image and a snapshot cannot share a name, and the fleet has {other}. Delete it, \
+                 or name only the others"
+            );
+        }
+        Ok(())
     }
 
     async fn stage(&self, item: &Item) -> anyhow::Result<Stage> {

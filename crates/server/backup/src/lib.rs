@@ -8,6 +8,7 @@ mod backup;
 mod check;
 mod copier;
 mod export;
+mod format;
 mod import;
 mod item;
 mod keys;
@@ -54,7 +55,7 @@ pub struct ImportArgs {
     /// Import nothing; list the exports, and what the chosen one holds
     #[arg(long, env = "ROOST_LIST", conflicts_with = "check")]
     list: bool,
-    /// Import nothing; verify every chunk in the backup that an import would need
+    /// Import nothing; verify every chunk and key in the backup that an import would need
     #[arg(long, env = "ROOST_CHECK")]
     check: bool,
     /// The newest format to read or write, and so that of a fleet that this founds
@@ -103,12 +104,22 @@ pub fn import(args: ImportArgs) -> anyhow::Result<()> {
         let last = backup.last_export().context("no export has finished. Run it again")?;
         let catalog = backup.catalog(export.unwrap_or(last)).await?;
         let items = catalog.choose(&common.chosen())?;
+        if common.names.is_empty() {
+            catalog.print_gaps();
+        }
         if list {
             backup.print_exports().await;
             println!("\nexport {} holds:", catalog.number);
             items.iter().for_each(|item| println!("{}", item.log));
         } else if check {
             import::check_backup(&backup, &items).await?;
+            let mut problems =
+                retried(async || keys::check(&backup, &catalog, &items).await).await?;
+            problems.extend(catalog.notes.as_ref().err().cloned());
+            ensure_none(
+                &problems,
+                "the backup is damaged, and may have lost variables and headers",
+            )?;
             println!("export {}: {}; every chunk is sound", catalog.number, item::count(&items));
         } else {
             import::run(&env, common.fleet_bucket(&env)?, &backup, &catalog, &items).await?;

@@ -20,6 +20,8 @@ use crate::backup::{Backup, Place};
 use crate::tuning::CLASS;
 use crate::{export, import};
 
+mod losses;
+
 const HOUR_MS: u64 = 3_600_000;
 
 /// One process's way to a store.
@@ -190,8 +192,14 @@ async fn two_exports_with_the_same_catalog_get_a_number_each() {
     let [backup] = stores();
     let open = async || Backup::open_for(Place::Bucket(backup.bucket()), "fleet").await.unwrap();
     let (first, second) = (open().await, open().await);
-    assert_eq!(first.add_export(HOUR_MS, &[], FleetFormat::NEWEST).await.unwrap(), 1);
-    assert_eq!(second.add_export(HOUR_MS, &[], FleetFormat::NEWEST).await.unwrap(), 2);
+    assert_eq!(
+        first.add_export(HOUR_MS, &[], &Default::default(), FleetFormat::NEWEST).await.unwrap(),
+        1
+    );
+    assert_eq!(
+        second.add_export(HOUR_MS, &[], &Default::default(), FleetFormat::NEWEST).await.unwrap(),
+        2
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,3 +20,7 @@ pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(120);
 /// A deleted name keeps a few entries for ever, which are smaller than this. An export does not read
 /// a log that has nothing larger, unless the index has it.
 pub const MAX_TOMBSTONE_BYTES: u64 = 128;
+/// How many times an export lists the fleet, while machines are deleted before their turn.
+pub const MAX_LISTINGS: usize = 8;
+/// The cache through which the first page of a device state is read.
+pub const DEVICE_CACHE_BYTES: u64 = 16 << 20;

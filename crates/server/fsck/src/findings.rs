@@ -1,15 +1,9 @@
 //! What can be wrong, in words for an operator: the fact, what it means, and what to do.
 
-use futures::{StreamExt, TryStreamExt, stream};
-use roost_fence::fork::parse_pin;
+use roost_fence::FenceError;
 use roost_fence::record::Record;
-use roost_fence::shard_snapshot::ShardSnapshot;
-use roost_fence::{Fence, FenceError, lease, project, secret, usage, webhooks};
-use roost_store::{Bucket, Class, Part, StoreError};
 use roost_types::codec::DecodeError;
-use roost_types::{Epoch, LogName, Position};
-
-use crate::tuning::CONCURRENCY;
+use roost_types::{Epoch, LogName};
 
 const PUT_BACK: &str = "Put the objects back from a copy made while no host was running";
 
@@ -145,96 +139,4 @@ pub fn foreign(key: &str) -> String {
         "{key} is not Roost's, but is among its objects, where it may hold up collection. Delete \
          it, once you have written any pin or intent record that another finding asks for."
     )
-}
-
-/// The findings among the leases, pins, shard snapshots, projects, secrets and usage records.
-pub async fn outside_logs(
-    bucket: &Bucket,
-    fence: &Fence,
-    class: Class,
-) -> Result<Vec<String>, FenceError> {
-    let mut keys = Vec::new();
-    for prefix in [
-        lease::PREFIX,
-        "forks/",
-        "registers/",
-        "secrets/",
-        project::PREFIX,
-        usage::PREFIX,
-        webhooks::PREFIX,
-    ] {
-        keys.extend(bucket.list_all(prefix, class).await?.into_iter().map(|object| object.key));
-    }
-    let checks = stream::iter(keys).map(|key| check(bucket, fence, key, class));
-    let found: Vec<_> = checks.buffered(CONCURRENCY).try_collect().await?;
-    Ok(found.into_iter().flatten().collect())
-}
-
-async fn check(
-    bucket: &Bucket,
-    fence: &Fence,
-    key: String,
-    class: Class,
-) -> Result<Option<String>, FenceError> {
-    if key.starts_with(lease::PREFIX) {
-        let Some(incarnation) = lease::holder_at(&key) else { return Ok(Some(foreign(&key))) };
-        return match fence.read_lease(incarnation, class).await {
-            Err(error) if error.is_damage() => Ok(Some(format!(
-                "{error}. It never counts as ended, so no host takes over the machines that it \
-                 covers. Make sure that no running host has logged taking the lease {incarnation}, and \
-                 then delete it."
-            ))),
-            read => read.map(|_| None),
-        };
-    }
-    let unless_readable = |read: Result<(), FenceError>, advice: &str| match read {
-        Err(error) if error.is_damage() => Ok(Some(format!("{error}. {advice}"))),
-        read => read.map(|()| None),
-    };
-    if let Some(Ok(name)) = key.strip_prefix(project::PREFIX).map(str::parse) {
-        let advice = "Delete it, and create the project again. It keeps its machines and tokens.";
-        return unless_readable(fence.read_project(&name, class).await.map(drop), advice);
-    }
-    if key == secret::KEYS {
-        let advice = "Put back a copy. If you delete it, every secret, every header in a rule and every \
-            sandbox's environment is lost.";
-        return unless_readable(fence.read_keys(class).await.map(drop), advice);
-    }
-    if key.starts_with(secret::PREFIX) {
-        let advice = "Delete it, and create the secret again.";
-        return unless_readable(fence.read_secret(&key, class).await.map(drop), advice);
-    }
-    if let Some(host) = usage::host_of(&key) {
-        let advice = "Put back a copy, or delete it, and projects' usage falls by what it held.";
-        return unless_readable(fence.read_usage(&host, class).await.map(drop), advice);
-    }
-    if let Some(project) = webhooks::project_of(&key) {
-        let read = fence.read_webhooks(project.as_ref(), class).await;
-        return unless_readable(read.map(drop), "Delete it, and create those webhooks again.");
-    }
-    if key.starts_with("forks/") {
-        let Some((child, birth)) = parse_pin(&key) else { return Ok(Some(foreign(&key))) };
-        // A later life of a name follows a tombstone, which stays for ever, so it is not merely unborn.
-        let (log, child) = (fence.log(child.clone()), child.name);
-        let is_lost =
-            birth.position != Position::default() && matches!(log.tail(class).await, Ok(None));
-        return Ok(is_lost.then(|| {
-            format!(
-                "{key} keeps packs for the fork {child}, whose log is lost. Put that log back. Or, if \
-                 neither that machine nor any fork of it is wanted or running, delete this pin."
-            )
-        }));
-    }
-    if key.strip_prefix("registers/").is_none_or(|shard| u8::from_str_radix(shard, 16).is_err()) {
-        return Ok(Some(foreign(&key)));
-    }
-    match bucket.get(&key, Part::Whole, class).await {
-        Err(StoreError::NotFound) => Ok(None),
-        object => Ok(ShardSnapshot::parse(&object?.bytes).is_none().then(|| {
-            format!(
-                "{key} cannot be read. Nothing is lost, but a large fleet would be slower to list \
-                 its machines after losing every host. Delete it."
-            )
-        })),
-    }
 }

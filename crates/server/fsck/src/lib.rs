@@ -1,5 +1,6 @@
 //! `roost fsck`: walks the bucket, read-only, and reports missing or damaged chunks and garbage.
 
+mod documents;
 mod findings;
 mod tuning;
 mod walk;

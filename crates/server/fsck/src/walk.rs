@@ -17,6 +17,7 @@ use roost_types::{Env, Kind, LogName, Position};
 use serde::Serialize;
 use tokio::sync::OnceCell;
 
+use crate::documents::{self, NeededKeys};
 use crate::findings::{self, Problem};
 use crate::tuning::{CONCURRENCY, MAX_ATTEMPTS};
 
@@ -84,7 +85,8 @@ pub async fn walk(
             None => report.problems.push(findings::foreign(&object.key)),
         }
     }
-    report.problems.extend(findings::outside_logs(&bucket, &fence, CLASS).await?);
+    let keys = NeededKeys::default();
+    report.problems.extend(documents::findings(&bucket, &fence, &keys, CLASS).await?);
     let (verified, ancestors) = Default::default();
     let walker = Walker { bucket, fence, intents, verified, ancestors };
 
@@ -97,6 +99,8 @@ pub async fn walk(
         match checked {
             Ok(Some(checked)) => {
                 report.count(checked.record.as_ref());
+                let machine = checked.record.iter().filter_map(Record::machine);
+                keys.note(log, machine.flat_map(|it| it.profile.data_keys()));
                 report.problems.extend(findings::explain(
                     log,
                     checked.record.as_ref(),
@@ -112,6 +116,7 @@ pub async fn walk(
         }
         progress(index + 1, logs.len());
     }
+    report.problems.extend(keys.findings(&walker.fence, CLASS).await?);
     for objects in logs.values() {
         let fence_entries = fence_entries(objects);
         for pack in objects {

@@ -204,10 +204,13 @@ pub const SECRET_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// It never uses what it read longer ago than this. That outlasts any outage that a host rides out.
 pub const MAX_SECRET_AGE: Duration = Duration::from_secs(90);
 /// Each guess at a cluster key costs this many rounds of PBKDF2, as it does on the key's fingerprint.
+/// The unit tests start thousands of keyrings, and so do with one round.
 pub const KEY_STRETCH_ROUNDS: std::num::NonZero<u32> =
-    std::num::NonZero::new(100_000).expect("it is not zero");
+    std::num::NonZero::new(if cfg!(test) { 1 } else { 100_000 }).expect("it is not zero");
 /// How often the data keys are read again while they cannot be had, or one that is needed is lost.
 pub const KEYS_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// How often a host looks whether the bucket still has them.
+pub const KEYS_CHECK_INTERVAL: Duration = Duration::from_secs(300);
 /// A host that starts waits this long for them, beside its wait for a lease.
 pub const KEYS_STARTUP_WAIT: Duration = Duration::from_secs(2);
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::member::{FleetMember, Raise};
 use crate::tuning::CLAIM_ATTEMPTS;
-use crate::{Fence, FenceError};
+use crate::{Fence, FenceError, json};
 
 /// Where the fleet record is, under the fleet's prefix.
 pub const KEY: &str = "fleet.json";
@@ -233,7 +233,7 @@ impl Fence {
         etag: Option<ETag>,
     ) -> Result<(FleetRecord, ETag), StoreError> {
         record.revision += 1;
-        let body = serde_json::to_vec(&record).expect("a fleet record is plain data");
+        let body = json::encode(&record);
         let condition = etag.map_or(Condition::Absent, Condition::Matches);
         let etag = self.bucket.put(KEY, vec![body.into()], condition, Class::Waiting).await?;
         Ok((record, etag))
@@ -269,6 +269,8 @@ fn folders() -> impl Iterator<Item = String> {
             "undelivered",
             "usage",
             "webhooks",
+            "written",
+            "builds",
         ]
         .map(String::from),
     )
@@ -284,7 +286,7 @@ fn parse(bytes: &[u8]) -> Result<FleetRecord, DecodeError> {
         Ok(Versioned { version: found }) if found != VERSION => {
             Err(DecodeError::Version { what, found, known: VERSION })
         }
-        _ => serde_json::from_slice(bytes).map_err(|_| DecodeError::Malformed(what)),
+        _ => json::decode(bytes).ok_or(DecodeError::Malformed(what)),
     }
 }
 

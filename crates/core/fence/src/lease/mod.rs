@@ -28,7 +28,7 @@ use roost_types::{FleetFormat, HostName, Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::CLAIM_ATTEMPTS;
-use crate::{Fence, FenceError};
+use crate::{Fence, FenceError, json};
 
 pub use self::holder::{Grant, Heartbeat};
 pub use self::key::{Layout, PREFIX, holder_at};
@@ -221,7 +221,7 @@ impl Fence {
         class: Class,
     ) -> Result<LeaseVersion, StoreError> {
         let key = layout.key(record.incarnation.id);
-        let body = serde_json::to_vec(&record).expect("a lease is plain data");
+        let body = json::encode(&record);
         let etag = self.bucket.put(&key, vec![body.into()], condition, class).await?;
         Ok(self.note_version(record, etag, layout))
     }
@@ -326,6 +326,6 @@ fn parse(bytes: &[u8]) -> Result<LeaseRecord, DecodeError> {
         Ok(Versioned { version: found }) if found != VERSION => {
             Err(DecodeError::Version { what, found, known: VERSION })
         }
-        _ => serde_json::from_slice(bytes).map_err(|_| DecodeError::Malformed(what)),
+        _ => json::decode(bytes).ok_or(DecodeError::Malformed(what)),
     }
 }

@@ -2,12 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use roost_types::{Encrypted, Pairs, Profile, Result};
+use roost_types::{Code, Encrypted, Error, Pairs, Profile, Result};
 
 use super::Keyring;
 
 fn purpose(name: &str) -> String {
     format!("the variable {name}")
+}
+
+fn lost(name: &str) -> Error {
+    Code::Damaged.because(format!(
+        "the variable {name} cannot be decrypted, so nothing was run. Start one host with the cluster \
+         key that it was stored under in ROOST_CLUSTER_KEY_ALSO, or see `roost fsck`. If the key is \
+         gone, take a snapshot, and create a sandbox from it that sets each variable again"
+    ))
 }
 
 impl Keyring {
@@ -19,11 +27,13 @@ impl Keyring {
         Ok(encrypted)
     }
 
-    /// A machine's variables, but for any whose key has been lost. Its commands must still run.
+    /// A machine's variables. It fails if one cannot be read, since without it a command means
+    /// something else: `$WORK/` would be `/`.
     pub async fn environment_of(&self, profile: &Profile) -> Result<Pairs> {
         let mut plain = profile.environment.clone();
         for (name, value) in &profile.encrypted_environment {
-            plain.extend(self.decrypt(&purpose(name), value).await?.map(|it| (name.clone(), it)));
+            let value = self.decrypt(&purpose(name), value).await?;
+            plain.insert(name.clone(), value.ok_or_else(|| lost(name))?);
         }
         Ok(plain)
     }

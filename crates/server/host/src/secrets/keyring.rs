@@ -3,23 +3,24 @@
 //! Records that sleep for years cannot be encrypted again. So text is encrypted under a random data key,
 //! and the bucket has that key under each cluster key. A host that starts wraps every data key under just
 //! the cluster keys that it was given. If that retires one, it also adds a new data key, which the retired
-//! key has never opened, for all that is encrypted from then on.
+//! key has never opened, for all that is encrypted from then on. Nothing is encrypted under a key that
+//! an import has brought, since that may have been retired.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::pbkdf2;
 use roost_fence::Fence;
-use roost_fence::secret::WrappedKey;
+use roost_fence::data_keys::{Opened, WrappedKey, WrappedKeys};
 use roost_qemu::Authority;
 use roost_store::Class;
 use roost_types::tuning::{REQUEST_DEADLINE, RETRY_INTERVAL};
 use roost_types::{Code, Encrypted, Env, Instant, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::tuning::{KEY_STRETCH_ROUNDS, KEYS_RETRY_INTERVAL};
+use crate::tuning::{KEY_STRETCH_ROUNDS, KEYS_CHECK_INTERVAL, KEYS_RETRY_INTERVAL};
 
 /// What a wrap holds.
 #[derive(Serialize, Deserialize)]
@@ -30,10 +31,17 @@ struct DataKey {
     authority: Arc<Authority>,
 }
 
+/// The keys that this host can open.
+#[derive(Clone, Default)]
+struct Keys {
+    by_id: BTreeMap<u64, Arc<DataKey>>,
+    /// The one that it encrypts under.
+    current: Option<Arc<DataKey>>,
+}
+
 pub struct Keyring {
     env: Env,
-    /// Those that this host can open, oldest first.
-    keys: RwLock<Vec<Arc<DataKey>>>,
+    keys: RwLock<Keys>,
     loader: tokio::sync::Mutex<Loader>,
 }
 
@@ -62,6 +70,17 @@ impl Keyring {
         }
     }
 
+    /// Now and then puts back any key that the bucket has lost, while this host still has it.
+    pub async fn keep_stored(self: Arc<Self>) {
+        loop {
+            self.env.sleep_coarsely(KEYS_CHECK_INTERVAL).await;
+            let has_keys = self.keys.read().current.is_some();
+            if has_keys && let Err(error) = self.reload().await {
+                tracing::warn!(%error, "cannot read the fleet's data keys");
+            }
+        }
+    }
+
     /// Encrypts `text`. It can be read again only for the same `purpose`.
     pub async fn encrypt(&self, purpose: &str, text: &str) -> Result<Encrypted> {
         let DataKey { id, key, .. } = &*self.newest().await?;
@@ -86,15 +105,19 @@ impl Keyring {
 
     async fn newest(&self) -> Result<Arc<DataKey>> {
         self.env.formats().require_v6("a secret")?;
-        if self.keys.read().is_empty() {
-            self.in_time(async { self.load(&mut *self.loader.lock().await, false).await }).await?;
+        if self.keys.read().current.is_none() {
+            self.reload().await?;
         }
-        Ok(self.keys.read().last().expect("a load leaves at least one key").clone())
+        Ok(self.keys.read().current.clone().expect("a load leaves a current key"))
+    }
+
+    async fn reload(&self) -> Result<()> {
+        self.in_time(async { self.load(&mut *self.loader.lock().await, false).await }).await
     }
 
     /// A key that is not known may have been added by another host, or by an import.
     async fn find(&self, id: u64) -> Result<Option<Arc<DataKey>>> {
-        let known = || self.keys.read().iter().find(|it| it.id == id).cloned();
+        let known = || self.keys.read().by_id.get(&id).cloned();
         if let Some(key) = known() {
             return Ok(Some(key));
         }
@@ -113,7 +136,7 @@ impl Keyring {
             };
             tracing::warn!(
                 key = id,
-                "a data key is lost, so what it encrypted is left out; see SECURITY.md"
+                "a data key is lost, so what needs it is refused; see SECURITY.md"
             );
             Ok(None)
         };
@@ -128,7 +151,7 @@ impl Keyring {
 
     async fn load(&self, loader: &mut Loader, rewraps: bool) -> Result<()> {
         let known = self.keys.read().clone();
-        let loaded = loader.load(&known, rewraps).await?;
+        let loaded = loader.load(known, rewraps).await?;
         *self.keys.write() = loaded;
         Ok(())
     }
@@ -147,33 +170,38 @@ struct Loader {
 }
 
 impl Loader {
-    async fn load(&mut self, known: &[Arc<DataKey>], rewraps: bool) -> Result<Vec<Arc<DataKey>>> {
+    async fn load(&mut self, known: Keys, rewraps: bool) -> Result<Keys> {
         loop {
             let (read, etag) = self.fence.read_keys(Class::Waiting).await?;
-            let (mut stored, mut keys, mut has_retired_one) = (read.clone(), Vec::new(), false);
-            for wrapped in &mut stored.keys {
-                let Some((key, opened)) = self.unwrap(wrapped).await else { continue };
-                if rewraps && [wrapped.wraps.len(), self.cluster_keys.len()] != [opened; 2] {
-                    has_retired_one |= wrapped.wraps.len() > opened;
-                    *wrapped = self.wrap(&key).await;
+            let (mut stored, mut keys) = (read.clone(), known.clone());
+            for (key, opened) in self.unwrap_all(&read).await {
+                let wraps: usize = read.copies_of(key.id).map(|it| it.wraps.len()).sum();
+                if rewraps && [wraps, self.cluster_keys.len()] != [opened; 2] {
+                    stored.current.take_if(|id| *id == key.id && wraps > opened);
+                    stored.keys.retain(|it| it.id != key.id);
                 }
-                keys.push(Arc::new(key));
+                keys.by_id.insert(key.id, Arc::new(key));
             }
-            // The bucket may have lost keys that this host still has.
-            let mut missing = known.to_vec();
-            missing.retain(|key| stored.keys.iter().all(|it| it.id != key.id));
-            if has_retired_one || keys.len() + missing.len() == 0 {
+            // A host that is behind in a rotation stays with its key, and makes none for the others.
+            keys.current =
+                stored.current.and_then(|id| keys.by_id.get(&id).cloned()).or(keys.current);
+            if keys.current.is_none() || rewraps && stored.current.is_none() {
                 let authority =
-                    Authority::generate().map_err(|it| Code::Unavailable.because(it))?;
-                missing.push(Arc::new(DataKey {
-                    id: rand::random(),
-                    key: rand::random(),
-                    authority: authority.into(),
-                }));
+                    Authority::generate().map_err(|it| Code::Unavailable.because(it))?.into();
+                let key = Arc::new(DataKey { id: rand::random(), key: rand::random(), authority });
+                keys.by_id.insert(key.id, key.clone());
+                (stored.current, keys.current) = (Some(key.id), Some(key));
             }
-            for key in missing {
-                stored.keys.push(self.wrap(&key).await);
-                keys.push(key);
+            // These are the new key, those that are to be wrapped again, and any that the bucket has lost.
+            for key in keys.by_id.values() {
+                if !stored.has(key.id) {
+                    stored.merge(self.wrap(key).await);
+                }
+            }
+            if rewraps {
+                let (by, ids) = (self.fence.cluster_key_in_use().await, keys.by_id.keys());
+                stored.opened =
+                    by.ok().flatten().map(|by| Opened { by, ids: ids.copied().collect() });
             }
             if stored == read || self.fence.write_keys(stored, etag).await.is_ok() {
                 return Ok(keys);
@@ -190,13 +218,23 @@ impl Loader {
         WrappedKey { id: key.id, salt, wraps }
     }
 
-    /// The key, and how many of this host's cluster keys open it.
-    async fn unwrap(&mut self, wrapped: &WrappedKey) -> Option<(DataKey, usize)> {
-        let wrappers = self.wrappers(&wrapped.salt).await;
-        let try_all =
-            |key| wrapped.wraps.iter().find_map(|it| open(key, WRAP, &hex::decode(it).ok()?));
-        let opened = Vec::from_iter(wrappers.iter().filter_map(try_all));
-        Some((serde_json::from_slice(opened.first()?).ok()?, opened.len()))
+    /// Each key that this host can open, and how many of its cluster keys do. Every salt is tried on
+    /// every wrap, because the imports of an earlier build filed some wraps under another's salt.
+    async fn unwrap_all(&mut self, stored: &WrappedKeys) -> Vec<(DataKey, usize)> {
+        let salts = stored.keys.iter().map(|it| it.salt.clone());
+        let salts = BTreeSet::from_iter(salts.chain([self.fleet_id.clone()]));
+        let wraps =
+            Vec::from_iter(stored.keys.iter().flat_map(|it| &it.wraps).flat_map(hex::decode));
+        let mut found = BTreeMap::new();
+        for salt in salts {
+            for (cluster_key, wrapper) in self.wrappers(&salt).await.iter().enumerate() {
+                let opened = wraps.iter().filter_map(|wrap| open(wrapper, WRAP, wrap));
+                for key in opened.flat_map(|plain| serde_json::from_slice::<DataKey>(&plain)) {
+                    found.entry(key.id).or_insert((key, BTreeSet::new())).1.insert(cluster_key);
+                }
+            }
+        }
+        found.into_values().map(|(key, cluster_keys)| (key, cluster_keys.len())).collect()
     }
 
     /// Whoever reads the bucket can test guesses at a cluster key on a wrap, so each is made to cost.
@@ -247,54 +285,4 @@ fn open(key: &[u8; 32], purpose: &str, sealed: &[u8]) -> Option<Vec<u8>> {
 }
 
 #[cfg(test)]
-mod tests {
-    use roost_store::{Bucket, MemoryBackend};
-    use roost_types::{FleetFormat, SystemRuntime};
-
-    use super::*;
-
-    fn fleet() -> (Env, Bucket) {
-        let env = Env::new(SystemRuntime::current());
-        env.formats().advance_to(FleetFormat::V6);
-        (env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())))
-    }
-
-    async fn host((env, bucket): &(Env, Bucket), cluster_keys: &str) -> Arc<Keyring> {
-        let (fence, keys) = (Fence::new(env.clone(), bucket.clone()), cluster_keys.split(' '));
-        let keyring = Keyring::new(env.clone(), fence, "fleet", keys.map(String::from).collect());
-        keyring.clone().start().await;
-        keyring
-    }
-
-    async fn reads(host: &Keyring, text: &Encrypted) -> bool {
-        host.decrypt("a test", text).await.unwrap().as_deref() == Some("text")
-    }
-
-    #[tokio::test]
-    async fn a_rotation_keeps_every_text_and_leaves_the_old_cluster_key_nothing() {
-        let fleet = fleet();
-        let (first, rival) = tokio::join!(host(&fleet, "old"), host(&fleet, "old"));
-        let early = first.encrypt("a test", "text").await.unwrap();
-        assert_eq!((early.text_bytes(), early.key()), (4, rival.newest().await.unwrap().id));
-        assert_eq!(first.decrypt("another use", &early).await, Ok(None));
-        host(&fleet, "old new").await;
-        let second = host(&fleet, "new old").await;
-        let third = host(&fleet, "new").await;
-        let late = third.encrypt("a test", "text").await.unwrap();
-        assert_ne!(late.key(), early.key());
-        assert!(reads(&third, &early).await && reads(&second, &late).await);
-        assert!(!reads(&first, &late).await && !reads(&*host(&fleet, "old").await, &early).await);
-    }
-
-    #[tokio::test]
-    async fn a_lost_cluster_key_costs_only_its_texts_and_those_only_until_it_is_found() {
-        let fleet = fleet();
-        let early = host(&fleet, "lost").await.encrypt("a test", "text").await.unwrap();
-        let next = host(&fleet, "new").await;
-        let late = next.encrypt("a test", "text").await.unwrap();
-        assert!(!reads(&next, &early).await);
-        host(&fleet, "new lost").await;
-        let last = host(&fleet, "new").await;
-        assert!(reads(&last, &early).await && reads(&last, &late).await);
-    }
-}
+mod tests;

@@ -15,7 +15,7 @@ pub mod log;
 pub mod steps;
 pub mod uploads;
 
-use roost_fence::FenceError;
+use roost_fence::{FenceError, json};
 use roost_store::{Bucket, Class, Condition, ETag, Part, StoreError};
 use roost_types::{Code, Name, Result};
 use serde::de::{DeserializeOwned, Error};
@@ -162,7 +162,7 @@ impl Records {
         key: &str,
     ) -> Result<(Option<T>, Option<ETag>)> {
         match self.bucket.get(&whole_key(key), Part::Whole, CLASS).await {
-            Ok(object) => Ok((serde_json::from_slice(&object.bytes).ok(), Some(object.etag))),
+            Ok(object) => Ok((json::decode(&object.bytes), Some(object.etag))),
             Err(StoreError::NotFound) => Ok((None, None)),
             Err(error) => Err(FenceError::Store(error).into()),
         }
@@ -187,7 +187,7 @@ impl Records {
     }
 
     async fn write(&self, key: &str, value: &impl Serialize, only: Condition) -> Result<bool> {
-        let json = serde_json::to_vec(value).expect("a record is plain data");
+        let json = json::encode(value);
         match self.bucket.put(&whole_key(key), vec![json.into()], only, CLASS).await {
             Err(StoreError::Refused) => Ok(false),
             written => written.map(|_| true).map_err(failed),

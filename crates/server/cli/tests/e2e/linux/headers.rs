@@ -3,6 +3,7 @@
 use super::internet::{Internet, is_inside_namespaces};
 use super::*;
 use crate::backups::on_bucket;
+use crate::harness::processes::fails;
 use crate::vault::{create, demand_absent};
 
 /// Speaks through a WebSocket's tunnel, with no protocol named in its TLS hello.
@@ -182,7 +183,8 @@ async fn a_sandboxs_environment_is_encrypted_and_a_fleet_without_its_key_loses_o
 
     succeeds(&mut on_bucket(&other, &format!("import {file}"))).await;
     other.add_host(HostSpec::default()).await.unwrap();
-    assert_eq!(other.sh(name, "echo $KEY").await, "");
+    let refusal = fails(&mut other.cli(&format!("exec {name} -- true"))).await;
+    assert!(refusal.contains("KEY cannot be decrypted"), "{refusal}");
     for environment in [&[("ROOST_CLUSTER_KEY_ALSO", &*lab.spec().cluster_key)][..], &[]] {
         other.terminate(0, TEST_TIMEOUT).await.unwrap();
         other.set_env(0, environment);

@@ -1,0 +1,181 @@
+//! Checks all that is not a log: leases, pins, shard snapshots, and the documents in JSON.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use roost_fence::document::MARKS;
+use roost_fence::fork::parse_pin;
+use roost_fence::shard_snapshot::ShardSnapshot;
+use roost_fence::{
+    Fence, FenceError, data_keys, json, lease, project, secret, undelivered, usage, webhooks,
+};
+use roost_store::{Bucket, Class, Part, StoreError};
+use roost_types::Position;
+use serde::de::IgnoredAny;
+
+use crate::findings::foreign;
+use crate::tuning::{CONCURRENCY, MAX_NAMES_SHOWN};
+
+const BUILDS: &str = "builds/";
+/// The bytes of uploads, which are not JSON.
+const PARTS: &str = "builds/parts/";
+
+/// Each data key that something is encrypted under, and what that is.
+#[derive(Default)]
+pub struct NeededKeys(Mutex<BTreeMap<u64, BTreeSet<String>>>);
+
+impl NeededKeys {
+    pub fn note(&self, user: &impl ToString, ids: impl IntoIterator<Item = u64>) {
+        for id in ids {
+            self.0.lock().entry(id).or_default().insert(user.to_string());
+        }
+    }
+
+    /// A key is stored before it is used, so the keys are read after all that needs them.
+    pub async fn findings(self, fence: &Fence, class: Class) -> Result<Vec<String>, FenceError> {
+        let (stored, _) = match fence.read_keys(class).await {
+            // That has a finding of its own.
+            Err(error) if error.is_damage() => return Ok(Vec::new()),
+            read => read?,
+        };
+        let finding = |(id, users): (u64, BTreeSet<String>)| {
+            let shown = Vec::from_iter(users.iter().take(MAX_NAMES_SHOWN).cloned()).join(", ");
+            format!(
+                "{} has lost the data key {id:016x}, which opens the values of {shown} ({} in all). A \
+                 running host that has it puts it back within 5 minutes, so restart none yet. Otherwise \
+                 put back a copy, import those machines again, or set the values again.",
+                data_keys::KEY,
+                users.len()
+            )
+        };
+        Ok(self.0.into_inner().into_iter().filter(|it| !stored.has(it.0)).map(finding).collect())
+    }
+}
+
+/// The findings outside the logs.
+pub async fn findings(
+    bucket: &Bucket,
+    fence: &Fence,
+    needed: &NeededKeys,
+    class: Class,
+) -> Result<Vec<String>, FenceError> {
+    // A mark is written after its document, and so is listed before it.
+    let marks = bucket.list_all(MARKS, class).await?;
+    let mut keys = BTreeSet::new();
+    for prefix in [
+        lease::PREFIX,
+        "forks/",
+        "registers/",
+        "secrets/",
+        project::PREFIX,
+        usage::PREFIX,
+        webhooks::PREFIX,
+        undelivered::PREFIX,
+        BUILDS,
+    ] {
+        keys.extend(bucket.list_all(prefix, class).await?.into_iter().map(|object| object.key));
+    }
+    let marked = marks.iter().filter_map(|mark| mark.key.strip_prefix(MARKS));
+    let lost = Vec::from_iter(marked.filter(|key| !keys.contains(*key)).map(|key| {
+        format!(
+            "{key} is missing. Put back a copy, or create again what it held. To do without it, \
+             delete {MARKS}{key}."
+        )
+    }));
+    keys.retain(|key| !key.starts_with(PARTS));
+    let checks = stream::iter(keys).map(|key| check(bucket, fence, needed, key, class));
+    let found: Vec<_> = checks.buffered(CONCURRENCY).try_collect().await?;
+    Ok(found.into_iter().flatten().chain(lost).collect())
+}
+
+async fn check(
+    bucket: &Bucket,
+    fence: &Fence,
+    needed: &NeededKeys,
+    key: String,
+    class: Class,
+) -> Result<Option<String>, FenceError> {
+    if key.starts_with(lease::PREFIX) {
+        let Some(incarnation) = lease::holder_at(&key) else { return Ok(Some(foreign(&key))) };
+        return match fence.read_lease(incarnation, class).await {
+            Err(error) if error.is_damage() => Ok(Some(format!(
+                "{error}. It never counts as ended, so no host takes over the machines that it \
+                 covers. Make sure that no running host has logged taking the lease {incarnation}, and \
+                 then delete it."
+            ))),
+            read => read.map(|_| None),
+        };
+    }
+    if let Some((read, advice)) = read_document(fence, needed, &key, class).await {
+        return match read {
+            Err(error) if error.is_damage() => Ok(Some(format!("{error}. {advice}"))),
+            read => read.map(|()| None),
+        };
+    }
+    if key.starts_with("forks/") {
+        let Some((child, birth)) = parse_pin(&key) else { return Ok(Some(foreign(&key))) };
+        // A later life of a name follows a tombstone, which stays for ever, so it is not merely unborn.
+        let (log, child) = (fence.log(child.clone()), child.name);
+        let is_lost =
+            birth.position != Position::default() && matches!(log.tail(class).await, Ok(None));
+        return Ok(is_lost.then(|| {
+            format!(
+                "{key} keeps packs for the fork {child}, whose log is lost. Put that log back. Or, if \
+                 neither that machine nor any fork of it is wanted or running, delete this pin."
+            )
+        }));
+    }
+    let is_json: fn(&[u8]) -> bool = |bytes| json::decode::<IgnoredAny>(bytes).is_some();
+    let is_snapshot: fn(&[u8]) -> bool = |bytes| ShardSnapshot::parse(bytes).is_some();
+    let (is_sound, loss) = match key.strip_prefix("registers/") {
+        Some(shard) if u8::from_str_radix(shard, 16).is_ok() => (
+            is_snapshot,
+            "Nothing is lost, but a large fleet would be slower to list its machines after losing \
+             every host",
+        ),
+        _ if key.starts_with(BUILDS) => {
+            (is_json, "Hosts pass over it, and no ready image needs it")
+        }
+        _ if key.starts_with(undelivered::PREFIX) => (is_json, "Its events will reach no webhook"),
+        _ => return Ok(Some(foreign(&key))),
+    };
+    match bucket.get(&key, Part::Whole, class).await {
+        Err(StoreError::NotFound) => Ok(None),
+        object => Ok((!is_sound(&object?.bytes))
+            .then(|| format!("{key} cannot be read. {loss}. Delete it."))),
+    }
+}
+
+/// Reads the document at `key`, if that is one's key, and says what to do should it be damaged.
+async fn read_document(
+    fence: &Fence,
+    needed: &NeededKeys,
+    key: &str,
+    class: Class,
+) -> Option<(Result<(), FenceError>, &'static str)> {
+    if let Some(Ok(name)) = key.strip_prefix(project::PREFIX).map(str::parse) {
+        let advice = "Delete it, and create the project again. It keeps its machines and tokens.";
+        return Some((fence.read_project(&name, class).await.map(drop), advice));
+    }
+    if key == data_keys::KEY {
+        let advice = "Put back a copy. Or move it aside, and restart no host for 5 minutes, in which \
+            running hosts write it again. Without its keys, every secret, every header in a rule and \
+            every sandbox's environment is lost.";
+        return Some((fence.read_keys(class).await.map(drop), advice));
+    }
+    if key.starts_with(secret::PREFIX) {
+        let read = fence.read_secret(key, class).await;
+        let read = read.map(|it| needed.note(&key, it.and_then(|it| data_keys::id_in(&it.value))));
+        return Some((read, "Delete it, and create the secret again."));
+    }
+    if let Some(host) = usage::host_of(key) {
+        let advice = "Put back a copy, or delete it, and projects' usage falls by what it held.";
+        return Some((fence.read_usage(&host, class).await.map(drop), advice));
+    }
+    let read = fence.read_webhooks(webhooks::project_of(key)?.as_ref(), class).await.map(|read| {
+        let all = read.iter().flat_map(|(webhooks, _)| webhooks.by_name.values());
+        needed.note(&key, all.filter_map(|it| data_keys::id_in(&it.settings.secret)));
+    });
+    Some((read, "Delete it, and create those webhooks again."))
+}
