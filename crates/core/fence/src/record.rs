@@ -116,6 +116,8 @@ tagged! {
         ignorable on_schedule_unix_ms: u64,
         /// For a project's machine, the memory of a guest that has more than `settings` and `saved` say.
         ignorable larger_guest_mib: u32,
+        /// Whether its schedule is held, because nobody has called it since it was imported.
+        ignorable awaits_first_call: bool,
     }
 }
 

@@ -103,6 +103,16 @@ impl S3Backend {
         Self::build(builder, keys, 1, url, endpoint)
     }
 
+    /// A client for a bucket in `region`, whatever the environment's region is.
+    pub fn connect_in_region(
+        url: &str,
+        endpoint: Option<&str>,
+        keys: Keys,
+        region: &str,
+    ) -> Result<Self, ConnectError> {
+        Self::build(AmazonS3Builder::new().with_region(region), keys, 1, url, endpoint)
+    }
+
     fn build(
         mut builder: AmazonS3Builder,
         keys: Keys,

@@ -333,6 +333,8 @@ impl Importer<'_> {
         let now_unix_ms = self.bucket.unix_time_ms();
         machine.move_timeout(stopped_unix_ms, now_unix_ms);
         machine.mark_imported(now_unix_ms);
+        // Its original may still be running, and would then have each scheduled job run twice.
+        machine.awaits_first_call = machine.profile.wake_every_s > 0;
     }
 
     /// A claim is repeated until its outcome is certain, which may be never. To give one up is no

@@ -23,8 +23,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use roost_fence::FenceError;
-use roost_store::{Backend, Bucket, S3Backend, StoreError};
-use roost_types::{Env, FleetFormat, Kind, LogName, SystemRuntime};
+use roost_store::{Backend, Bucket, Keys, S3Backend, StoreError};
+use roost_types::{Env, FleetFormat, Kind, LogName, Name, SystemRuntime};
 
 use self::backup::{Backup, Place};
 use self::tar_file::{Access, TarFile};
@@ -68,7 +68,7 @@ struct Common {
     /// A file, or s3://BUCKET[/PREFIX]. Its keys are ROOST_BACKUP_ACCESS_KEY_ID and
     /// ROOST_BACKUP_SECRET_ACCESS_KEY if those are set, and otherwise the fleet's
     backup: String,
-    /// A machine's name, volume/NAME or image/NAME [default: everything]
+    /// A machine's name, volume/NAME or image/NAME[:TAG] [default: everything]
     #[arg(value_name = "NAME", value_parser = log_name)]
     names: Vec<LogName>,
     /// Where the fleet keeps everything: s3://BUCKET[/PREFIX]
@@ -80,6 +80,9 @@ struct Common {
     /// The backup's object store [default: the fleet's]
     #[arg(long, env = "ROOST_BACKUP_ENDPOINT", value_name = "URL")]
     backup_endpoint: Option<String>,
+    /// The region of the backup's bucket [default: the fleet's, which is AWS_REGION]
+    #[arg(long, env = "ROOST_BACKUP_REGION", value_name = "REGION")]
+    backup_region: Option<String>,
 }
 
 /// Runs `roost export`.
@@ -89,7 +92,7 @@ pub fn export(ExportArgs { common }: ExportArgs) -> anyhow::Result<()> {
         let source =
             export::Source::open(&env, common.fleet_bucket(&env)?, common.chosen()).await?;
         let backup = Backup::open_for(common.backup_place(&env, Access::Append)?, &source.fleet_id);
-        let backup = backup.await.with_context(|| format!("cannot use {}", common.backup))?;
+        let backup = backup.await.map_err(|error| common.unusable(&error))?;
         source.export(&backup).await
     })
 }
@@ -100,7 +103,7 @@ pub fn import(args: ImportArgs) -> anyhow::Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let env = Env::new(SystemRuntime::current()).with_max_format(max_format);
         let backup = Backup::open(common.backup_place(&env, Access::Read)?).await;
-        let backup = backup.with_context(|| format!("cannot use {}", common.backup))?;
+        let backup = backup.map_err(|error| common.unusable(&error))?;
         let last = backup.last_export().context("no export has finished. Run it again")?;
         let catalog = backup.catalog(export.unwrap_or(last)).await?;
         let items = catalog.choose(&common.chosen())?;
@@ -133,6 +136,12 @@ impl Common {
         self.names.iter().cloned().collect()
     }
 
+    /// The store's advice names the fleet's setting of the region, which is not the one to change.
+    fn unusable(&self, error: &anyhow::Error) -> anyhow::Error {
+        let why = format!("{error:#}").replace("set AWS_REGION=", "give --backup-region ");
+        anyhow::anyhow!("cannot use {}: {why}", self.backup)
+    }
+
     fn fleet_bucket(&self, env: &Env) -> anyhow::Result<Bucket> {
         let url = self.bucket.as_deref().context("give the fleet's --bucket")?;
         Ok(Bucket::new(
@@ -145,17 +154,23 @@ impl Common {
         let url = &self.backup;
         let endpoint = self.backup_endpoint.as_deref().or(self.bucket_endpoint.as_deref());
         let key = |name| std::env::var(format!("ROOST_BACKUP_{name}")).ok();
-        let backend: Arc<dyn Backend> = match (key("ACCESS_KEY_ID"), key("SECRET_ACCESS_KEY")) {
+        let keys = match (key("ACCESS_KEY_ID"), key("SECRET_ACCESS_KEY")) {
             _ if !url.contains("://") => {
                 let file = TarFile::open(url.as_ref(), access);
                 let file = Arc::new(file.with_context(|| format!("cannot use {url}"))?);
                 return Ok(Place::File(Bucket::new(env.clone(), file.clone()), file));
             }
-            (Some(id), Some(secret)) => {
-                Arc::new(S3Backend::connect_with_keys(url, endpoint, &id, &secret)?)
-            }
-            (None, None) => roost_store::connect(env, url, endpoint)?,
+            (Some(id), Some(secret)) => Some(Keys::fixed(id, secret, None)),
+            (None, None) => None,
             _ => bail!("set both ROOST_BACKUP_ACCESS_KEY_ID and ROOST_BACKUP_SECRET_ACCESS_KEY"),
+        };
+        let backend: Arc<dyn Backend> = match (keys, &self.backup_region) {
+            (keys, Some(region)) => {
+                let keys = keys.map_or_else(Keys::of_process, Ok)?;
+                Arc::new(S3Backend::connect_in_region(url, endpoint, keys, region)?)
+            }
+            (Some(keys), None) => Arc::new(S3Backend::connect_with(url, endpoint, keys)?),
+            (None, None) => roost_store::connect(env, url, endpoint)?,
         };
         Ok(Place::Bucket(Bucket::new(env.clone(), backend)))
     }
@@ -165,7 +180,21 @@ fn log_name(text: &str) -> anyhow::Result<LogName> {
     let (word, name) = text.split_once('/').unwrap_or((Kind::Machine.as_str(), text));
     let kind = item::KINDS.into_iter().find(|kind| kind.as_str() == word);
     let kind = kind.context("it must be a machine's name, volume/NAME or image/NAME")?;
-    Ok(LogName { kind, name: name.parse()? })
+    let name = match name.parse() {
+        Err(_) if kind == Kind::Image => image_name(name)?,
+        name => name?,
+    };
+    Ok(LogName { kind, name })
+}
+
+/// What an image is stored under, given its title, such as `my_app:v1` or a project's `acme__app:v1`.
+fn image_name(text: &str) -> anyhow::Result<Name> {
+    let in_project = text.split_once("__").and_then(|(project, title)| {
+        let project = project.parse().ok().filter(|it: &Name| it.validate_for_project().is_ok());
+        Some((Some(project?), title))
+    });
+    let (project, title) = in_project.unwrap_or((None, text));
+    Ok(roost_image::Title::parse(title)?.name().within(project.as_ref()))
 }
 
 /// Repeats `work` a few times if a bucket fails it. Each attempt goes on from where the last stopped.

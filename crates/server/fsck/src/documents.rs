@@ -18,7 +18,8 @@ use crate::findings::foreign;
 use crate::tuning::{CONCURRENCY, MAX_NAMES_SHOWN};
 
 const BUILDS: &str = "builds/";
-/// The bytes of uploads, which are not JSON.
+const UPLOADS: &str = "builds/files/";
+/// The bytes of uploads, which are checked together with their records.
 const PARTS: &str = "builds/parts/";
 
 /// Each data key that something is encrypted under, and what that is.
@@ -126,6 +127,11 @@ async fn check(
             )
         }));
     }
+    if key.starts_with(UPLOADS)
+        && let Some(upload) = get(bucket, &key, class).await?.and_then(|it| json::decode(&it))
+    {
+        return check_parts(bucket, &key, upload, class).await;
+    }
     let is_json: fn(&[u8]) -> bool = |bytes| json::decode::<IgnoredAny>(bytes).is_some();
     let is_snapshot: fn(&[u8]) -> bool = |bytes| ShardSnapshot::parse(bytes).is_some();
     let (is_sound, loss) = match key.strip_prefix("registers/") {
@@ -140,11 +146,41 @@ async fn check(
         _ if key.starts_with(undelivered::PREFIX) => (is_json, "Its events will reach no webhook"),
         _ => return Ok(Some(foreign(&key))),
     };
-    match bucket.get(&key, Part::Whole, class).await {
+    let damaged = get(bucket, &key, class).await?.filter(|bytes| !is_sound(bytes));
+    Ok(damaged.map(|_| format!("{key} cannot be read. {loss}. Delete it.")))
+}
+
+async fn get(bucket: &Bucket, key: &str, class: Class) -> Result<Option<Vec<u8>>, StoreError> {
+    match bucket.get(key, Part::Whole, class).await {
         Err(StoreError::NotFound) => Ok(None),
-        object => Ok((!is_sound(&object?.bytes))
-            .then(|| format!("{key} cannot be read. {loss}. Delete it."))),
+        object => Ok(Some(object?.bytes.into())),
     }
+}
+
+/// What an upload's record says of its parts.
+#[derive(serde::Deserialize)]
+struct Upload {
+    id: String,
+    part_hashes: Vec<String>,
+}
+
+/// A part that is gone has expired, and a build that needs it says so.
+async fn check_parts(
+    bucket: &Bucket,
+    key: &str,
+    upload: Upload,
+    class: Class,
+) -> Result<Option<String>, FenceError> {
+    for (number, hash) in upload.part_hashes.into_iter().enumerate() {
+        let part = format!("{PARTS}{}/{number}", upload.id);
+        if get(bucket, &part, class).await?.is_some_and(|it| blake3::hash(&it).to_string() != hash)
+        {
+            return Ok(Some(format!(
+                "{part} is damaged, so builds that need it fail. Delete {key}."
+            )));
+        }
+    }
+    Ok(None)
 }
 
 /// Reads the document at `key`, if that is one's key, and says what to do should it be damaged.

@@ -117,23 +117,31 @@ pub async fn walk(
         progress(index + 1, logs.len());
     }
     report.problems.extend(keys.findings(&walker.fence, CLASS).await?);
-    for objects in logs.values() {
+    logs.values().for_each(|objects| report.tally(objects, &needed, &sizes));
+    Ok(report)
+}
+
+impl Report {
+    /// Counts the `objects` of one log.
+    fn tally(
+        &mut self,
+        objects: &[PackId],
+        needed: &BTreeSet<PackId>,
+        sizes: &BTreeMap<PackId, u64>,
+    ) {
         let fence_entries = fence_entries(objects);
         for pack in objects {
             let tally = match pack.side {
-                _ if needed.contains(pack) => &mut report.needed,
-                None if fence_entries.contains(&pack.position) => &mut report.records,
-                _ if is_mark(pack) => &mut report.records,
-                _ => &mut report.garbage,
+                _ if needed.contains(pack) => &mut self.needed,
+                None if fence_entries.contains(&pack.position) => &mut self.records,
+                _ if is_mark(pack) => &mut self.records,
+                _ => &mut self.garbage,
             };
             tally.objects += 1;
             tally.bytes += sizes[pack];
         }
     }
-    Ok(report)
-}
 
-impl Report {
     fn count(&mut self, record: Option<&Record>) {
         let machine = record.and_then(Record::machine);
         self.machines += usize::from(machine.is_some());

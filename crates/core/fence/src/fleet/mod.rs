@@ -255,7 +255,7 @@ impl Fence {
 }
 
 /// The folders under its prefix in which a fleet keeps its data.
-fn folders() -> impl Iterator<Item = String> {
+pub fn folders() -> impl Iterator<Item = String> {
     let logs = Kind::ALL.map(|kind| format!("{}s", kind.as_str()));
     logs.into_iter().chain(
         [

@@ -19,9 +19,9 @@ pub(super) fn kept_until(machine: &Machine) -> u64 {
     machine.on_schedule_unix_ms.max(machine.profile.created_unix_ms)
 }
 
-/// A new period begins with its next alarm.
+/// A new period begins with its next alarm, and so does one that was held.
 pub(super) fn set(machine: &mut Machine, period_s: u32, now_unix_ms: u64) {
-    if machine.profile.wake_every_s != period_s {
+    if std::mem::take(&mut machine.awaits_first_call) || machine.profile.wake_every_s != period_s {
         Arc::make_mut(&mut machine.profile).wake_every_s = period_s;
         machine.on_schedule_unix_ms = now_unix_ms;
     }

@@ -163,3 +163,11 @@ async fn no_import_gives_an_image_and_a_snapshot_one_name() {
         assert!(error.contains("cannot share a name"), "{error}");
     }
 }
+
+#[test]
+fn an_image_is_chosen_by_its_title_or_by_what_it_is_stored_under() {
+    let name = roost_image::Title::parse("my_app:v1").unwrap().name();
+    let chosen = |text: &str| crate::log_name(text).unwrap().name.to_string();
+    assert_eq!(chosen("image/my_app:v1"), chosen(&format!("image/{name}")));
+    assert_eq!(chosen("image/acme__my_app:v1"), format!("acme__{name}"));
+}

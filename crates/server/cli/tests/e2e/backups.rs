@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::process::Stdio;
+use std::time::Duration;
 
 use roost_client::probe::{PAGE_BYTES, Space, page_bytes};
 use roost_store::{Backend, Condition, Part};
@@ -315,6 +316,19 @@ async fn bad_input_gets_an_error_that_says_what_to_do_and_changes_nothing() {
 
 #[tokio::test]
 async fn calls_on_a_backup_with_keys_of_its_own_are_signed_for_the_region() {
+    check_signed_for_eu_west_1(&[("AWS_REGION", "eu-west-1")]).await;
+}
+
+#[tokio::test]
+async fn a_backup_can_be_in_another_region_than_its_fleet() {
+    check_signed_for_eu_west_1(&[
+        ("AWS_REGION", "eu-north-1"),
+        ("ROOST_BACKUP_REGION", "eu-west-1"),
+    ])
+    .await;
+}
+
+async fn check_signed_for_eu_west_1(regions: &[(&str, &str)]) {
     use tokio::io::{AsyncBufReadExt, BufReader};
 
     let store = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -322,7 +336,7 @@ async fn calls_on_a_backup_with_keys_of_its_own_are_signed_for_the_region() {
     let mut import = roost(dir.path(), "import s3://roost/backup --list");
     import.env("ROOST_BACKUP_ENDPOINT", format!("http://{}", store.local_addr().unwrap()));
     import.env("ROOST_BACKUP_ACCESS_KEY_ID", "id").env("ROOST_BACKUP_SECRET_ACCESS_KEY", "secret");
-    let _import = import.env("AWS_REGION", "eu-west-1").kill_on_drop(true).spawn().unwrap();
+    let _import = import.envs(regions.iter().copied()).kill_on_drop(true).spawn().unwrap();
 
     let mut head = BufReader::new(store.accept().await.unwrap().0).lines();
     let mut line = String::new();
@@ -340,4 +354,33 @@ async fn an_import_founds_a_fleet_in_no_newer_a_format_than_its_hosts_are_held_a
     succeeds(with_backup(&empty, &keeper, "import", "").env("ROOST_MAX_FORMAT", "5")).await;
     let record = empty.store.get("fleet.json", Part::Whole).await.unwrap().bytes;
     assert_eq!(serde_json::from_slice::<Value>(&record).unwrap()["format"], 5);
+}
+
+#[tokio::test]
+async fn the_schedule_of_an_imported_machine_waits_for_its_first_call() {
+    let (lab, keeper, empty) = tokio::join!(Lab::start(1), Lab::start(0), Lab::start(0));
+    let new = json!({"name": "vole", "wake_every_s": 5});
+    lab.client(0).call(&post("/v1/machines").json(&new)).await.unwrap();
+    succeeds(&mut with_backup(&lab, &keeper, "export", "")).await;
+    succeeds(&mut with_backup(&empty, &keeper, "import", "")).await;
+    empty.add_host(HostSpec::default()).await.unwrap();
+    empty.converged(1).await;
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    assert_eq!(empty.total_so_far("roost_alarms_total").await, 0.0);
+    retried(async || empty.client(0).count("vole").await).await;
+    until("an alarm comes", async || empty.total_so_far("roost_alarms_total").await > 0.0).await;
+}
+
+#[tokio::test]
+async fn an_export_that_the_backup_has_no_room_for_adds_no_catalog() {
+    let (lab, keeper) = tokio::join!(Lab::start(1), Lab::start(0));
+    make_vole(&lab.client(0)).await;
+    lab.client(0)
+        .call(&post("/v1/volumes").json(&json!({"name": "empty", "size_mib": 16})))
+        .await
+        .unwrap();
+    keeper.tap.set(Mode::Unwritable("backup/machines/"));
+    let complaint = fails(&mut with_backup(&lab, &keeper, "export", "")).await;
+    assert!(complaint.contains("cannot write to the backup"), "{complaint}");
+    assert_eq!(keeper.objects("backup/exports/").await, []);
 }

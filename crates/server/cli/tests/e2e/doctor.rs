@@ -130,3 +130,15 @@ async fn it_fails_a_bucket_whose_fleet_record_or_leases_cannot_be_written() {
         assert!(!passed && mark == "FAIL" && said.contains(prefix), "{report}");
     }
 }
+
+#[tokio::test]
+async fn it_names_the_permission_if_only_deletes_are_denied() {
+    let lab = Lab::start(0).await;
+    lab.tap.set(Mode::Undeletable);
+    let report = crate::backups::on_bucket(&lab, "doctor").output().await.unwrap().stdout;
+    assert!(
+        String::from_utf8_lossy(&report).contains("s3:DeleteObject"),
+        "{}",
+        report.escape_ascii()
+    );
+}

@@ -200,7 +200,7 @@ async fn start_under(lab: &Lab, folder: &str) -> Result<Fleet, String> {
 #[tokio::test]
 async fn no_fleet_is_founded_in_a_folder_that_another_fleet_uses() {
     let lab = Lab::start(1).await;
-    for folder in ["machines", "leases", "index/0/0"] {
+    for folder in ["machines", "leases", "index/0/0", "builds"] {
         let complaint = start_under(&lab, folder).await.err().expect("it is refused");
         assert!(complaint.contains("inside another fleet"), "{complaint}");
         assert_eq!(lab.objects(&format!("{folder}/{RECORD}")).await, []);

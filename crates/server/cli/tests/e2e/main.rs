@@ -20,6 +20,7 @@ mod collection;
 mod command_line;
 mod crash_monitor;
 mod damage;
+mod damage_of_every_kind;
 mod dashboard;
 mod deadlines;
 mod derived_tokens;

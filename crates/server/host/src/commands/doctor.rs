@@ -345,7 +345,7 @@ async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
         if let Some(refusal) = fleet.err().filter(|error| !error.is_transient()) {
             return Err(Broken.because(refusal));
         }
-        bucket.test_conditions().await.map_err(|error| Broken.because(error))?;
+        examine_conditions(&bucket, &key).await?;
         check_listing(&bucket, &key).await.map_err(|error| {
             Broken
                 .because(format!("it cannot be listed, or hides what is missing: {error}"))
@@ -398,6 +398,20 @@ async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
             .because(format!("it did not answer in {BUCKET_STARTUP_TIMEOUT:?}"))
             .fix("check --bucket-endpoint, the credentials, and the firewall between"),
     }
+}
+
+/// If the test cannot be made though a write succeeds, the endpoint and the keys are not to blame.
+async fn examine_conditions(bucket: &Bucket, key: &str) -> Result<(), Finding> {
+    let Err(error) = bucket.test_conditions().await else { return Ok(()) };
+    if matches!(error, ConditionsError::Unavailable(_))
+        && bucket.put(key, Vec::new(), Condition::None, Class::Waiting).await.is_ok()
+        && let Err(error) = bucket.delete(&[key.into()], Class::Waiting).await
+    {
+        return Err(Broken
+            .because(format!("objects can be written, but not deleted: {error}"))
+            .fix("allow s3:DeleteObject on the whole prefix"));
+    }
+    Err(Broken.because(error))
 }
 
 async fn check_listing(bucket: &Bucket, missing_key: &str) -> Result<(), StoreError> {

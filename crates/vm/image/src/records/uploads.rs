@@ -22,9 +22,23 @@ pub struct Upload {
     pub bytes: u64,
     /// Equal for two uploads that hold the same files.
     pub identity: String,
+    /// The BLAKE3 hash of each part. Earlier builds recorded none.
+    #[serde(default)]
+    part_hashes: Vec<String>,
 }
 
 impl Upload {
+    /// Checks its parts, as they are read in order.
+    fn checker(&self) -> impl FnMut(std::io::Result<Bytes>) -> std::io::Result<Bytes> + use<> {
+        let mut hashes = self.part_hashes.clone().into_iter();
+        move |part| match (hashes.next(), part?) {
+            (Some(hash), part) if blake3::hash(&part).to_string() != hash => {
+                Err(std::io::Error::other("what was uploaded has been damaged in the bucket"))
+            }
+            (_, part) => Ok(part),
+        }
+    }
+
     fn parts(&self) -> Vec<String> {
         (0..self.bytes.div_ceil(PART_BYTES as u64))
             .map(|number| part_key(self.id, number))
@@ -48,11 +62,17 @@ impl Records {
         name: Option<String>,
         body: impl Stream<Item = Result<Bytes>> + Unpin,
     ) -> Result<String> {
-        let mut upload = Upload { id: self.new_id(), bytes: 0, identity: String::new() };
+        let mut upload = Upload {
+            id: self.new_id(),
+            bytes: 0,
+            identity: String::new(),
+            part_hashes: Vec::new(),
+        };
         let mut hasher = blake3::Hasher::new();
         let store = |part: Bytes| {
             let key = whole_key(&part_key(upload.id, upload.bytes / PART_BYTES as u64));
             hasher.update(&part);
+            upload.part_hashes.push(blake3::hash(&part).to_string());
             upload.bytes += part.len() as u64;
             let is_too_large = upload.bytes > MAX_SOURCE_BYTES;
             async move {
@@ -89,7 +109,7 @@ impl Records {
             let lost = |error| format!("cannot read what was uploaded: {}", failed(error));
             part.map(|part| part.bytes).map_err(|error| std::io::Error::other(lost(error)))
         };
-        stream::iter(upload.parts()).map(read).buffered(PARTS_AT_ONCE).boxed()
+        stream::iter(upload.parts()).map(read).buffered(PARTS_AT_ONCE).map(upload.checker()).boxed()
     }
 
     pub async fn delete_upload(&self, scope: &Scope, name: &str) -> Result<()> {

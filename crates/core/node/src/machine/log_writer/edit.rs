@@ -35,6 +35,8 @@ pub enum Edit {
     StayAsleep {
         drops_timeout: bool,
     },
+    /// Let the schedule of an imported machine run.
+    BeginSchedule,
     /// Forget that the machine went back, if it did so at this time.
     AcceptGoingBack(u64),
     /// Keep a crash from resuming the saved memory, which is too old. The guest runs on.
@@ -141,6 +143,9 @@ impl Edit {
             Self::KeepRunning { drops_timeout } => {
                 machine.keeps_running = true;
                 Arc::make_mut(&mut machine.profile).timeout_unix_ms.take_if(|_| *drops_timeout);
+            }
+            Self::BeginSchedule => {
+                schedule::set(machine, machine.profile.wake_every_s, now_unix_ms)
             }
             Self::ExpireMemory => machine.saved.resume = None,
             Self::RollBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),

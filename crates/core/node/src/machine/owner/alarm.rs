@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use roost_types::{Instant, Schedule};
 
-use super::{Owner, machine_of};
+use super::{Guest, Owner, machine_of};
+use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::phase::WakeFor;
 use crate::machine::schedule;
 use crate::tuning::machine::ALARM_CHECK_INTERVAL;
@@ -15,6 +16,8 @@ use crate::tuning::machine::ALARM_CHECK_INTERVAL;
 pub(super) struct Alarms {
     /// The date up to which it has acted on them.
     handled_unix_ms: u64,
+    /// Whether it has let a schedule run that was held, though the record may not say so yet.
+    has_begun: bool,
     /// When to try again, after a wake has failed.
     retry_at: Instant,
     /// The guest is not idle before this.
@@ -26,9 +29,20 @@ impl Owner<'_> {
         schedule::of(machine_of(&self.record()), &self.context.name)
     }
 
-    /// Completes when an alarm has come, by the bucket's clock.
+    fn is_schedule_held(&self) -> bool {
+        machine_of(&self.record()).awaits_first_call && !self.alarms.has_begun
+    }
+
+    /// Completes when an alarm has come, by the bucket's clock, or a call has ended the schedule's hold.
     pub(super) async fn alarm_due(&self) -> Schedule {
         let Some(schedule) = self.schedule() else { return pending().await };
+        if self.is_schedule_held() {
+            return if matches!(self.guest, Guest::Running(_)) {
+                schedule
+            } else {
+                pending().await
+            };
+        }
         let kept_until = schedule::kept_until(machine_of(&self.record()));
         let alarm = schedule.alarm_after(kept_until.max(self.alarms.handled_unix_ms));
         loop {
@@ -42,6 +56,11 @@ impl Owner<'_> {
 
     /// Wakes the machine unless it runs, or else sets a time to try again.
     pub(super) async fn ring(&mut self, schedule: Schedule) {
+        if self.is_schedule_held() {
+            (self.alarms.has_begun, self.alarms.handled_unix_ms) = (true, self.date_unix_ms());
+            self.log_writer.submit(Contents::None, Edit::BeginSchedule, None);
+            return;
+        }
         let may_wake = self.context.lease.is_live() && self.check_may_wake().is_ok();
         if may_wake && let Ok(gate) = self.wake(WakeFor::Client).await {
             self.alarms.handled_unix_ms = self.date_unix_ms();

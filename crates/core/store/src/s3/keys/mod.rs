@@ -63,7 +63,8 @@ impl Keys {
             .map_err(ConnectError::Settings)
     }
 
-    pub(super) fn fixed(key_id: String, secret_key: String, token: Option<String>) -> Self {
+    /// Keys that are never renewed.
+    pub fn fixed(key_id: String, secret_key: String, token: Option<String>) -> Self {
         let source = Arc::new(KeySource::Environment { are_temporary: token.is_some() });
         let keys = Arc::new(AwsCredential { key_id, secret_key, token });
         Self { source, latest: watch::channel(Some(Ok(keys))).1, were_denied: Arc::default() }

@@ -49,6 +49,8 @@ pub enum Mode {
     OnlyListable(&'static str),
     /// Every write under this prefix gets 403.
     Unwritable(&'static str),
+    /// Every delete gets 403.
+    Undeletable,
     /// The next write of a page or more under this prefix has one bit flipped.
     SpoilsOne(&'static str),
     /// Every write is answered with this status, S3 error code and message.
@@ -245,6 +247,7 @@ impl Tap {
         }
         if matches!(mode, Mode::Unreadable(of) if call.key.starts_with(of) && call.method == Method::GET)
             || matches!(mode, Mode::OnlyListable(of) if call.key.starts_with(of) && call.key != of && call.method == Method::GET)
+            || mode == Mode::Undeletable && [Method::DELETE, Method::POST].contains(&call.method)
             || matches!(mode, Mode::Unwritable(of) if call.key.starts_with(of) && call.method == Method::PUT)
         {
             return refusal(403, "<Code>AccessDenied</Code>");
