@@ -65,8 +65,7 @@ impl Fence {
         class: Class,
     ) -> Result<ETag, StoreError> {
         let lacks_mark = self.unmarked.lock().remove(&key) || read.is_none();
-        let condition = read.map_or(Condition::Absent, Condition::Matches);
-        let etag = self.bucket.put(&key, vec![encode(value).into()], condition, class).await?;
+        let etag = self.put_document(&key, value, read, class).await?;
         if lacks_mark {
             let mark = format!("{MARKS}{key}");
             if let Err(error) = self.bucket.put(&mark, Vec::new(), Condition::None, class).await {
@@ -74,5 +73,17 @@ impl Fence {
             }
         }
         Ok(etag)
+    }
+
+    /// The same for a document that will be removed, and so leaves no mark.
+    pub(crate) async fn put_document(
+        &self,
+        key: &str,
+        value: &(impl Serialize + Sync),
+        read: Option<ETag>,
+        class: Class,
+    ) -> Result<ETag, StoreError> {
+        let condition = read.map_or(Condition::Absent, Condition::Matches);
+        self.bucket.put(key, vec![encode(value).into()], condition, class).await
     }
 }

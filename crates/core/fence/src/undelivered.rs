@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roost_store::{Class, Condition, ETag, StoreError};
+use roost_store::{Class, ETag, StoreError};
 use roost_types::{Event, IncarnationId, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fence, FenceError, document};
+use crate::{Fence, FenceError};
 
 /// What the keys of these records begin with.
 pub const PREFIX: &str = "undelivered/";
@@ -35,8 +35,7 @@ pub struct Owed {
 impl Fence {
     /// Leaves events under a new `id`. After any error they may have landed.
     pub async fn leave_undelivered(&self, id: u64, left: &Undelivered) -> Result<(), StoreError> {
-        let (key, body) = (format!("{PREFIX}{id:016x}"), document::encode(left));
-        self.bucket.put(&key, vec![body.into()], Condition::Absent, Class::Waiting).await.map(drop)
+        self.put_document(&format!("{PREFIX}{id:016x}"), left, None, Class::Waiting).await.map(drop)
     }
 
     /// The keys of all that has been left.
@@ -59,7 +58,7 @@ impl Fence {
         left: &Undelivered,
         read: ETag,
     ) -> Result<(), StoreError> {
-        self.write_document(key.into(), left, Some(read), Class::Flush).await.map(drop)
+        self.put_document(key, left, Some(read), Class::Flush).await.map(drop)
     }
 
     /// Removes it, once it has been delivered.

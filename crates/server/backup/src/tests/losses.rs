@@ -44,7 +44,12 @@ impl Store {
     async fn delete_machine(&self, log: LogName) {
         let last = self.last(log.clone()).await;
         let tombstone = State::Tombstone(last.tombstone());
-        self.fence().log(log).claim(Some(&last), last.epoch, tombstone, CLASS).await.unwrap();
+        let (fence, address) = (self.fence(), ([127, 0, 0, 1], 1).into());
+        let lease = fence
+            .acquire_lease("host".parse().unwrap(), address, Duration::from_secs(60), || ())
+            .await;
+        let vacancy = fence.vacancy(&last, &lease, CLASS).await.unwrap().unwrap();
+        fence.log(log).take_over(vacancy, tombstone, CLASS).await.unwrap();
     }
 
     async fn give_birth(&self, log: LogName, state: State) {

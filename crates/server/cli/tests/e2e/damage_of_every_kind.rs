@@ -60,7 +60,8 @@ const IN_A_BACKUP: &[Kind] = &[
 
 /// Damages the largest object of each of `kinds` under `prefix` in turn, and runs `check`.
 async fn damage_each(lab: &Lab, prefix: &str, kinds: &[Kind], check: impl Fn() -> Command) {
-    succeeds(&mut check()).await;
+    let sound = check().output().await.unwrap();
+    assert!(sound.status.success(), "{sound:?}");
     let mut objects = lab.objects(prefix).await;
     objects.sort_by_key(|(_, size)| *size);
     let with_kind = |(key, _): (String, u64)| {
@@ -109,10 +110,10 @@ async fn add_rare_kinds(lab: &Lab) {
         (roost_types::LogName::image(&"app".parse().unwrap()), roost_store::Class::Waiting);
     let (position, shape) = (Default::default(), roost_types::Settings::default().shape());
     let image = Image::new(Birth { position, nonce: 1 }, shape, Default::default(), true);
-    fence
-        .with_notice(fence.write_birth_note(&Intent { log: log.clone(), position }, class))
-        .await
-        .unwrap();
+    let intent = Intent { log: log.clone(), position };
+    fence.write_intent(&intent, class).await.unwrap();
+    fence.write_birth_note(&intent, class).await.unwrap();
+    fence.give_notice().await;
     fence
         .log(log)
         .claim(None, Default::default(), State::Image(image.into()), class)

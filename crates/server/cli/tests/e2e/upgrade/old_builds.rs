@@ -1,6 +1,8 @@
 //! What real earlier builds leave and send. `scripts/old-build` makes them from git's history, which
 //! takes minutes, so these tests have stages of their own in `scripts/test`.
 
+mod same_format;
+
 use std::path::{Path, PathBuf};
 
 use roost_types::FleetFormat;

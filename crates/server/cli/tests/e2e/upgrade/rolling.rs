@@ -15,7 +15,7 @@ use crate::harness::processes::succeeds;
 use crate::harness::*;
 
 const NEW: &Release = &Release { binary: None, args: &[] };
-const HOSTS: usize = 3;
+pub const HOSTS: usize = 3;
 
 /// What a host is started as.
 pub struct Release {
@@ -47,7 +47,7 @@ async fn record_versions(lab: &Lab, prefix: &str) -> Vec<u8> {
 }
 
 /// A fleet of old hosts, and the names of its busy machines, each of which has a volume.
-async fn old_fleet(old: &Release) -> (Lab, Vec<String>) {
+pub async fn old_fleet(old: &Release) -> (Lab, Vec<String>) {
     let lab = Lab::start(0).await;
     for host in join_all([(); HOSTS].map(|()| lab.add_host(old.host()))).await {
         host.unwrap();
@@ -68,7 +68,7 @@ async fn old_fleet(old: &Release) -> (Lab, Vec<String>) {
 }
 
 /// Writes and checks each machine for ever, half of them with `token`, and counts the `rounds`.
-async fn load(
+pub async fn load(
     lab: &Lab,
     names: &[String],
     token: &str,
@@ -98,7 +98,7 @@ async fn load(
 
 /// Has each host make a token for a free name, which the next host forks `dormouse` to, and which
 /// the one after that accepts. So every kind of call crosses between the releases.
-async fn fork_through_each_host(lab: &Lab) {
+pub async fn fork_through_each_host(lab: &Lab) {
     for host in 0..HOSTS {
         let [first, second, third] = [0, 1, 2].map(|step| lab.client((host + step) % HOSTS));
         let token = first.create_token(&["pup"], 3600).await.unwrap().token;

@@ -149,6 +149,7 @@ async fn run_steps(seed: u64) {
     let mut sites = [Site::new("a").await, Site::new("b").await, Site::new("c").await];
     let (mut chance, mut exports, mut retired) =
         (StdRng::seed_from_u64(seed), Vec::new(), Vec::new());
+    let mut users = BTreeMap::new();
     for turn in 0..40 {
         let (step, at) =
             (*steps.choose(&mut chance).unwrap(), *[0, 1, 2].choose(&mut chance).unwrap());
@@ -157,10 +158,13 @@ async fn run_steps(seed: u64) {
         match step {
             Encrypt => {
                 let value = site.start(&[]).await.encrypt("a test", "text").await.unwrap();
-                assert!(!retired.contains(&value.key()), "{when}");
+                assert!(!retired.contains(&(at, value.key())), "{when}");
+                assert_eq!(*users.entry(value.key()).or_insert(at), at, "{when}");
                 site.values.push(value);
             }
-            Rotate => retired.extend(site.rotate(format!("key-{turn}")).await),
+            Rotate => {
+                retired.extend(site.rotate(format!("key-{turn}")).await.iter().map(|&id| (at, id)))
+            }
             Export => exports.push((at, site.export().await)),
             Import | Drill => {
                 let Some((from, (key, values))) = exports.choose(&mut chance) else { continue };

@@ -1,0 +1,91 @@
+//! The build before has this one's format, so each must read and rewrite whatever the other stores.
+
+use std::cell::Cell;
+
+use tokio::sync::RwLock;
+
+use super::*;
+use crate::upgrade::rolling::{HOSTS, fork_through_each_host, load, old_fleet};
+
+/// Has `client` write each kind of document, and returns calls with what their answers must contain.
+async fn make_one_of_each(client: &Client, name: &str) -> Vec<(Request, String)> {
+    let rules = json!({"allow": [], "headers": {"api.test": {"X-Key": "telltale"}}});
+    let mut made = Vec::new();
+    for (kind, fields, shown) in [
+        ("machines", json!({"name": name, "outbound": true, "egress": rules}), "telltale"),
+        ("secrets", json!({"name": name, "value": "value"}), name),
+        ("webhooks", json!({"name": name, "url": "http://w.invalid", "enabled": false}), name),
+    ] {
+        client.call(&post(format!("/v1/{kind}"), fields)).await.unwrap();
+        made.push((get(format!("/v1/{kind}/{name}")), shown.into()));
+    }
+    let build: Value =
+        client.call_json(&post("/v3/templates", json!({"name": name}))).await.unwrap();
+    made.push((get(format!("/v1/builds/{}", build["buildID"].as_str().unwrap())), name.into()));
+    made
+}
+
+async fn check(client: &Client, (call, shown): &(Request, String)) {
+    until(&format!("{call:?} shows {shown}"), async || {
+        let answer: Value = retried(async || client.call_json(call).await).await;
+        answer.to_string().contains(shown)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_fleet_of_format_6_is_upgraded_under_load_with_its_documents_and_its_backup() {
+    let old = old_build(6).await;
+    let (lab, names) = old_fleet(&Release { binary: Some(old.clone()), args: &[] }).await;
+    lab.client(0)
+        .call(&post("/v1/projects", json!({"name": "acme", "max_machines": 99})))
+        .await
+        .unwrap();
+    let acme: Value =
+        lab.client(0).call_json(&post("/v1/tokens", json!({"project": "acme"}))).await.unwrap();
+    let acme = |host| lab.client(host).with_token(acme["token"].as_str().unwrap());
+    let holders = Vec::from_iter(names.iter().map(String::as_str));
+    let token = lab.client(0).create_token(&holders, 3600).await.unwrap().token;
+    let mut made = make_one_of_each(&acme(0), "first").await;
+    let backup = lab.dir().join("backup.tar").display().to_string();
+    run_with(&old, &on_bucket(&lab, &format!("export {backup}"))).await;
+
+    let (in_service, rounds) = ([(); HOSTS].map(RwLock::new), Cell::new(0));
+    let upgrade = async {
+        let steps = [(0, None), (1, None), (0, Some(old.clone())), (2, None), (0, None)];
+        for (step, (host, binary)) in steps.into_iter().enumerate() {
+            let out_of_service = in_service[host].write().await;
+            assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
+            lab.set_binary(host, binary);
+            lab.restart(host).await.unwrap();
+            drop(out_of_service);
+            let enough = rounds.get() + 40;
+            until("the fleet has done some work", async || rounds.get() > enough).await;
+            fork_through_each_host(&lab).await;
+            for host in 0..HOSTS {
+                made.extend(make_one_of_each(&acme(host), &format!("at-{step}-on-{host}")).await);
+                for thing in &made {
+                    check(&acme(host), thing).await;
+                }
+            }
+        }
+    };
+    tokio::select! {
+        () = load(&lab, &names, &token, &in_service, &rounds) => {}
+        () = upgrade => {}
+    }
+    succeeds(&mut on_bucket(&lab, "fsck")).await;
+    succeeds(&mut on_bucket(&lab, &format!("export {backup}"))).await;
+
+    // Each build restores the other's export.
+    for (export, binary) in [(1, Path::new(ROOST)), (2, &old)] {
+        let restored = Lab::start(0).await;
+        run_with(binary, &on_bucket(&restored, &format!("import {backup} --export {export}")))
+            .await;
+        let mut host = HostSpec::default();
+        host.process.env.push(("ROOST_CLUSTER_KEY_ALSO".into(), lab.spec().cluster_key.clone()));
+        let client = restored.client(restored.add_host(host).await.unwrap());
+        retried(async || client.count("first").await).await;
+        check(&client, &made[0]).await;
+    }
+}
