@@ -192,7 +192,8 @@ mod tests {
 
     #[test]
     fn an_emptied_record_is_too_short_to_be_listed_even_with_its_checksum() {
-        let emptied = super::SecretRecord { write: u64::MAX, secret: None, padding: String::new() };
+        let emptied: super::SecretRecord =
+            super::SecretRecord { write: u64::MAX, secret: None, padding: String::new() };
         assert!((crate::document::encode(&emptied).len() as u64) < super::EMPTY_RECORD_BYTES);
     }
 }

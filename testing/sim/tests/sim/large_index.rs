@@ -156,6 +156,8 @@ fn a_large_fleet_ends_and_removes_the_leases_of_hosts_that_died_before_gossip_me
         let model = String::from_utf8(model.expect("hosts run").1.into()).expect("it is JSON");
         let (head, rest) = model.split_once(r#""incarnation":{"#).expect("it has a holder");
         let (_, tail) = rest.split_once('}').expect("that ends");
+        // The model's checksum would not fit another holder.
+        let tail = tail.split_once(r#","checksum":"#).expect("it has one").0.to_owned() + "}";
         for id in 1..=40 {
             let holder = format!(r#""id":{id},"host":"stillborn","address":"10.9.9.{id}:1""#);
             let body = format!(r#"{head}"incarnation":{{{holder}}}{tail}"#);

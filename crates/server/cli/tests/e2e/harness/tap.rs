@@ -245,11 +245,7 @@ impl Tap {
         {
             return Ok(Response::builder().status(500).body(Full::default())?);
         }
-        if matches!(mode, Mode::Unreadable(of) if call.key.starts_with(of) && call.method == Method::GET)
-            || matches!(mode, Mode::OnlyListable(of) if call.key.starts_with(of) && call.key != of && call.method == Method::GET)
-            || mode == Mode::Undeletable && [Method::DELETE, Method::POST].contains(&call.method)
-            || matches!(mode, Mode::Unwritable(of) if call.key.starts_with(of) && call.method == Method::PUT)
-        {
+        if is_denied(mode, &call) {
             return refusal(403, "<Code>AccessDenied</Code>");
         }
         if let (Mode::Refusing(status, code, why), &Method::PUT) = (mode, &call.method) {
@@ -351,4 +347,11 @@ impl Hold {
         self.release.cancelled().await;
         Ok(answer)
     }
+}
+
+fn is_denied(mode: Mode, call: &Call) -> bool {
+    matches!(mode, Mode::Unreadable(of) if call.key.starts_with(of) && call.method == Method::GET)
+        || matches!(mode, Mode::OnlyListable(of) if call.key.starts_with(of) && call.key != of && call.method == Method::GET)
+        || mode == Mode::Undeletable && [Method::DELETE, Method::POST].contains(&call.method)
+        || matches!(mode, Mode::Unwritable(of) if call.key.starts_with(of) && call.method == Method::PUT)
 }
