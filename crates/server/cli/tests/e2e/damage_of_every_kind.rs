@@ -136,6 +136,7 @@ async fn damage_to_any_kind_of_object_in_a_fleet_or_a_backup_is_named_or_harmles
     let client = lab.client(0);
     client.make_with_volume("vole", "data").await;
     client.fill("vole", Volume, 0..16, 7).await;
+    client.fill("vole", Disk, 0..16, 8).await;
     client.fill("vole", Memory, 100..356, 1).await;
     client.suspend("vole").await.unwrap();
     let rules = json!({"allow": [], "headers": {"api.test": {"X-Key": "value"}}});
