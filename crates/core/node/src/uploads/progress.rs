@@ -200,6 +200,19 @@ mod tests {
         assert_eq!(save.moved_at(), env.now());
     }
 
+    /// P632.
+    #[tokio::test(start_paused = true)]
+    async fn the_late_answer_to_a_small_entry_is_no_new_progress() {
+        let env = Env::new(TokioTimeRuntime::seeded(0));
+        let uploads = uploads_in(&env);
+        let [save, neighbour] = [(); 2].map(|()| SaveProgress::new(&uploads));
+        save.begin(Activity::AwaitingTurn);
+        let (sent, upload) = (env.now(), neighbour.begin_upload(Some(TurnClass::Memory), &[]));
+        env.sleep(Duration::from_secs(8)).await;
+        upload.landed(20 << 10);
+        assert_eq!(save.moved_at(), sent);
+    }
+
     /// H119.
     #[tokio::test(start_paused = true)]
     async fn many_pages_in_few_bytes_are_progress_only_while_their_save_goes_on() {
