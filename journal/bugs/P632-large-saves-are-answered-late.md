@@ -14,7 +14,7 @@ There were two. In the seeds 22541532356068, 64717852112561 and 214707184547330,
 
 ## Fix
 
-A small entry counts as progress from when it was sent. An owner's report says when the data last moved, in a field that earlier builds ignore, and the call's next step counts from then.
+A small entry counts as progress from when it was sent, and one of under 16 KiB does not count. An owner's report says when the data last moved, in a field that earlier builds ignore, and the call's next step counts from then.
 
 ## Test
 

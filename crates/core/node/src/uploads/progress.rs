@@ -153,7 +153,7 @@ impl Upload {
             };
         self.progress.note_landed(self.class.zip(Some(self.began)), bytes, is_progress);
         // A small entry that has taken long may have landed at once, and only its answer be late.
-        if self.class.is_some() || bytes > FREE_PAGES * PAGE_BYTES {
+        if bytes > FREE_PAGES * PAGE_BYTES {
             self.progress.uploads.note_moved(self.began);
         }
     }
