@@ -405,3 +405,23 @@ fn a_host_collects_a_thousand_deletes_a_second_as_they_come() {
         assert!(calls < COUNT * 11 / 2, "{calls} calls");
     });
 }
+
+/// P633. The dead host's second pack was still in a buffer of the network.
+#[test]
+fn a_dead_hosts_pack_that_lands_after_the_takeovers_listing_is_collected() {
+    scenario_times(2, hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.pass_ms(600_000).await;
+        let log = LogName::machine(name);
+        let position = world.oracle().tail(&log).expect("it lives").next();
+        let land = async |side| {
+            let key = PackId { log: log.clone(), position, side: Some(side) }.to_string();
+            let put = world.store.put(&key, vec!["cut short".into()], Condition::None).await;
+            put.expect("the store is well");
+        };
+        land(1000).await;
+        change_owner(world, name, true).await;
+        land(1001).await;
+        demand_gone(world, "machines/", "cut short").await;
+    });
+}

@@ -83,20 +83,29 @@ fn a_flush_and_a_checkpoint_save_memory_beside_a_neighbours_large_sleep() {
 /// L624.
 #[test]
 fn a_running_machine_always_has_saved_memory_beside_neighbours_sleeps_that_take_minutes() {
-    scenario_times(1, one_host(), async |world| {
-        let quiet = &start(world, "quiet", 64, 0).await;
-        world.call(Ask::Flush.of(quiet)).await.expect("all is well");
-        let _narrow =
-            world.narrow_link(&world.hosts()[0], NarrowLink::new(2 << 10, Queue::InTurns));
-        let fill = async |text| {
-            let large = &start(world, text, 128, 1000).await;
-            world.call(Ask::Request(Work::FillMemory(80)).of(large)).await.expect("all is well");
-        };
-        join_all(["a", "b", "c"].map(fill)).await;
-        for _ in 0..130 {
-            world.call(Ask::Request(Work::Disk).of(quiet)).await.expect("all is well");
-            world.pass_ms(1000).await;
-            assert!(has_saved_memory(world, quiet), "a crash at {:?} would boot it", world.now());
-        }
-    });
+    for (neighbours, mib) in [(1, 120), (4, 70), (8, 40)] {
+        scenario_times(1, one_host(), async |world| {
+            let quiet = &start(world, "quiet", 64, 0).await;
+            world.call(Ask::Flush.of(quiet)).await.expect("all is well");
+            let _narrow =
+                world.narrow_link(&world.hosts()[0], NarrowLink::new(2 << 10, Queue::InTurns));
+            let fill = async |number: u64| {
+                let large = &start(world, &format!("large-{number}"), 128, 1000).await;
+                world
+                    .call(Ask::Request(Work::FillMemory(mib)).of(large))
+                    .await
+                    .expect("all is well");
+            };
+            join_all((0..neighbours).map(fill)).await;
+            for _ in 0..130 {
+                world.call(Ask::Request(Work::Disk).of(quiet)).await.expect("all is well");
+                world.pass_ms(1000).await;
+                assert!(
+                    has_saved_memory(world, quiet),
+                    "a crash at {:?} would boot it",
+                    world.now()
+                );
+            }
+        });
+    }
 }

@@ -105,33 +105,13 @@ fn a_fork_whose_data_has_stopped_moving_gets_no_fresh_time_to_be_placed() {
         world.pass_ms(1000).await;
         let slow_down = async {
             world.pass_ms(12_000).await;
-            let slow = bucket(None, Symptom::Delayed(4000, 0));
+            let slow = bucket(None, Symptom::Delayed(2000, 0));
             world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..slow })
         };
         let fork = patiently(world, Ask::Fork { child: name("child"), checkpoint: None }, machine);
         let (outcome, _slow) = futures::join!(fork, slow_down);
         assert!(code(&outcome).is_some_and(|it| it.is_retryable()), "{outcome:?}");
     });
-}
-
-/// P633.
-#[test]
-fn a_dead_hosts_pack_that_lands_during_the_takeover_is_collected() {
-    for after_ms in (0..4000).step_by(500) {
-        scenario_times(1, Setup { hosts: 2, ..one_host() }, async |world| {
-            let machine = &create_large(world, "m", 500).await;
-            let (owner, others) = owner_and_others(world, machine);
-            let _narrow = world.narrow_link(&owner, NarrowLink::new(1 << 10, Queue::LargeInOrder));
-            work(world, machine, Work::FillMemory(40)).await;
-            world.pass_ms(600 + after_ms).await;
-            world.kill(&owner);
-            let slow = bucket(Some(&others[0]), Symptom::Delayed(700, 700));
-            let slow = world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..slow });
-            is_resumed(world, machine).await;
-            drop(slow);
-            world.settle(true).await;
-        });
-    }
 }
 
 /// L627.

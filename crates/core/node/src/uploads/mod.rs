@@ -91,11 +91,17 @@ impl Uploads {
         self.0.limiter.link_state()
     }
 
-    /// Asks for a turn to upload up to so many `pages`. The earliest `rank` of a class goes first.
-    pub fn turn(&self, class: TurnClass, pages: usize, rank: Instant) -> Turn {
+    /// Asks for a turn to upload up to so many `pages`. The earliest `rank` of a class goes first,
+    /// but one that `is_hurried` may pass it.
+    pub fn turn(&self, class: TurnClass, pages: usize, rank: Instant, is_hurried: bool) -> Turn {
         let (ticket, granted) = self.change(|state, _| {
             let ticket = (rank, state.take_number());
-            (ticket, state.turns[class as usize].ask(ticket, pages))
+            let turns = &mut state.turns[class as usize];
+            let granted = turns.ask(ticket, pages);
+            if is_hurried {
+                turns.hurry(ticket);
+            }
+            (ticket, granted)
         });
         Turn { uploads: self.clone(), class, ticket, granted, step_pages: None }
     }

@@ -3,7 +3,8 @@
 //! Each class has a queue of its own, and steps as large as what that class has landed in the last
 //! second. So a step takes about a second, whatever share of the link its class is getting.
 //!
-//! Large saves that have waited for long stand first, so on a full link the smallest alternate with them.
+//! The memory of a guest that runs on is of use only if it lands before its root disk is due. Its turns are
+//! *hurried*: the smallest of them alternate with the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,8 +26,8 @@ pub(super) struct Turns {
     landed: Landed,
     /// How many pages each wants. It is told how many a step may have.
     waiting: BTreeMap<Ticket, (usize, oneshot::Sender<usize>)>,
-    /// The same, by size.
-    by_size: BTreeSet<(usize, Ticket)>,
+    /// Those that are hurried, by size.
+    hurried: BTreeSet<(usize, Ticket)>,
     /// How many pages have been granted out of order, since any were in order.
     passed_pages: usize,
     /// How many pages each has in flight, and since when.
@@ -38,14 +39,13 @@ impl Turns {
     pub fn ask(&mut self, ticket: Ticket, pages: usize) -> oneshot::Receiver<usize> {
         let (sender, receiver) = oneshot::channel();
         self.waiting.insert(ticket, (pages, sender));
-        self.by_size.insert((pages, ticket));
         receiver
     }
 
     /// Forgets a turn that has ended, or is no longer wanted.
     pub fn end(&mut self, ticket: Ticket) {
         if let Some((pages, _)) = self.waiting.remove(&ticket) {
-            self.by_size.remove(&(pages, ticket));
+            self.hurried.remove(&(pages, ticket));
         }
         self.pages_in_flight -= self.granted.remove(&ticket).map_or(0, |(pages, _)| pages);
     }
@@ -65,31 +65,42 @@ impl Turns {
         landed.clamp(least, MAX_STEP_PAGES)
     }
 
+    /// Lets a turn that is waiting pass others.
+    pub fn hurry(&mut self, ticket: Ticket) {
+        self.hurried.insert((self.waiting[&ticket].0, ticket));
+    }
+
     /// Whose turn is next, and how many pages it wants.
-    fn next(&self, step: usize, is_link_full: bool) -> Option<(usize, Ticket)> {
+    fn next(&self, step: usize) -> Option<(usize, Ticket)> {
         let (&first, &(wanted, _)) = self.waiting.first_key_value()?;
-        let may_pass = is_link_full && wanted > step && self.passed_pages < step;
-        if may_pass { self.by_size.first().copied() } else { Some((wanted, first)) }
+        let hurried = self.hurried.first().filter(|_| self.passed_pages < step);
+        Some(hurried.copied().unwrap_or((wanted, first)))
     }
 
     /// Grants every turn that has room. Two steps may be in flight, so that one is packed while the
-    /// other is sent, unless the link is full anyway.
+    /// other is sent, unless the link is full anyway. Until a link is known to be full, those may take
+    /// many seconds, so a hurried save that needs only one step goes beside them.
     pub fn grant(&mut self, conditions: &Conditions) {
         if self.waiting.is_empty() {
             return;
         }
         let step = self.step_pages(conditions);
-        let limit = if conditions.link.is_full { step } else { 2 * step };
-        while let Some((wanted, ticket)) = self.next(step, conditions.link.is_full)
-            && self.pages_in_flight + wanted.min(step) <= limit
+        let limit = |wanted, is_hurried| match conditions.link.is_full {
+            true => step,
+            false if is_hurried && wanted <= step => 3 * step,
+            false => 2 * step,
+        };
+        while let Some((wanted, ticket)) = self.next(step)
+            && self.pages_in_flight + wanted.min(step)
+                <= limit(wanted, self.hurried.contains(&(wanted, ticket)))
         {
             let is_first = self.waiting.keys().next() == Some(&ticket);
             self.passed_pages = if is_first { 0 } else { self.passed_pages + wanted.min(step) };
             let (_, sender) = self.waiting.remove(&ticket).expect("it is waiting");
-            self.by_size.remove(&(wanted, ticket));
+            self.hurried.remove(&(wanted, ticket));
             self.granted.insert(ticket, (wanted.min(step), conditions.now));
             self.pages_in_flight += wanted.min(step);
-            assert!(self.pages_in_flight <= 2 * step, "a class has two steps in flight at most");
+            assert!(self.pages_in_flight <= 3 * step, "a class has three steps in flight at most");
             let _ = sender.send(step);
         }
     }
@@ -132,10 +143,11 @@ mod tests {
 
     /// L624.
     #[test]
-    fn a_small_save_alternates_with_large_ones_that_stand_ahead_of_it() {
+    fn hurried_saves_alternate_with_those_that_stand_ahead_of_them() {
         let (mut turns, full) = (Turns::default(), at(0, FULL));
         let ask = |(number, pages)| turns.ask((full.now, number), pages);
         let _asked: Vec<_> = (0..).zip([90 * MIB, 80 * MIB, 3 * MIB, 2 * MIB]).map(ask).collect();
+        (2..4).for_each(|number| turns.hurry((full.now, number)));
         let order = [(); 4].map(|()| {
             turns.grant(&full);
             let ticket = *turns.granted.keys().next().expect("the link has room");

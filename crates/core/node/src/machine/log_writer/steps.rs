@@ -35,6 +35,7 @@ struct Need {
     pages: usize,
     rank: Instant,
     is_awaited: bool,
+    is_hurried: bool,
 }
 
 /// A position in the queue for turns, which is kept while other entries are written.
@@ -48,7 +49,7 @@ impl Place {
         if need.pages <= FREE_PAGES {
             return Some(FREE_PAGES);
         }
-        let ask = || task.services.uploads.turn(need.class, need.pages, need.rank);
+        let ask = || task.services.uploads.turn(need.class, need.pages, need.rank, need.is_hurried);
         self.0.get_or_insert_with(ask).step_pages()
     }
 
@@ -155,13 +156,14 @@ impl WriterTask {
             _ => TurnClass::Memory,
         };
         let handicap = HANDICAP_PER_PAGE * u32::try_from(pages).unwrap_or(u32::MAX);
-        Need { class, pages, rank: job.queued_at + handicap, is_awaited }
+        let is_hurried = self.run.as_ref().is_some_and(|run| run.memory_age.expires_at().is_some());
+        Need { class, pages, rank: job.queued_at + handicap, is_awaited, is_hurried }
     }
 
     /// The disk with the oldest write goes first.
     fn need_of_disk(&self, pages: usize, is_awaited: bool) -> Need {
         let rank = self.run().disk.dirty_since().unwrap_or_else(|| self.services.env.now());
-        Need { class: TurnClass::Disk, pages, rank, is_awaited }
+        Need { class: TurnClass::Disk, pages, rank, is_awaited, is_hurried: false }
     }
 
     /// Writes an entry of a job that is not its last.
