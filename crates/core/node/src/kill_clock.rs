@@ -53,7 +53,8 @@ impl KillClock {
         let is_flooding = self.pages > max_pages;
         let is_free = !is_stuck && (!is_held_back || is_flooding);
         if let Some(since) = self.free_at.filter(|_| is_free) {
-            self.waited += now - since.max(lapsed_at).max(held_back_at);
+            let since = if is_flooding { since } else { since.max(held_back_at) };
+            self.waited += now - since.max(lapsed_at);
         }
         self.free_at = is_free.then_some(now);
         is_free && self.waited >= FORCE_KILL_AFTER && (is_flooding || now >= self.moving_until)
