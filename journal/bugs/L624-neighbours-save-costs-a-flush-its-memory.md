@@ -16,7 +16,7 @@ One capture could fill the host's whole allowance of queued pages, and a flush t
 
 ## Fix
 
-No machine counts against the host for more than its own 64 MiB. A client's flush waits for room, and is refused if it is preempted or its time runs out. A running guest's turns alternate with the others, and one that fits a step goes beside them unless the link is full. Alternating on a full link alone changed nothing: the link was not seen as full, and each pair of the neighbours' steps took 9 s.
+No machine counts against the host for more than its own 64 MiB. A client's flush waits for room, and is refused if it is preempted or its time runs out. A running guest's save of up to 8 MiB alternates with the others, and one of up to 1 MiB goes beside them unless the link is full. When saves of any size could pass, and a whole step could go beside, a root disk's flush took 55 s. Alternating on a full link alone changed nothing: the link was not seen as full, and each pair of the neighbours' steps took 9 s.
 
 To uncount a capture's pages as they land would not have done: a capture of 4 GiB would still have shut the others out for most of its upload.
 

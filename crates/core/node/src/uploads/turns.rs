@@ -65,9 +65,10 @@ impl Turns {
         landed.clamp(least, MAX_STEP_PAGES)
     }
 
-    /// Lets a turn that is waiting pass others.
+    /// Lets a turn that is waiting pass others, unless it is of a large save itself.
     pub fn hurry(&mut self, ticket: Ticket) {
-        self.hurried.insert((self.waiting[&ticket].0, ticket));
+        let wanted = self.waiting[&ticket].0;
+        self.hurried.extend((wanted <= USUAL_STEP_PAGES).then_some((wanted, ticket)));
     }
 
     /// Whose turn is next, and how many pages it wants.
@@ -79,7 +80,7 @@ impl Turns {
 
     /// Grants every turn that has room. Two steps may be in flight, so that one is packed while the
     /// other is sent, unless the link is full anyway. Until a link is known to be full, those may take
-    /// many seconds, so a hurried save that needs only one step goes beside them.
+    /// many seconds, so a hurried save that fits the least step goes beside them.
     pub fn grant(&mut self, conditions: &Conditions) {
         if self.waiting.is_empty() {
             return;
@@ -87,7 +88,7 @@ impl Turns {
         let step = self.step_pages(conditions);
         let limit = |wanted, is_hurried| match conditions.link.is_full {
             true => step,
-            false if is_hurried && wanted <= step => 3 * step,
+            false if is_hurried && wanted <= MIN_STEP_PAGES => 2 * step + MIN_STEP_PAGES,
             false => 2 * step,
         };
         while let Some((wanted, ticket)) = self.next(step)
@@ -100,7 +101,10 @@ impl Turns {
             self.hurried.remove(&(wanted, ticket));
             self.granted.insert(ticket, (wanted.min(step), conditions.now));
             self.pages_in_flight += wanted.min(step);
-            assert!(self.pages_in_flight <= 3 * step, "a class has three steps in flight at most");
+            assert!(
+                self.pages_in_flight <= 2 * step + MIN_STEP_PAGES,
+                "a class keeps to its limit"
+            );
             let _ = sender.send(step);
         }
     }
