@@ -186,6 +186,7 @@ impl Remote {
         let (world, symptom) = (self.world.clone(), self.symptom(key));
         let is_lease = key.starts_with("leases/");
         world.oracle().count(if is_lease { "calls on leases" } else { "other calls" });
+        tracing::trace!(key, is_write = body_bytes > 0, ?symptom, "a call is sent");
         world.oracle().add("bytes of bucket calls", bytes);
         // A real call is written, and its answer read, by a connection's task, which must wait its
         // turn both times.

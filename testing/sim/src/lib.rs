@@ -60,6 +60,9 @@ const RIDE_OUTS_S: [u64; 7] = [6, 0, 6, 55, 6, 3, 20];
 /// them only if asked, since too few have been run to know how often one fails.
 const SEEDS_WITH_LARGE_GUESTS: Range<u64> = 0..1_000_000;
 
+/// How long a seed lasts that has only leases.
+const LEASES_ARE_TRIED_FOR: Duration = Duration::from_secs(25);
+
 /// What to use whatever a seed draws.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Overrides {
@@ -71,6 +74,8 @@ pub struct Overrides {
     pub has_large_index: bool,
     /// Whether to have projects in any case.
     pub has_projects: bool,
+    /// Whether to have no machines, and only the faults that may cost a lease. Such a seed is far quicker.
+    pub has_only_leases: bool,
 }
 
 /// Draws a fleet of 1 to 40 hosts. Most are small, because a small fleet is quick to simulate and
@@ -131,6 +136,12 @@ pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard
         max_sleepers_claimed: roost_node::MAX_SLEEPERS_CLAIMED,
         removed,
     };
+    if overrides.has_only_leases {
+        // With no ride-out, every renewal has as little time as one that a witness is waiting for.
+        let ride_out = setup.ride_out * (seed % 2) as u32;
+        let hosts = overrides.hosts.unwrap_or(hosts.clamp(2, 6));
+        return simulate_leases(chance, Setup { hosts, ride_out, ..setup });
+    }
     let workload = workload::Workload::draw(&chance, has_large_guests);
     let nemesis = nemesis::Nemesis::draw(&chance, &setup);
     let (length, clear_out) = (chance.millis(10_000..70_000), chance.percent(50));
@@ -148,6 +159,16 @@ pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard
         futures::join!(workload.run(&world, end), nemesis.run(&world, end), links, teams);
         world.settle(clear_out).await;
         join_all(tenants.iter().map(|it| it.demand_room_and_deletion(&world))).await;
+    })
+}
+
+fn simulate_leases(chance: Chance, setup: Setup) -> Outcome {
+    let nemesis = nemesis::Nemesis::against_leases(&chance);
+    World::run(chance, setup, async |world| {
+        tracing::info!(setup = ?world.setup, ?nemesis, "the plan");
+        world.gather().await;
+        let faults = nemesis.run(&world, world.now() + LEASES_ARE_TRIED_FOR);
+        world.executor.within(LEASES_ARE_TRIED_FOR, faults).await;
     })
 }
 

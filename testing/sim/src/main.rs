@@ -47,6 +47,9 @@ struct Args {
     /// Have projects in every seed [default: in one of four from 1000000 on]
     #[arg(long)]
     projects: bool,
+    /// Have no machines, and only the faults that may cost a lease, close together
+    #[arg(long)]
+    leases: bool,
     /// Plant a bug, to see it caught
     #[arg(long)]
     without: Option<Removed>,
@@ -113,6 +116,7 @@ fn main() -> ExitCode {
         has_large_index: args.large_index,
         has_large_guests: args.large,
         has_projects: args.projects,
+        has_only_leases: args.leases,
     };
     let began = Instant::now();
     let work = || {

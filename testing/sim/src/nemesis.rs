@@ -91,6 +91,15 @@ impl Nemesis {
         Self { mix: mix.collect(), gap_ms: chance.one_of([2000, 6000, 20_000]) }
     }
 
+    /// Only the faults that may cost a lease, so close together that they overlap.
+    pub fn against_leases(chance: &Chance) -> Self {
+        let of_the_bucket = [FaultKind::BucketAway, FaultKind::BucketFlaky, FaultKind::BucketSlow];
+        let others = [FaultKind::Pause, FaultKind::Partial, FaultKind::OneWay, FaultKind::Lossy];
+        let of_the_bucket = of_the_bucket.map(|kind| (kind, chance.one_of([1, 4, 12])));
+        let others = others.map(|kind| (kind, chance.one_of([0, 0, 0, 2])));
+        Self { mix: [&of_the_bucket[..], &others].concat(), gap_ms: chance.one_of([2000, 6000]) }
+    }
+
     /// Injects faults until `end`, and returns once every fault is over.
     pub async fn run(&self, world: &World, end: Duration) {
         let planned = tokio::sync::Mutex::new(());

@@ -193,6 +193,8 @@ pub struct Shared {
     pub failing_entries: Mutex<Option<LogName>>,
     /// Every write to this log vanishes. This excuses nothing.
     pub swallowed_log: Mutex<Option<LogName>>,
+    /// The newest format that the hosts which start from now on read.
+    pub max_format: Mutex<Option<FleetFormat>>,
     pub(crate) links: Mutex<Links>,
     pub(crate) bucket_faults: Mutex<BTreeMap<u64, BucketFault>>,
     pub(crate) network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
@@ -260,6 +262,7 @@ impl World {
         let world = Self(Arc::new(Shared {
             process: executor.process(TRUE_RATE_PPM, None),
             equipment: setup.hardware.map(|it| Equipment::new(&executor, it)).unwrap_or_default(),
+            max_format: setup.max_format.into(),
             setup,
             chance,
             executor,
@@ -397,7 +400,7 @@ impl World {
             .with_others(threads(COMMIT_THREADS, BOOSTED_AFTER), threads(1, Duration::ZERO));
         let may_starve = self.setup.hardware.is_some() && !self.setup.has_priority;
         let env = Env::new(process.clone()).with_may_starve(may_starve);
-        let env = self.setup.max_format.into_iter().fold(env, Env::with_max_format);
+        let env = self.max_format.lock().into_iter().fold(env, Env::with_max_format);
         let (world, id) = (self.clone(), process.id());
         tracing::info!(%name, %address, process = id.0, rate_ppm, "starting a host");
 
