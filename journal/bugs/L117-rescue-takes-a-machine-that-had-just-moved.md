@@ -11,8 +11,11 @@ and took the machine as soon as the lease had ended. Nobody had asked for it, an
 
 ## Fix
 
-A rescue stops once the replica shows another owner, and the usual delay then applies. A rescue that first looks at the log only after that owner's lease has ended would still take the machine. That has not been seen.
+A rescue stops once the replica shows another owner, and the usual delay then applies.
+
+A rescue that first looked at the log only after that owner's lease had ended still took the machine. So the host that would claim it now refuses a rescue or a move
+while the owner in the log [may return](../decisions/absent-hosts.md).
 
 ## Test
 
-The scenario above failed without the fix.
+The scenario above failed without the first fix, and `the_rescue_of_a_dead_hosts_machine_does_not_take_it_from_a_later_owner_that_is_stopped` without the second.

@@ -93,3 +93,19 @@ Some refusals cannot be told from any record, and come only after the claim.
 
 The first is an assumption: a host that has not run for the length of its lease has crashed, and any call that needs one of its guests may begin the failover. A call that names
 an orphan's last epoch does not, and so gets 503 for about 22 s after a crash, as does a fork that would find no slot.
+
+## A second look at the closed port
+
+**Reproduction:** lost/refused-request-takes-a-stopped-hosts-machine
+
+The argument above skips two remedies, and neither works in general.
+
+- *Tell a stopped host from a dead one.* A refused connection shows that a process has exited, and [that is now used](../decisions/absent-hosts.md), so the 503s above last
+  only while a host may return. But only a host that has not exited can lose anything. Until the request's 10 s are over, one that will run again after 15 s looks
+  exactly like one that never will, and for the second `failover` demands an answer from the guest.
+- *Run a copy of the saved state without a claim, and claim only if it listens.* The copy may neither write its volume nor reach the network, since the stopped guest may
+  carry on. A server that needs either before it listens would be refused until the 20 s are over, against `failover`. So would one whose start takes over half of the 10 s,
+  unless the copy became the guest.
+
+So whoever keeps `failover` for every guest must claim before the port is known to be closed. The request could be answered with 502, which admits an effect. That would keep
+`refusal-no-effect` to the letter and save nothing, and would tell the client that a request which never reached the guest is not safe to repeat.

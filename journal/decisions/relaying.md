@@ -44,3 +44,19 @@ Vouches were not brought back, so a new watcher that is cut off from such a hold
 ## What it costs
 
 A peer carries all of such a host's traffic with the bucket until its machines have moved. And to take a host's credentials for the bucket away no longer stops it, while it has the fleet's key and a peer.
+
+## Asking more than one peer
+
+A renewal first goes to a peer when 0.9 s of its term is left, and the next one comes too late. So one peer that hung cost the lease (P205).
+
+| Option | Outcome |
+| --- | --- |
+| Ask every willing peer at once | Not built. All copies but one are refused, and a refusal that comes first costs a read, so nearly every relayed renewal would pay for one. |
+| Ask the next peer as well after 150 ms | Chosen. The fourth witness is asked after 450 ms, and a bucket that answers sooner sees one copy. |
+| Go on sending both ways for some seconds after a timely write | Not built. The two copies race on a healthy way, and each refusal restarts the term of probes that a witness needs to end a dead host's lease. |
+| Record a ride-out of 15 s in a version that may land unheard | Not built. A fleet that died just then would be replaced after more than 10 s. |
+| Read the lease with each repeated write | Chosen, but not enough alone. With calls of 5 s the next write still landed after 8.5 s, and one seed of some 50,000 failed. |
+| Have everyone wait 12 s for a relayed version, unless its holder's port refuses a connection | Chosen as well. It delays only the failover of a host that had already lost the bucket. Earlier builds ignore it. |
+
+Ordinary seeds met these faults about once in 10,000. `roost-sim --leases` has no machines and only the faults that may cost a lease, and runs 50 seeds a second on a core.
+Before the fix, 17 of its 30,000 seeds from 20,000 on failed.

@@ -24,4 +24,4 @@ for which the guest has run. A fixed minute would keep a machine with a period o
 A new owner could wake every such machine that it takes, but a rolling restart would then wake all the nightly ones. It could wake none, and lose an alarm
 that came during the failover. Instead the entry of each sleep says up to when the schedule has been kept, which costs no write of its own.
 
-The period is in the row, so a rescuer knows when an orphan's alarm comes. That ends the 20 s for which the orphan is left to its host, as a request would.
+The period is in the row, so a rescuer knows when an orphan's alarm comes. That ends the 20 s for which the orphan is left to its host, but [only if that host is gone](absent-hosts.md).

@@ -87,6 +87,11 @@ impl Fence {
         Ok(self.seen_ends.proof(incarnation))
     }
 
+    /// The same proof, if it takes no read.
+    pub fn seen_end(&self, incarnation: IncarnationId) -> Option<LeaseEnd> {
+        self.seen_ends.proof(incarnation)
+    }
+
     /// Removes a lease. That takes proof of its end, because a missing lease counts as ended.
     pub async fn remove_lease(&self, end: LeaseEnd) -> Result<(), FenceError> {
         let layouts = Layout::possible(end.incarnation, self.env.formats());

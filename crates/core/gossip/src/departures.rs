@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_types::IncarnationId;
+use roost_types::{IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::hash::{self, PARTS, Sums};
@@ -36,12 +36,18 @@ pub struct Departure {
 pub struct Departures {
     by_incarnation: BTreeMap<IncarnationId, (Stage, u32)>,
     by_age: BTreeSet<(u32, IncarnationId)>,
+    /// When this host first heard of each.
+    heard_at: BTreeMap<IncarnationId, Instant>,
     sums: Sums,
 }
 
 impl Departures {
     pub fn get(&self, incarnation: IncarnationId) -> Option<Stage> {
         self.by_incarnation.get(&incarnation).map(|&(stage, _)| stage)
+    }
+
+    pub fn heard_at(&self, incarnation: IncarnationId) -> Option<Instant> {
+        self.heard_at.get(&incarnation).copied()
     }
 
     pub fn is_retired(&self, incarnation: IncarnationId) -> bool {
@@ -56,7 +62,7 @@ impl Departures {
 
     /// Takes a departure in, and says whether the incarnation has reached a later stage than was
     /// known.
-    pub fn merge(&mut self, departure: Departure) -> bool {
+    pub fn merge(&mut self, departure: Departure, now: Instant) -> bool {
         let incarnation = IncarnationId::from(departure.incarnation);
         let (known, told) =
             (self.by_incarnation.get(&incarnation).copied(), (departure.stage, departure.tick));
@@ -65,12 +71,14 @@ impl Departures {
         }
         self.forget(incarnation);
         self.by_incarnation.insert(incarnation, told);
+        self.heard_at.entry(incarnation).or_insert(now);
         self.by_age.insert((departure.tick, incarnation));
         hash::toggle(&mut self.sums, incarnation, detail(told));
         if self.by_incarnation.len() > MAX_DEPARTURES
             && let Some(&(_, oldest)) = self.by_age.first()
         {
             self.forget(oldest);
+            self.heard_at.remove(&oldest);
         }
         self.get(incarnation) > known.map(|(stage, _)| stage)
     }
@@ -118,20 +126,28 @@ mod tests {
             .collect();
         let (mut forwards, mut backwards) = (Departures::default(), Departures::default());
         for (early, late) in departures.iter().zip(departures.iter().rev()) {
-            forwards.merge(*early);
-            backwards.merge(*late);
+            forwards.merge(*early, Instant::default());
+            backwards.merge(*late, Instant::default());
         }
         assert_eq!(forwards.all().count(), MAX_DEPARTURES);
         assert_eq!(forwards.sums(), backwards.sums());
-        assert!(!forwards.merge(departures[0]), "a forgotten departure is not news");
+        assert!(
+            !forwards.merge(departures[0], Instant::default()),
+            "a forgotten departure is not news"
+        );
         assert!(forwards.is_retired(IncarnationId(500)));
     }
 
     #[test]
     fn a_retired_incarnation_stays_retired() {
         let mut departures = Departures::default();
-        assert!(departures.merge(departures.stamp(IncarnationId(1), Stage::Retired)));
-        assert!(!departures.merge(departures.stamp(IncarnationId(1), Stage::Ended)));
+        assert!(
+            departures
+                .merge(departures.stamp(IncarnationId(1), Stage::Retired), Instant::default())
+        );
+        assert!(
+            !departures.merge(departures.stamp(IncarnationId(1), Stage::Ended), Instant::default())
+        );
         assert!(departures.is_retired(IncarnationId(1)));
     }
 }

@@ -255,6 +255,18 @@ impl Gossip {
         self.0.read().departures.get(incarnation).is_some()
     }
 
+    /// When this host first heard that the incarnation has ended.
+    pub fn ended_at(&self, incarnation: IncarnationId) -> Option<roost_types::Instant> {
+        self.0.read().departures.heard_at(incarnation)
+    }
+
+    /// The members that have ended, and have not been retired.
+    pub fn ended_members(&self) -> Vec<Incarnation> {
+        let protocol = self.0.read();
+        let dead = protocol.members.dead().map(|member| &member.incarnation);
+        dead.filter(|it| protocol.departures.get(it.id).is_some()).cloned().collect()
+    }
+
     /// Tells the fleet that this incarnation's lease is deleted: every host drops the member,
     /// keeps its rows only as hints, and never takes them again.
     pub fn retire(&self, incarnation: IncarnationId) {

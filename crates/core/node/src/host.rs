@@ -15,6 +15,7 @@ use roost_gossip::Gossip;
 use roost_store::Bucket;
 use roost_types::{Env, Epoch, HostName, Name, Network, Zone};
 
+use crate::absences::Absences;
 use crate::calls::Priority;
 use crate::deliveries::Deliveries;
 use crate::event_log::EventLog;
@@ -80,6 +81,7 @@ pub(crate) struct Host {
     pub replica: Arc<Replica>,
     pub delete_queue: DeleteQueue,
     pub roll_caller: Arc<RollCaller>,
+    pub absences: Absences,
     pub homes: Arc<Homes>,
     pub relays: Arc<Relays>,
     pub events: Arc<EventLog>,

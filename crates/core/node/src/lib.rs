@@ -41,7 +41,7 @@
 //! | `uploads` | whose pages go to the bucket next |
 //! | `ranking`, `zones` | which hosts should take a machine, and whether they have room for a whole zone's |
 //! | `liveness` | whether another host is dead |
-//! | `host`, `relay`, `pack_homes`, `lenders`, `share_checks`, `standing` | what a host is given and keeps for life: its way to the bucket through a peer, its share of the packs that many machines read, its machines' last hosts, and whether it is cut off or slow |
+//! | `host`, `relay`, `absences`, `pack_homes`, `lenders`, `share_checks`, `standing` | what a host is given and keeps for life: its way to the bucket through a peer, its share of the packs that many machines read, its machines' last hosts, and whether it is cut off or slow |
 //! | `replica`, `gc` | lookups in the bucket, and collecting what was deleted |
 //! | `project_checks` | keeping a project from being deleted under a create |
 //! | `calls` | the messages between hosts |
@@ -49,6 +49,7 @@
 //! | `kill_clock` | when a kill stops waiting for its guest's sync |
 //! | `tuning`, `rate_limit`, `fair_limit`, `recent` | durations, limits and rates, the limiters, and a map whose entries expire |
 
+mod absences;
 mod admission;
 mod api;
 mod background;

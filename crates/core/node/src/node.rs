@@ -13,6 +13,7 @@ use roost_gossip::{Gossip, Status};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
 
+use crate::absences::Absences;
 use crate::admission::Access;
 use crate::api::Node;
 use crate::calls::RouteError;
@@ -26,7 +27,7 @@ use crate::pack_homes::Homes;
 use crate::recent::Recent;
 use crate::relay::Relays;
 use crate::replica::Replica;
-use crate::standing::{Observation, RollCaller};
+use crate::standing::{Observation, RollCaller, Standing};
 use crate::tuning::admission::FORWARDED_CALLS;
 use crate::tuning::background::LEAVE_BEHIND_FOR;
 use crate::tuning::liveness::LAST_ANSWERS;
@@ -52,6 +53,7 @@ impl Node {
         let events = Arc::new(EventLog::new(lease.incarnation().clone(), parts.bucket.clone()));
         let host = Arc::new(Host {
             deliveries: Deliveries::new(env.clone(), fence.clone(), events.clone()),
+            absences: Absences::new(config.address, &parts, gossip.clone(), fence.clone()),
             events,
             config,
             parts,
@@ -133,6 +135,12 @@ impl Node {
     /// Whether it holds a lease, and has caught up with its peers' rows or else the bucket's.
     pub fn is_ready(&self) -> bool {
         self.local().lease.is_live() && self.host.gossip.is_caught_up()
+    }
+
+    /// Whether a larger group of hosts cannot reach it, so that it gives its machines up to them and
+    /// refuses the requests for theirs. In an even split that is so of no host.
+    pub fn is_cut_off(&self) -> bool {
+        self.host.roll_caller.standing() == Standing::CutOff
     }
 
     /// How many of its machines have slept for so long that they have no task.
@@ -218,7 +226,7 @@ impl Node {
         match service {
             Service::Gossip => self.host.gossip.on_call(request).await,
             Service::Node => handler::answer(&self.local(), &request, deadline).await,
-            Service::Bucket => self.host.relays.on_call(request).await,
+            Service::Bucket => self.host.relays.on_call(request, deadline).await,
         }
     }
 

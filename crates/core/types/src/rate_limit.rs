@@ -90,7 +90,7 @@ impl RateLimit {
     pub async fn for_each<T, F: Future<Output = ()>>(
         &self,
         env: &Env,
-        items: Vec<T>,
+        items: impl IntoIterator<Item = T>,
         at_once: usize,
         work: impl Fn(T) -> F,
     ) {

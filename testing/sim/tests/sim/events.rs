@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use roost_node::EventFilter;
-use roost_sim::{Ask, Host, World};
+use roost_sim::{Ask, Host, Symptom, World};
 use roost_types::EventKind::{self, *};
 use roost_types::{Event, HostName, Name};
 
@@ -95,4 +95,72 @@ fn the_events_of_a_host_that_was_cut_off_come_late_and_a_resumed_stream_has_them
         assert_eq!(resumed.lock().of(vole), [Woke, Slept]);
         assert_eq!(heard.lock().gaps, []);
     });
+}
+
+/// P383. The longer cut outlasts the removal of the host's lease, after which gossip forgets the host.
+#[test]
+fn the_events_of_a_host_that_lost_its_lease_in_a_cut_come_when_it_is_back() {
+    for cut_ms in [25_000, 300_000] {
+        scenario_times(4, hosts(3), async |world| {
+            let vole = &populate(world, "vole", 1, 0).await[0];
+            let (owner, others) = owner_and_others(world, vole);
+            let heard = follow(&others[0], 0);
+            world.pass_ms(20_000).await;
+            let cut = split(world, std::slice::from_ref(&owner), &others);
+            world.call_at(&owner, Ask::Delete.of(vole)).await.expect("it has the bucket");
+            let lost = world.break_bucket(bucket(Some(&owner), Symptom::Swallowed));
+            world.pass_ms(cut_ms).await;
+            let resumed = follow(&others[1], heard.lock().resume_unix_ms);
+            world.pass_ms(20_000).await;
+            let resume_unix_ms = resumed.lock().resume_unix_ms;
+            assert_eq!(missing_from_list(&others[0]).await, std::slice::from_ref(&owner.name));
+            drop((cut, lost));
+            world.pass_ms(30_000).await;
+            let resumed_again = follow(&others[0], resume_unix_ms);
+            world.pass_ms(10_000).await;
+            assert_eq!(heard.lock().of(vole), [Created, Woke, Deleted]);
+            assert!(
+                [resumed, resumed_again].iter().all(|it| it.lock().of(vole).contains(&Deleted))
+            );
+            assert!(heard.lock().resume_unix_ms + 20_000 > world.unix_time_ms());
+            assert_eq!(missing_from_list(&others[0]).await, []);
+        });
+    }
+}
+
+#[test]
+fn the_events_of_a_host_that_resigned_in_a_cut_come_when_it_is_back() {
+    scenario_times(8, hosts(3), async |world| {
+        let vole = &populate(world, "vole", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, vole);
+        let heard = follow(&others[0], 0);
+        world.pass_ms(20_000).await;
+        let cut = split(world, std::slice::from_ref(&owner), &others);
+        world.call_at(&owner, Ask::Checkpoint.of(vole)).await.expect("it has the bucket");
+        world.pass_ms(40_000).await;
+        drop(cut);
+        world.pass_ms(30_000).await;
+        assert!(heard.lock().of(vole).contains(&Checkpointed));
+    });
+}
+
+#[test]
+fn a_host_that_has_exited_holds_up_no_stream_and_is_missing_from_no_list() {
+    scenario_times(2, hosts(3), async |world| {
+        let hosts = world.hosts();
+        let heard = follow(&hosts[0], 0);
+        world.pass_ms(3000).await;
+        world.kill(&hosts[1]);
+        world.pass_ms(6000).await;
+        assert_eq!(missing_from_list(&hosts[0]).await, []);
+        world.pass_ms(60_000).await;
+        assert!(heard.lock().resume_unix_ms + 20_000 > world.unix_time_ms());
+    });
+}
+
+async fn missing_from_list(host: &Host) -> Vec<HostName> {
+    let node = host.node().expect("it has started");
+    let list = host.process.run(async move { node.events(EventFilter::default(), 9, true).await });
+    let list = list.await.expect("the host lives").expect("all is well");
+    list.unreachable
 }

@@ -45,6 +45,7 @@ mod sleepers;
 mod slow_bucket;
 mod stalled_saves;
 mod starting;
+mod stopped_hosts;
 mod syncing;
 mod throttled;
 mod timeouts;

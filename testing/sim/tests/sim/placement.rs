@@ -109,16 +109,20 @@ fn a_request_for_an_orphan_in_a_minority_is_told_the_cause() {
     scenario(Setup { slots: 2, is_crowded: true, ..hosts(3) }, async |world| {
         let names = populate(world, "m", 6, 0).await;
         let (owner, others) = owner_and_others(world, &names[0]);
-        // The owner resigns for the one free slot, so one of its two machines is left an orphan.
-        let (theirs, spare) =
-            (owned_by(world, &names, &owner), owned_by_any(world, &names, &others));
-        world.call(Ask::Delete.of(&spare[0])).await.expect("it is there");
+        // The owner resigns for two free slots. One is then withdrawn, so a machine is left an orphan.
+        let theirs = owned_by(world, &names, &owner);
+        for other in &others {
+            let spare = owned_by(world, &names, other);
+            world.call(Ask::Delete.of(&spare[0])).await.expect("it is there");
+        }
         let _split = split(world, std::slice::from_ref(&owner), &others);
-        traffic(world, &others, &theirs[..1], seconds(10)).await;
-        // The requests and the rescue race for that slot.
+        assert!(world.until(seconds(10), || owner.node().is_some_and(|it| it.is_cut_off())).await);
+        world.drain(&others[1], true).await;
+        traffic(world, &others, &theirs[..1], seconds(7)).await;
+        // The requests, the rescue and the drain race for the other slot.
         let is_orphan = |name: &&_| !others.iter().any(|it| is_on(world, name, it));
         let orphans = Vec::from_iter(theirs.iter().filter(is_orphan));
-        assert_eq!((leases_given_up(world), orphans.len()), (1, 1));
+        assert_eq!((leases_given_up(world), orphans.is_empty()), (1, false));
         let why = message(count_at(world, &owner, orphans[0]).await);
         assert!(why.contains("majority"), "{why}");
     });

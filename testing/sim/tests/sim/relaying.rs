@@ -223,3 +223,86 @@ fn a_slow_host_keeps_its_lease_though_it_is_cut_off_during_a_relayed_renewal() {
         });
     }
 }
+
+/// P205. The peers that have just lost the bucket do not know that yet, and so are willing.
+#[test]
+fn one_healthy_peer_is_enough_though_the_others_lose_the_bucket_just_as_they_are_asked() {
+    for (count, healthy) in [(3, 1), (3, 2), (4, 1), (4, 2), (4, 3), (5, 4)] {
+        scenario(roost_sim::Setup { ride_out: seconds(0), ..hosts(count) }, async |world| {
+            let mut hosts = world.hosts();
+            hosts.remove(healthy);
+            let lose = |host| world.break_bucket(bucket(Some(host), Symptom::Delayed(2500, 2500)));
+            world.pass_ms(2000).await;
+            let _first = lose(&hosts[0]);
+            world.executor.sleep(world.chance.millis(300..1100)).await;
+            let _others = Vec::from_iter(hosts[1..].iter().map(|host| lose(host)));
+            world.pass_ms(7000).await;
+            assert_eq!(world.oracle().counted("leases ended"), 0);
+        });
+    }
+}
+
+/// P205, with the default ride-out. The witness that is cut off waits only for a term.
+#[test]
+fn a_host_that_loses_the_bucket_a_witness_and_its_first_relay_keeps_its_lease() {
+    for (failing, slow) in [(2, 3), (3, 2)] {
+        scenario(hosts(4), async |world| {
+            let hosts = world.hosts();
+            let afflict = |at: usize, how| world.break_bucket(bucket(Some(&hosts[at]), how));
+            world.executor.sleep(world.chance.millis(3000..4000)).await;
+            let _cut = split(world, &hosts[..1], &hosts[1..2]);
+            let _faults = [afflict(0, Symptom::Swallowed), afflict(slow, Symptom::Delayed(300, 0))];
+            world.pass_ms(1000).await;
+            let _lost = afflict(failing, Symptom::Swallowed);
+            world.pass_ms(6000).await;
+            assert_eq!(world.oracle().counted("leases ended"), 0);
+        });
+    }
+}
+
+/// P590. Nobody would renew that lease, and so another host would end it.
+#[test]
+fn a_relay_that_was_stopped_does_not_create_a_lease_that_its_peer_has_given_up() {
+    scenario(hosts(2), async |world| {
+        let hosts = world.hosts();
+        world.pass_ms(2000).await;
+        let stopped = world.pause(&hosts[0]);
+        await_lease_end(world, &hosts[0]).await;
+        let slow = world.break_bucket(bucket(Some(&hosts[0]), Symptom::Delayed(1100, 0)));
+        drop(stopped);
+        world.pass_ms(1600).await;
+        let stopped = world.pause(&hosts[1]);
+        world.pass_ms(1000).await;
+        drop(slow);
+        world.pass_ms(20_000).await;
+        drop(stopped);
+        world.pass_ms(40_000).await;
+        assert_eq!(world.oracle().counted("leases ended"), 2);
+    });
+}
+
+#[test]
+fn no_mix_of_faults_costs_a_healthy_host_its_lease() {
+    let overrides = roost_sim::Overrides { has_only_leases: true, ..Default::default() };
+    for seed in 0..400 {
+        assert_eq!(roost_sim::simulate_fleet(seed, overrides, None).violation, None, "{seed}");
+    }
+}
+
+/// P205. The host has time for a read and a write on its own way, but not for a refusal before them.
+#[test]
+fn a_very_slow_host_keeps_its_lease_though_a_relayed_renewal_lands_unheard() {
+    for after_ms in (4000..4600).step_by(100) {
+        scenario_times(1, hosts(2), async |world| {
+            let hosts = world.hosts();
+            world.pass_ms(2000).await;
+            let slow =
+                [(&hosts[0], Symptom::Delayed(0, 4000)), (&hosts[1], Symptom::Delayed(0, 400))];
+            let _slow = slow.map(|(host, how)| world.break_bucket(bucket(Some(host), how)));
+            world.pass_ms(after_ms).await;
+            let _cut = split(world, &hosts[..1], &hosts[1..]);
+            world.pass_ms(9000).await;
+            assert_eq!(world.oracle().counted("leases ended"), 0);
+        });
+    }
+}

@@ -167,3 +167,41 @@ fn a_host_that_is_cut_off_keeps_its_machines_until_the_other_side_has_a_free_slo
         assert!(time_to_answer(world, &others[0], &theirs).await < seconds(30));
     });
 }
+
+#[test]
+fn a_host_that_is_cut_off_keeps_its_machines_unless_the_others_have_room_for_them_all() {
+    for (freed, resigns) in [(1, false), (3, false), (4, true)] {
+        scenario_times(3, Setup { slots: 4, is_crowded: true, ..hosts(3) }, async |world| {
+            let names = populate(world, "m", 12, 0).await;
+            let (owner, others) = owner_and_others(world, &names[0]);
+            let theirs = owned_by(world, &names, &owner);
+            for name in &owned_by_any(world, &names, &others)[..freed] {
+                world.call(roost_sim::Ask::Delete.of(name)).await.expect("all is well");
+            }
+            let _cut = split(world, std::slice::from_ref(&owner), &others);
+            world.pass_ms(10_000).await;
+            assert_eq!(leases_given_up(world), u64::from(resigns));
+            let entry = if resigns { &others[0] } else { &owner };
+            assert!(time_to_answer(world, entry, &theirs).await < seconds(2));
+        });
+    }
+}
+
+#[test]
+fn only_a_minority_finds_itself_cut_off_and_only_until_the_healing() {
+    for (count, apart, expected) in [(3, 1, 1), (5, 2, 2), (4, 2, 0), (2, 1, 0)] {
+        scenario_times(2, hosts(count), async |world| {
+            let hosts = world.hosts();
+            let cut_off =
+                || hosts.iter().filter_map(|it| it.node()).filter(|it| it.is_cut_off()).count();
+            world.pass_ms(3000).await;
+            let cut = split(world, &hosts[..apart], &hosts[apart..]);
+            for _ in 0..6 {
+                world.pass_ms(8000).await;
+                assert_eq!(cut_off(), expected);
+            }
+            drop(cut);
+            assert!(world.until(seconds(8), || cut_off() == 0).await);
+        });
+    }
+}

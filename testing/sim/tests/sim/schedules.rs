@@ -129,3 +129,24 @@ fn a_fleet_of_format_5_refuses_a_schedule() {
         }
     });
 }
+
+#[test]
+fn the_rescue_of_many_sleepers_holds_up_no_alarm_and_no_machine_that_must_run() {
+    scenario_times(1, Setup { slots: 4000, is_measured: true, ..hosts(1) }, async |world| {
+        let first = world.hosts().remove(0);
+        for batch in 0..60 {
+            let name = |number| roost_sim::name(format!("sleeper{batch}-{number}"));
+            let calls = (0..50).map(|number| world.call(create(200).of(&name(number))));
+            assert!(futures::future::join_all(calls).await.iter().all(|it| it.is_ok()));
+        }
+        let others = [world.add_host(), world.add_host()];
+        world.gather().await;
+        let names = owned_by(world, &populate(world, "m", 20, 0).await, &others[0]);
+        set_period(world, &names[0], 5).await.expect("all is well");
+        world.kill(&first);
+        world.pass_ms(25_000).await;
+        world.kill(&others[0]);
+        assert!(world.until(seconds(15), || is_on(world, &names[0], &others[1])).await);
+        assert!(world.until(seconds(28), || is_on(world, &names[1], &others[1])).await);
+    });
+}

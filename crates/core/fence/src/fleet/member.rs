@@ -17,7 +17,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_store::{Class, ETag, StoreError};
 use roost_types::codec::DecodeError;
-use roost_types::{FleetFormat, HostName, IncarnationId};
+use roost_types::{FleetFormat, HostName, Incarnation, IncarnationId};
 use tokio::sync::watch;
 
 use super::{FleetError, FleetRecord, KEY, LEASES_READ_AT_ONCE};
@@ -40,7 +40,7 @@ pub struct FleetMember {
 pub enum Raise {
     /// The fleet is now at this format.
     Reached(FleetFormat),
-    /// This host holds a lease, and does not read the next format.
+    /// This host holds a lease or may take another, and does not read the next format.
     HeldBackBy(HostName),
 }
 
@@ -156,8 +156,12 @@ impl FleetMember {
     /// Raises the fleet's format by one, if this host and every other holder of a lease reads that.
     ///
     /// `heard_of` are the incarnations that gossip knows, whose leases are read even if a listing
-    /// omits them.
-    pub async fn raise_format(&self, heard_of: &[IncarnationId]) -> Result<Raise, FleetError> {
+    /// omits them. A lease that has ended counts too if its holder `may_rejoin`.
+    pub async fn raise_format(
+        &self,
+        heard_of: &[IncarnationId],
+        may_rejoin: impl Fn(&Incarnation) -> bool,
+    ) -> Result<Raise, FleetError> {
         let (mut record, mut etag) = self.read(Class::Background).await?;
         let next = record.format.next();
         if next > self.fence.env.formats().max() {
@@ -167,7 +171,7 @@ impl FleetMember {
             let raising = FleetRecord { raising: true, ..record };
             (record, etag) = self.fence.write_fleet(raising, Some(etag)).await?;
         }
-        if let Some(host) = self.holder_below(next, heard_of).await? {
+        if let Some(host) = self.holder_below(next, heard_of, may_rejoin).await? {
             return Ok(Raise::HeldBackBy(host));
         }
         let raised = FleetRecord { format: next, raising: false, ..record };
@@ -177,11 +181,12 @@ impl FleetMember {
         Ok(Raise::Reached(next))
     }
 
-    /// A host whose lease has not ended, and which does not read `format`.
+    /// A host that has a lease or may take another, and which does not read `format`.
     async fn holder_below(
         &self,
         format: FleetFormat,
         heard_of: &[IncarnationId],
+        may_rejoin: impl Fn(&Incarnation) -> bool,
     ) -> Result<Option<HostName>, FenceError> {
         let mut incarnations = BTreeSet::from_iter(self.fence.leases(Class::Background).await?);
         incarnations.extend(heard_of);
@@ -189,7 +194,9 @@ impl FleetMember {
         let mut leases = stream::iter(incarnations).map(read).buffered(LEASES_READ_AT_ONCE);
         while let Some(lease) = leases.next().await {
             let Some(lease) = lease?.map(|lease| lease.record) else { continue };
-            if lease.state != LeaseState::Ended && lease.max_format < format {
+            if lease.max_format < format
+                && (lease.state != LeaseState::Ended || may_rejoin(&lease.incarnation))
+            {
                 return Ok(Some(lease.incarnation.host));
             }
         }

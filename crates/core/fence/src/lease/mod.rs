@@ -60,6 +60,10 @@ pub struct LeaseRecord {
     /// Its witnesses then wait longer for it, so long as its kernel answers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_starve: bool,
+    /// Whether peers have been renewing it. If they stop, its holder may need over two calls on its own
+    /// slow way. Everyone then waits longer than the shortest ride-out, so long as its kernel answers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_relayed: bool,
     /// Whether its holder ended it so that other hosts should take its machines, which are all saved.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_handed_over: bool,
@@ -80,6 +84,25 @@ pub struct Group {
     pub size: u32,
     /// Which of its calls that was.
     pub call: u32,
+    /// What they have room for. An earlier build does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub free: Option<Slots>,
+}
+
+/// A number of slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slots {
+    /// All of them.
+    pub all: u32,
+    /// Those for Linux machines.
+    pub linux: u32,
+}
+
+impl Group {
+    /// Whether its hosts may have the slots that are `needed`.
+    pub fn may_have(&self, needed: Slots) -> bool {
+        self.free.is_none_or(|free| needed.all <= free.all && needed.linux <= free.linux)
+    }
 }
 
 impl LeaseRecord {
@@ -97,6 +120,7 @@ impl LeaseRecord {
             ride_out_ms,
             group,
             may_starve: false,
+            is_relayed: false,
             is_handed_over: false,
             checks_sources: max_format >= FleetFormat::V6,
             vouches_for: Vec::new(),

@@ -225,7 +225,8 @@ impl Watch {
             self.runs_out_at().zip(well_for).filter(|_| self.read_at > Instant::default());
         let end_at = may_end.map(|(at, well_for)| at.max(now + TERM.saturating_sub(well_for)));
         // The first knock is over by the end of the term, so it delays no dead host's failover.
-        let knock_at = self.starved_from().map(|at| (at - KNOCK_TIMEOUT).max(self.next_knock));
+        let waits_from = [self.starved_from(), self.relayed_from()].into_iter().flatten().min();
+        let knock_at = waits_from.map(|at| (at - KNOCK_TIMEOUT).max(self.next_knock));
         let wait_until = |at: Instant| Step::Wait(knock_at.map_or(at, |knock_at| at.min(knock_at)));
         match (end_at, &self.seen) {
             (Some(at), Some((seen, _))) if at <= now => {
@@ -266,6 +267,8 @@ impl Watch {
         let (seen, since) = self.seen.as_ref()?;
         // That is for anyone (`ObserverAwaitsRideOut`). A witness need not wait so long.
         let ride_out_ends = self.held_up.put_off(*since + seen.record.ride_out(), *since);
+        let relayed_ends = self.relayed_from().map(|at| at + STARVED_WAIT);
+        let ride_out_ends = ride_out_ends.max(relayed_ends.unwrap_or_default());
         let term_ends = self.starved_from().map(|at| at + STARVED_WAIT);
         let term_ends = term_ends.or(self.silent_for_a_term_at());
         Some(term_ends.map_or(ride_out_ends, |at| at.min(ride_out_ends)))
@@ -276,6 +279,14 @@ impl Watch {
     fn starved_from(&self) -> Option<Instant> {
         let may_starve = self.seen.as_ref()?.0.record.may_starve;
         self.silent_for_a_term_at().filter(|_| may_starve && self.gone_at <= self.alive_at)
+    }
+
+    /// The same for the shortest ride-out, and a holder that may not know of the version which a peer
+    /// has written for it.
+    fn relayed_from(&self) -> Option<Instant> {
+        let (LeaseVersion { record, .. }, since) = self.seen.as_ref()?;
+        (record.is_relayed && record.state == LeaseState::Held && self.gone_at <= self.alive_at)
+            .then(|| *since + MAX_UNWITNESSED_RIDE_OUT)
     }
 
     /// For a witness of the version in hand (`OnlyNamedWitnessesEnd`), when a term will have passed
@@ -300,7 +311,7 @@ impl Watch {
 
     /// Whether the lease might be ended so soon that the term of probes has to begin.
     pub fn needs_probes(&self, now: Instant) -> bool {
-        let ends = [self.runs_out_at(), self.starved_from()];
+        let ends = [self.runs_out_at(), self.starved_from(), self.relayed_from()];
         let is_near = ends.into_iter().flatten().any(|at| at <= now + TERM);
         is_near && !self.has_ended() && self.is_in_question(now)
     }

@@ -116,6 +116,19 @@ fn a_witness_waits_longer_for_a_holder_that_may_starve_but_only_until_it_is_foun
 }
 
 #[test]
+fn an_observer_waits_longer_for_a_relayed_version_but_only_until_its_holder_is_found_gone() {
+    let cases = [(false, u64::MAX, 7500), (true, u64::MAX, 12_000), (true, 1000, 7500)];
+    for (is_relayed, there_until_ms, stands_for_ms) in cases {
+        let mut rig = Rig { there_until_ms, now_ms: 1000, ..Rig::new(&[]) };
+        let record = rig.stored.record.with_witnesses(Vec::new(), Duration::from_millis(7500));
+        rig.stored.record = record;
+        rig.stored.record.is_relayed = is_relayed;
+        rig.watch.on_missed(None, at(1000));
+        assert_eq!(rig.ends_at(60_000), Some(1000 + stands_for_ms));
+    }
+}
+
+#[test]
 fn a_grant_begins_the_term_again() {
     let mut rig = Rig::new(&[ME]);
     rig.hear_until(1000);

@@ -60,14 +60,17 @@ async fn the_format_never_rises_over_an_old_host_that_is_just_starting() {
             old_env.sleep(Duration::from_millis(seed)).await;
             take_lease(&old, &old_member).await
         };
-        let (lease, _) = tokio::join!(start, new_member.raise_format(&[]));
+        let (lease, _) = tokio::join!(start, new_member.raise_format(&[], |_| false));
         let format = new.read_fleet(Class::Waiting).await.unwrap().unwrap().format;
         assert_eq!(new_env.formats().current(), format);
         match lease {
             Ok(lease) => {
                 admitted += 1;
                 assert_eq!(format, OLD, "seed {seed}");
-                assert!(matches!(new_member.raise_format(&[]).await, Ok(Raise::HeldBackBy(_))));
+                assert!(matches!(
+                    new_member.raise_format(&[], |_| false).await,
+                    Ok(Raise::HeldBackBy(_))
+                ));
                 lease.resign().await;
             }
             Err(refusal) => {
@@ -76,7 +79,7 @@ async fn the_format_never_rises_over_an_old_host_that_is_just_starting() {
             }
         }
         // Either way the old host has left no lease that holds the fleet back.
-        assert_eq!(new_member.raise_format(&[]).await, Ok(Raise::Reached(NEW)));
+        assert_eq!(new_member.raise_format(&[], |_| false).await, Ok(Raise::Reached(NEW)));
         [old_env, new_env].iter().for_each(Env::cancel);
     }
     assert!(admitted > 50 && refused > 50, "{admitted} were admitted and {refused} refused");
@@ -270,7 +273,7 @@ async fn a_lease_keeps_its_key_when_the_format_rises_and_every_host_finds_both_k
     let member = join(&raiser, "k").await.unwrap();
     join(&laggard, "k").await.unwrap();
     let before = take_lease(&raiser, &member).await.unwrap();
-    assert_eq!(member.raise_format(&[]).await, Ok(Raise::Reached(NEW)));
+    assert_eq!(member.raise_format(&[], |_| false).await, Ok(Raise::Reached(NEW)));
     let after = take_lease(&raiser, &member).await.unwrap();
     env.sleep(Duration::from_secs(10)).await;
 

@@ -180,7 +180,7 @@ impl Protocol {
 
     pub(super) fn on_departures(&mut self, departures: Vec<Departure>, fresh: bool, now: Instant) {
         for departure in departures {
-            if !self.departures.merge(departure) {
+            if !self.departures.merge(departure, now) {
                 continue;
             }
             let incarnation = IncarnationId::from(departure.incarnation);

@@ -82,7 +82,14 @@ impl Node {
             restoring: is_restore.then(|| Restoring::new(began)),
         };
         while self.env().now() - began < LONGEST_UPLOAD {
-            let time_left = match self.dispatch(name, routed.deadline, &mut routed).await {
+            let known = self.host.replica.known_position(&LogName::machine(name));
+            let outcome = self.dispatch(name, routed.deadline, &mut routed).await;
+            if outcome.as_ref().is_err_and(|error| error.code == Code::Unavailable)
+                && Box::pin(self.outwait_absence(name, &command, known, routed.deadline)).await
+            {
+                continue;
+            }
+            let time_left = match outcome {
                 Ok(Answer::Report(report)) => {
                     self.host.gossip.learn(report.row.clone());
                     let deadline = if is_under_way {

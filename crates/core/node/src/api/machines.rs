@@ -3,7 +3,7 @@
 use roost_types::{Code, Epoch, Kind, LogName, Name, Pairs, Profile, Result, Update};
 
 use super::command::strange_answer;
-use super::status::MachineInfo;
+use super::status::{MachineInfo, MachineState};
 use super::{Node, Target};
 use crate::calls::{CheckpointInfo, Command, Detail, Force, Report, Timeout};
 
@@ -14,7 +14,8 @@ impl Node {
     }
 
     /// Has an orphan taken over now, and not in the background some time later. It is not woken. A
-    /// machine that has been released is left to the host that it is moving to.
+    /// machine that has been released is left to the host that it is moving to. This fails while the
+    /// machine's host may return.
     pub async fn rescue(&self, target: Target<'_>) -> Result<()> {
         let row = self.host.gossip.get(&LogName::machine(target.name));
         if row.is_some_and(|row| row.machine().is_some_and(|machine| machine.owner.is_some())) {
@@ -176,6 +177,10 @@ impl Node {
 
     /// A machine's checkpoints, oldest first.
     pub async fn checkpoints(&self, target: Target<'_>) -> Result<(Vec<CheckpointInfo>, Epoch)> {
+        let machine = Box::pin(self.machine(target)).await?;
+        if matches!(machine.state, MachineState::Orphaned | MachineState::Unknown) {
+            return self.stored_checkpoints(target, &machine).await;
+        }
         self.command_checkpoints(target, Command::ListCheckpoints).await
     }
 

@@ -3,7 +3,7 @@
 //! | module | calls |
 //! | --- | --- |
 //! | `create` | creating and forking a machine, with `forks`, `names`, `profiles` and `placement` |
-//! | `machines` | waking, suspending, checkpointing and deleting one, by way of `command` and `saves` |
+//! | `machines` | waking, suspending, checkpointing and deleting one, by way of `command`, `saves` and `absent` |
 //! | `status`, `search`, `observe` | describing and listing machines |
 //! | `hosts`, `volumes`, `images`, `tokens`, `token_makers` | the other things that the API has |
 //! | `projects` | confining calls to a project, its quotas and its usage |
@@ -11,6 +11,7 @@
 //! | `events` | telling a project what happens to its machines |
 //! | `damaged` | deleting something whose log cannot be read |
 
+mod absent;
 mod command;
 mod create;
 mod damaged;

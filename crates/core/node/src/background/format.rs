@@ -17,7 +17,8 @@ pub async fn raise(local: Arc<LocalIncarnation>) {
         local.env.sleep_coarsely(local.env.jitter(FORMAT_CHECK_EVERY)).await;
         let outcome = if local.gossip().is_first("format") {
             let members = local.gossip().members().into_iter().map(|member| member.incarnation.id);
-            fleet.raise_format(&members.collect::<Vec<_>>()).await
+            let may_rejoin = |holder: &_| local.host.absences.may_rejoin(holder);
+            fleet.raise_format(&members.collect::<Vec<_>>(), may_rejoin).await
         } else {
             fleet.follow_format().await.map(|()| Raise::Reached(formats.current()))
         };

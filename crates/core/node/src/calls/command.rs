@@ -188,6 +188,21 @@ impl Command {
         )
     }
 
+    /// Whether it asks for the machine's guest. Only such a command takes a machine from a host that
+    /// may return, and which would lose that guest.
+    pub fn needs_guest(&self) -> bool {
+        match self {
+            Self::Wake | Self::Suspend | Self::Pause | Self::Flush | Self::Kill => true,
+            Self::Delete | Self::Reboot | Self::Restore { .. } | Self::Checkpoint { .. } => true,
+            Self::ShareWithVolume { .. } => true,
+            Self::Share { checkpoint } => checkpoint.is_none(),
+            Self::Create(_) | Self::Take { .. } | Self::Release { .. } => false,
+            Self::ListCheckpoints | Self::DropCheckpoint { .. } | Self::ForkCleanup(_) => false,
+            Self::SetTimeout(_) | Self::Update(_) | Self::SetService(_) => false,
+            Self::AcceptGoingBack { .. } => false,
+        }
+    }
+
     /// Whether it drops the guest's memory for a client.
     pub fn ends_guest(&self) -> bool {
         matches!(self, Self::Reboot | Self::Restore { .. } | Self::Delete)

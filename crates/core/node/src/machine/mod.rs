@@ -47,6 +47,7 @@ mod volume_claim;
 
 pub(crate) use dormant::CleanupDue;
 pub use gate::{Permit, Wake};
+pub(crate) use log_writer::checkpoints_of;
 pub(crate) use message::Preconditions;
 pub(crate) use restorable::overtaken;
 pub(crate) use table::Machines;

@@ -297,23 +297,28 @@ impl ActorContext {
         let name = &self.name;
         sealed::check(message, name, machine)?;
         message.check(name, machine, epoch)?;
-        // The claim would begin a new epoch, in which this could only be refused.
-        if message.only_epoch(machine).is_some() && self.may_be_reclaimed(machine).await? {
-            let why = format!("machine {name} lost its host, so nothing can act in epoch {epoch}");
+        // The claim would begin a new epoch, in which a call that names this one could only be refused.
+        let may_claim =
+            message.only_epoch(machine).is_none() && Self::cannot_wait(message, machine);
+        if let Some(owner) = machine.owner.as_ref().filter(|_| !may_claim)
+            && Box::pin(self.machines.host.absences.may_return(owner)).await
+        {
+            let why =
+                format!("the host of machine {name} is away, and may yet return with its guest");
             return Err(RouteError::Failed(Code::Unavailable.because(why)));
         }
         Ok(())
     }
 
-    /// Whether the last owner of a vacant `machine` may still have its guest, and claim it again.
-    async fn may_be_reclaimed(&self, machine: &Machine) -> Result<bool, RouteError> {
-        let here = self.lease.incarnation().address;
-        let Some(owner) = machine.owner.as_ref().filter(|it| it.address != here) else {
-            return Ok(false);
-        };
-        // A lease is removed long after its host's time to come back, and some sleepers are never rescued.
-        let lease = self.machines.fence.read_lease(owner.id, Class::Waiting).await?;
-        Ok(lease.is_some_and(|it| !it.record.is_handed_over))
+    /// Whether `message` takes `machine` even from a host that may return.
+    fn cannot_wait(message: &Message, machine: &Machine) -> bool {
+        match message.command() {
+            // To refuse an extension could cost the whole machine, and not only its guest.
+            Some(Command::SetTimeout(_)) => machine.profile.timeout_unix_ms.is_some(),
+            // A snapshot has no guest to lose.
+            Some(command) => command.needs_guest() || sealed::is_sealed(machine),
+            None => true,
+        }
     }
 
     /// Prefetches what the wake that follows will need, while the claim is being written. This

@@ -176,7 +176,7 @@ pub(super) async fn collect_expired_tokens(local: &Arc<LocalIncarnation>, rows: 
     let now_unix_ms = local.host.parts.bucket.unix_time_ms();
     let has_expired =
         |row: &Row| tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms);
-    let expired = rows.into_iter().filter(has_expired).map(|row| row.key).collect();
+    let expired: Vec<_> = rows.into_iter().filter(has_expired).map(|row| row.key).collect();
     let collect =
         |log| async { drop(tokens::revoke_token(local.clone(), log, Class::Background).await) };
     let limit = RateLimit::share(FLEET_TOKEN_COLLECTIONS_PER_S, local.membership.live_hosts(), 1);

@@ -231,7 +231,7 @@ impl Scanner<'_> {
     /// died first. Without one, a lost log would pass for a create that was cut short.
     async fn note_births(&mut self, unnoted: BTreeSet<Intent>) {
         let (local, before) = (self.local, std::mem::replace(&mut self.unnoted, unnoted));
-        let overdue = self.unnoted.intersection(&before).cloned().collect();
+        let overdue: Vec<_> = self.unnoted.intersection(&before).cloned().collect();
         let note = |intent: Intent| async move {
             if let Err(error) = local.fence.note_birth_if_alive(&intent, Class::Background).await {
                 tracing::debug!(log = %intent.log, %error, "cannot note its birth");

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use roost_types::tuning::TICK;
 use roost_types::{Code, Instant, Name, Position, Row, Task};
 
-use super::delays::{Delays, has_headroom, owner_of};
+use super::delays::{self, due_at, has_headroom, is_held_back, owner_of};
 use super::reconciler::{Lookup, Reconciler};
 use super::restarts::{Awaited, is_released};
 use super::sleepers::{Need, Sleepers};
@@ -30,18 +30,20 @@ use crate::rate_limit::{RateLimit, give_way};
 use crate::tuning::reconcile::{
     FLEET_RESCUES_PER_S, HOST_RESCUES_PER_S, LEASE_READ_TIMEOUT, LONGEST_SECOND_CLAIM,
     LOOKUPS_AT_ONCE, POLL_INTERVAL, REPAIR_DELAY, RESCUE_DEADLINE, RESCUE_DELAY,
-    RESCUE_INTERVAL_PER_ROW, RESCUE_ROUND,
+    RESCUE_INTERVAL_PER_ROW, RESCUE_ROUND, RESCUE_ROUND_PER_PAUSE,
 };
 
 /// Rescues this host's share of the orphans, for as long as the incarnation lasts.
 pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler>) {
-    let (mut waiting, mut delays) = (BTreeSet::new(), Delays::default());
+    let (mut waiting, mut checked, mut pass) = (BTreeSet::new(), BTreeSet::new(), Pass::default());
     let (mut adoption, damaged) = (Adoption::default(), Damaged::default());
     let (mut awaited, mut pause) = (Awaited::default(), POLL_INTERVAL);
     let sleepers = Arc::new(Sleepers::new(local.clone()));
     loop {
+        let paused_at = local.env.now();
         local.env.sleep_coarsely(local.env.jitter(pause.min(RESCUE_DELAY / 4))).await;
         give_way(&local.env).await;
+        local.host.absences.update().await;
         if !local.lease.is_live() {
             continue;
         }
@@ -60,65 +62,118 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
         };
         orphans.retain(|row| !(is_released(row) && (awaits_fleet || is_left_behind(row))));
         rows.extend(orphans);
-        delays.update(&local, rows.iter().chain(&unwanted));
-        delays.end_those_handed_over(&local, &rows).await;
+        delays::read_leases(&local, &rows).await;
         // This host may have written such a row while the owner lived, and then missed the delete.
         let unwanted = BTreeSet::from_iter(unwanted.into_iter().map(|row| row.key));
         reconciler.enqueue(unwanted.difference(&waiting).cloned());
         waiting = unwanted;
         damaged.lock().retain(|_, until| local.env.now() < *until);
         let in_fleet = of_dead_authors.max(local.gossip().unowned());
+        let limit = rate_limit(&local, rows.len(), pass.len(), in_fleet);
         let (mut delayed, rows): (Vec<_>, _) =
-            rows.into_iter().partition(|row| delays.holds_back(row, local.env.now()));
-        // After a large loss each is read once, when its delay is over.
-        delayed.retain(|row| least != Need::Tidying && delays.is_unchecked(row));
-        let limit = rate_limit(&local, rows.len() + delayed.len(), in_fleet);
-        let rescue = |row| rescue(&node, &local, &reconciler, &delays, &damaged, row);
-        let at_once = if local.env.stretch() > 1 { 1 } else { LOOKUPS_AT_ONCE / 2 };
-        let rows = sleepers.most_pressing_first(rows);
+            rows.into_iter().partition(|row| is_held_back(&local, row));
+        let rescue = |row| rescue(&node, &local, &reconciler, &damaged, row);
+        let (rows, now) = (sleepers.most_pressing_first(rows), local.env.now());
+        let ends = now + RESCUE_ROUND.min((now - paused_at) * RESCUE_ROUND_PER_PAUSE);
         if least == Need::Nothing {
-            limit.for_each(&local.env, rows, at_once, rescue).await;
+            pass.go_on(&local, &limit, rows, ends, rescue).await;
         } else {
-            rescue_the_needy(&local, &sleepers, least, rows, at_once, rescue).await;
+            let claims =
+                RateLimit::share(*FLEET_RESCUES_PER_S.end(), local.membership.live_hosts(), 0);
+            let attend = |row| rescue_if_needy(&local, &sleepers, least, &claims, row, rescue);
+            pass.go_on(&local, &sleepers.rate_limit(), rows, ends, attend).await;
         }
-        // An owner may have deleted a machine and told nobody, and that should not wait as long.
-        let verify = async |row: Row| {
-            if is_current(&local, &row) && has_headroom(&local) {
-                reconciler.enqueue([Lookup::verify(row.key)]);
-            }
-        };
-        // No machine's rescue waits for these checks.
-        if let Some(until) = delayed.iter().filter_map(|row| delays.end_for(row)).min() {
-            let checks = limit.for_each(&local.env, delayed, 1, verify);
-            let _ = local.env.timeout_at(until, checks).await;
+        // After a large loss each is read once, when its delay is over.
+        delayed.retain(|_| least != Need::Tidying);
+        check_delayed(&local, &reconciler, &limit, delayed, &mut checked, ends).await;
+    }
+}
+
+/// The machines that have had their turn. A pass over many takes several rounds, each of which begins
+/// with those that have become pressing since. So none waits for the rest, or for one that keeps failing.
+#[derive(Default)]
+struct Pass(BTreeSet<(Name, Position)>);
+
+impl Pass {
+    fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Begins `work` for each of `rows` that has yet to have its turn, until the round `ends`.
+    async fn go_on<F: Future<Output = ()>>(
+        &mut self,
+        local: &LocalIncarnation,
+        limit: &RateLimit,
+        rows: Vec<Row>,
+        ends: Instant,
+        work: impl Fn(Row) -> F,
+    ) {
+        let at_once = if local.env.stretch() > 1 { 1 } else { LOOKUPS_AT_ONCE / 2 };
+        let mut rows = rows.into_iter();
+        limit
+            .for_each(&local.env, new_rows(local, &mut rows, &mut self.0, ends), at_once, work)
+            .await;
+        if rows.next().is_none() {
+            self.0.clear();
         }
     }
 }
 
-/// Reads the records of `rows` for one round, and has those rescued that need an owner for `least` or more.
-async fn rescue_the_needy<F: Future<Output = ()>>(
+/// Gives those of `rows` that have not been `seen`, until the round `ends`.
+fn new_rows(
+    local: &LocalIncarnation,
+    rows: &mut std::vec::IntoIter<Row>,
+    seen: &mut BTreeSet<(Name, Position)>,
+    ends: Instant,
+) -> impl Iterator<Item = Row> + Send {
+    std::iter::from_fn(move || {
+        let is_new = |row: &Row| seen.insert((row.name().clone(), row.stamp));
+        (local.env.now() < ends).then(|| rows.find(is_new))?
+    })
+}
+
+/// Checks each of the rows that are `delayed` against the bucket, once. An owner may have deleted a
+/// machine and told nobody, and that should not wait as long.
+async fn check_delayed(
+    local: &LocalIncarnation,
+    reconciler: &Reconciler,
+    limit: &RateLimit,
+    delayed: Vec<Row>,
+    checked: &mut BTreeSet<(Name, Position)>,
+    round_ends: Instant,
+) {
+    // No machine's rescue waits for these checks.
+    let Some(due) = delayed.iter().filter_map(|row| due_at(local, row)).min() else {
+        return checked.clear();
+    };
+    let verify = |row: Row| async move {
+        if is_current(local, &row) && has_headroom(local) {
+            reconciler.enqueue([Lookup::verify(row.key)]);
+        }
+    };
+    let mut rows = delayed.into_iter();
+    let unchecked = new_rows(local, &mut rows, checked, due.min(round_ends));
+    limit.for_each(&local.env, unchecked, 1, verify).await;
+}
+
+/// Reads the record of `row`, and has it rescued if it needs an owner for `least` or more.
+async fn rescue_if_needy<F: Future<Output = ()>>(
     local: &LocalIncarnation,
     sleepers: &Sleepers,
     least: Need,
-    rows: Vec<Row>,
-    at_once: usize,
+    claims: &RateLimit,
+    row: Row,
     rescue: impl Fn(Row) -> F,
 ) {
-    let (env, rescue) = (&local.env, &rescue);
-    let claims = &RateLimit::share(*FLEET_RESCUES_PER_S.end(), local.membership.live_hosts(), 0);
-    let attend = |row: Row| async move {
-        give_way(env).await;
-        // A dead author's row of a machine that has a live owner needs only a new author.
-        if is_current(local, &row)
-            && has_headroom(local)
-            && (!local.replica.is_orphan(&row) || sleepers.need(&row).await >= Some(least))
-        {
-            env.sleep_until(claims.reserve(env.now())).await;
-            rescue(row).await;
-        }
-    };
-    let _ =
-        env.timeout(RESCUE_ROUND, sleepers.rate_limit().for_each(env, rows, at_once, attend)).await;
+    give_way(&local.env).await;
+    // A dead author's row of a machine that has a live owner needs only a new author.
+    if is_current(local, &row)
+        && has_headroom(local)
+        && (!local.replica.is_orphan(&row) || sleepers.need(&row).await >= Some(least))
+    {
+        local.env.sleep_until(claims.reserve(local.env.now())).await;
+        rescue(row).await;
+    }
 }
 
 /// Makes this host the author of dead hosts' rows that are not machines. There may be very many, so
@@ -141,7 +196,7 @@ impl Adoption {
         if rows.is_empty() || self.is_running.swap(true, SeqCst) {
             return;
         }
-        let limit = rate_limit(local, rows.len(), in_fleet);
+        let limit = rate_limit(local, rows.len(), 0, in_fleet);
         let (env, is_running) = (&local.env, self.is_running.clone());
         let (local, reconciler) = (local.clone(), reconciler.clone());
         self._task = Some(env.spawn_owned(async move {
@@ -161,12 +216,12 @@ impl Adoption {
 /// The rows whose machines were refused as damaged, and until when they are left alone.
 type Damaged = Mutex<BTreeMap<(Name, Position), Instant>>;
 
-/// This host's rate, when it has `rows` to rescue out of about `in_fleet`. Hosts that come back
-/// rank first for all that they had, so the fleet's rate is shared out by work and not by head.
-fn rate_limit(local: &LocalIncarnation, rows: usize, in_fleet: usize) -> RateLimit {
+/// This host's rate, when it has `rows` to rescue out of about `in_fleet`, and has `done` so many.
+/// Hosts that come back rank first for all that they had, so the fleet's rate is shared out by work.
+fn rate_limit(local: &LocalIncarnation, rows: usize, done: usize, in_fleet: usize) -> RateLimit {
     let (hosts, (least, most)) = (local.membership.live_hosts(), FLEET_RESCUES_PER_S.into_inner());
     let share_per_s = HOST_RESCUES_PER_S.min(most * rows / in_fleet.max(rows).max(1));
-    let needed_per_s = rows.div_ceil(RESCUE_DEADLINE.as_secs() as usize);
+    let needed_per_s = (rows + done).div_ceil(RESCUE_DEADLINE.as_secs() as usize);
     RateLimit::share(least, hosts, share_per_s.max(needed_per_s))
 }
 
@@ -233,7 +288,6 @@ async fn rescue(
     node: &Node,
     local: &Arc<LocalIncarnation>,
     reconciler: &Reconciler,
-    delays: &Delays,
     damaged: &Damaged,
     row: Row,
 ) {
@@ -244,14 +298,14 @@ async fn rescue(
     }
     let id = (row.name().clone(), row.stamp);
     let is_due = local.replica.is_orphan(&row)
-        && delays.is_over(&row, local.env.now())
+        && !is_held_back(local, &row)
         && !damaged.lock().contains_key(&id);
     if is_due
         && local.ranking().takers(row.name()).next().is_some()
-        && !is_being_claimed_again(local, delays, &row).await
+        && !is_being_claimed_again(local, &row).await
     {
         let take = Command::Take { from: None, even_if_awake: false };
-        // The call would follow the machine to a later owner, and take it at once if that stopped.
+        // The call would follow the machine to a later owner, and wait for it if that has stopped.
         let outcome = tokio::select! {
             biased;
             outcome = node.command(row.name().into(), take) => outcome.map(drop),
@@ -280,9 +334,9 @@ async fn until_it_has_another_owner(local: &LocalIncarnation, row: &Row) {
 
 /// Whether the machine's host is back, and says that it still has it. Its second claim can wait
 /// behind a long upload, and a rescue would throw that away.
-async fn is_being_claimed_again(local: &Arc<LocalIncarnation>, delays: &Delays, row: &Row) -> bool {
+async fn is_being_claimed_again(local: &Arc<LocalIncarnation>, row: &Row) -> bool {
     let now = local.env.now();
-    let may_wait = delays.end_for(row).is_some_and(|end| now < end + LONGEST_SECOND_CLAIM);
+    let may_wait = due_at(local, row).is_some_and(|end| now < end + LONGEST_SECOND_CLAIM);
     let owner = owner_of(row).filter(|_| may_wait).and_then(|owner| local.gossip().member(owner));
     let Some(host) = owner.and_then(|it| local.membership.successor(&it.incarnation)) else {
         return false;

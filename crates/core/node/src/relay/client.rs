@@ -8,14 +8,17 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use roost_store::{LEASE_CALL_TIMEOUT, Relay, Reply, Request, StoreError};
+use roost_fence::lease::{PREFIX, TERM};
+use roost_store::{Condition, LEASE_CALL_TIMEOUT, Relay, Reply, Request, StoreError};
 use roost_types::codec::Format;
 use roost_types::{CallError, Env, MAX_DATAGRAM_BYTES, Network, Service};
 use tokio::sync::mpsc;
 
 use super::message::{Answer, Call, Datagram, News};
 use crate::host::Parts;
-use crate::tuning::liveness::{CANDIDATES, RELAY_TAKES_WITHIN, RELAYED_CALL_TIMEOUT};
+use crate::tuning::liveness::{
+    ASK_NEXT_RELAY_AFTER, CANDIDATES, RELAY_TAKES_WITHIN, RELAYED_CALL_TIMEOUT,
+};
 
 type Waiting = Mutex<BTreeMap<u64, mpsc::Sender<(SocketAddr, News)>>>;
 
@@ -80,18 +83,36 @@ impl Relay for Client {
         self.waiting.lock().insert(id, sender);
         let _asked = Asked(&self.waiting, id);
         let probe = Bytes::from(Datagram::Probe { from: self.address, id }.encode());
-        for mut peer in self.peers() {
-            self.network.send_liveness(peer, probe.clone());
-            let (mut until, mut has_asked) = (env.now() + RELAY_TAKES_WITHIN, false);
+        let give_up_at = env.now() + LEASE_CALL_TIMEOUT;
+        // Whether each peer that has been asked may still answer.
+        let mut asked = BTreeMap::new();
+        let mut peers = self.peers().into_iter();
+        loop {
+            // A peer that has just lost the bucket is still willing, so none is waited for alone.
+            let mut latest = peers.next();
+            let mut until = match latest {
+                Some(peer) => {
+                    self.network.send_liveness(peer, probe.clone());
+                    env.now() + RELAY_TAKES_WITHIN
+                }
+                None if env.now() < give_up_at && asked.values().any(|&may| may) => give_up_at,
+                None => return None,
+            };
             while let Ok(Some((from, news))) = env.timeout_at(until, news.recv()).await {
                 match news {
                     // This may be a peer that was passed over for its silence.
-                    News::Willing if !has_asked => {
-                        (peer, until, has_asked) = (from, env.now() + LEASE_CALL_TIMEOUT, true);
-                        self.network.send_liveness(peer, ask.clone());
+                    News::Willing if !asked.contains_key(&from) => {
+                        asked.insert(from, true);
+                        (latest, until) = (Some(from), env.now() + ASK_NEXT_RELAY_AFTER);
+                        self.network.send_liveness(from, ask.clone());
                     }
-                    News::Declined if from == peer => break,
-                    News::Willing | News::Declined => {}
+                    News::Willing => {}
+                    News::Declined => {
+                        asked.insert(from, false);
+                        if latest.is_none_or(|peer| peer == from) {
+                            break;
+                        }
+                    }
                     News::Answered(reply) => {
                         if *self.relay.read() != Some(from) {
                             *self.relay.write() = Some(from);
@@ -101,14 +122,20 @@ impl Relay for Client {
                 }
             }
         }
-        None
     }
 
     async fn call(&self, request: Request) -> Reply {
         let Some(peer) = *self.relay.read() else {
             return StoreError::Unreachable("no peer relays this host's calls".into()).into();
         };
-        let (network, deadline) = (self.network.clone(), self.env.now() + RELAYED_CALL_TIMEOUT);
+        let timeout = match &request {
+            // A lease that is created any later has run out, and its holder has asked for another.
+            Request::Put { key, condition: Condition::Absent, .. } if key.starts_with(PREFIX) => {
+                TERM
+            }
+            _ => RELAYED_CALL_TIMEOUT,
+        };
+        let (network, deadline) = (self.network.clone(), self.env.now() + timeout);
         // A connection is driven by the thread that opens it, and this may be the liveness thread.
         let answer = self.env.run(async move {
             let call = Call(request).encode().into();

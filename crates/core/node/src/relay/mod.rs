@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_fence::lease::Lease;
+use roost_types::Instant;
 use roost_types::codec::Format;
 
 use self::client::Client;
@@ -59,7 +60,7 @@ impl Relays {
     }
 
     /// Answers a peer's call.
-    pub async fn on_call(&self, call: Bytes) -> Bytes {
-        self.server.on_call(call).await
+    pub async fn on_call(&self, call: Bytes, deadline: Instant) -> Bytes {
+        self.server.on_call(call, deadline).await
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use roost_fence::lease::Lease;
 use roost_store::{Bucket, Reply, Request, StoreError};
 use roost_types::codec::Format;
-use roost_types::{Env, MAX_DATAGRAM_BYTES, Network};
+use roost_types::{Env, Instant, MAX_DATAGRAM_BYTES, Network};
 use tokio::sync::Semaphore;
 
 use super::message::{Answer, Call, Datagram, News};
@@ -70,11 +70,18 @@ impl Server {
         }
     }
 
-    pub async fn on_call(&self, call: Bytes) -> Bytes {
+    /// This host may have been stopped with the call in hand, so it sends nothing after the `deadline`.
+    pub async fn on_call(&self, call: Bytes, deadline: Instant) -> Bytes {
         let request = Call::decode(&call);
         drop(call);
         let reply = match request {
-            Ok(Call(request)) => self.relay(request).await,
+            Ok(Call(request)) => tokio::select! {
+                biased;
+                () = self.env.sleep_until(deadline) => {
+                    StoreError::Unknown(format!("its relay {} ran out of time", self.address)).into()
+                }
+                reply = self.relay(request), if self.env.now() < deadline => reply,
+            },
             Err(error) => StoreError::Unreachable(error.to_string()).into(),
         };
         Answer(reply).encode().into()

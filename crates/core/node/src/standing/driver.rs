@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use roost_fence::Fence;
-use roost_fence::lease::{Lease, LeaseState, Renewals};
+use roost_fence::lease::{Group, Lease, LeaseState, Renewals, Slots};
 use roost_gossip::{Gossip, Summary};
 use roost_store::Class;
 use roost_types::codec::Format;
@@ -24,6 +24,7 @@ use super::Standing;
 use super::cut_off::CutOff;
 use super::pace::{Load, Pace, Slowness};
 use super::roll_call::{Message, Roll, RollCall, Turn};
+use super::slots;
 use crate::host::Parts;
 use crate::tuning::standing::ROUND;
 
@@ -57,8 +58,10 @@ struct State {
     slowness: Slowness,
     lease: Lease,
     load: Load,
-    /// Whether this host, or one that answers its calls, could take a machine.
-    group_has_slot: bool,
+    /// What this host, and those that answer its calls, have room for.
+    free: Slots,
+    /// What another group must have room for, if this host is to resign in its favour.
+    needed: Slots,
     /// When the observation that has yet to run was started, if there is one.
     observing_since: Option<Instant>,
     /// How long the last one waited to run.
@@ -75,7 +78,8 @@ impl RollCaller {
             slowness: Slowness::default(),
             lease,
             load: Load::default(),
-            group_has_slot: true,
+            free: slots::UNKNOWN,
+            needed: Slots::default(),
             observing_since: None,
             delay: Duration::ZERO,
             reads: 0,
@@ -232,7 +236,8 @@ impl RollCaller {
             Turn::Call { calls, group, is_news } => {
                 if is_news {
                     // A host that resigned in favour of a full group would leave its machines with none.
-                    state.lease.publish(group.filter(|_| state.group_has_slot));
+                    let group = group.filter(|_| state.free.all > 0);
+                    state.lease.publish(group.map(|it| Group { free: Some(state.free), ..it }));
                 }
                 if state.reads == 0 {
                     for holder in state.cut_off.leases_to_read(&state.roll_call) {
@@ -272,13 +277,14 @@ impl RollCaller {
             machines: summary.machines,
             free_slots: (!summary.draining).then_some(free_slots),
         };
+        let me = lease.incarnation().clone();
+        let may_resign = !self.state.lock().roll_call.is_in_majority();
+        let linux = if may_resign { slots::linux_machines(&self.gossip, me.id) } else { 0 };
         let mut state = self.state.lock();
-        state.roll_call.set_roll(lease.incarnation().id, roll);
-        state.group_has_slot = may_have_slot(&summary)
-            || members.iter().any(|member| {
-                may_have_slot(&member.summary)
-                    && state.roll_call.reaches(member.incarnation.address)
-            });
+        state.roll_call.set_roll(me.id, roll);
+        members.retain(|member| state.roll_call.has_answered(&member.incarnation));
+        state.free = slots::free(&summary, &members);
+        state.needed = Slots { all: slots::needed(me.address, &summary, &members), linux };
         (state.lease, state.load, state.delay, state.observing_since) = (lease, load, delay, None);
     }
 
@@ -292,6 +298,7 @@ impl RollCaller {
         state.reads -= 1;
         if let Ok(found) = read {
             let group = found.and_then(|found| found.record.group);
+            let group = group.filter(|group| group.may_have(state.needed));
             state.cut_off.on_lease(self.env.now(), &state.roll_call, holder, group);
             self.conclude(state);
         }
@@ -308,9 +315,4 @@ impl RollCaller {
             self.became_cut_off.notify_waiters();
         }
     }
-}
-
-/// A host that has not been heard from yet shows no slots at all.
-fn may_have_slot(summary: &Summary) -> bool {
-    summary.slots == 0 || !summary.draining && summary.machines < summary.slots
 }

@@ -6,7 +6,8 @@
 //! | `roll_call` | the datagrams by which a host learns how large a group it is in |
 //! | `cut_off` | the decision that a strictly larger group lives, and cannot reach this host |
 //! | `pace` | the decision that this host is much slower than peers that have room |
-//! | `driver` | the task that runs those three, none of which does any I/O |
+//! | `slots` | what a group has room for, and what a host that is cut off needs of it |
+//! | `driver` | the task that runs those, none of which does any I/O |
 //!
 //! `background/resign.rs` and `background/drain.rs` act on the outcome.
 
@@ -14,6 +15,7 @@ mod cut_off;
 mod driver;
 mod pace;
 mod roll_call;
+mod slots;
 #[cfg(test)]
 mod tests;
 

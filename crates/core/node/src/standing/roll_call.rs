@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use roost_fence::lease::Group;
-use roost_types::IncarnationId;
 use roost_types::codec::Format;
+use roost_types::{Incarnation, IncarnationId};
 use serde::{Deserialize, Serialize};
 
 use super::pace::{Pace, Room};
@@ -139,7 +139,7 @@ impl RollCall {
         // Loss must err towards staying. So a host tells others only of those that answered its
         // last call, and believes of itself that it reaches all who answered any of the last few.
         let size = 1 + self.answers.values().filter(|it| it.call == self.calls).count() as u32;
-        let group = (size > 1).then_some(Group { size, call: self.calls });
+        let group = (size > 1).then_some(Group { size, call: self.calls, free: None });
         // A group that seems whole is shown too, less often: a host that has resigned, or has just
         // started, may be cut off without being on the roll.
         let is_news = size < self.fleet() || self.calls.is_multiple_of(SHOW_WHOLE_GROUP_EVERY);
@@ -214,6 +214,11 @@ impl RollCall {
     /// Whether the host at `address` has answered one of the last few calls.
     pub fn reaches(&self, address: SocketAddr) -> bool {
         self.answers.contains_key(&address)
+    }
+
+    /// The same, if `host` is the incarnation that is most likely there.
+    pub fn has_answered(&self, host: &Incarnation) -> bool {
+        self.reaches(host.address) && self.roll.get(&host.address) == Some(&host.id)
     }
 
     /// The hosts that have not answered, in the order in which they would call the roll.

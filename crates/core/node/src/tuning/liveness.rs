@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use roost_fence::tuning::WITNESSES;
-use roost_types::tuning::{LEASE_TERM, fraction};
+use roost_types::tuning::{LEASE_TERM, fraction, is_shorter};
 
 use crate::rate_limit::Rate;
 
@@ -63,6 +63,13 @@ pub const CRASH_CHECKS: Rate = Rate { per_s: 1, burst: 2 * CRASH_CHECK_PAUSES_MS
 
 /// The next peer is probed if one has not said within this time whether it would relay a renewal.
 pub const RELAY_TAKES_WITHIN: Duration = fraction(LEASE_TERM, 1, 25);
+/// The next is asked as well if one that was willing has not answered within this time.
+pub const ASK_NEXT_RELAY_AFTER: Duration = fraction(LEASE_TERM, 3, 50);
+// A renewal has over a third of a term left when it first goes to a peer. The last witness gets half of that.
+const _: () = assert!(is_shorter(
+    fraction(ASK_NEXT_RELAY_AFTER, WITNESSES as u64 - 1, 1),
+    fraction(LEASE_TERM, 1, 5)
+));
 /// The answer is sent so many times, since its loss costs more than that of the question.
 pub const RELAYED_ANSWER_COPIES: usize = 3;
 /// The bucket's client gives a call up long before this, unless it is very large.

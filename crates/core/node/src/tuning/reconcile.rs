@@ -100,8 +100,10 @@ pub const RESCUE_INTERVAL_PER_ROW: Duration = fraction(REPLICA_WALK_INTERVAL_PER
 pub const MAX_SLEEPERS_CLAIMED: usize = 10_000;
 /// How many of their records one host then reads in a second, within [`FLEET_LOOKUPS_PER_S`].
 pub const HOST_SLEEPER_READS_PER_S: usize = 200;
-/// For how long it does that before it looks for more pressing ones.
+/// For how long at most a host rescues, or reads those, before it looks for more pressing orphans.
 pub const RESCUE_ROUND: Duration = RESCUE_DELAY;
+/// Within that, a round lasts this many times as long as the pause and the search before it.
+pub const RESCUE_ROUND_PER_PAUSE: u32 = 10;
 
 // Restarts.
 

@@ -8,7 +8,7 @@
 //! Direct ─────────────────► Late ───────────────► Relaying ─────────────► Diverted
 //!    ▲                        │                       │                      │
 //!    └────────────────────────┴───────────────────────┴──────────────────────┘
-//!                       a direct write is answered in time
+//!                       a direct renewal is answered in time
 //! ```
 //!
 //! From `Late` on, each renewal goes both ways at once, and the host relays nothing for others.
@@ -47,6 +47,13 @@ pub trait Relay: Send + Sync + 'static {
 }
 
 type Outcome = Result<Response, StoreError>;
+
+/// Whose lease a call is on.
+#[derive(Clone, Copy, PartialEq)]
+enum Whose {
+    Own,
+    Peers,
+}
 
 /// Which way a host's calls take. The liveness thread writes this, so it has no lock.
 pub(crate) struct Routes {
@@ -108,16 +115,18 @@ impl Routes {
         self.relayed_for() >= Some(DIVERT_AFTER)
     }
 
-    /// Makes a call on a lease directly, and learns from it if it is a write.
-    pub async fn call_directly(&self, direct: &dyn Backend, request: Request) -> Outcome {
+    /// Makes a call on a lease directly, and learns from it if it is a write. A peer's write that gets
+    /// through does not make up for one of this host's that is lost, whose repeat must go both ways.
+    async fn call_directly(&self, direct: &dyn Backend, request: Request, whose: Whose) -> Outcome {
         let (sent, is_write) = (self.env.now(), matches!(request, Request::Put { .. }));
         let mut call = std::pin::pin!(request.send_to(direct));
         let in_time = self.env.timeout(DIRECT_WRITE_IS_LATE, &mut call).await;
-        if is_write && in_time.as_ref().is_ok_and(is_answer) {
+        let is_timely = in_time.as_ref().is_ok_and(is_answer);
+        if is_write && is_timely && whose == Whose::Own {
             self.timely_nanos.fetch_max(sent.as_nanos(), SeqCst);
             self.relayed_at_nanos.store(0, SeqCst);
             self.relayed_date_unix_ms.store(0, SeqCst);
-        } else if is_write {
+        } else if is_write && !is_timely {
             self.late_nanos.fetch_max(sent.as_nanos(), SeqCst);
         }
         let outcome = match in_time {
@@ -142,10 +151,10 @@ impl Routes {
             _ => false,
         };
         let Some(relay) = self.relay.get().filter(|_| is_doubled) else {
-            return self.call_directly(&*way, request).await;
+            return self.call_directly(&*way, request, Whose::Own).await;
         };
         let (routes, copy) = (self.clone(), request.clone());
-        let direct = async move { routes.call_directly(&*way, copy).await }.boxed();
+        let direct = async move { routes.call_directly(&*way, copy, Whose::Own).await }.boxed();
         match select(direct, self.call_through(&**relay, request).boxed()).await {
             Either::Left((outcome, _)) if is_answer(&outcome) => outcome,
             Either::Left((failure, relayed)) => relayed.await.unwrap_or(failure),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Outcome;
+use super::{Outcome, Whose};
 use crate::{Backend, Bucket, Class, Condition, ETag, Object, Page, Part, StoreError};
 
 /// A call. The variants and their fields are those of [`Backend`]'s methods.
@@ -91,7 +91,7 @@ impl Bucket {
     /// Makes one attempt at a call on a peer's lease, at once. None if the bucket gave no answer.
     pub async fn relay_for_lease(&self, request: Request) -> Option<Reply> {
         let direct = &*self.direct_for_leases;
-        let call = self.routes.call_directly(direct, request);
+        let call = self.routes.call_directly(direct, request, Whose::Peers);
         let outcome = self.env.timeout(crate::LEASE_CALL_TIMEOUT, call).await.ok()?;
         let date_unix_ms = direct.last_date_unix_ms();
         super::is_answer(&outcome).then_some(Reply { outcome, date_unix_ms })

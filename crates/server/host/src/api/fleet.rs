@@ -166,15 +166,23 @@ pub async fn replica(call: Call) -> Json<Replica> {
 #[utoipa::path(get, path = "/healthz", tag = "host",
     responses(
         (status = 200, description = "It holds a lease, and has caught up", body = String),
-        (status = 503, description = "It is starting, stopping, stalled or cut off from the bucket", body = ErrorBody)))]
+        (status = 503, description = "It is starting, stopping, stalled, or cut off from the bucket or from most of the fleet", body = ErrorBody)))]
 pub async fn health(State(api): State<Arc<Api>>, _: WithinDeadline) -> Reply<&'static str> {
+    check_health(&api)?;
+    Ok("ok\n")
+}
+
+/// Says why a load balancer should send this host nothing, if that is so.
+fn check_health(api: &Api) -> Reply<()> {
     let node = api.node.get().ok_or_else(starting)?;
     let why_not = if api.is_leaving.load(Relaxed) {
         "this host is stopping"
-    } else if node.is_ready() {
-        return Ok("ok\n");
-    } else {
+    } else if !node.is_ready() {
         "this host has no live lease, or has not yet caught up"
+    } else if node.is_cut_off() {
+        "this host is cut off from most of the fleet"
+    } else {
+        return Ok(());
     };
     Err(Code::Unavailable.because(why_not).into())
 }
@@ -188,7 +196,6 @@ pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
     let zones = api.node.get().into_iter().flat_map(Node::zones);
     let spare_slots = zones.map(|zone| zone.spare_slots).min().unwrap_or(0);
     metrics::gauge!("roost_zone_spare_slots").set(spare_slots as f64);
-    let is_ready = !api.is_leaving.load(Relaxed) && api.node.get().is_some_and(Node::is_ready);
-    metrics::gauge!("roost_ready").set(u8::from(is_ready));
+    metrics::gauge!("roost_ready").set(u8::from(check_health(&api).is_ok()));
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], api.metrics.render())
 }

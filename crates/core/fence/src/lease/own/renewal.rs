@@ -36,6 +36,8 @@ struct Renewal<'a> {
     sent: Instant,
     /// Whether that write has yet to fail or to be late.
     is_awaited: bool,
+    /// Whether it has probably gone to a peer as well.
+    was_relayed: bool,
     /// When the next is to be sent.
     retry_at: Instant,
     failures: u32,
@@ -116,6 +118,7 @@ impl<'a> Renewal<'a> {
             began,
             sent,
             is_awaited: true,
+            was_relayed: false,
             retry_at,
             failures: 0,
         };
@@ -151,8 +154,7 @@ impl<'a> Renewal<'a> {
                 }
                 Some(Outcome::Written(sent, Err(StoreError::Refused))) => {
                     self.on_failed(sent, false);
-                    let read = lease.read_back(self.fence, self.current).map(Outcome::Read);
-                    self.calls.push(read.boxed());
+                    self.read();
                     // Another write is of use only if that read is lost.
                     self.retry_at = self.retry_at.max(self.sent + PROBE_INTERVAL);
                 }
@@ -168,7 +170,17 @@ impl<'a> Renewal<'a> {
         }
     }
 
+    fn read(&mut self) {
+        let read = self.lease.read_back(self.fence, self.current);
+        self.calls.push(read.map(Outcome::Read).boxed());
+    }
+
     fn write(&mut self, now: Instant) {
+        // A peer's copy of the last may have landed unheard. On a slow way the refusal that would show
+        // that comes too late for a read and another write to follow it.
+        if std::mem::replace(&mut self.was_relayed, self.lease.0.bucket.relayed_for().is_some()) {
+            self.read();
+        }
         let is_resigning = self.lease.0.resigning.is_cancelled();
         let (write, group, may_starve) = self.lease.update(|state| {
             if is_resigning {
@@ -191,6 +203,7 @@ impl<'a> Renewal<'a> {
             state: if is_resigning { LeaseState::Ended } else { LeaseState::Held },
             group,
             may_starve: may_starve || may_land_unheard,
+            is_relayed: may_land_unheard && self.was_relayed,
             is_handed_over: is_resigning && self.lease.0.is_handing_over.load(SeqCst),
             ..self.current.record.clone().with_witnesses(write.witnesses, ride_out)
         };

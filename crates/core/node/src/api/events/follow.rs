@@ -1,6 +1,7 @@
 //! Following events as they happen, by keeping one question open at every host.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, SelectAll};
@@ -12,7 +13,7 @@ use crate::calls::{Answer, Call};
 use crate::event_log::{EventFilter, Span};
 use crate::fair_limit::Portion;
 use crate::tuning::events::{
-    ASK_AGAIN_AFTER, HOLD_FOR, IDLE_INTERVAL, RESUME_OVERLAP_MS, ROUND_BYTES,
+    ASK_AGAIN_AFTER, CLOCK_SKEW_MS, HOLD_FOR, IDLE_INTERVAL, RESUME_OVERLAP_MS, ROUND_BYTES,
 };
 
 /// What a follower is told next. It may be nothing but the time.
@@ -30,16 +31,38 @@ pub struct News {
 
 struct Follower {
     node: Node,
-    /// Its time is kept at that from which to resume, and a new host is followed from there.
+    /// A host that is new to the follower is read from this filter's time, since it may have been cut off.
     filter: EventFilter,
-    /// For each host, the time before which all its events have been given.
+    resume_unix_ms: u64,
+    /// For each incarnation that is followed, the time before which all its events have been given.
     given: BTreeMap<IncarnationId, u64>,
-    sources: SelectAll<BoxStream<'static, (IncarnationId, News)>>,
+    /// How far each host has been read. A host keeps its events from one lease to the next.
+    cursors: BTreeMap<SocketAddr, Cursor>,
+    sources: SelectAll<BoxStream<'static, (Incarnation, News)>>,
     review_at: Instant,
     _place: Portion<Option<Name>>,
 }
 
-/// The time that is given for a host from which nothing more will come.
+#[derive(Default)]
+struct Cursor {
+    /// The time before which all the host's events have been given.
+    unix_ms: u64,
+    /// The source and the number of the last one.
+    last: Option<(IncarnationId, u64)>,
+}
+
+impl Cursor {
+    /// Moves past `news`, and takes out of it what was given under the host's earlier lease.
+    fn pass(&mut self, news: &mut News) {
+        if let Some((source, number)) = self.last {
+            news.events.retain(|it| it.source != source || it.number > number);
+        }
+        self.last = news.events.last().map(|it| (it.source, it.number)).or(self.last);
+        self.unix_ms = news.resume_unix_ms;
+    }
+}
+
+/// The time that is given for an incarnation from which nothing more will come.
 const ENDED: u64 = u64::MAX;
 
 impl Node {
@@ -49,8 +72,10 @@ impl Node {
         filter: EventFilter,
     ) -> Result<impl Stream<Item = News> + use<>> {
         let (filter, _place) = self.admit_reader(filter).await?;
-        let (given, sources, review_at) = Default::default();
-        let follower = Follower { node: self.clone(), filter, given, sources, review_at, _place };
+        let (given, cursors, sources, review_at) = Default::default();
+        let (node, resume_unix_ms) = (self.clone(), filter.since_unix_ms);
+        let follower =
+            Follower { node, filter, resume_unix_ms, given, cursors, sources, review_at, _place };
         Ok(stream::unfold(follower, async |mut it| Some((it.next().await, it))))
     }
 }
@@ -60,15 +85,19 @@ impl Follower {
         let (env, mut news) = (self.node.env(), News::default());
         let is_due = env.now() >= self.review_at;
         if !is_due
-            && let Ok(Some((id, next))) = env.timeout_at(self.review_at, self.sources.next()).await
+            && let Ok(Some((host, next))) =
+                env.timeout_at(self.review_at, self.sources.next()).await
         {
-            self.given.insert(id, next.resume_unix_ms);
+            self.given.insert(host.id, next.resume_unix_ms);
             news = next;
+            if news.resume_unix_ms != ENDED {
+                self.cursors.entry(host.address).or_default().pass(&mut news);
+            }
         } else {
             env.sleep_until(self.review_at).await;
             self.review();
         }
-        News { resume_unix_ms: self.filter.since_unix_ms, ..news }
+        News { resume_unix_ms: self.resume_unix_ms, ..news }
     }
 
     /// Begins to follow the hosts that are new, and moves on the time from which to resume.
@@ -76,23 +105,38 @@ impl Follower {
         self.review_at = self.node.env().now() + IDLE_INTERVAL;
         self.given.retain(|_, given| *given != ENDED);
         for host in self.node.hosts_with_events().into_iter().map(|it| it.incarnation) {
-            self.given.entry(host.id).or_insert_with(|| {
-                let (node, filter) = (self.node.clone(), self.filter.clone());
-                let source = Source {
-                    node,
-                    host,
-                    filter,
-                    number: 0,
-                    ask_at: Some(Instant::default()),
-                    is_whole: false,
-                };
-                let next = async |mut it: Source| Some(((it.host.id, it.next().await?), it));
-                self.sources.push(stream::unfold(source, next).boxed());
-                self.filter.since_unix_ms
-            });
+            if !self.given.contains_key(&host.id) {
+                self.follow(host);
+            }
         }
-        let behind = self.given.values().min().map_or(0, |it| it.saturating_sub(RESUME_OVERLAP_MS));
-        self.filter.since_unix_ms = self.filter.since_unix_ms.max(behind);
+        let absent = self.node.host.absences.unaccounted_for();
+        let unread = absent.iter().map(|host| self.read_until(host));
+        let behind = self.given.values().copied().chain(unread).min().unwrap_or(0);
+        self.resume_unix_ms = self.resume_unix_ms.max(behind.saturating_sub(RESUME_OVERLAP_MS));
+        let oldest_unix_ms = self.node.host.events.oldest_unix_ms();
+        self.cursors.retain(|_, cursor| cursor.unix_ms >= oldest_unix_ms);
+    }
+
+    fn read_until(&self, host: &Incarnation) -> u64 {
+        let read = self.cursors.get(&host.address).map_or(0, |cursor| cursor.unix_ms);
+        read.max(self.filter.since_unix_ms)
+    }
+
+    fn follow(&mut self, host: Incarnation) {
+        // It may be a new process, whose dates are a little behind those of the last.
+        let since_unix_ms =
+            self.read_until(&host).saturating_sub(CLOCK_SKEW_MS).max(self.filter.since_unix_ms);
+        self.given.insert(host.id, since_unix_ms);
+        let source = Source {
+            node: self.node.clone(),
+            host,
+            filter: EventFilter { since_unix_ms, ..self.filter.clone() },
+            number: 0,
+            ask_at: Some(Instant::default()),
+            is_whole: false,
+        };
+        let next = async |mut it: Source| Some(((it.host.clone(), it.next().await?), it));
+        self.sources.push(stream::unfold(source, next).boxed());
     }
 }
 

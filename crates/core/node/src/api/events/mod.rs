@@ -13,6 +13,7 @@ use roost_types::{Code, Event, HostName, Incarnation, Name, Result};
 
 pub use self::follow::News;
 use super::Node;
+use crate::absences::Presence;
 use crate::calls::{Answer, Call, Route};
 use crate::deliveries::Courier;
 use crate::event_log::{EventFilter, Span};
@@ -40,6 +41,8 @@ pub struct EventList {
     pub events: Vec<Arc<Event>>,
     /// The hosts that did not answer, and whose events are therefore missing.
     pub unreachable: Vec<HostName>,
+    /// Whether it is worth asking again soon, because one of those has not had its time to return.
+    pub awaits_a_host: bool,
 }
 
 impl Node {
@@ -57,6 +60,7 @@ impl Node {
             |it: &Arc<Event>| [it.unix_ms, it.source.0, it.number].map(|n| sign * i128::from(n));
         let (mut list, mut cuts) = (EventList::default(), Vec::new());
         let mut answers = std::pin::pin!(self.ask_all(Call::Events(filter.into(), span)));
+        let absent = self.host.absences.look_for_all().await;
         while let Some((host, answer)) = answers.next().await {
             let Some(Answer::Events(batch)) = answer else {
                 list.unreachable.push(host);
@@ -66,6 +70,11 @@ impl Node {
             list.events.extend(batch.events);
             list.events.sort_by_key(rank);
             list.events.truncate(count);
+        }
+        list.awaits_a_host = !list.unreachable.is_empty();
+        for Incarnation { id, host, .. } in absent {
+            list.awaits_a_host |= self.host.absences.presence(id) == Presence::MayReturn;
+            list.unreachable.push(host);
         }
         if let Some(cut) = cuts.into_iter().min() {
             list.events.retain(|it| rank(it) <= cut);

@@ -260,8 +260,8 @@ pub fn check_room_for_checkpoint(machine: &Machine) -> Result<(), Error> {
     Ok(())
 }
 
-pub fn list_checkpoints(machine: &Machine) -> Detail {
-    Detail::Checkpoints(machine.checkpoints.iter().map(describe).collect())
+pub fn checkpoints_of(machine: &Machine) -> Vec<CheckpointInfo> {
+    machine.checkpoints.iter().map(describe).collect()
 }
 
 fn describe(checkpoint: &Checkpoint) -> CheckpointInfo {

@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 use self::contents::Moment;
 pub use self::contents::{Capture, Contents};
 pub use self::edit::{
-    Edit, Updating, check_room_for_checkpoint, check_share, checkpoint, list_checkpoints,
+    Edit, Updating, check_room_for_checkpoint, check_share, checkpoint, checkpoints_of,
 };
 use self::jobs::{Job, Jobs, Order};
 use super::disks::{CommitError, RootDisk};

@@ -81,7 +81,8 @@ impl Owner<'_> {
             Command::Share { checkpoint } => Edit::Share(checkpoint),
             // Every change that has been acknowledged is in the record, so no commit is waited for.
             Command::ListCheckpoints => {
-                let detail = log_writer::list_checkpoints(machine_of(&self.record()));
+                let detail =
+                    Detail::Checkpoints(log_writer::checkpoints_of(machine_of(&self.record())));
                 return answer(reply, Ok(Report { detail, ..self.report() }));
             }
             Command::DropCheckpoint { id } => Edit::DropCheckpoint(id),

@@ -145,7 +145,7 @@ async fn list(node: &Node, machine: Option<Name>, uri: &Uri) -> Reply<Json<Value
         ..EventFilter::default()
     };
     let mut found = node.events(filter, offset + limit, is_newest).await?;
-    if let Some(host) = found.unreachable.first() {
+    if let Some(host) = found.unreachable.first().filter(|_| found.awaits_a_host) {
         return Err(Code::Unavailable
             .because(format!("host {host} keeps some events, and did not answer"))
             .into());
