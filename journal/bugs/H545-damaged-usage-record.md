@@ -10,6 +10,7 @@
 
 While any host's record under `usage/` is damaged, `GET /v1/usage` gets 503 for every project. Put back the object that the error
 names, or delete it and lose the times that it held.
+`testing/blackbox/known-bugs/run H545` shows it.
 
 ## What has been tried
 
