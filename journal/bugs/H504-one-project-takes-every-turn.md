@@ -29,4 +29,7 @@ together get 48 MiB of the room for calls. A body sent to `/mcp` may pause for n
 
 ## Cost
 
-An upload that finds no turn within 10 s gets 503, where it used to wait.
+An upload that finds no turn within 10 s gets 503, where it used to wait. A separate test found that this failed a template of ten `copy` steps on a slow link,
+so an upload now waits on behind its own project's: `an_upload_waits_past_its_deadline_behind_its_own_projects`.
+
+**Reproduction:** promised/template-of-ten-copies-fails-to-upload

@@ -79,6 +79,11 @@ impl<K: Ord + Clone> FairLimit<K> {
         self.0.lock().total
     }
 
+    /// Whether `holder` holds anything.
+    pub fn is_held_by(&self, holder: &K) -> bool {
+        self.0.lock().by_holder.contains_key(holder)
+    }
+
     /// Whether nobody holds anything.
     pub fn is_empty(&self) -> bool {
         self.0.lock().by_holder.is_empty()

@@ -145,7 +145,7 @@ async fn admit(
     };
     api.calls.admit(&parts.extensions, &caller, project.as_ref())?;
     if project.is_some() && is_list(parts).await {
-        api.calls.lists.wait(&api.env, &parts.extensions, project, deadline).await?;
+        api.calls.lists.wait(&api.env, &parts.extensions, project, deadline, false).await?;
     }
     if !parts.method.is_safe() {
         WithinDeadline::from_request_parts(parts, api).await?;
@@ -164,9 +164,10 @@ async fn is_list(parts: &mut Parts) -> bool {
             .is_ok_and(|it| it.iter().count() == 0)
 }
 
-/// Waits until `project`, or the operator, may send one more file for a build.
+/// Waits until `project`, or the operator, may send one more file for a build. E2B's SDK sends all of a
+/// template's at once, and repeats none.
 pub async fn turn_to_upload(api: &Api, call: &Extensions, project: Option<Name>) -> Reply<()> {
-    Ok(api.calls.uploads.wait(&api.env, call, project, deadline(api, call)).await?)
+    Ok(api.calls.uploads.wait(&api.env, call, project, deadline(api, call), true).await?)
 }
 
 pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {

@@ -135,17 +135,23 @@ impl Turns {
         Self { what, operator: FairLimit::new(quota), projects: FairLimit::new(quota) }
     }
 
-    /// Waits for a turn of `project`, or of the operator, which lasts until `call` has ended.
+    /// Waits for a turn of `project`, or of the operator, which lasts until `call` has ended. One that
+    /// `is_patient` waits past its deadline for as long as it waits behind its own project's calls.
     pub async fn wait(
         &self,
         env: &Env,
         call: &Extensions,
         project: Option<Name>,
         deadline: Instant,
+        is_patient: bool,
     ) -> Result<()> {
         let Some(room) = call.get::<Arc<CallRoom>>() else { return Ok(()) };
         let limit = if project.is_some() { &self.projects } else { &self.operator };
-        let turn = env.timeout_at(deadline, limit.wait_for(project, 1)).await;
+        let mut waiting = std::pin::pin!(limit.wait_for(project.clone(), 1));
+        let mut turn = env.timeout_at(deadline, &mut waiting).await;
+        while turn.is_err() && is_patient && limit.is_held_by(&project) {
+            turn = env.timeout(roost_node::REQUEST_DEADLINE, &mut waiting).await;
+        }
         let busy = |_| Code::Overloaded.because(format!("too many {} are under way", self.what));
         drop(room.turn.set(turn.map_err(busy)?));
         Ok(())
@@ -155,6 +161,22 @@ impl Turns {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_waits_past_its_deadline_behind_its_own_projects() {
+        let env = Env::new(roost_types::TokioTimeRuntime::seeded(0));
+        let turns = Turns::new("uploads", Quota { total: 1, each: 1, each_when_crowded: 1 });
+        let upload = async |project: &str| {
+            let mut call = Request::new(String::new());
+            let _room = CallRoom::attach(&mut call);
+            let deadline = env.now() + roost_node::REQUEST_DEADLINE;
+            turns.wait(&env, call.extensions(), project.parse().ok(), deadline, true).await?;
+            env.sleep(6 * roost_node::REQUEST_DEADLINE).await;
+            Result::Ok(())
+        };
+        let outcomes = futures::future::join_all(["acme", "acme", "other"].map(upload)).await;
+        assert_eq!(Vec::from_iter(outcomes.iter().map(Result::<()>::is_ok)), [true, true, false]);
+    }
 
     #[test]
     fn a_recipe_is_charged_in_full() {

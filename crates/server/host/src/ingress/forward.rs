@@ -43,8 +43,8 @@ pub enum Framing {
     /// agreed.
     WebSocket,
     /// The request's body and the response's are the two directions of a TCP connection. If the head is
-    /// empty, the guest is sent nothing before them. Trailers on the request say that its client reads no
-    /// more either. The response ends well only if the guest has taken all of the request. New in format 6.
+    /// empty, the guest is sent nothing before them. Trailers end the request's data, and a second lot says that its
+    /// client reads no more either. The response ends well only if the guest has taken all of the request. New in format 6.
     Tunnel,
     /// The guest is sent the request in HTTP/2, which frames the body itself. New in format 6.
     Http2,

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use roost_driver::Stream;
 use roost_peer::{Broken, ContentStream, Piece};
@@ -24,8 +24,21 @@ pub struct Socket(pub Arc<Mutex<Stream>>, Arc<Traffic>);
 #[derive(Default)]
 struct Traffic {
     writes: AtomicUsize,
+    /// What follows the end of a tunnel's data. Its next piece says that the client has closed.
+    after_end: Mutex<Option<ContentStream>>,
     /// Whether the client has closed its tunnel. The guest's data ends there, and the rest is discarded.
     has_no_reader: AtomicBool,
+}
+
+impl Traffic {
+    fn poll_has_no_reader(&self, context: &mut Context<'_>) -> bool {
+        let mut after_end = self.after_end.lock();
+        if let Some(Poll::Ready(next)) = after_end.as_mut().map(|it| it.poll_next_unpin(context)) {
+            *after_end = None;
+            self.has_no_reader.store(matches!(next, Some(Ok(_))), Relaxed);
+        }
+        self.has_no_reader.load(Relaxed)
+    }
 }
 
 impl Socket {
@@ -51,8 +64,8 @@ impl Socket {
         if input.capacity() - input.len() < room / 2 {
             input.reserve(room);
         }
-        let mut stream = self.0.lock();
-        if !self.1.has_no_reader.load(Relaxed) {
+        let (has_no_reader, mut stream) = (self.1.poll_has_no_reader(context), self.0.lock());
+        if !has_no_reader {
             return pin!(stream.read_buf(input)).poll(context);
         }
         let mut discarded = [0; TUNNEL_READ_BYTES];
@@ -152,7 +165,7 @@ impl Socket {
         };
         self.0.lock().set_unfinished(false);
         drop(poll_fn(|context| Pin::new(&mut self).poll_shutdown(context)).await);
-        self.1.has_no_reader.store(end.is_some(), Relaxed);
+        *self.1.after_end.lock() = end.map(|_| pieces);
         Ok(true)
     }
 

@@ -35,8 +35,8 @@ use crate::tuning::{
 };
 
 const BROKEN: &str = "the guest reset it, the machine was moved or stopped, or the token has ended";
-/// Tells the owner that the client has closed both directions.
-const CLOSED: Piece = Piece::Trailers(Bytes::from_static(b"\r\n"));
+/// The first of these ends the client's data, and the second says that the client has closed.
+const END: Piece = Piece::Trailers(Bytes::from_static(b"\r\n"));
 
 /// Where in a guest a tunnel leads.
 #[derive(Clone, Copy)]
@@ -52,7 +52,7 @@ pub struct Tunnel {
     pub epoch: Epoch,
     /// Those that come with any answer of a guest's.
     pub headers: HeaderMap,
-    /// An empty piece or [`CLOSED`] ends the client's data. If this is dropped before that, the guest gets a reset.
+    /// If this is dropped before [`END`], the guest gets a reset.
     to_guest: mpsc::Sender<Piece>,
     from_guest: ContentStream,
 }
@@ -72,9 +72,7 @@ impl Ingress {
         let grant = token.map(|token| Grant::new(&self.env, &self.node, Basis::Secret(token)));
         let (to_guest, sent) = mpsc::channel(1);
         let sent = stream::try_unfold(sent, async |mut sent| {
-            let piece = sent.recv().await.ok_or(Broken)?;
-            let is_end = matches!(&piece, Piece::Data(bytes) if bytes.is_empty());
-            Ok((!is_end).then_some((piece, sent)))
+            Ok(Some((sent.recv().await.ok_or(Broken)?, sent)))
         });
         let (port, bytes) = match destination {
             Destination::Port(port) => (port, Bytes::new()),
@@ -129,14 +127,18 @@ impl Tunnel {
             WebSocketStream::from_raw_socket(TokioIo::new(client), Role::Server, Some(limits));
         let (mut to_client, mut from_client) = socket.await.split();
         let account = SEND_BUFFERS.open_account();
+        let mut has_data_ended = false;
         // Each gives whether the client has closed the tunnel, and awaits the host's word on it.
         let inward = async {
             while let Some(Ok(message)) = from_client.next().await {
                 let _charge = account.charge(2 * message.len());
                 // A guest that takes no more may still have something to say, so no failure ends this.
                 match message {
-                    Message::Binary(_) | Message::Text(_) => {
-                        drop(to_guest.send(Piece::Data(message.into_data())).await);
+                    Message::Binary(_) | Message::Text(_) if !has_data_ended => {
+                        has_data_ended = message.is_empty();
+                        let piece =
+                            if has_data_ended { END } else { Piece::Data(message.into_data()) };
+                        drop(to_guest.send(piece).await);
                     }
                     Message::Close(_) => return true,
                     _ => {}
@@ -184,7 +186,9 @@ impl Tunnel {
 
 /// Returns whether the guest takes all that a client sent before it closed.
 async fn deliver_rest(to_guest: mpsc::Sender<Piece>, from_guest: ContentStream) -> bool {
-    let ending = join(to_guest.send(CLOSED), from_guest.try_for_each(async |_| Ok(())));
+    // If the data has ended already, the owner reads only the first.
+    let closing = async { (to_guest.send(END).await, to_guest.send(END).await) };
+    let ending = join(closing, from_guest.try_for_each(async |_| Ok(())));
     matches!(timeout(CLIENT_STALL_TIMEOUT, ending).await, Ok((_, Ok(()))))
 }
 

@@ -57,7 +57,10 @@ async fn a_tunnel_ends_well_only_once_its_guest_has_taken_all_whichever_side_clo
     let lab = Lab::with_linux(2).await;
     lab.create_linux("vole", "").await;
     succeeds(lab.cli("exec vole -- python3 -c").arg(include_str!("tcp_server.py"))).await;
-    for (client_closes, is_cut) in [(true, true), (false, true), (true, false), (false, false)] {
+    let (end, close) = (Message::binary(""), Message::Close(None));
+    let endings = [vec![close.clone()], vec![end.clone()], vec![end, close]];
+    for (ending, is_cut) in endings.iter().flat_map(|it| [(it, true), (it, false)]) {
+        let client_closes = ending.iter().any(Message::is_close);
         let mut tunnel = open_tunnel(&lab, "?port=7000").await;
         assert_eq!(tunnel.next().await.unwrap().unwrap().into_data(), ">");
         let line = if client_closes { "read when told\n" } else { "end, and read when told\n" };
@@ -65,8 +68,9 @@ async fn a_tunnel_ends_well_only_once_its_guest_has_taken_all_whichever_side_clo
         for _ in 0..5 {
             tunnel.send(Message::binary(vec![0; 60_000])).await.unwrap();
         }
-        let end = if client_closes { Message::Close(None) } else { Message::binary("") };
-        tunnel.send(end).await.unwrap();
+        for message in ending {
+            tunnel.send(message.clone()).await.unwrap();
+        }
         tokio::time::sleep(std::time::Duration::from_secs(3)).await;
         if is_cut {
             retried(async || lab.client(0).suspend("vole").await).await;
