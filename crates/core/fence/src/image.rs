@@ -8,18 +8,20 @@
 //! the same layers, share their packs. A build works in *hidden* images, and gives its result a
 //! name by making a fork that has no packs of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod names;
+
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
-use roost_store::{Class, Condition, Listed, Part, StoreError};
-use roost_types::{Epoch, Instant, Kind, LogName, Name, Position, Shape};
+use roost_store::{Class, Condition, StoreError};
+use roost_types::{Epoch, Instant, LogName, Name, Position, Shape};
 
+pub use self::names::{NameState, NamesPage};
 use crate::fork::{pin_key_of, share_of};
 use crate::index::Intent;
 use crate::inheritance::is_inherited;
 use crate::log::{Fenced, Log, Writer};
 use crate::record::{Birth, Image, Origin, Record, State, Tombstone};
-use crate::tuning::LONGEST_MOVE_OF_A_NAME;
 use crate::{Fence, FenceError};
 
 const CLASS: Class = Class::Waiting;
@@ -31,10 +33,6 @@ pub const HIDDEN: &str = "0---";
 /// Whether an image of this name is a part of a build, which no client sees.
 pub fn is_hidden(name: &Name) -> bool {
     name.as_str().starts_with(HIDDEN)
-}
-
-fn moving_key(name: &Name) -> String {
-    format!("builds/moving/{name}")
 }
 
 impl Image {
@@ -112,8 +110,9 @@ impl Fence {
         .await
     }
 
-    /// As for a machine, the pin comes first, then the look at the parent, and then the birth.
-    async fn write_image_birth(
+    /// Begins an image after `last`, where nothing lives, unless the log has gone on. As for a machine,
+    /// the pin comes first, then the look at the parent, and then the birth.
+    pub async fn write_image_birth(
         &self,
         log: &Log,
         last: Option<&Record>,
@@ -160,18 +159,8 @@ impl Fence {
         name: &Name,
         deadline: Instant,
     ) -> Result<Option<Record>, FenceError> {
-        self.delete_image_born(name, None, deadline).await
-    }
-
-    /// The same, but with a `birth` it spares any other image of the name.
-    pub async fn delete_image_born(
-        &self,
-        name: &Name,
-        birth: Option<Birth>,
-        deadline: Instant,
-    ) -> Result<Option<Record>, FenceError> {
         let log = self.log(LogName::image(name));
-        let meant = birth.map_or_else(OnceLock::new, OnceLock::from);
+        let meant = OnceLock::new();
         log.retry_claim(|| async {
             let Some(tail) = log.tail(CLASS).await? else { return Ok(Ok(None)) };
             let Some(image) = tail.record.image() else { return Ok(Ok(None)) };
@@ -186,41 +175,6 @@ impl Fence {
             Ok(claimed.map(|writer| Some(writer.last().clone())))
         })
         .await
-    }
-
-    /// Says that `name` is about to pass to another image, or has. It is free for a moment between the
-    /// two, and whoever finds it so should wait.
-    pub async fn mark_name_moving(&self, name: &Name, is_moving: bool) -> Result<(), StoreError> {
-        let (key, date) = (moving_key(name), self.bucket.unix_time_ms().to_string());
-        match is_moving {
-            true => {
-                self.bucket.put(&key, vec![date.into()], Condition::None, CLASS).await.map(drop)
-            }
-            false => self.bucket.delete(&[key], CLASS).await,
-        }
-    }
-
-    /// Whether `name` has lately begun to pass to another image, and has not yet.
-    pub async fn is_name_moving(&self, name: &Name) -> Result<bool, FenceError> {
-        let mark = match self.bucket.get(&moving_key(name), Part::Whole, CLASS).await {
-            Err(StoreError::NotFound) => return Ok(false),
-            mark => mark?,
-        };
-        let began_unix_ms = str::from_utf8(&mark.bytes).ok().and_then(|it| it.parse().ok());
-        let age_ms = self.bucket.unix_time_ms().saturating_sub(began_unix_ms.unwrap_or(0));
-        Ok(u128::from(age_ms) < LONGEST_MOVE_OF_A_NAME.as_millis())
-    }
-
-    /// Every name that begins with `start` and that an image has or has had, with the last object in
-    /// its log. Those of hidden images are left out, unless `start` asks for them.
-    pub async fn image_names(&self, start: &str) -> Result<BTreeMap<Name, Listed>, FenceError> {
-        let key = |start: &str| format!("{}s/{start}", Kind::Image.as_str());
-        let after = start.is_empty().then(|| key(&format!("{HIDDEN}~")));
-        let listed = self.bucket.list_rest(&key(start), after.as_deref(), CLASS).await?;
-        let named = |it: Listed| Some((it.key.split('/').nth(1)?.parse().ok()?, it));
-        let mut names = BTreeMap::new();
-        names.extend(listed.into_iter().filter_map(named));
-        Ok(names)
     }
 
     /// Whether the image that was ready at this `birth` has no tombstone yet.

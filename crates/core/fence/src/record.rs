@@ -278,6 +278,8 @@ tagged! {
         ignorable title: Option<String>,
         /// The build that made it: a UUID of version 7, and so its date too.
         ignorable build: Option<[u8; 16]>,
+        /// Until it is ready: when its name began to pass to it from another image.
+        ignorable moving_since_unix_ms: Option<u64>,
     }
 }
 
@@ -320,6 +322,8 @@ tagged! {
         /// The mark of the next machine's [`Life`], if a token has been made for that machine. Should
         /// the log be lost, this goes with it, and so the token opens no later machine.
         required next_mark: Option<u32>,
+        /// When the name began to pass to another image, if that is why it is free.
+        ignorable moving_since_unix_ms: Option<u64>,
     }
 }
 
@@ -436,8 +440,13 @@ impl Record {
     pub fn redacted(&self) -> Self {
         let state = match &self.state {
             State::Tombstone(tombstone) => {
-                let Tombstone { birth, next_mark, .. } = *tombstone;
-                State::Tombstone(Tombstone { birth, next_mark, ..Tombstone::default() })
+                let Tombstone { birth, next_mark, moving_since_unix_ms, .. } = *tombstone;
+                State::Tombstone(Tombstone {
+                    birth,
+                    next_mark,
+                    moving_since_unix_ms,
+                    ..Tombstone::default()
+                })
             }
             _ => State::Redacted(self.birth().expect("only a tombstone has no birth")),
         };

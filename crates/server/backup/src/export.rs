@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, anyhow, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_chunks::{Manifest, PackId};
+use roost_fence::image::NameState;
 use roost_fence::index::{Intent, Shard};
 use roost_fence::record::Record;
 use roost_fence::{Fence, FenceError};
@@ -151,19 +152,20 @@ impl Source {
     /// The last record of a log, once its name is not passing from one image to another. Meanwhile the
     /// log has no image, and the export would lack both.
     async fn settled_record(&self, log: &LogName) -> anyhow::Result<Option<Record>> {
-        let last = self.last_record(log).await?;
-        let item = || last.clone().and_then(|it| Item::new(log.clone(), it));
-        if log.kind != Kind::Image || item().is_some() {
-            return Ok(last);
-        }
         let deadline = self.env.now() + PROMISED_WAIT;
-        while self.fence.is_name_moving(&log.name).await? {
-            if self.env.now() >= deadline {
+        loop {
+            let last = self.last_record(log).await?;
+            let is_ready = last.as_ref().and_then(Record::image).is_some_and(|it| it.is_ready);
+            if log.kind != Kind::Image
+                || is_ready
+                || self.fence.name_state(&log.name).await? == NameState::Free
+            {
+                return Ok(last);
+            } else if self.env.now() >= deadline {
                 bail!("{log} is being replaced. Try again once `roost image ls` shows it as ready");
             }
             self.env.sleep(RETRY_INTERVAL).await;
         }
-        Ok(self.last_record(log).await?)
     }
 
     /// The last record of a log. It fails if the index shows a later birth, which the log has lost.

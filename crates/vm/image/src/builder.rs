@@ -63,8 +63,8 @@ impl Workshop {
 impl Builder {
     /// Claims `name` for an image that begins as `first`.
     pub async fn begin(shop: &Arc<Workshop>, name: &Name, first: &Image) -> anyhow::Result<Self> {
-        let writer =
-            shop.fence.begin_image_as(name, first).await.context("cannot use the bucket")??;
+        let begin = || async { Ok(shop.fence.begin_image_as(name, first).await?) };
+        let writer = shop.retried(begin).await.context("cannot use the bucket")??;
         let image = writer.last().image().expect("an image's writer holds an image").clone();
         let memory = shop.open(&image.snapshot.memory, image.shape.memory_mib);
         let disk = Arc::new(RootDisk::of(shop, &image));

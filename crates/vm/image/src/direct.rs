@@ -148,6 +148,9 @@ impl Direct {
             (Chunks::new(env.clone(), bucket.clone(), cache), scratch.path().join("work"));
         let shop = Arc::new(Workshop::new(env, bucket, chunks, Arc::new(driver), work, None));
         let made = match shop.find(name).await.context("cannot use the bucket")? {
+            None if self.replaces && shop.env.formats().has_v6() => {
+                self.replace(&shop, scratch.path()).await
+            }
             None => self.make(&shop, scratch.path()).await,
             Some(_) if self.replaces => self.replace(&shop, scratch.path()).await,
             Some(_) => bail!("there is already an image {name}; --replace moves its name"),
@@ -183,7 +186,7 @@ impl Direct {
         shop.env.formats().require_v6("--replace")?;
         let titles = vec![Title::from(&self.name)];
         let order = Order { titles, replaces: true, sizes: self.sizes(), ..Order::default() };
-        let id = shop.take_order(&shop.record_order(order).await?).await?.0.id;
+        let id = shop.take_order(&shop.record_order(order, None).await?).await?.0.id;
         let work = async {
             let first =
                 Image { build: Some(id.into_bytes()), ..Image::blank(self.sizes().or_default()) };

@@ -32,6 +32,11 @@ impl Scope {
         title.name().within(self.project.as_ref())
     }
 
+    /// What the stored names of its images begin with.
+    pub(crate) fn space(&self) -> String {
+        self.project.as_ref().map(|project| project.space().to_string()).unwrap_or_default()
+    }
+
     /// What the keys of its objects have after their kind.
     pub(crate) fn folder(&self) -> &str {
         self.project.as_ref().map_or("_", Name::as_str)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_node::Quota;
 use roost_types::tuning::is_shorter;
 use roost_types::{PAGES_PER_MIB, Shape};
 
@@ -116,18 +117,27 @@ pub const UNCHECKED_START_TIME: Duration = Duration::from_secs(20);
 
 // A host's builds.
 
-pub const BUILDS_AT_ONCE: usize = 4;
+/// By project, of which the operator counts as one. Past four, only a project that has none gets a turn.
+pub const RUNNING_BUILDS: Quota = Quota { total: 8, each: 4, each_when_crowded: 1 };
 /// How many may be running or waiting to.
-pub const MAX_BUILDS_PER_HOST: usize = 128;
+pub const ACCEPTED_BUILDS: Quota = Quota { total: 256, each: 128, each_when_crowded: 16 };
 pub const BUILD_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 /// How often a build's record is written: while its log grows, and while it does not.
 pub const LOG_INTERVAL: Duration = Duration::from_secs(1);
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
-/// A build whose record is this old has lost its host.
+/// A build has lost its host if its record has not been written for this long, though it could be.
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(20);
-/// The same once it is naming its image. Clients may be waiting, and two hosts can safely do that at once.
-pub const NAMING_SILENCE_LIMIT: Duration = Duration::from_secs(6);
-/// For how long a host tries to end a build in a bucket that fails.
+/// After this much of that, another host begins to watch. If the build is naming its image, that host
+/// takes over at once, since clients may be waiting and two hosts can safely do that side by side.
+pub const SUSPECT_AFTER: Duration = Duration::from_secs(6);
+/// If a watcher's look at a record takes this long, the build's host may not be getting through either.
+pub const SLOW_LOOK: Duration = Duration::from_secs(5);
+/// How many builds may have a claim to one name, and for how long. The earliest lose theirs.
+pub const MAX_CLAIMS: usize = 1000;
+pub const KEEP_CLAIMS_FOR: Duration = KEEP_RECORDS_FOR.saturating_mul(2);
+/// A cached step that has this many users forgets those that have ended.
+pub const TRIM_USERS_AT: usize = 32;
+/// For how long a command tries a bucket that fails. A host tries for as long as a build may last.
 pub const RETRY_FOR: Duration = Duration::from_secs(120);
 pub const UPDATE_ATTEMPTS: usize = 5;
 pub const READS_AT_ONCE: usize = 16;

@@ -4,18 +4,22 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_chunks::Chunks;
 use roost_driver::Driver;
 use roost_fence::Fence;
+use roost_fence::image::{NameState, is_hidden};
 use roost_fence::index::Intent;
-use roost_fence::record::{Birth, Image};
+use roost_fence::record::{Image, Record};
 use roost_node::Node;
 use roost_store::{Bucket, Class};
 use roost_types::tuning::{REQUEST_DEADLINE, RETRY_INTERVAL};
-use roost_types::{Code, Env, LogName, Name, Result};
+use roost_types::{Code, Env, Instant, LogName, Name, Result};
 
+use crate::names::{Scope, Title};
 use crate::records::Records;
+use crate::tuning::RETRY_FOR;
 
 /// The bucket, a driver and a place for scratch files.
 pub struct Workshop {
@@ -27,6 +31,8 @@ pub struct Workshop {
     scratch: PathBuf,
     /// The host, unless this is a command. It tells the others what has changed.
     pub(crate) node: Option<Node>,
+    /// See [`Workshop::retried`].
+    retries_for: Duration,
 }
 
 /// An image that is ready.
@@ -62,7 +68,11 @@ impl Workshop {
         let own_fence = || Fence::new(env.clone(), bucket.clone());
         let (fence, records) =
             (node.as_ref().map_or_else(own_fence, Node::fence), Records::new(bucket));
-        Self { env, fence, records, chunks, driver, scratch, node }
+        Self { env, fence, records, chunks, driver, scratch, node, retries_for: RETRY_FOR }
+    }
+
+    pub(crate) fn retrying_for(self, retries_for: Duration) -> Self {
+        Self { retries_for, ..self }
     }
 
     /// The image of this name, if one is ready.
@@ -74,13 +84,11 @@ impl Workshop {
 
     /// The same, but it waits for a name that is passing to another image.
     pub(crate) async fn find_named(&self, name: &Name) -> Result<Option<Stored>> {
-        let give_up_at = self.env.now() + crate::tuning::RETRY_FOR;
+        let give_up_at = self.env.now() + RETRY_FOR;
         loop {
             let found = self.find(name).await?;
-            if found.is_some() {
+            if found.is_some() || self.fence.name_state(name).await? == NameState::Free {
                 return Ok(found);
-            } else if !self.fence.is_name_moving(name).await? {
-                return self.find(name).await;
             } else if self.env.now() > give_up_at {
                 return Err(Code::Unavailable.because(format!("image {name} is being replaced")));
             }
@@ -98,21 +106,65 @@ impl Workshop {
             .ok_or_else(|| Code::Unprocessable.because(why))
     }
 
-    /// Deletes the image that has `name`, if any has. With a `birth`, it spares any other.
-    pub(crate) async fn delete(&self, name: &Name, birth: Option<Birth>) -> Result<()> {
-        let deadline = self.env.now() + REQUEST_DEADLINE;
+    /// The image that `title` means in `scope`: its own, or else the operator's.
+    pub(crate) async fn find_titled(&self, scope: &Scope, title: &Title) -> Result<Option<Stored>> {
+        if title.validate_for_image().is_err() {
+            return Ok(None);
+        }
+        match self.find_named(&scope.name_of(title)).await? {
+            None if scope.project.is_some() => self.find_named(&title.name()).await,
+            own => Ok(own),
+        }
+    }
+
+    /// Deletes the image that has `name` before `deadline`, and says whether any had.
+    pub(crate) async fn delete_by(&self, name: &Name, deadline: Instant) -> Result<bool> {
         if let Some(node) = &self.node {
-            return match node.for_call(deadline).delete_image_born(name, birth).await {
-                Err(error) if error.code == Code::NotFound => Ok(()),
-                deleted => deleted,
+            return match node.for_call(deadline).delete_image(name).await {
+                Err(error) if error.code == Code::NotFound => Ok(false),
+                deleted => deleted.map(|()| true),
             };
         }
-        if let Some(tombstone) = self.fence.delete_image_born(name, birth, deadline).await? {
+        match self.fence.delete_image(name, deadline).await? {
+            Some(tombstone) => self.announce(name, &tombstone).await.map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    /// Deletes a hidden image. A damaged record may lead to an image of another kind, which is spared.
+    pub(crate) async fn delete_hidden(&self, name: &Name) -> Result<()> {
+        if is_hidden(name) {
+            self.delete_by(name, self.env.now() + REQUEST_DEADLINE).await?;
+        }
+        Ok(())
+    }
+
+    /// Tells the fleet of an image that has been made ready, or has been deleted.
+    pub(crate) async fn announce(&self, name: &Name, record: &Record) -> Result<()> {
+        if let Some(node) = &self.node {
+            node.announce_image(name, record);
+        } else if record.birth().is_none() {
             // No host has been told, so this leads their scans of the index to it.
-            let intent = Intent { log: LogName::image(name), position: tombstone.position };
+            let intent = Intent { log: LogName::image(name), position: record.position };
             self.fence.write_intent(&intent, Class::Waiting).await?;
         }
         Ok(())
+    }
+
+    /// Repeats a call to the bucket for as long as it may yet succeed, so that an outage only pauses a build.
+    pub(crate) async fn retried<T, F: Future<Output = Result<T>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> Result<T> {
+        let give_up_at = self.env.now() + self.retries_for;
+        loop {
+            match call().await {
+                Err(error) if may_pass(&error) && self.env.now() < give_up_at => {
+                    self.env.sleep(self.env.jitter(3 * RETRY_INTERVAL)).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// A new directory that no other user can enter, and so run an archive's setuid programs.
@@ -140,6 +192,11 @@ impl Workshop {
             }
         });
     }
+}
+
+/// Whether an error is of the kind that an outage causes.
+pub(crate) fn may_pass(error: &roost_types::Error) -> bool {
+    error.code.is_retryable() && error.code != Code::Damaged
 }
 
 fn locked(directory: &Path) -> io::Result<File> {

@@ -30,6 +30,8 @@ pub struct Naming {
     life: Option<Life>,
     /// Whether the request may have been made before.
     may_be_repeat: bool,
+    /// The only build that the new machine's image may be of.
+    build: Option<[u8; 16]>,
 }
 
 /// What a fork asks for, apart from its parent and its moment.
@@ -50,6 +52,11 @@ impl Naming {
     /// The new machine's name.
     pub fn name(&self) -> &Name {
         &self.name
+    }
+
+    /// Makes this a request for a machine of this `build`, whatever its image's name stands for by then.
+    pub fn of_build(self, build: Option<[u8; 16]>) -> Self {
+        Self { build, ..self }
     }
 
     /// Makes this a request for a fork of the same moment as `first`. A machine of its name that is
@@ -111,7 +118,8 @@ impl Node {
         }
         let inherited = Profile { project: self.project.clone(), ..Profile::default() };
         let profile = extras.apply(&inherited, &mut settings, self.unix_time_ms())?;
-        let (forked, image) = self.start_from_image(&settings, self.deadline()).await?.unzip();
+        let (forked, image) =
+            self.start_from_image(&settings, naming.build, self.deadline()).await?.unzip();
         let image = image.filter(|_| self.env().formats().has_v6());
         let create = Create { image, ..naming.create(settings, profile, forked) };
         Ok(self.place_under_a_name(naming, create, self.deadline()).await?.0)
@@ -374,7 +382,7 @@ impl Node {
         let name = name.unwrap_or_else(|| names::for_request(fleet_id, request));
         name.validate_for_machine()?;
         let call = self.env().random() as u32;
-        Ok(Naming { request, call, name, life: None, may_be_repeat: key.is_some() })
+        Ok(Naming { request, call, name, life: None, may_be_repeat: key.is_some(), build: None })
     }
 
     pub(super) async fn already_made(&self, naming: &Naming) -> Result<Option<Made>> {

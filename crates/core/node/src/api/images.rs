@@ -1,23 +1,25 @@
 //! Images, as a host uses them. `crates/vm/image` makes them.
 
+mod list;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::ready;
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_chunks::Manifest;
-use roost_fence::image::is_hidden;
-use roost_fence::record::{Birth, Image, Record, Snapshot};
-use roost_store::{Class, Listed};
+use roost_fence::image::{NameState, is_hidden};
+use roost_fence::record::{Image, Record, Snapshot, State, Tombstone};
+use roost_store::Class;
 use roost_types::tuning::RETRY_INTERVAL;
-use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings, Shape};
+use roost_types::{Code, Drivers, IncarnationId, Instant, LogName, Name, Result, Settings, Shape};
 
+pub(crate) use self::list::ListedImages;
 use super::Node;
 use crate::calls::{Command, Forked, ImageEntry};
 use crate::gc::collect_deleted;
+use crate::local::LocalIncarnation;
 use crate::replica::not_found;
-use crate::tuning::api::{IMAGES_READ_AT_ONCE, MAX_KNOWN_IMAGES};
+use crate::tuning::api::MAX_KNOWN_IMAGES;
 
 /// An image, as the API shows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,22 +59,6 @@ impl KnownImages {
     }
 }
 
-/// The names whose logs this host has found to end in a tombstone, each with the last object that
-/// had been listed by then. Tombstones stay for good, and a list need not read them all again.
-#[derive(Default)]
-pub(crate) struct DeletedImages(Mutex<BTreeMap<Name, Listed>>);
-
-impl DeletedImages {
-    /// Takes out of `names` those whose logs still end as they did. All begin with `start`.
-    fn remove_from(&self, start: &str, names: &mut BTreeMap<Name, Listed>) {
-        let mut deleted = self.0.lock();
-        deleted.retain(|name, last| {
-            !name.as_str().starts_with(start) || names.get(name) == Some(last)
-        });
-        names.retain(|name, _| !deleted.contains_key(name));
-    }
-}
-
 fn info(name: &Name, record: &Record) -> Option<ImageInfo> {
     let image = record.image().filter(|_| !is_hidden(name))?;
     let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
@@ -85,6 +71,13 @@ fn info(name: &Name, record: &Record) -> Option<ImageInfo> {
         title: image.title.clone(),
         build: image.build,
     })
+}
+
+fn announce(local: &LocalIncarnation, log: &LogName, record: &Record) {
+    local.gossip().publish(record.row(log));
+    if let State::Tombstone(Tombstone { birth: Some(birth), .. }) = record.state {
+        collect_deleted(&local.env, &local.fence, log.clone(), birth.position);
+    }
 }
 
 impl Node {
@@ -107,11 +100,14 @@ impl Node {
         }
         let (own, deadline) = (LogName::image(&self.stored_name(name)?), self.deadline());
         // Most projects have no such image, and to find that out must not use up the budget for lookups.
-        let is_ready = match self.host.gossip.get(&own) {
-            Some(_) => self.ready_image(&own.name, deadline).await.map(|_| true),
-            None => (self.host.replica.read(&own, deadline).await)
-                .map(|record| record.image().is_some_and(|image| image.is_ready)),
-        };
+        let mut is_ready = Ok(false);
+        if self.host.gossip.get(&own).is_none() {
+            is_ready = (self.host.replica.read(&own, deadline).await)
+                .map(|record| record.image().is_some_and(|image| image.is_ready));
+        }
+        if self.host.gossip.get(&own).is_some() {
+            is_ready = self.ready_image(&own.name, deadline).await.map(|_| true);
+        }
         match is_ready {
             Ok(true) => Ok(own.name),
             Err(error) if !matches!(error.code, Code::NotFound | Code::Unprocessable) => Err(error),
@@ -140,110 +136,52 @@ impl Node {
     }
 
     async fn stored_image(&self, name: &Name) -> Result<ImageInfo> {
-        match self.stored_image_now(name).await {
-            Ok(image) if !image.is_ready => {}
-            Err(error) if error.code == Code::NotFound => {}
-            found => return found,
-        }
-        self.until_moved(name, self.deadline()).await?;
-        self.stored_image_now(name).await
+        self.local().replica.budgets.spend_host_lookup(self.env().now())?;
+        let found = self.read_image(name, self.deadline()).await?;
+        found.ok_or_else(|| not_found(&LogName::image(name)))
     }
 
-    /// Waits for as long as `name` is passing to another image.
-    async fn until_moved(&self, name: &Name, deadline: Instant) -> Result<()> {
-        let moved = async {
-            while self.local().fence.is_name_moving(name).await? {
-                self.note_name_awaited();
+    /// What has `name` in the bucket. If that is passing to another image, this waits for the new one.
+    async fn read_image(&self, name: &Name, deadline: Instant) -> Result<Option<ImageInfo>> {
+        while !is_hidden(name) {
+            let found = match self.local().replica.read(&LogName::image(name), deadline).await {
+                Err(error) if error.code == Code::NotFound => None,
+                record => info(name, &record?),
+            };
+            if found.as_ref().is_some_and(|it| it.is_ready) || self.is_free(name, deadline).await? {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether no ready image has `name`, once it is not passing from one to another.
+    async fn is_free(&self, name: &Name, deadline: Instant) -> Result<bool> {
+        let settled = async {
+            loop {
+                match self.local().fence.name_state(name).await? {
+                    NameState::Moving => self.note_name_awaited(),
+                    state => return Ok(state == NameState::Free),
+                }
                 self.env().sleep(RETRY_INTERVAL).await;
             }
-            Ok(())
         };
         let late = |_| Code::Unavailable.because(format!("image {name} is being replaced"));
-        self.env().timeout_at(deadline, Box::pin(moved)).await.map_err(late)?
-    }
-
-    async fn stored_image_now(&self, name: &Name) -> Result<ImageInfo> {
-        let log = LogName::image(name);
-        let record = self.local().replica.look_up(&log, self.deadline()).await?;
-        info(name, &record).ok_or_else(|| not_found(&log))
-    }
-
-    /// Every image that the caller may use, by name, as the bucket has them.
-    pub async fn images(&self) -> Result<Vec<ImageInfo>> {
-        self.images_beginning("").await
-    }
-
-    /// Those whose names begin with `start`.
-    pub async fn images_beginning(&self, start: &str) -> Result<Vec<ImageInfo>> {
-        let Some(project) = &self.project else { return self.stored_images(start, |_| true).await };
-        let own_start = format!("{}{start}", project.space());
-        let (operators, own) = futures::try_join!(
-            self.stored_images(start, |name| name.project().is_none()),
-            self.stored_images(&own_start, |_| true)
-        )?;
-        let mut by_name = BTreeMap::new();
-        by_name.extend(
-            operators.into_iter().chain(own).map(|it| (it.name.unqualified(), self.as_shown(it))),
-        );
-        Ok(by_name.into_values().collect())
-    }
-
-    /// The images whose stored names begin with `start`, and are `wanted`.
-    pub(super) async fn stored_images(
-        &self,
-        start: &str,
-        wanted: fn(&Name) -> bool,
-    ) -> Result<Vec<ImageInfo>> {
-        let (local, deadline, deleted) =
-            (self.local(), self.deadline(), &self.state.deleted_images);
-        local.replica.budgets.spend_host_lookup(self.env().now())?;
-        let read = |(name, last): (Name, Listed)| {
-            let local = &local;
-            async move {
-                match local.replica.read(&LogName::image(&name), deadline).await {
-                    Ok(record) => return Ok(info(&name, &record)),
-                    Err(error) if error.code == Code::NotFound => {
-                        deleted.0.lock().insert(name, last);
-                    }
-                    Err(error) if error.code == Code::Damaged => {}
-                    Err(error) => return Err(error),
-                }
-                Ok(None)
-            }
-        };
-        let listed = async {
-            let mut names = local.fence.image_names(start).await?;
-            deleted.remove_from(start, &mut names);
-            names.retain(|name, _| wanted(name));
-            let images = stream::iter(names).map(read).buffered(IMAGES_READ_AT_ONCE);
-            images.try_filter_map(|image| ready(Ok(image))).try_collect().await
-        };
-        let late = |_| Code::Unavailable.because("the bucket is not answering");
-        self.env().timeout_at(deadline, listed).await.map_err(late)?
+        self.env().timeout_at(deadline, Box::pin(settled)).await.map_err(late)?
     }
 
     /// Deletes an image of the caller's own. Its machines are not affected.
     pub async fn delete_image(&self, name: &Name) -> Result<()> {
-        self.delete_image_born(name, None).await
-    }
-
-    /// The same, but with a `birth` it spares any other image of the name.
-    pub async fn delete_image_born(&self, name: &Name, birth: Option<Birth>) -> Result<()> {
         let name = &self.stored_name(name)?;
         let (local, log) = (self.local(), LogName::image(name));
         let deadline = self.deadline();
         let deleted = async move {
             let tombstone = local
                 .fence
-                .delete_image_born(&log.name, birth, deadline)
+                .delete_image(&log.name, deadline)
                 .await?
                 .ok_or_else(|| not_found(&log))?;
-            local.gossip().publish(tombstone.row(&log));
-            if let roost_fence::record::State::Tombstone(tombstone) = tombstone.state {
-                tombstone.birth.into_iter().for_each(|birth| {
-                    collect_deleted(&local.env, &local.fence, log.clone(), birth.position)
-                });
-            }
+            announce(&local, &log, &tombstone);
             Ok(())
         };
         self.or_delete_damaged(self.see_through(deleted).await, LogName::image(name), deadline)
@@ -261,9 +199,19 @@ impl Node {
         self.state.images.1.notify_one();
     }
 
-    /// Tells the fleet of an image that has been made here.
-    pub fn announce_image(&self, name: &Name, ready: &Record) {
-        self.host.gossip.publish(ready.row(&LogName::image(name)));
+    /// Tells the fleet of an image that has been made ready here, or has been deleted.
+    pub fn announce_image(&self, name: &Name, record: &Record) {
+        announce(&self.local(), &LogName::image(name), record);
+    }
+
+    /// What a build's record calls the host that is at work on it.
+    pub fn builder_id(&self) -> IncarnationId {
+        self.local().id()
+    }
+
+    /// Whether that host's lease is known to have ended.
+    pub fn has_builder_ended(&self, builder: IncarnationId) -> bool {
+        self.host.gossip.has_ended(builder)
     }
 
     /// Makes a checkpoint of this `id`, and returns as much of it as a machine with no volume can use.
@@ -289,10 +237,12 @@ impl Node {
         Ok((machine.settings.clone(), snapshot))
     }
 
-    /// What a new machine with these settings starts from, unless it is a probe.
+    /// What a new machine with these settings starts from, unless it is a probe. With a `build`, it
+    /// refuses an image of any other.
     pub(crate) async fn start_from_image(
         &self,
         settings: &Settings,
+        build: Option<[u8; 16]>,
         deadline: Instant,
     ) -> Result<Option<(Forked, ImageEntry)>> {
         if settings.needs() == Drivers::NONE {
@@ -300,6 +250,9 @@ impl Node {
         }
         let (name, refuse) = (&settings.image, |why| Err(Code::Unprocessable.because(why)));
         let (image, entry) = self.ready_image(name, deadline).await?;
+        if build.is_some_and(|build| image.build.unwrap_or_default() != build) {
+            return refuse(format!("image {name} is no longer of that build"));
+        }
         let least_mib = image.shape.disk_mib;
         if settings.disk_mib < least_mib {
             return refuse(format!("image {name} needs a disk_mib of {least_mib} or more"));
@@ -344,13 +297,15 @@ impl Node {
 
     /// The image that has `name`. If that is passing to another image, this waits for the new one.
     async fn ready_image(&self, name: &Name, deadline: Instant) -> Result<(Image, ImageEntry)> {
-        let found = self.ready_image_now(name, deadline).await;
-        let is_absent = found.as_ref().is_err_and(|error| error.code == Code::Unprocessable);
-        if !is_absent || self.host.gossip.get(&LogName::image(name)).is_none() {
-            return found;
+        loop {
+            let found = self.ready_image_now(name, deadline).await;
+            let is_absent = found.as_ref().is_err_and(|error| error.code == Code::Unprocessable);
+            let may_move =
+                || !is_hidden(name) && self.host.gossip.get(&LogName::image(name)).is_some();
+            if !is_absent || !may_move() || self.is_free(name, deadline).await? {
+                return found;
+            }
         }
-        self.until_moved(name, deadline).await?;
-        Box::pin(self.ready_image_now(name, deadline)).await
     }
 
     async fn ready_image_now(&self, name: &Name, deadline: Instant) -> Result<(Image, ImageEntry)> {

@@ -46,7 +46,7 @@ use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 pub use self::create::Naming;
 pub use self::hosts::{HostInfo, HostStatus};
 pub use self::images::ImageInfo;
-use self::images::{DeletedImages, KnownImages};
+use self::images::{KnownImages, ListedImages};
 pub use self::profiles::Extras;
 use self::projects::Projects;
 pub use self::projects::{ProjectInfo, ProjectUsage};
@@ -108,7 +108,7 @@ pub(crate) struct NodeState {
     projects: Projects,
     readers: events::Readers,
     images: KnownImages,
-    deleted_images: DeletedImages,
+    listed_images: ListedImages,
 }
 
 /// The machine that a call is on.
@@ -142,7 +142,7 @@ impl Node {
             projects: Projects::default(),
             readers: events::Readers::default(),
             images: KnownImages::default(),
-            deleted_images: DeletedImages::default(),
+            listed_images: ListedImages::default(),
         };
         Self {
             host,

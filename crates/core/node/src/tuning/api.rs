@@ -26,6 +26,8 @@ pub const HINTS_LAST: Duration = Duration::from_secs(8);
 pub const IMAGES_READ_AT_ONCE: usize = 32;
 /// How many ready images a host remembers.
 pub const MAX_KNOWN_IMAGES: usize = 256;
+/// For how many names a host remembers what a list of images has found. Each takes about 500 bytes.
+pub const MAX_LISTED_IMAGES: usize = 200_000;
 
 // Lists.
 

@@ -140,7 +140,8 @@ pub async fn create(
     call.node.check_storage(call.node.project()).await?;
     let recipe = call.node.off_thread(move |_| new.recipe()).await??;
     api.in_time(&call.node, builds.check(&order, &recipe)).await?;
-    let begin = async move { builds.start(builds.order(order).await?, recipe).await };
+    let waiting = api.in_time(&call.node, builds.order(order)).await?;
+    let begin = async move { builds.start(waiting, recipe).await };
     let build = api.see_through(&call.node, begin).await?;
     Ok((StatusCode::ACCEPTED, Json(Image::during(&call.node, &build, None))))
 }

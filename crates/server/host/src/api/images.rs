@@ -122,14 +122,14 @@ pub async fn list(
     page: Page,
 ) -> Reply<Json<Images>> {
     let under_way = api.in_time(&call.node, api.builds(&call.node).under_way()).await?;
-    let stored = call.node.images().await?.into_iter();
-    let mut all = BTreeMap::from_iter(stored.map(|it| (it.name.clone(), Image::from(it))));
-    for build in under_way {
-        let stored = all.remove(&call.node.shown_name(&build.order.name()));
-        let image = Image::during(&call.node, &build, stored);
-        all.insert(image.name.clone(), image);
-    }
     let list = async |after: Option<Name>, limit| {
+        let stored = call.node.images(after.as_ref(), limit).await?.into_iter();
+        let mut all = BTreeMap::from_iter(stored.map(|it| (it.name.clone(), Image::from(it))));
+        for build in under_way {
+            let stored = all.remove(&call.node.shown_name(&build.order.name()));
+            let image = Image::during(&call.node, &build, stored);
+            all.insert(image.name.clone(), image);
+        }
         let later = all.into_values().filter(|image| Some(&image.name) > after.as_ref());
         Ok(later.take(limit).collect())
     };
@@ -172,15 +172,17 @@ pub async fn delete(
     call: ProjectCall,
     InPath(path): InPath<Named>,
 ) -> Reply<StatusCode> {
-    api.delete_image(&call.node, &path.name).await?;
-    Ok(StatusCode::NO_CONTENT)
+    match api.delete_image(&call.node, &path.name).await? {
+        true => Ok(StatusCode::NO_CONTENT),
+        false => Err(Code::NotFound.because(format!("there is no image {}", path.name)).into()),
+    }
 }
 
 impl Api {
     /// The builds, confined as `node` is.
     pub(super) fn builds(&self, node: &Node) -> Builds {
         let all = self.builds.get().expect("the API gets its builds before its node");
-        all.clone().for_project(node.project().cloned())
+        all.clone().for_caller(node)
     }
 
     /// Waits for reads of the bucket for as long as the call may.
@@ -208,18 +210,10 @@ impl Api {
         })
     }
 
-    pub(super) async fn delete_image(&self, node: &Node, name: &Name) -> Result<()> {
-        let name = &node.stored_name(name)?;
-        let (builds, owned) = (self.builds(node), name.clone());
-        let build = self.in_time(node, builds.latest(name)).await?;
-        let unfinished = build.filter(|build| build.phase != Phase::Ready).map(|build| build.id);
-        if let Some(id) = unfinished {
-            self.see_through(node, async move { builds.forget(&owned, id).await }).await?;
-        }
-        match node.delete_image(name).await {
-            Err(error) if unfinished.is_some() && error.code == Code::NotFound => Ok(()),
-            Err(error) if unfinished.is_some() => Err(error.after_possible_effect()),
-            deleted => deleted,
-        }
+    /// Says whether there was an image, or a build of one.
+    pub(super) async fn delete_image(&self, node: &Node, name: &Name) -> Result<bool> {
+        let (builds, name, deadline) =
+            (self.builds(node), node.stored_name(name)?, node.deadline());
+        self.see_through(node, async move { builds.delete_image(&name, deadline).await }).await
     }
 }

@@ -1,12 +1,16 @@
 //! Projects, and their quotas. These calls are only the operator's.
 
+use std::sync::Arc;
+
 use axum::Json;
+use axum::extract::State;
 use http::StatusCode;
 use roost_node::{ProjectInfo, Quotas};
 use roost_types::Name;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
+use super::Api;
 use super::extract::{Call, IdempotencyKey, InPath, Input, Named, Page, Reply};
 use crate::error::ErrorBody;
 
@@ -100,6 +104,7 @@ pub struct Projects {
         (status = 201, description = "It is durable", body = Project),
         (status = 409, description = "The name is taken", body = ErrorBody)))]
 pub async fn create(
+    State(api): State<Arc<Api>>,
     call: Call,
     IdempotencyKey(key): IdempotencyKey,
     Input(new): Input<NewProject>,
@@ -110,7 +115,8 @@ pub async fn create(
         stored_mib: new.max_stored_mib.map(u64::from),
         keep_awake_s: new.max_keep_awake_s.map(u64::from),
     };
-    call.node.create_project(&new.name, quotas, key.as_deref()).await?;
+    let builds = api.builds(&call.node).for_project(Some(new.name.clone()));
+    call.node.create_project_with(&new.name, quotas, key.as_deref(), builds.clear()).await?;
     Ok((StatusCode::CREATED, Json(ProjectInfo { name: new.name, quotas }.into())))
 }
 
@@ -155,7 +161,12 @@ pub async fn update(
     responses(
         (status = 204, description = "It is gone, and its tokens are revoked. Its usage is kept"),
         (status = 409, description = "It has machines, volumes or images", body = ErrorBody)))]
-pub async fn delete(call: Call, InPath(path): InPath<Named>) -> Reply<StatusCode> {
-    call.node.delete_project(&path.name).await?;
+pub async fn delete(
+    State(api): State<Arc<Api>>,
+    call: Call,
+    InPath(path): InPath<Named>,
+) -> Reply<StatusCode> {
+    let builds = api.builds(&call.node).for_project(Some(path.name.clone()));
+    call.node.delete_project_with(&path.name, || builds.refuse_if_in_use(), builds.clear()).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -145,7 +145,7 @@ impl Build {
     async fn bring(&self, agent: &Agent, files: &Incoming) -> anyhow::Result<()> {
         match files {
             Incoming::Upload(upload) => {
-                receive(agent, StreamReader::new(self.shop.records.read(upload)), false).await
+                receive(agent, StreamReader::new(self.shop.read_upload(upload)), false).await
             }
             Incoming::Text(name, text) => {
                 receive(agent, tar_of(name, text.len() as u64, text.as_bytes())?, false).await

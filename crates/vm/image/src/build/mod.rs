@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use anyhow::Context;
-use roost_fence::image::HIDDEN;
+use roost_fence::image::{HIDDEN, NotBegun};
 use roost_fence::record::Image;
 use roost_types::{Pairs, Shape};
 use tokio::time::{sleep, timeout};
@@ -63,7 +63,15 @@ pub async fn begin_hidden(
 impl Build {
     /// A panic over its recipe, or over what a registry or its guest answers, fails only this build.
     pub async fn run(&self) -> anyhow::Result<Stored> {
-        roost_driver::panics::contain_call_async(Box::pin(self.run_stages())).await?
+        let run = || roost_driver::panics::contain_call_async(Box::pin(self.run_stages()));
+        match run().await? {
+            // The cache keeps its steps for it, but a named image may be replaced before it is forked.
+            Err(error) if error.downcast_ref() == Some(&NotBegun::ParentGone) => {
+                self.log.say("Beginning again, since an image that it starts from has gone");
+                run().await?
+            }
+            outcome => outcome,
+        }
     }
 
     async fn run_stages(&self) -> anyhow::Result<Stored> {
@@ -121,6 +129,8 @@ impl Build {
             owned_bytes: None,
             used_unix_ms: self.shop.records.now_unix_ms(),
             defaults: defaults.clone(),
+            users: vec![self.id],
+            is_dropped: false,
         }
     }
 

@@ -40,12 +40,8 @@ impl Build {
     /// `ends` are those of the stages before it.
     pub(super) async fn start_of(&self, source: &Source, ends: &[Point]) -> anyhow::Result<Point> {
         let titled = async |text: &str| match Title::parse(text) {
-            Ok(title) if title.validate_for_image().is_ok() => {
-                let (own, operators) = (self.order.scope.name_of(&title), title.name());
-                match self.shop.find_named(&own).await? {
-                    None if own != operators => self.shop.find_named(&operators).await,
-                    found => Ok(found),
-                }
+            Ok(title) => {
+                self.shop.retried(|| self.shop.find_titled(&self.order.scope, &title)).await
             }
             _ => Ok(None),
         };
@@ -66,14 +62,15 @@ impl Build {
     }
 
     pub(super) async fn upload(&self, name: &str) -> anyhow::Result<Upload> {
-        let upload = self.shop.records.upload(&self.order.scope, name).await?;
+        let upload =
+            self.shop.retried(|| self.shop.records.upload(&self.order.scope, name)).await?;
         upload.context("its files have not been uploaded, or have expired")
     }
 
     async fn pull(&self, reference: &str) -> anyhow::Result<Point> {
         self.log.say(format!("Pulling {reference}"));
         let pulled = async {
-            self.shop.base().await?;
+            self.shop.retried(|| self.shop.base()).await?;
             let pull = Pull::begin(&self.rules, reference, self.recipe.login.as_ref()).await?;
             self.convert(Input::Pull(&pull)).await
         };
@@ -135,7 +132,7 @@ impl Build {
     }
 
     async fn convert(&self, input: Input<'_>) -> anyhow::Result<Point> {
-        let base = self.shop.base().await?;
+        let base = self.shop.retried(|| self.shop.base()).await?;
         let (identity, bytes) = match &input {
             Input::Pull(pull) => (&*pull.digest, pull.bytes()),
             Input::Upload(upload) => (&*upload.identity, upload.bytes),
@@ -147,7 +144,8 @@ impl Build {
         let programs = (base.image.birth, crate::own_programs::version());
         let key = Key::default().then(&("files", identity, shape.disk_mib, programs));
         if !self.recipe.skips_cache
-            && let Some((stored, defaults)) = self.shop.cached(&self.order.scope, key).await?
+            && let Some((stored, defaults)) =
+                self.shop.cached(&self.order.scope, key, self.id).await?
             && stored.image.ancestors < MAX_DONORS_ANCESTORS
         {
             self.log.say("Its files are in the bucket already");
@@ -195,7 +193,7 @@ impl Build {
             }
             Input::Upload(upload) => {
                 let mut file = tokio::fs::File::create(workspace.join(ARCHIVE)).await?;
-                let mut parts = self.shop.records.read(upload);
+                let mut parts = self.shop.read_upload(upload);
                 while let Some(part) = parts.try_next().await? {
                     file.write_all(&part).await.context("cannot keep it on the host's disk")?;
                 }
@@ -208,9 +206,9 @@ impl Build {
 
     /// It may be one of the operator's, since a donor lends only the chunks that a build has itself.
     async fn image_with_layer(&self, key: Key) -> roost_types::Result<Option<(Stored, Defaults)>> {
-        match self.shop.cached(&self.order.scope, key).await? {
+        match self.shop.cached(&self.order.scope, key, self.id).await? {
             None if self.order.scope.project.is_some() => {
-                self.shop.cached(&Scope::default(), key).await
+                self.shop.cached(&Scope::default(), key, self.id).await
             }
             own => Ok(own),
         }

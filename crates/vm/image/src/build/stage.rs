@@ -129,7 +129,7 @@ impl Build {
         let key = point.key.then(action);
         let cached = match point.skips_cache || machine.is_running() {
             true => None,
-            false => self.shop.cached(&self.order.scope, key).await?,
+            false => self.shop.cached(&self.order.scope, key, self.id).await?,
         };
         let is_cached = cached.is_some();
         let (stored, defaults) = match cached {

@@ -4,27 +4,30 @@
 //! | --- | --- |
 //! | `records/<id>` | a [`BuildRecord`] |
 //! | `untidy/<id>` | nothing. It is there while the build may have left something behind |
-//! | `latest/<name>` | the id of the last build that was begun for an image's name |
+//! | `claims/<name>` | the [`claims`] of the builds that may yet give their image this name |
+//! | `latest/<name>` | the id of the build whose state an image's name shows |
 //! | `logs/<id>/<line>` | the lines of a build's [`log`], from that one on |
 //! | `steps/<scope>/<key>` | one of the cached [`steps`] |
 //! | `files/<scope>/<name>`, `parts/<id>/<number>` | one of the [`uploads`], and its bytes |
 //!
 //! All but the parts are JSON. No ready image depends on any of them.
 
+pub mod claims;
 pub mod log;
 pub mod steps;
 pub mod uploads;
 
 use roost_fence::{FenceError, json};
+use roost_node::ProjectLife;
 use roost_store::{Bucket, Class, Condition, ETag, Part, StoreError};
-use roost_types::{Code, Name, Result};
+use roost_types::{Code, IncarnationId, Name, Result};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
 use uuid::Uuid;
 
 use crate::names::{Scope, Title};
 use crate::recipe::Sizes;
-use crate::tuning::{NAMING_SILENCE_LIMIT, SILENCE_LIMIT, UPDATE_ATTEMPTS};
+use crate::tuning::UPDATE_ATTEMPTS;
 
 const CLASS: Class = Class::Waiting;
 
@@ -52,6 +55,10 @@ impl Order {
     pub fn name(&self) -> Name {
         self.scope.name_of(&self.titles[0])
     }
+
+    pub(crate) fn names(&self) -> Vec<Name> {
+        self.titles.iter().map(|title| self.scope.name_of(title)).collect()
+    }
 }
 
 /// How a build is getting on. It has neither the build's recipe nor its passwords.
@@ -71,6 +78,13 @@ pub struct BuildRecord {
     pub(crate) uploads: Vec<String>,
     /// The machine that it makes a checkpoint of, which goes too.
     pub(crate) checkpoint_of: Option<Name>,
+    /// False if an older release wrote it, which makes no [`claims`] and leaves out the rest too.
+    #[serde(default)]
+    pub(crate) has_claims: bool,
+    /// The host that is at work on it, unless a command is.
+    pub(crate) builder: Option<IncarnationId>,
+    /// Which of the projects that have had its project's name has ordered it.
+    pub(crate) project_life: Option<ProjectLife>,
 }
 
 /// A build goes through these in order, and may fail in any.
@@ -147,13 +161,6 @@ impl Records {
 
     pub fn new_id(&self) -> Uuid {
         uuid::Builder::from_unix_timestamp_millis(self.now_unix_ms(), &rand::random()).into_uuid()
-    }
-
-    /// Whether the host of a build seems to be gone.
-    pub fn is_abandoned(&self, record: &BuildRecord) -> bool {
-        let limit =
-            if record.phase == Phase::Building { SILENCE_LIMIT } else { NAMING_SILENCE_LIMIT };
-        record.phase.is_under_way() && self.is_older(record.updated_unix_ms, limit)
     }
 
     /// An object and its version. One that is damaged has a version, and no value.

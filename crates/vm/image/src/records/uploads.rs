@@ -3,7 +3,7 @@
 
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use roost_store::{Class, Condition, Part};
+use roost_store::{Class, Condition, Part, StoreError};
 use roost_types::{Code, Result};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -11,6 +11,7 @@ use uuid::Uuid;
 use super::{Records, failed, whole_key};
 use crate::names::Scope;
 use crate::tuning::{MAX_SOURCE_BYTES, PART_BYTES, PARTS_AT_ONCE, UPLOAD_PART_TIMEOUT};
+use crate::workshop::Workshop;
 
 /// It must not hold up the calls that clients wait for.
 const BULK: Class = Class::Suspend;
@@ -102,19 +103,30 @@ impl Records {
         Ok(upload.filter(|it| it.bytes <= MAX_SOURCE_BYTES))
     }
 
-    /// The bytes of an upload.
-    pub fn read(&self, upload: &Upload) -> stream::BoxStream<'_, std::io::Result<Bytes>> {
-        let read = move |key: String| async move {
-            let part = self.bucket.get(&whole_key(&key), Part::Whole, BULK).await;
-            let lost = |error| format!("cannot read what was uploaded: {}", failed(error));
-            part.map(|part| part.bytes).map_err(|error| std::io::Error::other(lost(error)))
-        };
-        stream::iter(upload.parts()).map(read).buffered(PARTS_AT_ONCE).map(upload.checker()).boxed()
-    }
-
     pub async fn delete_upload(&self, scope: &Scope, name: &str) -> Result<()> {
         let Some(upload) = self.upload(scope, name).await? else { return Ok(()) };
         self.delete(&[upload.parts(), vec![file_key(scope, name)]].concat()).await
+    }
+}
+
+impl Workshop {
+    /// The bytes of an upload.
+    pub(crate) fn read_upload(
+        &self,
+        upload: &Upload,
+    ) -> stream::BoxStream<'_, std::io::Result<Bytes>> {
+        let read = move |key: String| async move {
+            let key = whole_key(&key);
+            let get = || async {
+                match self.records.bucket.get(&key, Part::Whole, BULK).await {
+                    Err(StoreError::NotFound) => Err(Code::NotFound.because("it has expired")),
+                    part => part.map(|part| part.bytes).map_err(failed),
+                }
+            };
+            let lost = |error| format!("cannot read what was uploaded: {error}");
+            self.retried(get).await.map_err(|error| std::io::Error::other(lost(error)))
+        };
+        stream::iter(upload.parts()).map(read).buffered(PARTS_AT_ONCE).map(upload.checker()).boxed()
     }
 }
 

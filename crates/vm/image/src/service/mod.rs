@@ -1,23 +1,30 @@
 //! Builds, as a host's API sees them: beginning one, asking after it, and giving it up.
 //!
 //! A build runs on the host that was asked for it, on threads of its own. [`supervision`] keeps its
-//! record up to date and gives its image a name, and [`sweep`] removes what has expired.
+//! record up to date, [`naming`] gives its image a name, [`silence`] ends it if its host is lost, and
+//! [`sweep`] removes what has expired.
 
+mod naming;
+mod projects;
+mod silence;
 pub(crate) mod supervision;
 mod sweep;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use roost_fence::record::Image;
+use roost_node::{FairLimit, Node};
 use roost_store::ETag;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Drivers, Name, Result};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use uuid::Uuid;
 
 use crate::build::{Build, begin_hidden};
@@ -27,7 +34,7 @@ use crate::records::log::{Line, Log};
 use crate::records::{BuildRecord, Order, Phase, date_of, no_build};
 use crate::registry::Rules;
 use crate::tuning::{
-    BUILDS_AT_ONCE, KEEP_RECORDS_FOR, MAX_BUILDS_PER_HOST, MAX_TITLES, READS_AT_ONCE,
+    ACCEPTED_BUILDS, BUILD_TIMEOUT, KEEP_RECORDS_FOR, MAX_TITLES, READS_AT_ONCE, RUNNING_BUILDS,
 };
 use crate::workshop::{Stored, Workshop};
 
@@ -36,12 +43,22 @@ use crate::workshop::{Stored, Workshop};
 pub struct Builds {
     /// Whose builds, uploads and cached steps this handle is about. The operator's sees all builds.
     scope: Scope,
+    /// The handle of the call that this one was made for.
+    caller: Option<Node>,
+    /// The silent builds that this host is watching.
+    watched: Arc<Mutex<BTreeSet<Uuid>>>,
     shop: Arc<Workshop>,
     rules: Rules,
     threads: Handle,
-    /// Each has a permit for every build that may be running, or waiting to.
-    running: Arc<Semaphore>,
-    accepted: Arc<Semaphore>,
+    /// The builds of each project that are running, and those together with the ones that wait.
+    running: Arc<FairLimit<Option<Name>>>,
+    accepted: Arc<FairLimit<Option<Name>>>,
+}
+
+/// An image, and the build that is to give it more titles.
+pub struct Tagging {
+    first: Image,
+    waiting: BuildRecord,
 }
 
 fn latest_key(name: &Name) -> String {
@@ -51,14 +68,26 @@ fn latest_key(name: &Name) -> String {
 impl Builds {
     /// All that takes long is done on `threads`.
     pub fn new(shop: Workshop, rules: Rules, threads: Handle) -> Self {
-        let [running, accepted] =
-            [BUILDS_AT_ONCE, MAX_BUILDS_PER_HOST].map(|it| Semaphore::new(it).into());
-        Self { scope: Scope::default(), shop: shop.into(), rules, threads, running, accepted }
+        Self {
+            scope: Scope::default(),
+            caller: None,
+            watched: Arc::default(),
+            shop: Arc::new(shop.retrying_for(BUILD_TIMEOUT)),
+            rules,
+            threads,
+            running: FairLimit::new(RUNNING_BUILDS).into(),
+            accepted: FairLimit::new(ACCEPTED_BUILDS).into(),
+        }
     }
 
     /// The same handle, confined to `project` if that is given.
     pub fn for_project(self, project: Option<Name>) -> Self {
         Self { scope: Scope { project }, ..self }
+    }
+
+    /// The same handle, for a call that is made through `node`, and confined as that is.
+    pub fn for_caller(self, node: &Node) -> Self {
+        Self { caller: Some(node.clone()), ..self.for_project(node.project().cloned()) }
     }
 
     fn sees(&self, build: &BuildRecord) -> bool {
@@ -77,7 +106,7 @@ impl Builds {
     /// Records a build that is to get its recipe later.
     pub async fn order(&self, order: Order) -> Result<BuildRecord> {
         self.check_order(&order).await?;
-        self.shop.record_order(order).await
+        self.shop.record_order(order, self.project_life().await?).await
     }
 
     async fn check_order(&self, order: &Order) -> Result<()> {
@@ -90,18 +119,22 @@ impl Builds {
         self.check_name(order, None).await.map(drop)
     }
 
-    /// Refuses an order whose name is taken. Returns the version of that name's `latest`.
-    async fn check_name(&self, order: &Order, own: Option<Uuid>) -> Result<Option<ETag>> {
+    /// Refuses an order whose name is taken. Returns that name's `latest`, and its version.
+    async fn check_name(
+        &self,
+        order: &Order,
+        own: Option<Uuid>,
+    ) -> Result<(Option<Uuid>, Option<ETag>)> {
         let (title, name) = (&order.titles[0], order.name());
         let (latest, version) = self.shop.records.get_with_version(&latest_key(&name)).await?;
         if order.replaces {
-            return Ok(version);
+            return Ok((latest, version));
         }
         // The build is looked at first, so that one which ends meanwhile is seen in its image.
         let other = self.read_if(latest.filter(|&latest| Some(latest) != own)).await?;
         let why = match other.is_some_and(|other| other.phase.is_under_way()) {
             true => format!("an image {title} is already being made"),
-            false if self.shop.find(&name).await?.is_none() => return Ok(version),
+            false if self.shop.find(&name).await?.is_none() => return Ok((latest, version)),
             false => format!("there is already an image {title}; `replace` moves its name"),
         };
         Err(Code::NameTaken.because(why))
@@ -134,24 +167,42 @@ impl Builds {
         let (shop, rules, running) = (self.shop.clone(), self.rules.clone(), self.running.clone());
         let (id, order) = (waiting.id, waiting.order.clone());
         let work = move |log: Arc<Log>| async move {
-            if running.available_permits() == 0 {
-                log.say("Waiting for this host's other builds");
-            }
-            let _turn = running.acquire().await?;
+            let project = || order.scope.project.clone();
+            let _turn = match running.acquire(project(), 1) {
+                Some(turn) => turn,
+                None => {
+                    log.say("Waiting for this host's other builds");
+                    running.wait_for(project(), 1).await
+                }
+            };
             Build { shop, rules, id, order, recipe, log, hidden_images: 0.into() }.run().await
         };
         self.launch(BuildRecord { uploads, checkpoint_of, ..waiting }, |log| work(log).boxed())
             .await
     }
 
-    /// Begins to give the image `of` the titles of `order` too. That boots nothing, and copies nothing.
-    pub async fn add_titles(&self, of: &Name, order: Order) -> Result<BuildRecord> {
-        let gone = || Code::NotFound.because("there is no such image");
-        let first: Image = self.shop.find(of).await?.ok_or_else(gone)?.fork();
-        let (waiting, shop) = (self.order(order).await?, self.shop.clone());
-        let id = waiting.id;
+    /// Records a build that is to give the image `of` these `titles` too.
+    pub async fn order_titles(&self, of: &Title, titles: Vec<Title>) -> Result<Tagging> {
+        let gone = || Code::NotFound.because(format!("there is no image {of}"));
+        let first = self.shop.find_titled(&self.scope, of).await?.ok_or_else(gone)?.fork();
+        Ok(Tagging {
+            first,
+            waiting: self.order(self.order_of(titles, true, Sizes::default())).await?,
+        })
+    }
+
+    /// Carries that out, which boots nothing and copies nothing. Returns the build that made the image.
+    pub async fn add_titles(&self, Tagging { first, waiting }: Tagging) -> Result<Uuid> {
+        let (shop, id, made_by) = (self.shop.clone(), waiting.id, first.build.unwrap_or_default());
         let work = async move { begin_hidden(&shop, id, 0, &first).await?.finish().await };
-        self.launch(waiting, |_| work.boxed()).await
+        self.launch(waiting, |_| work.boxed()).await?;
+        loop {
+            match self.read_if(Some(id)).await?.ok_or_else(|| no_build(id))?.phase {
+                Phase::Ready => return Ok(Uuid::from_bytes(made_by)),
+                Phase::Failed(failure) => return Err(Code::Interrupted.because(failure.message)),
+                _ => self.shop.env.sleep(SHORT_PAUSE).await,
+            }
+        }
     }
 
     async fn launch(
@@ -159,13 +210,18 @@ impl Builds {
         waiting: BuildRecord,
         work: impl FnOnce(Arc<Log>) -> BoxFuture<'static, anyhow::Result<Stored>>,
     ) -> Result<BuildRecord> {
-        let full = |_| Code::Overloaded.because("this host has too many builds; another may not");
-        let place = self.accepted.clone().try_acquire_owned().map_err(full)?;
+        let full = || Code::Overloaded.because("this host has too many builds; another may not");
+        let place =
+            self.accepted.acquire(waiting.order.scope.project.clone(), 1).ok_or_else(full)?;
         let (record, is_ours) = self.shop.take_order(&waiting).await?;
         if !is_ours {
             return Ok(record);
         }
-        let claimed = self.claim_name(&record).await;
+        let claimed = async {
+            self.keep_project_of(&record).await?;
+            self.become_latest(&record).await
+        }
+        .await;
         let log = Arc::new(Log::new(record.id, self.shop.records.clone()));
         let work = match claimed.clone() {
             Ok(()) => work(log.clone()),
@@ -185,15 +241,17 @@ impl Builds {
         claimed.map(|()| record)
     }
 
-    /// Makes a build its name's latest. Of several that do not replace, only one becomes that.
-    async fn claim_name(&self, build: &BuildRecord) -> Result<()> {
-        let key = latest_key(&build.order.name());
-        if build.order.replaces {
-            return self.shop.records.put(&key, &build.id).await;
-        }
+    /// Makes a build its name's latest, unless a later one is. Of several that do not replace, only one
+    /// becomes that.
+    async fn become_latest(&self, build: &BuildRecord) -> Result<()> {
+        let (records, name) = (&self.shop.records, build.order.name());
         loop {
-            let version = self.check_name(&build.order, Some(build.id)).await?;
-            if self.shop.records.swap(&key, version, &build.id).await? {
+            let (latest, version) = self.check_name(&build.order, Some(build.id)).await?;
+            let mut later =
+                records.claims(&name).await?.builds.into_iter().skip_while(|&it| it != build.id);
+            if later.any(|it| Some(it) == latest)
+                || records.swap(&latest_key(&name), version, &build.id).await?
+            {
                 return Ok(());
             }
         }
@@ -201,28 +259,18 @@ impl Builds {
 
     /// A build, wherever it runs. If its host has fallen silent, this host sees it to its end.
     pub async fn read(&self, id: Uuid) -> Result<BuildRecord> {
-        self.read_if(Some(id)).await?.ok_or_else(|| no_build(id))
+        let (build, life) = futures::try_join!(self.read_if(Some(id)), self.project_life())?;
+        let is_own =
+            |it: &BuildRecord| life.zip(it.project_life).is_none_or(|(own, its)| own == its);
+        build.filter(is_own).ok_or_else(|| no_build(id))
     }
 
     async fn read_if(&self, id: Option<Uuid>) -> Result<Option<BuildRecord>> {
         let (records, Some(id)) = (&self.shop.records, id) else { return Ok(None) };
-        let record = records.build(id).await?.filter(|build| self.sees(build));
-        if !record.as_ref().is_some_and(|record| records.is_abandoned(record)) {
-            return Ok(record);
+        match records.build(id).await?.filter(|build| self.sees(build)) {
+            Some(build) if self.is_silent(&build) => self.attend_to(build).await.map(Some),
+            build => Ok(build),
         }
-        let take = |record: &mut BuildRecord| {
-            let is_abandoned = records.is_abandoned(record);
-            if is_abandoned && record.phase == Phase::Building {
-                record.phase = Phase::failed("the host that was making it has stopped; try again");
-            }
-            is_abandoned
-        };
-        let (record, is_ours) = records.update(id, take).await?;
-        if is_ours {
-            let (shop, record) = (self.shop.clone(), record.clone());
-            self.threads.spawn(async move { shop.conclude(record).await });
-        }
-        Ok(Some(record))
     }
 
     /// The last build that was begun for `name`, unless that has expired or been forgotten.
@@ -237,27 +285,6 @@ impl Builds {
         );
         let all: Vec<_> = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await?;
         Ok(all.into_iter().flatten().filter(|build| build.phase.is_under_way()).collect())
-    }
-
-    /// Stops a build, and has `name` forget it if it is still that name's latest.
-    pub async fn forget(&self, name: &Name, id: Uuid) -> Result<()> {
-        let (records, key) = (&self.shop.records, latest_key(name));
-        let (latest, version) = records.get_with_version(&key).await?;
-        let stop = |build: &mut BuildRecord| {
-            let is_building = build.phase == Phase::Building;
-            if is_building {
-                build.phase = Phase::failed("it was deleted while it was being made");
-            }
-            is_building
-        };
-        match records.update(id, stop).await?.0.phase {
-            Phase::Naming(_) => {
-                Err(Code::Unavailable.because(format!("image {name} is nearly ready")))
-            }
-            Phase::Ready => Ok(()),
-            _ if latest != Some(id) => Ok(()),
-            _ => records.swap(&key, version, &()).await.map(drop),
-        }
     }
 
     /// At most so many lines of a build's log, after the first `offset`.

@@ -4,13 +4,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
 use roost_types::Result;
 
 use super::Builds;
 use crate::records::steps::{CachedStep, SUPERSEDED};
 use crate::records::uploads::Upload;
-use crate::records::{date_of, id_in};
+use crate::records::{Phase, date_of, id_in};
 use crate::tuning::{
     KEEP_RECORDS_FOR, KEEP_STEPS_FOR, MAX_CACHED_BYTES, MAX_CACHED_STEPS, READS_AT_ONCE,
     SWEEP_INTERVAL,
@@ -44,29 +45,33 @@ impl Builds {
         });
     }
 
-    /// Begins to empty its scope's cache of steps. Images keep what they need of those.
+    /// Begins to empty its scope's cache, but for the steps that builds under way are using. Images keep
+    /// what they need of the others.
     pub async fn prune(&self) -> Result<()> {
-        let mut keys = self.shop.records.list(&format!("steps/{}/", self.scope.folder())).await?;
-        keys.extend(self.shop.records.list(SUPERSEDED).await?);
-        let builds = self.clone();
-        self.threads.spawn(async move {
-            for (key, step) in builds.read_steps(keys).await? {
-                // The others lead to images that have names, and cost nothing.
-                if step.owned_bytes.is_some() {
-                    builds.drop_step(key, &step).await?;
-                }
-            }
-            Result::<()>::Ok(())
-        });
+        let (builds, keys) = (self.clone(), self.keys_of_steps().await?);
+        // The other entries lead to images that have names, and cost nothing.
+        self.threads
+            .spawn(async move { builds.drop_steps(keys, |it| it.owned_bytes.is_some()).await });
         Ok(())
+    }
+
+    pub(super) async fn keys_of_steps(&self) -> Result<Vec<String>> {
+        let (records, folder) = (&self.shop.records, self.scope.folder());
+        let mut keys = records.list(&format!("steps/{folder}/")).await?;
+        keys.extend(records.list(&format!("{SUPERSEDED}{folder}/")).await?);
+        Ok(keys)
     }
 
     pub(super) async fn sweep(&self) -> Result<()> {
         let (records, mut expired, mut steps) = (&self.shop.records, Vec::new(), Vec::new());
         let has_expired = |id| records.is_older(date_of(id), KEEP_RECORDS_FOR);
+        let mut silent = self.under_way().await?;
+        silent.retain(|build| self.is_silent(build));
+        join_all(Vec::from_iter(silent.iter().map(|build| self.watch(build)))).await;
         let mut unfinished = Vec::new();
         for id in records.untidy().await? {
             let tidied = match self.read_if(Some(id)).await? {
+                Some(it) if it.phase.is_under_way() => None,
                 Some(it) if !records.is_older(it.updated_unix_ms, SWEEP_INTERVAL / 2) => None,
                 Some(build) => self.shop.tidy(&build).await.ok(),
                 None => self.shop.delete_uncached(id).await.ok(),
@@ -94,8 +99,9 @@ impl Builds {
         }
         records.delete(&expired).await?;
 
-        let mut steps = self.read_steps(steps).await?;
+        let mut steps = self.read_steps(steps).await;
         steps.sort_by_key(|(_, step)| Reverse(step.used_unix_ms));
+        let mut outcome = Ok(());
         let mut totals = BTreeMap::<String, (usize, u64)>::new();
         for (key, step) in steps {
             let (count, bytes) = totals.entry(key.split('/').take(2).collect()).or_default();
@@ -103,37 +109,62 @@ impl Builds {
             let kept_for =
                 if key.starts_with(SUPERSEDED) { SWEEP_INTERVAL } else { KEEP_STEPS_FOR };
             let fits = *count <= MAX_CACHED_STEPS && *bytes <= MAX_CACHED_BYTES;
-            if !fits || records.is_older(step.used_unix_ms, kept_for) {
-                self.drop_step(key, &step).await?;
+            if !fits || step.is_dropped || records.is_older(step.used_unix_ms, kept_for) {
+                let is_unused = |it: &CachedStep| it.used_unix_ms == step.used_unix_ms;
+                let dropped = match self.drop_step(key.clone(), &is_unused).await {
+                    Ok(true) => records.delete(&[key]).await,
+                    other => other.map(drop),
+                };
+                outcome = outcome.and(dropped);
             }
         }
-        Ok(())
+        outcome
     }
 
-    async fn read_steps(&self, keys: Vec<String>) -> Result<Vec<(String, CachedStep)>> {
-        let read = async |key: String| {
-            self.shop.records.get(&key).await.map(|step| step.map(|step| (key, step)))
-        };
+    /// One that cannot be read is left to the next sweep, and does not hold up the others.
+    async fn read_steps(&self, keys: Vec<String>) -> Vec<(String, CachedStep)> {
+        let read =
+            async |key: String| self.shop.records.get(&key).await.ok()?.map(|step| (key, step));
         let reads = stream::iter(Vec::from_iter(keys.into_iter().map(read)));
-        let steps: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;
-        Ok(steps.into_iter().flatten().collect())
+        let steps: Vec<_> = reads.buffered(READS_AT_ONCE).collect().await;
+        steps.into_iter().flatten().collect()
     }
 
-    /// The entry goes last, since nothing else leads to its image.
-    async fn drop_step(&self, key: String, step: &CachedStep) -> Result<()> {
+    pub(super) async fn drop_steps(
+        &self,
+        keys: Vec<String>,
+        is_meant: fn(&CachedStep) -> bool,
+    ) -> Result<()> {
+        let drops = Vec::from_iter(keys.into_iter().map(|key| self.drop_step(key, &is_meant)));
+        let outcomes: Vec<_> = stream::iter(drops).buffer_unordered(READS_AT_ONCE).collect().await;
+        outcomes.into_iter().try_for_each(|it| it.map(drop))
+    }
+
+    /// A build becomes a user by a conditional write too, so it is either spared or finds the step dropped.
+    /// Says whether the entry now keeps nothing. Only the sweep deletes it, since no delete is conditional.
+    async fn drop_step(
+        &self,
+        key: String,
+        is_meant: &(dyn Fn(&CachedStep) -> bool + Sync),
+    ) -> Result<bool> {
         let records = &self.shop.records;
-        let is_unchanged = async || {
-            let now = records.get::<CachedStep>(&key).await;
-            now.map(|it| {
-                it.is_some_and(|it| it.image == step.image && it.used_unix_ms == step.used_unix_ms)
-            })
-        };
-        if step.owned_bytes.is_some() && is_unchanged().await? {
-            self.shop.delete(&step.image, None).await?;
+        let (step, version) = records.get_with_version::<CachedStep>(&key).await?;
+        let Some(step) = step.filter(is_meant) else { return Ok(false) };
+        for &user in &step.users {
+            if records.build(user).await?.is_some_and(|it| it.phase == Phase::Building) {
+                return Ok(false);
+            }
         }
-        match is_unchanged().await? {
-            true => records.delete(std::slice::from_ref(&key)).await,
-            false => Ok(()),
+        let step = CachedStep { is_dropped: true, ..step };
+        if !records.swap(&key, version, &step).await? {
+            return Ok(false);
+        } else if step.owned_bytes.is_some() {
+            self.shop.delete_hidden(&step.image).await?;
+        }
+        let (now, version) = records.get_with_version::<CachedStep>(&key).await?;
+        match now.filter(|it| it.is_dropped && it.image == step.image) {
+            Some(it) => records.swap(&key, version, &CachedStep { owned_bytes: None, ..it }).await,
+            None => Ok(false),
         }
     }
 }

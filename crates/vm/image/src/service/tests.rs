@@ -1,11 +1,14 @@
 //! Builds' records, names and expiry, in virtual time. No guest runs.
 
+mod histories;
+
 use std::time::Duration;
 
 use roost_chunks::{Cache, Chunks, MemoryMedium};
 use roost_driver::{Driver, Guest, GuestError, Launch};
 use roost_fence::image::HIDDEN;
-use roost_store::{Bucket, MemoryBackend};
+use roost_store::MemoryBackend;
+use roost_store::fake::FakeBackend;
 use roost_types::{Env, FleetFormat, TokioTimeRuntime};
 use tokio::time::sleep;
 
@@ -26,17 +29,33 @@ impl Driver for NoDriver {
     }
 }
 
+/// A host, and its own way to the `store`.
+fn host_on(store: &MemoryBackend, seed: u64) -> (Builds, FakeBackend) {
+    let env = Env::new(TokioTimeRuntime::seeded(seed));
+    env.formats().advance_to(FleetFormat::V6);
+    let way = FakeBackend::new(&env, store);
+    let (bucket, cache) = (way.bucket(), Cache::in_memory(MemoryMedium::default(), 1 << 24));
+    let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
+    let shop = Workshop::new(env, bucket, chunks, Arc::new(NoDriver), "".into(), None);
+    (Builds::new(shop, Rules::default(), Handle::current()), way)
+}
+
 fn hosts<const N: usize>() -> [Builds; N] {
     let store = MemoryBackend::default();
-    std::array::from_fn(|index| {
-        let env = Env::new(TokioTimeRuntime::seeded(index as u64));
-        env.formats().advance_to(FleetFormat::V6);
-        let bucket = Bucket::new(env.clone(), Arc::new(store.clone()));
-        let cache = Cache::in_memory(MemoryMedium::default(), 1 << 24);
-        let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
-        let shop = Workshop::new(env, bucket, chunks, Arc::new(NoDriver), "".into(), None);
-        Builds::new(shop, Rules::default(), Handle::current())
-    })
+    std::array::from_fn(|index| host_on(&store, index as u64).0)
+}
+
+/// An entry of the cache that keeps `made`.
+fn entry(shop: &Workshop, made: &Stored, bytes: u64) -> CachedStep {
+    CachedStep {
+        image: made.name.clone(),
+        build: made.image.build,
+        owned_bytes: Some(bytes),
+        used_unix_ms: shop.records.now_unix_ms(),
+        defaults: Default::default(),
+        users: Vec::from_iter(made.image.build.map(Uuid::from_bytes)),
+        is_dropped: false,
+    }
 }
 
 fn app() -> Name {
@@ -103,7 +122,7 @@ async fn the_sweep_fails_a_dead_hosts_build_or_finishes_moving_its_name() {
                 true
             };
             dead.shop.records.update(new, name).await.unwrap();
-            dead.shop.delete(&app(), None).await.unwrap();
+            dead.shop.delete_by(&app(), dead.shop.env.now() + MOMENT).await.unwrap();
         }
         sleep(SWEEP_INTERVAL).await;
         other.sweep().await.unwrap();
@@ -123,18 +142,15 @@ async fn the_cache_drops_the_steps_used_least_recently_and_in_the_end_everything
     let (shop, key, mut names) =
         (&host.shop, |number: u8| Key::default().then(&number), Vec::new());
     for number in 0..3 {
-        let Stored { name, image } = hidden(shop, shop.records.new_id()).await.unwrap();
-        names.push(name.clone());
-        let (owned_bytes, used_unix_ms) = (Some(MAX_CACHED_BYTES / 2), shop.records.now_unix_ms());
-        let defaults = Default::default();
-        let step =
-            CachedStep { image: name, build: image.build, owned_bytes, used_unix_ms, defaults };
+        let made = hidden(shop, shop.records.new_id()).await.unwrap();
+        names.push(made.name.clone());
+        let step = entry(shop, &made, MAX_CACHED_BYTES / 2);
         shop.cache(&key(number).within(&scope), &step).await.unwrap();
         sleep(MOMENT).await;
     }
     let project = host.clone().for_project(Some(app()));
-    assert!(shop.cached(&project.scope, key(1)).await.unwrap().is_none());
-    assert!(shop.cached(&scope, key(0)).await.unwrap().is_some());
+    assert!(shop.cached(&project.scope, key(1), Uuid::nil()).await.unwrap().is_none());
+    assert!(shop.cached(&scope, key(0), Uuid::nil()).await.unwrap().is_some());
     host.begin(host.order(order(false)).await.unwrap(), Duration::ZERO).await.unwrap();
     let upload = host.receive(None, stream::iter([Ok("files".into())])).await.unwrap();
     sleep(SWEEP_INTERVAL).await;
@@ -145,7 +161,7 @@ async fn the_cache_drops_the_steps_used_least_recently_and_in_the_end_everything
 
     sleep(KEEP_STEPS_FOR).await;
     host.sweep().await.unwrap();
-    assert_eq!(shop.records.list("").await.unwrap(), ["latest/app"]);
+    assert_eq!(shop.records.list("").await.unwrap(), ["claims/app", "latest/app"]);
     assert!(host.hidden_images().await.is_empty() && host.build_of_app().await.is_some());
 }
 
@@ -184,8 +200,8 @@ async fn a_build_waits_for_the_name_that_it_starts_from_to_pass_to_its_new_image
     let found = other.shop.find_named(&app()).await.unwrap();
     assert_eq!(found.unwrap().image.build, Some(new.into_bytes()));
     // A slower host that is moving the same name has yet to delete the old image.
-    let old = Image::blank(Sizes::default().or_default()).birth;
-    other.shop.delete(&app(), Some(old)).await.unwrap();
+    let hidden = format!("{}0", crate::build::start_of_hidden(new)).parse().unwrap();
+    other.shop.give_names(&other.read(new).await.unwrap(), &hidden).await.unwrap();
     assert_eq!(other.build_of_app().await, Some(new));
 }
 
@@ -215,4 +231,93 @@ async fn no_flipped_bit_in_a_record_makes_it_unsafe_to_use_or_makes_it_the_opera
             assert!(record.order.name().project().is_some(), "{record:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_build_gets_the_names_that_no_later_build_has_taken() {
+    let [host] = hosts();
+    let begin = async |titles: &[&str], time| {
+        let titles = titles.iter().map(|it| Title::parse(it).unwrap()).collect();
+        host.begin(host.order(Order { titles, ..order(true) }).await.unwrap(), time).await.unwrap()
+    };
+    let overtaken = begin(&["app"], SWEEP_INTERVAL).await;
+    let tagged = begin(&["app", "app:v1"], 3 * MOMENT).await;
+    let last = begin(&["app"], MOMENT).await;
+    let fail = |_| async { anyhow::bail!("it broke") }.boxed();
+    host.launch(host.order(order(true)).await.unwrap(), fail).await.unwrap();
+    sleep(4 * MOMENT).await;
+    assert_eq!(host.build_of_app().await, Some(last));
+    assert_eq!(host.read(tagged).await.unwrap().phase, Phase::Ready);
+    let why = "a build that began later has taken its name";
+    assert_eq!(host.read(overtaken).await.unwrap().phase, Phase::failed(why));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_build_that_an_older_release_left_naming_fills_its_gap_and_replaces_nothing() {
+    for has_gap in [true, false] {
+        let [host] = hosts();
+        let (shop, id) = (&host.shop, host.shop.records.new_id());
+        let record = serde_json::json!({
+            "id": id,
+            "order": order(true),
+            "phase": {"naming": hidden(shop, id).await.unwrap().name},
+            "updated_unix_ms": shop.records.now_unix_ms(),
+            "log_ends": [],
+            "uploads": [],
+            "checkpoint_of": null,
+        });
+        shop.records.put(&format!("records/{id}"), &record).await.unwrap();
+        shop.fence.mark_name_moving(&app(), true).await.unwrap();
+        let expected = match has_gap {
+            true => id,
+            false => host.begin(host.order(order(true)).await.unwrap(), MOMENT).await.unwrap(),
+        };
+        sleep(SILENCE_LIMIT).await;
+        host.read(id).await.unwrap();
+        sleep(MOMENT).await;
+        assert_eq!(host.build_of_app().await, Some(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_project_is_in_use_while_it_builds_and_clearing_it_leaves_its_name_nothing() {
+    let [operator] = hosts();
+    let (own, shop) = (operator.clone().for_project(Some(app())), &operator.shop);
+    let order = Order { scope: own.scope.clone(), ..order(false) };
+    own.begin(own.order(order.clone()).await.unwrap(), MOMENT).await.unwrap();
+    assert_eq!(own.refuse_if_in_use().await.unwrap_err().code, Code::ProjectInUse);
+    let mut uploads = Vec::new();
+    for builds in [&own, &operator] {
+        let step = entry(shop, &hidden(shop, shop.records.new_id()).await.unwrap(), 1);
+        shop.cache(&Key::default().within(&builds.scope), &step).await.unwrap();
+        uploads.push(builds.receive(None, stream::iter([Ok("files".into())])).await.unwrap());
+    }
+    sleep(2 * MOMENT).await;
+    own.refuse_if_in_use().await.unwrap();
+    own.clear().await.unwrap();
+    assert!(own.latest(&order.name()).await.unwrap().is_none());
+    for (scope, upload) in [&own.scope, &operator.scope].into_iter().zip(uploads) {
+        let step = shop.cached(scope, Key::default(), Uuid::nil()).await.unwrap();
+        let upload = shop.records.upload(scope, &upload).await.unwrap();
+        assert_eq!([step.is_some(), upload.is_some()], [scope.project.is_none(); 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_project_with_all_the_builds_that_it_may_have_leaves_another_a_place_and_a_turn() {
+    let [host] = hosts();
+    let begin = async |project: Option<Name>| {
+        let order = Order { scope: Scope { project }, ..order(true) };
+        host.begin(host.order(order).await.unwrap(), SWEEP_INTERVAL).await
+    };
+    while begin(Some(app())).await.is_ok() {}
+    let _turns = Vec::from_iter(std::iter::from_fn(|| host.running.acquire(Some(app()), 1)));
+    let (waiting, recipe) =
+        (host.order(order(true)).await, Recipe::of(Source::Image("gone".into())));
+    let id = host.start(waiting.unwrap(), recipe).await.unwrap().id;
+    sleep(MOMENT).await;
+    let Phase::Failed(failure) = host.read(id).await.unwrap().phase else {
+        panic!("it has not run")
+    };
+    assert_eq!(failure.message, "there is no image gone");
 }

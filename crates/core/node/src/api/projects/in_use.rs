@@ -62,8 +62,8 @@ impl Node {
             let checks = stream::iter(self.env().offload(sift).await).map(check);
             checks.buffer_unordered(PROJECT_READS_AT_ONCE).try_collect::<()>().await?;
         }
-        let images = self.stored_images(project.space().as_str(), |_| true).await?;
-        images.first().map_or(Ok(()), |it| Err(in_use(project, &LogName::image(&it.name))))
+        let image = self.an_image_of(project).await?;
+        image.map_or(Ok(()), |it| Err(in_use(project, &LogName::image(&it.name))))
     }
 
     fn may_be_of(&self, project: &Name, Intent { log, position }: &Intent) -> bool {

@@ -100,12 +100,31 @@ impl NewSandbox {
     }
 
     async fn make(&self, api: &Api, node: &Node, key: Option<&str>) -> Result<MachineInfo> {
-        let template = name_meant(node, &Title::parse(&self.template)?).await?;
+        let title = Title::parse(&self.template)?;
+        let meant = name_meant(node, &title).await?;
+        match self.make_of(&title, meant.clone(), api, node, key).await {
+            // The tag that stood for a build has moved on, but another may still stand for it.
+            Err(error) if error.code == Code::Unprocessable && meant.1.is_some() => {
+                self.make_of(&title, name_meant(node, &title).await?, api, node, key).await
+            }
+            made => made,
+        }
+    }
+
+    async fn make_of(
+        &self,
+        title: &Title,
+        (template, build): (Name, Option<[u8; 16]>),
+        api: &Api,
+        node: &Node,
+        key: Option<&str>,
+    ) -> Result<MachineInfo> {
         let access = self.network.as_ref().unwrap_or(&Network::default()).access(self.outbound)?;
         let extras = self.extras(access.outbound);
         refuse_any([(template.as_str() == Settings::PROBE_IMAGE, "`probe` as a template")])?;
-        let what = ("sandbox", &template, self.memory_mib, self.cpu_count, self.volume()?, &extras);
-        let naming = node.naming(None, key, &(what, &access))?;
+        let what =
+            ("sandbox", title.name(), self.memory_mib, self.cpu_count, self.volume()?, &extras);
+        let naming = node.naming(None, key, &(what, &access))?.of_build(build);
         let make = || async {
             let egress = api.store_rules(&access.rules(api), node.project()).await?;
             let mut extras = Extras { egress, ..extras.clone() };

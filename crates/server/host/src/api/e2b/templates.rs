@@ -1,16 +1,15 @@
 //! Finding, listing, tagging and deleting templates. Each tag of a template is an image of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use chrono::{DateTime, SecondsFormat};
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use roost_image::{DEFAULT_TAG, Phase, Title, Uuid, date_of};
 use roost_node::{ImageInfo, Node};
-use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Name, Result};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -19,6 +18,9 @@ use super::sandboxes::ENVD_VERSION;
 use super::snapshots;
 use crate::api::Api;
 use crate::api::extract::{InPath, Input, ProjectCall, Reply, bad};
+
+/// How many of a template's tags are deleted at once.
+const DELETES_AT_ONCE: usize = 64;
 
 pub fn date(unix_ms: u64) -> String {
     let date = DateTime::from_timestamp_millis(unix_ms.cast_signed()).unwrap_or_default();
@@ -111,27 +113,23 @@ impl Template {
 }
 
 /// The image or the snapshot that `title` means. In a tag's place it may have the id of a build that
-/// some tag stands for.
-pub async fn name_meant(node: &Node, title: &Title) -> Result<Name> {
-    let Ok(build) = title.tag.parse::<Uuid>() else { return Ok(title.name()) };
+/// some tag stands for. That build is then returned too, since the tag may move on.
+pub async fn name_meant(node: &Node, title: &Title) -> Result<(Name, Option<[u8; 16]>)> {
+    let Ok(build) = title.tag.parse::<Uuid>() else { return Ok((title.name(), None)) };
     let Template(images) = Template::find(node, title).await?;
-    let built = images.into_iter().find(|image| build_of(image) == build);
-    let name = built.map_or_else(|| title.name(), |image| image.name);
+    // The default tag comes first, and is the likeliest to move.
+    let Some(image) = images.into_iter().rfind(|image| build_of(image) == build) else {
+        return Ok((title.name(), None));
+    };
     // This host may remember the tag's earlier build.
-    node.forget_image(&name);
-    Ok(name)
+    node.forget_image(&image.name);
+    Ok((image.name, Some(build.into_bytes())))
 }
 
 /// All of them, in one page.
 pub async fn list(call: ProjectCall) -> Reply<Json<Vec<Value>>> {
     let mut templates = BTreeMap::<Name, Vec<_>>::new();
-    for image in call
-        .node
-        .images()
-        .await?
-        .into_iter()
-        .filter(|it| it.is_ready && it.name.project().is_none())
-    {
+    for image in call.node.images_beginning("").await?.into_iter().filter(|it| it.is_ready) {
         templates.entry(title_of(&image).template_name()).or_default().push(image);
     }
     Ok(Json(templates.into_values().map(|images| Template(images).describe()).collect()))
@@ -179,7 +177,7 @@ pub struct Tags {
     target: Option<String>,
     #[serde(default)]
     name: String,
-    tags: std::collections::BTreeSet<String>,
+    tags: BTreeSet<String>,
 }
 
 impl Tags {
@@ -196,23 +194,11 @@ pub async fn assign_tags(
     call: ProjectCall,
     Input(asked): Input<Tags>,
 ) -> Reply<(StatusCode, Json<Value>)> {
-    let ((target, titles), builds, env) =
-        (asked.titles()?, api.builds(&call.node), api.env.clone());
-    let image = call.node.image(&target.name()).await?;
-    let order = builds.order_of(titles, true, Default::default());
-    let stored = image.name.within(image.project.as_ref());
-    let tag = async move {
-        let id = builds.add_titles(&stored, order).await?.id;
-        loop {
-            match builds.read(id).await?.phase {
-                Phase::Ready => return Ok(()),
-                Phase::Failed(failure) => return Err(Code::Interrupted.because(failure.message)),
-                _ => env.sleep(SHORT_PAUSE).await,
-            }
-        }
-    };
-    api.see_through(&call.node, tag).await?;
-    Ok((StatusCode::CREATED, Json(json!({"buildID": build_of(&image), "tags": asked.tags}))))
+    let ((target, titles), builds) = (asked.titles()?, api.builds(&call.node));
+    let tagging = api.in_time(&call.node, builds.order_titles(&target, titles)).await?;
+    let build =
+        api.see_through(&call.node, async move { builds.add_titles(tagging).await }).await?;
+    Ok((StatusCode::CREATED, Json(json!({"buildID": build, "tags": asked.tags}))))
 }
 
 pub async fn remove_tags(
@@ -220,8 +206,8 @@ pub async fn remove_tags(
     call: ProjectCall,
     Input(asked): Input<Tags>,
 ) -> Reply<StatusCode> {
-    let (target, _) = asked.titles()?;
-    delete_some(&api, &call.node, &target, |tag| asked.tags.contains(tag)).await
+    let (target, titles) = asked.titles()?;
+    delete_some(&api, &call.node, &target, titles.iter().map(Title::name).collect()).await
 }
 
 /// Deletes a snapshot, a template with all its tags, or the one tag that `name` ends in.
@@ -235,22 +221,36 @@ pub async fn delete(
         node.delete((&snapshot.name).into()).await?;
         return Ok(StatusCode::NO_CONTENT);
     }
-    delete_some(&api, node, &title, |tag| tag == title.tag || !name.contains(':')).await
+    let mut names = BTreeSet::from([title.name()]);
+    if !name.contains(':') {
+        // The claims are read first, so that a build which ends meanwhile is seen in its images.
+        names.extend(
+            api.in_time(node, api.builds(node).claimed_tags(&title))
+                .await?
+                .iter()
+                .map(Name::unqualified),
+        );
+        let mut tagged = node.images_beginning(&title.start_of_tags()).await?;
+        tagged.retain(|image| image.project.as_ref() == node.project());
+        names.extend(tagged.into_iter().map(|image| image.name));
+    }
+    delete_some(&api, node, &title, names).await
 }
 
 async fn delete_some(
     api: &Api,
     node: &Node,
-    title: &Title,
-    is_meant: impl Fn(&str) -> bool,
+    template: &Title,
+    mut names: BTreeSet<Name>,
 ) -> Reply<StatusCode> {
-    let Template(mut images) = Template::find(node, title).await?;
+    template.validate_for_image().map_err(|_| no_template(template))?;
     // To E2B's clients `base` is E2B's own, and code that tidies up must not take the fleet's kernel.
-    images.retain(|it| is_meant(&title_of(it).tag) && it.name != roost_image::recipe::base());
-    images.retain(|it| it.project.as_ref() == node.project());
-    let deletes = Vec::from_iter(images.iter().map(|image| api.delete_image(node, &image.name)));
-    match try_join_all(deletes).await?.len() {
-        0 => Err(no_template(title).into()),
-        _ => Ok(StatusCode::NO_CONTENT),
+    names.remove(&roost_image::recipe::base());
+    let deletes = Vec::from_iter(names.iter().map(|name| api.delete_image(node, name)));
+    let found: Vec<_> =
+        stream::iter(deletes).buffer_unordered(DELETES_AT_ONCE).try_collect().await?;
+    match found.contains(&true) {
+        true => Ok(StatusCode::NO_CONTENT),
+        false => Err(no_template(template).into()),
     }
 }

@@ -1,0 +1,83 @@
+//! Which builds may give their image a name, and in what order.
+//!
+//! A build claims each of its names when it is ordered. One that is about to name its image ends the
+//! claims before its own, and a delete revokes them all. Every change is a conditional write, so no
+//! clock decides which of two builds is the later.
+
+use roost_types::{Name, Result};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use super::{CLASS, Records, date_of, failed, whole_key};
+use crate::tuning::{KEEP_CLAIMS_FOR, MAX_CLAIMS};
+
+/// The claims to one name.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Claims {
+    /// It makes each version differ from all before it, so that a write which lands late is refused.
+    revision: u64,
+    /// The builds that may take the name, earliest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub builds: Vec<Uuid>,
+    /// Those that a delete has revoked, until it has shut them out of the name's log.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked: Vec<Uuid>,
+}
+
+impl Claims {
+    /// Ends the claims before that of `build`, and returns them. None if it has no claim.
+    pub fn end_those_before(&mut self, build: Uuid) -> Option<Vec<Uuid>> {
+        let place = self.builds.iter().position(|&it| it == build)?;
+        Some(self.builds.drain(..place).collect())
+    }
+}
+
+fn key(start: &str) -> String {
+    format!("claims/{start}")
+}
+
+impl Records {
+    pub async fn claims(&self, name: &Name) -> Result<Claims> {
+        Ok(self.get(&key(name.as_str())).await?.unwrap_or_default())
+    }
+
+    /// If another host writes the claims meanwhile, `change` is asked again.
+    pub async fn change_claims<T>(
+        &self,
+        name: &Name,
+        change: impl Fn(&mut Claims) -> T,
+    ) -> Result<T> {
+        let key = key(name.as_str());
+        loop {
+            let (found, version) = self.get_with_version::<Claims>(&key).await?;
+            let found = found.unwrap_or_default();
+            let mut claims = found.clone();
+            let outcome = change(&mut claims);
+            let revision = found.revision.wrapping_add(1);
+            if claims == found || self.swap(&key, version, &Claims { revision, ..claims }).await? {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    /// Gives `build` the last claim to `name`.
+    pub async fn claim(&self, name: &Name, build: Uuid) -> Result<()> {
+        let add = |Claims { builds, revoked, .. }: &mut Claims| {
+            builds.retain(|&it| !self.is_older(date_of(it), KEEP_CLAIMS_FOR));
+            if !builds.contains(&build) && !revoked.contains(&build) {
+                builds.push(build);
+            }
+            builds.drain(..builds.len().saturating_sub(MAX_CLAIMS));
+        };
+        self.change_claims(name, add).await
+    }
+
+    /// The names that begin with `start` and have claims.
+    pub async fn claimed_names(&self, start: &str) -> Result<Vec<Name>> {
+        let mut listed =
+            self.bucket.list_all(&whole_key(&key(start)), CLASS).await.map_err(failed)?;
+        // A revision alone is shorter than one id.
+        listed.retain(|it| it.size > uuid::fmt::Hyphenated::LENGTH as u64);
+        Ok(listed.iter().filter_map(|it| it.key.rsplit('/').next()?.parse().ok()).collect())
+    }
+}

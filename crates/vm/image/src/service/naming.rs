@@ -1,0 +1,196 @@
+//! Giving a name to a build's image, and taking it away.
+//!
+//! A build reads the end of the name's log, then checks its [claim](crate::records::claims), and then
+//! writes only what follows that end. Whoever takes a claim away writes to the log afterwards. So
+//! however long a host pauses, its entries either land before those, or are refused.
+
+use futures::future::{join_all, try_join_all};
+use roost_fence::image::NameState;
+use roost_fence::record::{Image, Record};
+use roost_store::Class;
+use roost_types::{Code, Error, Instant, LogName, Name, Result};
+use uuid::Uuid;
+
+use super::{Builds, latest_key};
+use crate::names::Title;
+use crate::records::claims::Claims;
+use crate::records::{BuildRecord, Phase};
+use crate::workshop::Workshop;
+
+const DELETED: &str = "it was deleted while it was being made";
+const OVERTAKEN: &str = "a build that began later has taken its name";
+
+impl Workshop {
+    /// Gives a fork of the image `hidden` each name that `build` still has a claim to, and fails if
+    /// there is none.
+    pub(super) async fn give_names(&self, build: &BuildRecord, hidden: &Name) -> Result<()> {
+        let name = |title| self.retried(move || self.give_name(build, hidden, title));
+        let named = join_all(Vec::from_iter(build.order.titles.iter().map(name))).await;
+        match named.into_iter().collect::<Result<Vec<_>>>()?.contains(&true) {
+            true => Ok(()),
+            false => Err(Code::NameTaken.because(format!("{OVERTAKEN}, or {DELETED}"))),
+        }
+    }
+
+    /// Says whether `title` stands for the build's image. Several hosts may do this at once.
+    async fn give_name(&self, build: &BuildRecord, hidden: &Name, title: &Title) -> Result<bool> {
+        let (name, replaces) = (build.order.scope.name_of(title), build.order.replaces);
+        let (new, last) = futures::try_join!(self.find(hidden), self.last_record(&name))?;
+        let is_named = match last.as_ref().and_then(Record::image).filter(|it| it.is_ready) {
+            Some(Image { parent: Some(origin), .. }) if origin.parent.name == *hidden => true,
+            Some(_) if !replaces => {
+                return Err(Code::NameTaken.because("another image has taken its name meanwhile"));
+            }
+            _ if !self.use_claim(build, &name).await? => false,
+            _ => {
+                let title = Some(title.to_string()).filter(|it| it != name.unqualified().as_str());
+                self.put_after(&name, last, Image { title, ..new.ok_or_else(lost)?.fork() })
+                    .await?;
+                true
+            }
+        };
+        self.mark_moving(&name, false).await.map(|()| is_named)
+    }
+
+    async fn last_record(&self, name: &Name) -> Result<Option<Record>> {
+        Ok(self.fence.log(LogName::image(name)).tail(Class::Waiting).await?.map(|it| it.record))
+    }
+
+    /// Says whether `build` may take `name`. If so, no earlier build may from now on.
+    async fn use_claim(&self, build: &BuildRecord, name: &Name) -> Result<bool> {
+        let end_earlier = |claims: &mut Claims| claims.end_those_before(build.id);
+        let Some(earlier) = self.records.change_claims(name, end_earlier).await? else {
+            // Nothing says what has overtaken an older release's build, so it only fills a gap.
+            return Ok(!build.has_claims && self.fence.name_state(name).await? == NameState::Moving);
+        };
+        // One that is not stopped here fails when it comes to name its image.
+        join_all(Vec::from_iter(earlier.into_iter().map(|id| self.stop(id, OVERTAKEN)))).await;
+        Ok(true)
+    }
+
+    /// Puts `new` in place of whatever lives in `last`, unless the log has gone on.
+    async fn put_after(&self, name: &Name, mut last: Option<Record>, new: Image) -> Result<()> {
+        let (log, now) = (self.fence.log(LogName::image(name)), self.records.now_unix_ms());
+        let contended = |_| Code::Unavailable.because(format!("the name {name} is contended"));
+        if last.as_ref().and_then(Record::image).is_some() {
+            self.mark_moving(name, true).await?;
+            let tombstone = log.end_image(last.as_ref(), Some(now)).await.map_err(contended)?;
+            self.announce(name, last.insert(tombstone)).await?;
+        }
+        let first = Image { moving_since_unix_ms: last.as_ref().map(|_| now), ..new };
+        let born = self.fence.write_image_birth(&log, last.as_ref(), &first).await?;
+        let writer = born.map_err(contended)?.map_err(|_| lost())?;
+        let birth = writer.last().birth().expect("it has just been born");
+        let image = Image { birth, moving_since_unix_ms: None, ..first };
+        self.announce(name, &self.fence.finish_image(writer, image).await.map_err(contended)?).await
+    }
+
+    async fn mark_moving(&self, name: &Name, is_moving: bool) -> Result<()> {
+        let marked = self.fence.mark_name_moving(name, is_moving).await;
+        marked.map_err(|error| Code::Unavailable.because(error))
+    }
+
+    pub(super) async fn give_up_claims(&self, build: &BuildRecord) -> Result<()> {
+        let (names, remove) =
+            (build.order.names(), |it: &mut Claims| it.builds.retain(|&it| it != build.id));
+        let changes = names.iter().map(|name| self.records.change_claims(name, remove));
+        try_join_all(Vec::from_iter(changes)).await.map(drop)
+    }
+
+    /// Fails a build that has yet to make its image, unless it still has a claim to some name.
+    async fn stop(&self, id: Uuid, why: &str) -> Result<()> {
+        let Some(build) = self.records.build(id).await? else { return Ok(()) };
+        for name in build.order.names() {
+            if self.records.claims(&name).await?.builds.contains(&id) {
+                return Ok(());
+            }
+        }
+        let stop = |build: &mut BuildRecord| {
+            let is_early = matches!(build.phase, Phase::Waiting | Phase::Building);
+            if is_early {
+                build.phase = Phase::failed(why);
+            }
+            is_early
+        };
+        self.records.update(id, stop).await.map(drop)
+    }
+
+    /// Deletes any image that has `name`. It writes a tombstone even if none has, which shuts out the
+    /// builds that have checked their claims by now.
+    async fn shut_out(&self, name: &Name, deadline: Instant) -> Result<()> {
+        let log = self.fence.log(LogName::image(name));
+        loop {
+            let last = match self.by(deadline, self.last_record(name)).await {
+                Err(error) if error.code == Code::Damaged => {
+                    return self.delete_by(name, deadline).await.map(drop);
+                }
+                last => last?,
+            };
+            if let Ok(tombstone) = log.end_image(last.as_ref(), None).await {
+                self.announce(name, &tombstone).await?;
+                return self.mark_moving(name, false).await;
+            }
+        }
+    }
+
+    /// What is read after a delete's deadline may be of a build that began after its client gave up.
+    async fn by<T>(&self, deadline: Instant, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = self.env.timeout_at(deadline, work).await.ok();
+        let late = || Code::Unavailable.because("the bucket did not answer in time");
+        outcome.filter(|_| self.env.now() < deadline).ok_or_else(late)?
+    }
+}
+
+fn lost() -> Error {
+    Code::NotFound.because("what was built has been deleted")
+}
+
+impl Builds {
+    /// Deletes the image that is stored under `name`, and keeps every build that has been ordered from
+    /// making another. Says whether there was an image or a build.
+    pub async fn delete_image(&self, name: &Name, deadline: Instant) -> Result<bool> {
+        let (shop, records) = (&self.shop, &self.shop.records);
+        let revoke = |claims: &mut Claims| {
+            if shop.env.now() < deadline {
+                claims.revoked.append(&mut claims.builds);
+            }
+            claims.revoked.clone()
+        };
+        let revoked = shop.by(deadline, records.change_claims(name, revoke)).await?;
+        if revoked.is_empty() {
+            let had_build = shop.by(deadline, self.forget_latest(name)).await?;
+            return Ok(shop.delete_by(name, deadline).await? || had_build);
+        }
+        let stops = try_join_all(Vec::from_iter(revoked.iter().map(|&id| shop.stop(id, DELETED))));
+        let (shut_out, stopped) = futures::join!(shop.shut_out(name, deadline), stops);
+        shut_out.and(stopped)?;
+        self.forget_latest(name).await?;
+        let forget = |claims: &mut Claims| claims.revoked.retain(|it| !revoked.contains(it));
+        records.change_claims(name, forget).await.map(|()| true)
+    }
+
+    /// Has `name` no longer show a build that has not made its image and has no claim to it. Says whether
+    /// it did show one.
+    async fn forget_latest(&self, name: &Name) -> Result<bool> {
+        let (records, key) = (&self.shop.records, latest_key(name));
+        let (latest, version) = records.get_with_version(&key).await?;
+        let Some(build) = self.read_if(latest).await? else { return Ok(false) };
+        if build.phase == Phase::Ready || records.claims(name).await?.builds.contains(&build.id) {
+            return Ok(false);
+        }
+        self.shop.stop(build.id, DELETED).await?;
+        // A host of an older release heeds no claims.
+        if !build.has_claims && self.read(build.id).await?.phase.is_under_way() {
+            return Err(Code::Unavailable.because(format!("image {name} is nearly ready")));
+        }
+        records.swap(&key, version, &()).await.map(|_| true)
+    }
+
+    /// The stored names of those tags of a template, other than the default, that builds have claims to.
+    pub async fn claimed_tags(&self, template: &Title) -> Result<Vec<Name>> {
+        let start = format!("{}{}", self.scope.space(), template.start_of_tags());
+        let mut names = self.shop.records.claimed_names(&start).await?;
+        names.retain(|name| name.project() == self.scope.project);
+        Ok(names)
+    }
+}
