@@ -64,6 +64,8 @@ pub struct Recipe {
     pub stages: Vec<Stage>,
     /// What is to be running in the image.
     pub start: Option<Start>,
+    /// Whether it takes the start command of its source, unless it has one of its own.
+    pub inherits_start: bool,
     /// What the build has for a private registry.
     pub login: Option<Login>,
     /// The usual user of a stage that names none.
@@ -197,8 +199,10 @@ pub enum Files {
     },
     /// One path in such a tar file.
     Within {
-        /// The upload's name.
+        /// The upload's name, which is the hash that E2B's SDKs make of `heading` and the files.
         upload: String,
+        /// The step, as that hash has it.
+        heading: String,
         /// The path.
         path: String,
     },
@@ -211,6 +215,7 @@ pub enum Files {
 }
 
 /// A command that is left running, so that the image's machines find it so.
+#[derive(Clone, Default)]
 pub struct Start {
     /// It is run as in [`Effect::RunAsInSandbox`].
     pub script: Option<String>,
@@ -227,7 +232,15 @@ impl Recipe {
     /// One with these stages, and nothing else.
     pub fn of_stages(stages: Vec<Stage>) -> Self {
         let budget = Budget::default();
-        Self { stages, start: None, login: None, user: "root", skips_cache: false, budget }
+        Self {
+            stages,
+            start: None,
+            inherits_start: false,
+            login: None,
+            user: "root",
+            skips_cache: false,
+            budget,
+        }
     }
 
     /// Gives it a login for `registry`, or else for the only registry that it may use.

@@ -133,11 +133,7 @@ async fn a_list_of_images_does_not_read_every_tombstone_again() {
     // Collection would change the logs, and read them too.
     lab.tap.hold_scans();
     let env = Env::new(SystemRuntime::current());
-    let ((endpoint, url), spec) = (lab.bucket_location(), lab.spec());
-    let (id, secret) = (&spec.access_key_id, &spec.secret_access_key);
-    let store = S3Backend::connect_with_keys(&url, Some(&endpoint), id, secret).unwrap();
-    let fence = Fence::new(env.clone(), Bucket::new(env.clone(), Arc::new(store)));
-    fence.join_fleet(|_| Vec::new()).await.unwrap();
+    let fence = own_fence(&lab, &env).await;
     let begin = async |name| {
         let shape = Shape { memory_mib: 8, disk_mib: 8, cpus: 1 };
         fence.begin_image(name, shape).await.unwrap().unwrap();
@@ -158,4 +154,36 @@ async fn a_list_of_images_does_not_read_every_tombstone_again() {
     let mut read = lab.tap.take_calls("images/app-");
     read.retain(|call| !call.key.starts_with("images/app-7/"));
     assert!(read.is_empty(), "{read:?}");
+}
+
+/// The bucket lists `app-1/` before `app/`, and here a page of its listing ends between the two.
+#[tokio::test]
+async fn a_page_of_images_is_in_the_order_of_names_and_reads_little_more_than_its_own_rows() {
+    let lab = Lab::start(1).await;
+    lab.tap.hold_scans();
+    let env = Env::new(SystemRuntime::current());
+    let fence = own_fence(&lab, &env).await;
+    let names = (0..1100).map(|n| format!("app-{n:04}")).chain(["app".into()]);
+    let names: Vec<Name> = names.map(|name| name.parse().unwrap()).collect();
+    for some in names.chunks(100) {
+        let shape = Shape { memory_mib: 8, disk_mib: 8, cpus: 1 };
+        let begun = some.iter().map(|name| fence.begin_image(name, shape));
+        futures::future::try_join_all(begun).await.unwrap();
+    }
+    lab.tap.take_calls("");
+    for (after, expected) in [("a", ["app", "app-0000"]), ("app-0998", ["app-0999", "app-1000"])] {
+        let call = get(format!("/v1/images?limit=2&after={after}"));
+        let page: Value = retried(async || lab.client(0).call_json(&call).await).await;
+        assert_eq!([&page["images"][0]["name"], &page["images"][1]["name"]], expected);
+    }
+    assert!(lab.tap.take_calls("images/app-05").is_empty());
+}
+
+async fn own_fence(lab: &Lab, env: &Env) -> Fence {
+    let ((endpoint, url), spec) = (lab.bucket_location(), lab.spec());
+    let (id, secret) = (&spec.access_key_id, &spec.secret_access_key);
+    let store = S3Backend::connect_with_keys(&url, Some(&endpoint), id, secret).unwrap();
+    let fence = Fence::new(env.clone(), Bucket::new(env.clone(), Arc::new(store)));
+    fence.join_fleet(|_| Vec::new()).await.unwrap();
+    fence
 }

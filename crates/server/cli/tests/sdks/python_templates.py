@@ -44,5 +44,15 @@ class Templates(unittest.TestCase):
         self.assertTrue(Template.delete("my_app"))
         self.assertFalse(Template.exists("my_app") or Template.delete("base"))
 
+    def test_a_template_copies_to_its_home_and_keeps_the_start_command_of_its_source(self):
+        context = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (context / "index.html").write_text("hello")
+        server = Template().from_base_image().set_start_cmd("python3 -m http.server 8000", wait_for_port(8000))
+        derived = Template(file_context_path=context).from_template("server").copy("index.html", ".")
+        for name, template in ("server", server), ("derived", derived):
+            Template.build(template, name, cpu_count=1, memory_mb=256)
+            self.addCleanup(Template.delete, name)
+        self.assertEqual(Sandbox.create("derived").commands.run("curl -s localhost:8000").stdout, "hello")
+
 
 unittest.main()

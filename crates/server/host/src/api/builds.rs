@@ -172,7 +172,7 @@ pub async fn upload(
     call.node.check_storage(call.node.project()).await?;
     let (head, body) = request.into_parts();
     turn_to_upload(&api, &head.extensions, call.node.project().cloned()).await?;
-    let id = api.builds(&call.node).receive(None, pieces_of(body)).await?;
+    let id = api.builds(&call.node).receive(None, None, pieces_of(body)).await?;
     Ok((StatusCode::CREATED, Json(Upload { id })))
 }
 

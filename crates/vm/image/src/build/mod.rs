@@ -9,6 +9,7 @@
 
 mod agent;
 mod disk_room;
+mod files_hash;
 mod machine;
 mod sources;
 mod stage;
@@ -140,7 +141,7 @@ impl Build {
         if self.is_plain()
             && let Source::Machine(machine) = &self.recipe.stages[0].from
         {
-            builder = self.begin(end.stored.fork(), None).await?;
+            builder = self.begin_commit(&end).await?;
             let has_memory;
             (guest, has_memory) = builder.resume_or_boot(self.network_of(machine).await).await?;
             if !has_memory {
@@ -159,12 +160,49 @@ impl Build {
         if !self.is_plain() {
             agent.own("set_defaults", &[&machine::json_of(&end.defaults)?]).await?;
         }
-        if let Some(start) = &self.recipe.start {
+        if let Some(start) = &self.start_in(&agent).await? {
             builder.during(self.start_and_check(&agent, start)).await?;
         }
         self.log.say("Saving a snapshot");
         builder.save_guest(guest).await?;
         builder.finish().await
+    }
+
+    /// A machine's memory fits only its own sizes, so an image with others has just its files.
+    async fn begin_commit(&self, end: &Point) -> anyhow::Result<Builder> {
+        if end.shape == end.stored.image.shape {
+            return self.begin(end.stored.fork(), None).await;
+        }
+        let is_synced = end.stored.image.snapshot.resume.as_ref().is_none_or(|it| !it.is_unsynced);
+        anyhow::ensure!(
+            is_synced,
+            "the machine has not written its files out, so its sizes must stay"
+        );
+        self.fork(&end.stored, end.shape, None).await
+    }
+
+    /// What is to be started in the image. A template that has no start command takes that of its source,
+    /// with its check, which each template keeps on its root disk.
+    async fn start_in(&self, agent: &Agent) -> anyhow::Result<Option<Start>> {
+        let mut start = self.recipe.start.clone().unwrap_or_default();
+        if self.recipe.inherits_start && start.script.is_none() {
+            let defaults: Defaults = match agent.own("show_defaults", &[]).await {
+                // An image that is too old to build on is no template.
+                Err(_) if self.is_plain() => return Ok(None),
+                shown => serde_json::from_slice(&shown?)?,
+            };
+            let is_start = |it: &&String| {
+                defaults.entrypoint.is_empty() && defaults.command == in_login_shell(it)
+            };
+            start.script = defaults.command.last().filter(is_start).cloned();
+            if start.script.is_some() && start.check.is_none() {
+                start.check = serde_json::from_slice(&agent.own("show_check", &[]).await?)?;
+            }
+        }
+        if start.script.is_some() {
+            agent.own("set_check", &[&serde_json::to_string(&start.check)?]).await?;
+        }
+        Ok(Some(start).filter(|it| it.script.is_some() || it.check.is_some()))
     }
 
     async fn start_and_check(&self, agent: &Agent, start: &Start) -> anyhow::Result<()> {

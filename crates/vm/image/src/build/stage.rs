@@ -210,6 +210,12 @@ impl Build {
         let budget = &self.recipe.budget;
         let asked = point.expand(&copy.destination, budget)?;
         let mut destination = point.path(&asked).display().to_string();
+        // A template's steps start at home, unless it has set another directory.
+        let starts_at_home =
+            matches!(copy.files, Files::Within { .. }) && point.defaults.directory.is_none();
+        if starts_at_home && !asked.starts_with('/') {
+            destination = format!("~{}/{asked}", self.user(point));
+        }
         if matches!(asked.rsplit('/').next(), Some("" | "." | "..")) && !destination.ends_with('/')
         {
             destination.push('/');
@@ -224,7 +230,11 @@ impl Build {
         let mut placement =
             Placement { destination, owner, mode, unpacks: copy.unpacks, only: None };
         let (identity, files) = match &copy.files {
-            Files::Context { upload, .. } | Files::Within { upload, .. } => {
+            Files::Within { upload, heading, .. } => {
+                let (upload, hash) = self.checked_upload(upload, heading, point.shape).await?;
+                (Key::default().then(&("checked", hash)), Incoming::Upload(upload))
+            }
+            Files::Context { upload, .. } => {
                 let upload = self.upload(upload).await?;
                 (Key::default().then(&upload.identity), Incoming::Upload(upload))
             }

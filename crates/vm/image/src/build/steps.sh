@@ -33,6 +33,25 @@ show_defaults() {
     if [[ -e /.roost/defaults.json ]]; then exec cat /.roost/defaults.json; else echo '{}'; fi
 }
 
+# A template's check of its start command is kept for the templates that are built on it.
+set_check() {
+    echo "$1" >/.roost/start-check.json
+}
+
+show_check() {
+    if [[ -e /.roost/start-check.json ]]; then exec cat /.roost/start-check.json; else echo null; fi
+}
+
+# Prints the directory in which the commands of the USER or USER:GROUP in "$1" start.
+home_of() {
+    local user=${1%%:*} name id home
+    while IFS=: read -r name _ id _ _ home _; do
+        [[ $name = "$user" || $id = "$user" ]] || continue
+        [[ ! -d $home ]] || printf %s "${home%/}"
+        break
+    done </etc/passwd
+}
+
 # Sets `ids` to the numbers of the USER or USER:GROUP in "$1".
 look_up() {
     local user=${1%%:*} group='' uid gid name id its_group
@@ -122,8 +141,12 @@ merge() {
 
 # Puts what was received at the destination "$1", with any owner "$2" and any mode "$3". If "$4" is
 # true, tar files are unpacked. "$5" is the one path to take, or else each numbered directory has one.
+# A destination that begins with ~USER is in that user's home.
 place() {
     local destination=$1 owner=$2 mode=$3 unpacks=$4 reader source sources=("$staging"/*/*)
+    if [[ $destination =~ ^~([^/]*)(.*) ]]; then
+        destination=$(home_of "${BASH_REMATCH[1]}")${BASH_REMATCH[2]}
+    fi
     [[ -z ${5-} ]] || sources=("$staging/$5")
     ((${#sources[@]} <= 1)) || [[ $destination = */ || -d $destination ]] ||
         fail "with several sources, the destination must end in a slash"

@@ -4,20 +4,22 @@
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_store::{Class, Condition, Part, StoreError};
-use roost_types::{Code, Result};
+use roost_types::{Code, Name, Result};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{Records, failed, whole_key};
+use super::{Records, date_of, failed, whole_key};
 use crate::names::Scope;
-use crate::tuning::{MAX_SOURCE_BYTES, PART_BYTES, PARTS_AT_ONCE, UPLOAD_PART_TIMEOUT};
+use crate::tuning::{
+    KEEP_RECORDS_FOR, MAX_SOURCE_BYTES, PART_BYTES, PARTS_AT_ONCE, UPLOAD_PART_TIMEOUT,
+};
 use crate::workshop::Workshop;
 
 /// It must not hold up the calls that clients wait for.
 const BULK: Class = Class::Suspend;
 
 /// A file that has arrived whole.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Upload {
     pub id: Uuid,
     pub bytes: u64,
@@ -26,6 +28,11 @@ pub struct Upload {
     /// The BLAKE3 hash of each part. Earlier builds recorded none.
     #[serde(default)]
     part_hashes: Vec<String>,
+    /// The project's token that sent it under a hash.
+    pub sender: Option<Name>,
+    /// Whether a build has found that it matches that hash.
+    #[serde(default)]
+    pub is_checked: bool,
 }
 
 impl Upload {
@@ -56,19 +63,15 @@ fn file_key(scope: &Scope, name: &str) -> String {
 }
 
 impl Records {
-    /// Stores `body`, and returns its name. If the client has chosen that, it stands for the contents.
+    /// Stores `body`, and returns its name. It takes the place of no upload that has been checked.
     pub async fn receive(
         &self,
         scope: &Scope,
         name: Option<String>,
+        sender: Option<Name>,
         body: impl Stream<Item = Result<Bytes>> + Unpin,
     ) -> Result<String> {
-        let mut upload = Upload {
-            id: self.new_id(),
-            bytes: 0,
-            identity: String::new(),
-            part_hashes: Vec::new(),
-        };
+        let mut upload = Upload { id: self.new_id(), sender, ..Upload::default() };
         let mut hasher = blake3::Hasher::new();
         let store = |part: Bytes| {
             let key = whole_key(&part_key(upload.id, upload.bytes / PART_BYTES as u64));
@@ -90,12 +93,30 @@ impl Records {
             let _ = self.delete(&upload.parts()).await;
             return Err(error);
         }
-        upload.identity = match &name {
-            Some(name) => format!("named {name}"),
-            None => hasher.finalize().to_string(),
-        };
+        upload.identity = hasher.finalize().to_string();
         let name = name.unwrap_or_else(|| upload.id.to_string());
-        self.put(&file_key(scope, &name), &upload).await.map(|()| name)
+        let key = file_key(scope, &name);
+        loop {
+            let (old, version) = self.get_with_version::<Upload>(&key).await?;
+            if old.is_some_and(|old| old.is_checked && self.will_last(&old))
+                || self.swap(&key, version, &upload).await?
+            {
+                return Ok(name);
+            }
+        }
+    }
+
+    /// Whether an upload will last for a build that begins now.
+    pub fn will_last(&self, upload: &Upload) -> bool {
+        !self.is_older(date_of(upload.id), KEEP_RECORDS_FOR / 2)
+    }
+
+    /// Notes that the upload `id` matches the hash that is its `name`.
+    pub async fn note_checked(&self, scope: &Scope, name: &str, id: Uuid) -> Result<()> {
+        let key = file_key(scope, name);
+        let (found, version) = self.get_with_version::<Upload>(&key).await?;
+        let Some(upload) = found.filter(|it| it.id == id) else { return Ok(()) };
+        self.swap(&key, version, &Upload { is_checked: true, ..upload }).await.map(drop)
     }
 
     pub async fn upload(&self, scope: &Scope, name: &str) -> Result<Option<Upload>> {

@@ -31,11 +31,9 @@ use crate::build::{Build, begin_hidden};
 use crate::names::{Scope, Title};
 use crate::recipe::{Recipe, Sizes, Source};
 use crate::records::log::{Line, Log};
-use crate::records::{BuildRecord, Order, Phase, date_of, no_build};
+use crate::records::{BuildRecord, Order, Phase, no_build};
 use crate::registry::Rules;
-use crate::tuning::{
-    ACCEPTED_BUILDS, BUILD_TIMEOUT, KEEP_RECORDS_FOR, MAX_TITLES, READS_AT_ONCE, RUNNING_BUILDS,
-};
+use crate::tuning::{ACCEPTED_BUILDS, BUILD_TIMEOUT, MAX_TITLES, READS_AT_ONCE, RUNNING_BUILDS};
 use crate::workshop::{Stored, Workshop};
 
 /// One host's part in the fleet's builds.
@@ -301,18 +299,23 @@ impl Builds {
     pub async fn receive(
         &self,
         name: Option<String>,
+        sender: Option<Name>,
         body: impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static,
     ) -> Result<String> {
         self.require_format()?;
         let (records, scope) = (self.shop.records.clone(), self.scope.clone());
-        let received = self.threads.spawn(async move { records.receive(&scope, name, body).await });
+        let received =
+            self.threads.spawn(async move { records.receive(&scope, name, sender, body).await });
         received.await.map_err(|error| Code::Unavailable.because(error))?
     }
 
-    /// Whether there is an upload of this name, which will last for a build that begins now.
-    pub async fn has_upload(&self, name: &str) -> Result<bool> {
+    /// Whether there is an upload of this name, which will last for a build that begins now. Until a
+    /// build has checked it, it is there only for the `token` that sent it.
+    pub async fn has_upload(&self, name: &str, token: Option<&Name>) -> Result<bool> {
         let records = &self.shop.records;
         let upload = records.upload(&self.scope, name).await?;
-        Ok(upload.is_some_and(|it| !records.is_older(date_of(it.id), KEEP_RECORDS_FOR / 2)))
+        Ok(upload.is_some_and(|it| {
+            records.will_last(&it) && (it.is_checked || it.sender.as_ref() == token)
+        }))
     }
 }

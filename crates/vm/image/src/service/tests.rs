@@ -152,12 +152,12 @@ async fn the_cache_drops_the_steps_used_least_recently_and_in_the_end_everything
     assert!(shop.cached(&project.scope, key(1), Uuid::nil()).await.unwrap().is_none());
     assert!(shop.cached(&scope, key(0), Uuid::nil()).await.unwrap().is_some());
     host.begin(host.order(order(false)).await.unwrap(), Duration::ZERO).await.unwrap();
-    let upload = host.receive(None, stream::iter([Ok("files".into())])).await.unwrap();
+    let upload = host.receive(None, None, stream::iter([Ok("files".into())])).await.unwrap();
     sleep(SWEEP_INTERVAL).await;
     host.sweep().await.unwrap();
     assert_eq!(host.hidden_images().await, [names[0].clone(), names[2].clone()]);
-    assert!(host.has_upload(&upload).await.unwrap());
-    assert!(!project.has_upload(&upload).await.unwrap());
+    assert!(host.has_upload(&upload, None).await.unwrap());
+    assert!(!project.has_upload(&upload, None).await.unwrap());
 
     sleep(KEEP_STEPS_FOR).await;
     host.sweep().await.unwrap();
@@ -290,7 +290,7 @@ async fn a_project_is_in_use_while_it_builds_and_clearing_it_leaves_its_name_not
     for builds in [&own, &operator] {
         let step = entry(shop, &hidden(shop, shop.records.new_id()).await.unwrap(), 1);
         shop.cache(&Key::default().within(&builds.scope), &step).await.unwrap();
-        uploads.push(builds.receive(None, stream::iter([Ok("files".into())])).await.unwrap());
+        uploads.push(builds.receive(None, None, stream::iter([Ok("files".into())])).await.unwrap());
     }
     sleep(2 * MOMENT).await;
     own.refuse_if_in_use().await.unwrap();
@@ -320,4 +320,19 @@ async fn a_project_with_all_the_builds_that_it_may_have_leaves_another_a_place_a
         panic!("it has not run")
     };
     assert_eq!(failure.message, "there is no image gone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_offered_to_other_tokens_only_once_it_is_checked_and_is_then_not_replaced() {
+    let ([host], other) = (hosts(), "other".parse().unwrap());
+    let send = async || {
+        host.receive(Some("hash".into()), Some(app()), stream::iter([Ok("files".into())])).await?;
+        host.shop.records.upload(&host.scope, "hash").await.map(|it| it.unwrap().id)
+    };
+    let first = send().await.unwrap();
+    assert!(host.has_upload("hash", Some(&app())).await.unwrap());
+    assert!(!host.has_upload("hash", Some(&other)).await.unwrap());
+    host.shop.records.note_checked(&host.scope, "hash", first).await.unwrap();
+    assert!(host.has_upload("hash", Some(&other)).await.unwrap());
+    assert_eq!(send().await.unwrap(), first);
 }

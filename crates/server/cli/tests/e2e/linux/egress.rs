@@ -107,3 +107,19 @@ async fn a_host_that_may_bind_any_address_refuses_guests_only_its_own() {
     let refusals = succeeds(&mut lab.cli("egress refusals vole")).await;
     assert!(refusals.contains("203.0.113.1:80"), "{refusals}");
 }
+
+#[tokio::test]
+async fn a_commit_to_other_sizes_boots_with_them_and_reaches_no_more_than_its_machine() {
+    if !is_inside_namespaces().await {
+        return;
+    }
+    let internet = Internet::start().await;
+    let lab = internet.fleet(1).await;
+    lab.create_linux("vole", ALLOW).await;
+    let attempt = "(: >/dev/tcp/evil.test/8000) 2>/dev/null; nproc >>~/tried";
+    lab.sh("vole", &format!("echo '{attempt}' >~/.bash_profile")).await;
+    succeeds(&mut lab.cli("image commit vole copy --cpus 2")).await;
+    succeeds(&mut lab.cli("create wren --image copy")).await;
+    assert_eq!(lab.sh("wren", "tail -n 1 tried").await, "2");
+    assert!(!internet.heard().contains("evil"), "{}", internet.heard());
+}

@@ -118,7 +118,6 @@ pub async fn offer_upload(
     uri: Uri,
     headers: HeaderMap,
 ) -> Reply<(StatusCode, Json<Value>)> {
-    let is_present = api.in_time(&call.node, api.builds(&call.node).has_upload(&hash)).await?;
     let expires_unix_ms = call.node.unix_time_ms() + (KEEP_RECORDS_FOR / 12).as_millis() as u64;
     let source = api.tokens.source_to_name(&call.node, bearer(&headers)).await;
     let expires_unix_ms =
@@ -130,6 +129,9 @@ pub async fn offer_upload(
         maker: source.and_then(|mut it| it.ids.pop()),
         signature: String::new(),
     };
+    let builds = api.builds(&call.node);
+    let is_present =
+        api.in_time(&call.node, builds.has_upload(&ticket.hash, ticket.maker.as_ref())).await?;
     ticket.signature = ticket.signed_by(&api.tokens).to_string();
     let query = serde_urlencoded::to_string(ticket).expect("a ticket is plain data");
     let header = |name: &str| headers.get(name).and_then(|value| value.to_str().ok());
@@ -158,7 +160,7 @@ pub async fn upload(State(api): State<Arc<Api>>, request: Request) -> Reply<()> 
     turn_to_upload(&api, &head.extensions, ticket.project.clone()).await?;
     let body = ticket.guard(node, pieces_of(body));
     let node = node.clone().for_project(ticket.project);
-    Ok(api.builds(&node).receive(Some(ticket.hash), body).await.map(drop)?)
+    Ok(api.builds(&node).receive(Some(ticket.hash), ticket.maker, body).await.map(drop)?)
 }
 
 #[derive(Deserialize)]
@@ -221,7 +223,11 @@ impl TemplateStep {
                 let names =
                     source.split('/').take_while(|name| !name.contains(['*', '?', '[', '{']));
                 Effect::Copy(Copy {
-                    files: Files::Within { upload, path: Vec::from_iter(names).join("/") },
+                    files: Files::Within {
+                        upload,
+                        heading: format!("COPY {source} {destination}"),
+                        path: Vec::from_iter(names).join("/"),
+                    },
                     destination: Word::literal(destination),
                     owner: given(2)
                         .map_or(Owner::Usual, |owner| Owner::Named(Word::literal(owner))),
@@ -277,7 +283,9 @@ impl Template {
     fn into_recipe(self, from: Source) -> Result<Recipe> {
         let (steps, budget) = (self.steps.into_iter().flatten(), Budget::default());
         let steps = steps.map(|step| step.into_step(&budget)).collect::<Result<_>>()?;
-        let mut recipe = Recipe::of_stages(vec![Stage { from, steps }]);
+        let inherits_start = matches!(from, Source::Image(_));
+        let mut recipe =
+            Recipe { inherits_start, ..Recipe::of_stages(vec![Stage { from, steps }]) };
         match self.from_image_registry {
             Some(Registry::Plain { username, password }) => recipe.log_in(None, username, password),
             Some(Registry::Gcp { service_account_json }) => {
