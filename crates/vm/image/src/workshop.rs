@@ -75,10 +75,15 @@ impl Workshop {
         Self { retries_for, ..self }
     }
 
+    pub(crate) async fn last_record(&self, name: &Name) -> Result<Option<Record>> {
+        let log = self.fence.log(LogName::image(name));
+        Ok(Box::pin(log.tail(Class::Waiting)).await?.map(|tail| tail.record))
+    }
+
     /// The image of this name, if one is ready.
     pub(crate) async fn find(&self, name: &Name) -> Result<Option<Stored>> {
-        let tail = self.fence.log(LogName::image(name)).tail(Class::Waiting).await?;
-        let image = tail.as_ref().and_then(|tail| tail.record.image()).filter(|it| it.is_ready);
+        let last = self.last_record(name).await?;
+        let image = last.as_ref().and_then(Record::image).filter(|it| it.is_ready);
         Ok(image.map(|image| Stored { name: name.clone(), image: image.clone() }))
     }
 
@@ -87,7 +92,7 @@ impl Workshop {
         let give_up_at = self.env.now() + RETRY_FOR;
         loop {
             let found = self.find(name).await?;
-            if found.is_some() || self.fence.name_state(name).await? == NameState::Free {
+            if found.is_some() || Box::pin(self.fence.name_state(name)).await? == NameState::Free {
                 return Ok(found);
             } else if self.env.now() > give_up_at {
                 return Err(Code::Unavailable.because(format!("image {name} is being replaced")));

@@ -128,7 +128,8 @@ pub fn date_of(id: Uuid) -> u64 {
     (id.as_u128() >> 80) as u64
 }
 
-/// The objects under `builds/`.
+/// The objects under `builds/`. Calls to the bucket are boxed, since their futures are large and a
+/// handler holds many.
 #[derive(Clone)]
 pub struct Records {
     bucket: Bucket,
@@ -168,7 +169,7 @@ impl Records {
         &self,
         key: &str,
     ) -> Result<(Option<T>, Option<ETag>)> {
-        match self.bucket.get(&whole_key(key), Part::Whole, CLASS).await {
+        match Box::pin(self.bucket.get(&whole_key(key), Part::Whole, CLASS)).await {
             Ok(object) => Ok((json::decode(&object.bytes), Some(object.etag))),
             Err(StoreError::NotFound) => Ok((None, None)),
             Err(error) => Err(FenceError::Store(error).into()),
@@ -195,7 +196,7 @@ impl Records {
 
     async fn write(&self, key: &str, value: &impl Serialize, only: Condition) -> Result<bool> {
         let json = json::encode(value);
-        match self.bucket.put(&whole_key(key), vec![json.into()], only, CLASS).await {
+        match Box::pin(self.bucket.put(&whole_key(key), vec![json.into()], only, CLASS)).await {
             Err(StoreError::Refused) => Ok(false),
             written => written.map(|_| true).map_err(failed),
         }
@@ -203,7 +204,8 @@ impl Records {
 
     /// The keys that begin with `start`.
     pub async fn list(&self, start: &str) -> Result<Vec<String>> {
-        let listed = self.bucket.list_all(&whole_key(start), CLASS).await.map_err(failed)?;
+        let listed =
+            Box::pin(self.bucket.list_all(&whole_key(start), CLASS)).await.map_err(failed)?;
         Ok(listed.iter().filter_map(|it| Some(it.key.split_once('/')?.1.into())).collect())
     }
 

@@ -7,7 +7,6 @@
 use futures::future::{join_all, try_join_all};
 use roost_fence::image::NameState;
 use roost_fence::record::{Image, Record};
-use roost_store::Class;
 use roost_types::{Code, Error, Instant, LogName, Name, Result};
 use uuid::Uuid;
 
@@ -50,10 +49,6 @@ impl Workshop {
             }
         };
         self.mark_moving(&name, false).await.map(|()| is_named)
-    }
-
-    async fn last_record(&self, name: &Name) -> Result<Option<Record>> {
-        Ok(self.fence.log(LogName::image(name)).tail(Class::Waiting).await?.map(|it| it.record))
     }
 
     /// Says whether `build` may take `name`. If so, no earlier build may from now on.
@@ -159,10 +154,10 @@ impl Builds {
         let revoked = shop.by(deadline, records.change_claims(name, revoke)).await?;
         if revoked.is_empty() {
             let had_build = shop.by(deadline, self.forget_latest(name)).await?;
-            return Ok(shop.delete_by(name, deadline).await? || had_build);
+            return Ok(Box::pin(shop.delete_by(name, deadline)).await? || had_build);
         }
         let stops = try_join_all(Vec::from_iter(revoked.iter().map(|&id| shop.stop(id, DELETED))));
-        let (shut_out, stopped) = futures::join!(shop.shut_out(name, deadline), stops);
+        let (shut_out, stopped) = futures::join!(Box::pin(shop.shut_out(name, deadline)), stops);
         shut_out.and(stopped)?;
         self.forget_latest(name).await?;
         let forget = |claims: &mut Claims| claims.revoked.retain(|it| !revoked.contains(it));

@@ -12,7 +12,7 @@ impl Builds {
     /// The life of the caller's project. This refuses a caller whose project or token has ended.
     pub(super) async fn project_life(&self) -> Result<Option<ProjectLife>> {
         let Some(caller) = &self.caller else { return Ok(None) };
-        caller.project_life().await
+        Box::pin(caller.project_life()).await
     }
 
     /// Once a build is under way, this either cancels a delete of its project that has not seen it, or fails.
@@ -21,10 +21,12 @@ impl Builds {
             return Ok(());
         };
         let life = match build.project_life {
-            None => caller.clone().for_project(Some(project.clone())).project_life().await?,
+            None => {
+                Box::pin(caller.clone().for_project(Some(project.clone())).project_life()).await?
+            }
             recorded => recorded,
         };
-        caller.keep_project(project, life.unwrap_or_default()).await
+        Box::pin(caller.keep_project(project, life.unwrap_or_default())).await
     }
 
     /// Refuses while this handle's project has a build under way.

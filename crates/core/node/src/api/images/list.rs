@@ -112,7 +112,7 @@ impl Node {
         let read = |(name, last): (Name, Option<Listed>)| async move {
             let found = match last {
                 Some(last) => self.image_ending_in(&name, last, deadline).await,
-                None => self.read_image(&name, deadline).await,
+                None => Box::pin(self.read_image(&name, deadline)).await,
             };
             found.or_else(|error| if error.code == Code::Damaged { Ok(None) } else { Err(error) })
         };
@@ -130,8 +130,8 @@ impl Node {
         if let Some((_, image)) = remembered.lock().get(name).filter(|it| it.0 == last) {
             return Ok(image.clone());
         }
-        let image = match self.ready_at(name, &last).await {
-            None => self.read_image(name, deadline).await?,
+        let image = match Box::pin(self.ready_at(name, &last)).await {
+            None => Box::pin(self.read_image(name, deadline)).await?,
             ready => ready,
         };
         // If a log is lost, only their versions tell the next image's objects from the last one's.

@@ -116,7 +116,7 @@ impl Template {
 /// some tag stands for. That build is then returned too, since the tag may move on.
 pub async fn name_meant(node: &Node, title: &Title) -> Result<(Name, Option<[u8; 16]>)> {
     let Ok(build) = title.tag.parse::<Uuid>() else { return Ok((title.name(), None)) };
-    let Template(images) = Template::find(node, title).await?;
+    let Template(images) = Box::pin(Template::find(node, title)).await?;
     // The default tag comes first, and is the likeliest to move.
     let Some(image) = images.into_iter().rfind(|image| build_of(image) == build) else {
         return Ok((title.name(), None));

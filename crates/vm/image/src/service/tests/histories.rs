@@ -42,7 +42,9 @@ async fn two_stages(
     let step = match cached {
         Some((step, _)) => step,
         None => {
-            let step = hidden(&shop, id).await?;
+            let (title, build) = (Some(key.within(&scope)), Some(id.into_bytes()));
+            let first = Image { title, build, ..Image::blank(Sizes::default().or_default()) };
+            let step = begin_hidden(&shop, id, 0, &first).await?.finish().await?;
             shop.cache(&key.within(&scope), &entry(&shop, &step, 1)).await?;
             step
         }
