@@ -132,9 +132,9 @@ pub const SILENCE_LIMIT: Duration = Duration::from_secs(20);
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(6);
 /// If a watcher's look at a record takes this long, the build's host may not be getting through either.
 pub const SLOW_LOOK: Duration = Duration::from_secs(5);
-/// How many builds may have a claim to one name, and for how long. The earliest lose theirs.
-pub const MAX_CLAIMS: usize = 1000;
-pub const KEEP_CLAIMS_FOR: Duration = KEEP_RECORDS_FOR.saturating_mul(2);
+/// How many builds may have a bid for one name, and for how long. The earliest lose theirs.
+pub const MAX_BIDS: usize = 1000;
+pub const KEEP_BIDS_FOR: Duration = KEEP_RECORDS_FOR.saturating_mul(2);
 /// A cached step that has this many users forgets those that have ended.
 pub const TRIM_USERS_AT: usize = 32;
 /// For how long a command tries a bucket that fails. A host tries for as long as a build may last.

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `records/<id>` | a [`BuildRecord`] |
 //! | `untidy/<id>` | nothing. It is there while the build may have left something behind |
-//! | `claims/<name>` | the [`claims`] of the builds that may yet give their image this name |
+//! | `bids/<name>` | the [`bids`] of the builds that may yet give their image this name |
 //! | `latest/<name>` | the id of the build whose state an image's name shows |
 //! | `logs/<id>/<line>` | the lines of a build's [`log`], from that one on |
 //! | `steps/<scope>/<key>` | one of the cached [`steps`] |
@@ -12,7 +12,7 @@
 //!
 //! All but the parts are JSON. No ready image depends on any of them.
 
-pub mod claims;
+pub mod bids;
 pub mod log;
 pub mod steps;
 pub mod uploads;
@@ -78,9 +78,9 @@ pub struct BuildRecord {
     pub(crate) uploads: Vec<String>,
     /// The machine that it makes a checkpoint of, which goes too.
     pub(crate) checkpoint_of: Option<Name>,
-    /// False if an older release wrote it, which makes no [`claims`] and leaves out the rest too.
+    /// False if an older release wrote it, which makes no [`bids`] and leaves out the rest too.
     #[serde(default)]
-    pub(crate) has_claims: bool,
+    pub(crate) has_bids: bool,
     /// The host that is at work on it, unless a command is.
     pub(crate) builder: Option<IncarnationId>,
     /// Which of the projects that have had its project's name has ordered it.

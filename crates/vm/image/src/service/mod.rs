@@ -215,13 +215,13 @@ impl Builds {
         if !is_ours {
             return Ok(record);
         }
-        let claimed = async {
+        let bided = async {
             self.keep_project_of(&record).await?;
             self.become_latest(&record).await
         }
         .await;
         let log = Arc::new(Log::new(record.id, self.shop.records.clone()));
-        let work = match claimed.clone() {
+        let work = match bided.clone() {
             Ok(()) => work(log.clone()),
             Err(refusal) => std::future::ready(Err(refusal.into())).boxed(),
         };
@@ -236,7 +236,7 @@ impl Builds {
             }
             drop(place);
         });
-        claimed.map(|()| record)
+        bided.map(|()| record)
     }
 
     /// Makes a build its name's latest, unless a later one is. Of several that do not replace, only one
@@ -246,7 +246,7 @@ impl Builds {
         loop {
             let (latest, version) = self.check_name(&build.order, Some(build.id)).await?;
             let mut later =
-                records.claims(&name).await?.builds.into_iter().skip_while(|&it| it != build.id);
+                records.bids(&name).await?.builds.into_iter().skip_while(|&it| it != build.id);
             if later.any(|it| Some(it) == latest)
                 || records.swap(&latest_key(&name), version, &build.id).await?
             {

@@ -1,7 +1,7 @@
 //! Giving a name to a build's image, and taking it away.
 //!
-//! A build reads the end of the name's log, then checks its [claim](crate::records::claims), and then
-//! writes only what follows that end. Whoever takes a claim away writes to the log afterwards. So
+//! A build reads the end of the name's log, then checks its [bid](crate::records::bids), and then
+//! writes only what follows that end. Whoever takes a bid away writes to the log afterwards. So
 //! however long a host pauses, its entries either land before those, or are refused.
 
 use futures::future::{join_all, try_join_all};
@@ -12,7 +12,7 @@ use uuid::Uuid;
 
 use super::{Builds, latest_key};
 use crate::names::Title;
-use crate::records::claims::Claims;
+use crate::records::bids::Bids;
 use crate::records::{BuildRecord, Phase};
 use crate::workshop::Workshop;
 
@@ -20,7 +20,7 @@ const DELETED: &str = "it was deleted while it was being made";
 const OVERTAKEN: &str = "a build that began later has taken its name";
 
 impl Workshop {
-    /// Gives a fork of the image `hidden` each name that `build` still has a claim to, and fails if
+    /// Gives a fork of the image `hidden` each name that `build` still has a bid to, and fails if
     /// there is none.
     pub(super) async fn give_names(&self, build: &BuildRecord, hidden: &Name) -> Result<()> {
         let name = |title| self.retried(move || self.give_name(build, hidden, title));
@@ -40,7 +40,7 @@ impl Workshop {
             Some(_) if !replaces => {
                 return Err(Code::NameTaken.because("another image has taken its name meanwhile"));
             }
-            _ if !self.use_claim(build, &name).await? => false,
+            _ if !self.use_bid(build, &name).await? => false,
             _ => {
                 let title = Some(title.to_string()).filter(|it| it != name.unqualified().as_str());
                 self.put_after(&name, last, Image { title, ..new.ok_or_else(lost)?.fork() })
@@ -52,11 +52,11 @@ impl Workshop {
     }
 
     /// Says whether `build` may take `name`. If so, no earlier build may from now on.
-    async fn use_claim(&self, build: &BuildRecord, name: &Name) -> Result<bool> {
-        let end_earlier = |claims: &mut Claims| claims.end_those_before(build.id);
-        let Some(earlier) = self.records.change_claims(name, end_earlier).await? else {
+    async fn use_bid(&self, build: &BuildRecord, name: &Name) -> Result<bool> {
+        let end_earlier = |bids: &mut Bids| bids.end_those_before(build.id);
+        let Some(earlier) = self.records.change_bids(name, end_earlier).await? else {
             // Nothing says what has overtaken an older release's build, so it only fills a gap.
-            return Ok(!build.has_claims && self.fence.name_state(name).await? == NameState::Moving);
+            return Ok(!build.has_bids && self.fence.name_state(name).await? == NameState::Moving);
         };
         // One that is not stopped here fails when it comes to name its image.
         join_all(Vec::from_iter(earlier.into_iter().map(|id| self.stop(id, OVERTAKEN)))).await;
@@ -85,18 +85,18 @@ impl Workshop {
         marked.map_err(|error| Code::Unavailable.because(error))
     }
 
-    pub(super) async fn give_up_claims(&self, build: &BuildRecord) -> Result<()> {
+    pub(super) async fn give_up_bids(&self, build: &BuildRecord) -> Result<()> {
         let (names, remove) =
-            (build.order.names(), |it: &mut Claims| it.builds.retain(|&it| it != build.id));
-        let changes = names.iter().map(|name| self.records.change_claims(name, remove));
+            (build.order.names(), |it: &mut Bids| it.builds.retain(|&it| it != build.id));
+        let changes = names.iter().map(|name| self.records.change_bids(name, remove));
         try_join_all(Vec::from_iter(changes)).await.map(drop)
     }
 
-    /// Fails a build that has yet to make its image, unless it still has a claim to some name.
+    /// Fails a build that has yet to make its image, unless it still has a bid for some name.
     async fn stop(&self, id: Uuid, why: &str) -> Result<()> {
         let Some(build) = self.records.build(id).await? else { return Ok(()) };
         for name in build.order.names() {
-            if self.records.claims(&name).await?.builds.contains(&id) {
+            if self.records.bids(&name).await?.builds.contains(&id) {
                 return Ok(());
             }
         }
@@ -111,7 +111,7 @@ impl Workshop {
     }
 
     /// Deletes any image that has `name`. It writes a tombstone even if none has, which shuts out the
-    /// builds that have checked their claims by now.
+    /// builds that have checked their bids by now.
     async fn shut_out(&self, name: &Name, deadline: Instant) -> Result<()> {
         let log = self.fence.log(LogName::image(name));
         loop {
@@ -145,13 +145,13 @@ impl Builds {
     /// making another. Says whether there was an image or a build.
     pub async fn delete_image(&self, name: &Name, deadline: Instant) -> Result<bool> {
         let (shop, records) = (&self.shop, &self.shop.records);
-        let revoke = |claims: &mut Claims| {
+        let revoke = |bids: &mut Bids| {
             if shop.env.now() < deadline {
-                claims.revoked.append(&mut claims.builds);
+                bids.revoked.append(&mut bids.builds);
             }
-            claims.revoked.clone()
+            bids.revoked.clone()
         };
-        let revoked = shop.by(deadline, records.change_claims(name, revoke)).await?;
+        let revoked = shop.by(deadline, records.change_bids(name, revoke)).await?;
         if revoked.is_empty() {
             let had_build = shop.by(deadline, self.forget_latest(name)).await?;
             return Ok(Box::pin(shop.delete_by(name, deadline)).await? || had_build);
@@ -160,31 +160,31 @@ impl Builds {
         let (shut_out, stopped) = futures::join!(Box::pin(shop.shut_out(name, deadline)), stops);
         shut_out.and(stopped)?;
         self.forget_latest(name).await?;
-        let forget = |claims: &mut Claims| claims.revoked.retain(|it| !revoked.contains(it));
-        records.change_claims(name, forget).await.map(|()| true)
+        let forget = |bids: &mut Bids| bids.revoked.retain(|it| !revoked.contains(it));
+        records.change_bids(name, forget).await.map(|()| true)
     }
 
-    /// Has `name` no longer show a build that has not made its image and has no claim to it. Says whether
+    /// Has `name` no longer show a build that has not made its image and has no bid for it. Says whether
     /// it did show one.
     async fn forget_latest(&self, name: &Name) -> Result<bool> {
         let (records, key) = (&self.shop.records, latest_key(name));
         let (latest, version) = records.get_with_version(&key).await?;
         let Some(build) = self.read_if(latest).await? else { return Ok(false) };
-        if build.phase == Phase::Ready || records.claims(name).await?.builds.contains(&build.id) {
+        if build.phase == Phase::Ready || records.bids(name).await?.builds.contains(&build.id) {
             return Ok(false);
         }
         self.shop.stop(build.id, DELETED).await?;
-        // A host of an older release heeds no claims.
-        if !build.has_claims && self.read(build.id).await?.phase.is_under_way() {
+        // A host of an older release heeds no bids.
+        if !build.has_bids && self.read(build.id).await?.phase.is_under_way() {
             return Err(Code::Unavailable.because(format!("image {name} is nearly ready")));
         }
         records.swap(&key, version, &()).await.map(|_| true)
     }
 
-    /// The stored names of those tags of a template, other than the default, that builds have claims to.
-    pub async fn claimed_tags(&self, template: &Title) -> Result<Vec<Name>> {
+    /// The stored names of those tags of a template, other than the default, that builds have bids to.
+    pub async fn tags_with_bids(&self, template: &Title) -> Result<Vec<Name>> {
         let start = format!("{}{}", self.scope.space(), template.start_of_tags());
-        let mut names = self.shop.records.claimed_names(&start).await?;
+        let mut names = self.shop.records.names_with_bids(&start).await?;
         names.retain(|name| name.project() == self.scope.project);
         Ok(names)
     }

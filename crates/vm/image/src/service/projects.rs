@@ -47,7 +47,7 @@ impl Builds {
         let remove =
             |start: String| async move { records.delete(&records.list(&start).await?).await };
         let starts =
-            [format!("claims/{space}"), format!("latest/{space}"), format!("files/{folder}/")];
+            [format!("bids/{space}"), format!("latest/{space}"), format!("files/{folder}/")];
         try_join_all(starts.map(remove)).await?;
         self.drop_steps(self.keys_of_steps().await?, |_| true).await
     }

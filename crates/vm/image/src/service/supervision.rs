@@ -20,7 +20,7 @@ use crate::tuning::{BUILD_TIMEOUT, HEARTBEAT_INTERVAL, LOG_INTERVAL, MAX_LINE_BY
 use crate::workshop::{Stored, Workshop, may_pass};
 
 impl Workshop {
-    /// Records a build, and gives it the last claim to each of its names.
+    /// Records a build, and gives it the last bid for each of its names.
     pub(crate) async fn record_order(
         &self,
         order: Order,
@@ -36,13 +36,13 @@ impl Workshop {
             log_ends,
             uploads,
             checkpoint_of: None,
-            has_claims: true,
+            has_bids: true,
             builder: None,
             project_life,
         };
         self.records.swap(&format!("records/{id}"), None, &record).await?;
         let names = record.order.names();
-        try_join_all(Vec::from_iter(names.iter().map(|name| self.records.claim(name, id)))).await?;
+        try_join_all(Vec::from_iter(names.iter().map(|name| self.records.bid(name, id)))).await?;
         Ok(record)
     }
 
@@ -151,7 +151,7 @@ impl Workshop {
     pub(crate) async fn tidy(&self, build: &BuildRecord) -> Result<()> {
         assert!(!build.phase.is_under_way(), "a build needs its hidden images until it has ended");
         self.clear_scratch();
-        self.retried(|| self.give_up_claims(build)).await?;
+        self.retried(|| self.give_up_bids(build)).await?;
         for upload in &build.uploads {
             self.retried(|| self.records.delete_upload(&build.order.scope, upload)).await?;
         }

@@ -161,7 +161,7 @@ async fn the_cache_drops_the_steps_used_least_recently_and_in_the_end_everything
 
     sleep(KEEP_STEPS_FOR).await;
     host.sweep().await.unwrap();
-    assert_eq!(shop.records.list("").await.unwrap(), ["claims/app", "latest/app"]);
+    assert_eq!(shop.records.list("").await.unwrap(), ["bids/app", "latest/app"]);
     assert!(host.hidden_images().await.is_empty() && host.build_of_app().await.is_some());
 }
 

@@ -223,9 +223,9 @@ pub async fn delete(
     }
     let mut names = BTreeSet::from([title.name()]);
     if !name.contains(':') {
-        // The claims are read first, so that a build which ends meanwhile is seen in its images.
+        // The bids are read first, so that a build which ends meanwhile is seen in its images.
         names.extend(
-            api.in_time(node, api.builds(node).claimed_tags(&title))
+            api.in_time(node, api.builds(node).tags_with_bids(&title))
                 .await?
                 .iter()
                 .map(Name::unqualified),

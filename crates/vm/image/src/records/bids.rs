@@ -1,7 +1,7 @@
 //! Which builds may give their image a name, and in what order.
 //!
-//! A build claims each of its names when it is ordered. One that is about to name its image ends the
-//! claims before its own, and a delete revokes them all. Every change is a conditional write, so no
+//! A build bids for each of its names when it is ordered. One that is about to name its image ends the
+//! bids before its own, and a delete revokes them all. Every change is a conditional write, so no
 //! clock decides which of two builds is the later.
 
 use roost_types::{Name, Result};
@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::{CLASS, Records, date_of, failed, whole_key};
-use crate::tuning::{KEEP_CLAIMS_FOR, MAX_CLAIMS};
+use crate::tuning::{KEEP_BIDS_FOR, MAX_BIDS};
 
-/// The claims to one name.
+/// The bids for one name.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Claims {
+pub struct Bids {
     /// It makes each version differ from all before it, so that a write which lands late is refused.
     revision: u64,
     /// The builds that may take the name, earliest first.
@@ -24,8 +24,8 @@ pub struct Claims {
     pub revoked: Vec<Uuid>,
 }
 
-impl Claims {
-    /// Ends the claims before that of `build`, and returns them. None if it has no claim.
+impl Bids {
+    /// Ends the bids before that of `build`, and returns them. None if it has no bid.
     pub fn end_those_before(&mut self, build: Uuid) -> Option<Vec<Uuid>> {
         let place = self.builds.iter().position(|&it| it == build)?;
         Some(self.builds.drain(..place).collect())
@@ -33,47 +33,43 @@ impl Claims {
 }
 
 fn key(start: &str) -> String {
-    format!("claims/{start}")
+    format!("bids/{start}")
 }
 
 impl Records {
-    pub async fn claims(&self, name: &Name) -> Result<Claims> {
+    pub async fn bids(&self, name: &Name) -> Result<Bids> {
         Ok(self.get(&key(name.as_str())).await?.unwrap_or_default())
     }
 
-    /// If another host writes the claims meanwhile, `change` is asked again.
-    pub async fn change_claims<T>(
-        &self,
-        name: &Name,
-        change: impl Fn(&mut Claims) -> T,
-    ) -> Result<T> {
+    /// If another host writes the bids meanwhile, `change` is asked again.
+    pub async fn change_bids<T>(&self, name: &Name, change: impl Fn(&mut Bids) -> T) -> Result<T> {
         let key = key(name.as_str());
         loop {
-            let (found, version) = self.get_with_version::<Claims>(&key).await?;
+            let (found, version) = self.get_with_version::<Bids>(&key).await?;
             let found = found.unwrap_or_default();
-            let mut claims = found.clone();
-            let outcome = change(&mut claims);
+            let mut bids = found.clone();
+            let outcome = change(&mut bids);
             let revision = found.revision.wrapping_add(1);
-            if claims == found || self.swap(&key, version, &Claims { revision, ..claims }).await? {
+            if bids == found || self.swap(&key, version, &Bids { revision, ..bids }).await? {
                 return Ok(outcome);
             }
         }
     }
 
-    /// Gives `build` the last claim to `name`.
-    pub async fn claim(&self, name: &Name, build: Uuid) -> Result<()> {
-        let add = |Claims { builds, revoked, .. }: &mut Claims| {
-            builds.retain(|&it| !self.is_older(date_of(it), KEEP_CLAIMS_FOR));
+    /// Gives `build` the last bid for `name`.
+    pub async fn bid(&self, name: &Name, build: Uuid) -> Result<()> {
+        let add = |Bids { builds, revoked, .. }: &mut Bids| {
+            builds.retain(|&it| !self.is_older(date_of(it), KEEP_BIDS_FOR));
             if !builds.contains(&build) && !revoked.contains(&build) {
                 builds.push(build);
             }
-            builds.drain(..builds.len().saturating_sub(MAX_CLAIMS));
+            builds.drain(..builds.len().saturating_sub(MAX_BIDS));
         };
-        self.change_claims(name, add).await
+        self.change_bids(name, add).await
     }
 
-    /// The names that begin with `start` and have claims.
-    pub async fn claimed_names(&self, start: &str) -> Result<Vec<Name>> {
+    /// The names that begin with `start` and have bids.
+    pub async fn names_with_bids(&self, start: &str) -> Result<Vec<Name>> {
         let mut listed =
             self.bucket.list_all(&whole_key(&key(start)), CLASS).await.map_err(failed)?;
         // A revision alone is shorter than one id.
