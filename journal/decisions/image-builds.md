@@ -18,7 +18,7 @@ Only the last option was built. The others were rejected on paper.
 The order of a pin, its check and the birth is the same as for a machine, so the model was not changed. Tests in `fence/tests/fence/images.rs` play the race out.
 
 A named image is one more fork, with no packs of its own. So a tag costs a few small objects, and `replace` is a delete and a birth.
-The name is free between the two. A mark under `builds/moving` makes a create wait then, and the build's record lets any host finish the move.
+The name is free between the two. Its log says so, which makes a create wait, and the build's record lets any host finish the move.
 
 ## Sharing layers
 
@@ -37,7 +37,37 @@ successor's donor, so every version would have stayed for ever. An image now lis
 ## A dead host
 
 A build could go on elsewhere only if its recipe were stored, and with it the registry's password. So it fails, and a repeat finds the finished steps in the cache.
-Its record is written every 3 s, and whoever finds it 20 s old marks it failed with a conditional write. A wrong clock can only fail a build, since the host that was taken for dead then stops.
+Its record is written every 3 s, and after 20 s of silence another host marks it failed with a conditional write.
+Age alone [failed builds in an outage](../bugs/P569-outage-fails-a-build.md). So either the builder's lease must have ended too, or the other host must watch for 14 s while its own writes land.
+Leases alone would not do, since a command with the bucket's keys has none. A wrong clock can only fail a build, since the host that was taken for dead then stops.
+
+## Which build gets a name
+
+The last build to end used to get the name, so [an earlier one could replace a later one's image](../bugs/L564-name-goes-back-to-an-earlier-build.md). Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the dates in builds' ids | Clocks would decide, and a deleted image leaves no date. |
+| Make `latest/<name>` the sole right to name | A build would fail as soon as another began, even one that then failed. Builds that always overlap would never end well. Older releases write that key blindly. |
+| A list of bids for each name, changed by conditional writes | Chosen. A build ends the bids before its own only when its image is ready. |
+
+A check of the bid is not enough, since a host may pause after it. So a build reads the end of the name's log first, and writes only what follows that.
+A delete that revokes a bid writes a tombstone even if no image is there. One build could clear another's mark under `builds/moving`,
+so the tombstone and the birth now say that the name is moving. The mark is still written and read, for `4f9b157d`. A host of that release heeds no bids, so the order holds once none is left.
+
+A read that meets a silent build which was naming its image still has its host finish that build. It can do only what the build's bid allows.
+
+`service/tests/histories.rs` runs seeded builds, tags, deletes, prunes and faults in virtual time, and judges each name's log. The model has no images.
+
+## Keeping the steps that a build uses
+
+A hidden fork at each stage's end would cost five more calls to the bucket, and leave the moments between steps open. So an entry of the cache
+lists its users, in the conditional write that already dated it. The first version copied an entry aside while it could still gain users; it is now closed first.
+
+## Uploads
+
+E2B's hash covers a step's source and destination, which an upload does not have, so a host cannot check it on arrival. Refusing a mismatch in the build
+would shut out any SDK that hashes differently. So the build caches the step under the hash that it works out, and only a match is offered to other tokens.
 
 ## Libraries
 
