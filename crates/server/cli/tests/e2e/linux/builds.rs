@@ -303,3 +303,37 @@ async fn variables_that_are_filled_in_only_as_a_step_runs_count_towards_the_budg
     let complaint = fails(&mut lab.cli("image build app -f Dockerfile context")).await;
     assert!(complaint.contains("step 2") && complaint.contains("may take 8 MiB"), "{complaint}");
 }
+
+#[tokio::test]
+async fn a_tag_that_is_moving_is_waited_for_and_a_pinned_build_is_that_build() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let assign = post("/templates/tags").json(&json!({"target": "base", "tags": ["v1"]}));
+    let assign = async || retried(async || client.call_json::<Value>(&assign).await).await;
+    let pinned = format!("base:{}", assign().await["buildID"].as_str().unwrap());
+
+    let tombstone = lab.tap.hold_next_write("images/base--", Stage::Answer);
+    let read = async {
+        tombstone.caught_one().await;
+        let release = async {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tombstone.release().await;
+        };
+        let call = get("/templates/base/tags");
+        tokio::join!(retried(async || client.call_json::<Value>(&call).await), release).0
+    };
+    assert_eq!(tokio::join!(read, assign()).0[1]["tag"], "v1");
+
+    import_small_image(&lab, "--replace").await;
+    // A create reads the default tag after it has listed the others.
+    let listed = lab.tap.hold_reads("images/base/");
+    let overtake = async {
+        listed.caught_one().await;
+        lab.tap.stop_catching();
+        assign().await;
+        listed.release().await;
+    };
+    let create = post("/sandboxes").json(&json!({"templateID": pinned}));
+    let made = tokio::join!(client.call_json::<Value>(&create), overtake).0;
+    assert!(!made.is_ok_and(|it| it["memoryMB"] == 128), "it is of the later build");
+}
