@@ -118,6 +118,7 @@ async fn a_commit_to_other_sizes_boots_with_them_and_reaches_no_more_than_its_ma
     lab.create_linux("vole", ALLOW).await;
     let attempt = "(: >/dev/tcp/evil.test/8000) 2>/dev/null; nproc >>~/tried";
     lab.sh("vole", &format!("echo '{attempt}' >~/.bash_profile")).await;
+    succeeds(&mut lab.cli("suspend vole")).await;
     succeeds(&mut lab.cli("image commit vole copy --cpus 2")).await;
     succeeds(&mut lab.cli("create wren --image copy")).await;
     assert_eq!(lab.sh("wren", "tail -n 1 tried").await, "2");
