@@ -72,8 +72,10 @@ impl Records {
     pub async fn names_with_bids(&self, start: &str) -> Result<Vec<Name>> {
         let mut listed =
             self.bucket.list_all(&whole_key(&key(start)), CLASS).await.map_err(failed)?;
-        // A revision alone is shorter than one id.
-        listed.retain(|it| it.size > uuid::fmt::Hyphenated::LENGTH as u64);
+        // The longest revision is shorter than one id.
+        let longest_empty =
+            roost_fence::json::encode(&Bids { revision: u64::MAX, ..Bids::default() });
+        listed.retain(|it| it.size > longest_empty.len() as u64);
         Ok(listed.iter().filter_map(|it| it.key.rsplit('/').next()?.parse().ok()).collect())
     }
 }
