@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 332: 314 fixed, 6 open, 12 assumed.
+There are 449: 393 fixed, 44 open, 12 assumed.
 
 ## Lost data
 
@@ -82,6 +82,10 @@ There are 332: 314 fixed, 6 open, 12 assumed.
 | L147 | [Saved memory that no host could resume was thrown away](L147-unresumable-memory-is-thrown-away.md) | fixed |  |
 | L192 | [Keys that had expired could not be replaced without losing the guests' memory](L192-expired-keys-cost-guests-their-memory.md) | fixed |  |
 | L202 | [A flush could act again after it had been answered, and give up saved memory](L202-dropped-try-acts-late.md) | fixed |  |
+| L564 | [An earlier build replaced a later one's image, or brought a deleted image back](L564-name-goes-back-to-an-earlier-build.md) | fixed |  |
+| L591 | [The format rose while an older host was stopped, and shut it out with its guests](L591-format-rises-over-a-stopped-host.md) | fixed |  |
+| L592 | [An alarm took a stopped host's running machine](L592-alarm-takes-a-stopped-hosts-machine.md) | fixed |  |
+| L593 | [A call that needed no guest took a stopped host's machine](L593-call-that-needs-no-guest-takes-a-stopped-hosts-machine.md) | fixed |  |
 | L620 | [A kill dropped a healthy guest's files in an outage or on a slow link](L620-kill-drops-a-healthy-guests-files.md) | fixed |  |
 | L621 | [An outage killed a sandbox whose client kept putting its timeout off](L621-outage-kills-a-sandbox-that-is-kept-alive.md) | fixed |  |
 | L622 | [A snapshot that was retried after a crash saved the older state](L622-retried-snapshot-saves-the-older-state.md) | fixed |  |
@@ -93,6 +97,11 @@ There are 332: 314 fixed, 6 open, 12 assumed.
 | L654 | [The guide's HAProxy made broken uploads look whole, and had commands run twice](L654-guides-balancer-breaks-promises.md) | fixed |  |
 | L659 | [A planned exit could still lose a webhook's events](L659-left-events-are-lost.md) | fixed |  |
 | L660 | [A tunnel dropped what its client had sent, and closed as a success](L660-tunnel-drops-what-was-sent.md) | fixed |  |
+| L670 | [An import lost encrypted values, though the cluster key was right](L670-import-loses-data-keys.md) | fixed |  |
+| L675 | [An export had neither a fork nor its deleted parent](L675-export-misses-a-fork-and-its-parent.md) | fixed |  |
+| L676 | [An import into a fleet of format 5 lost a machine's memory](L676-import-into-format-5-loses-memory.md) | fixed |  |
+| L732 | [The close of a channel dropped its command's input](L732-ssh-close-drops-the-input.md) | fixed |  |
+| L738 | [`cp` wrote through a link in the machine](L738-cp-writes-through-a-link-in-the-machine.md) | fixed |  |
 
 ## Security
 
@@ -121,8 +130,26 @@ There are 332: 314 fixed, 6 open, 12 assumed.
 | S14 | [A machine token swamped the bucket with `Roost-Moved-From`](S14-questions-about-moves-swamp-the-bucket.md) | fixed | yes |
 | S146 | [A KVM fleet could emulate its guests, and nobody was told](S146-kvm-fleet-emulates-unnoticed.md) | fixed |  |
 | S505 | [A project's uploads had the operator's connections cut](S505-uploads-count-as-the-operators.md) | fixed |  |
+| S530 | [A project could be deleted in use, and the next of its name got what it had](S530-next-project-inherits.md) | fixed |  |
+| S531 | [A deleted project's calls and tokens acted in the next of its name](S531-old-calls-act-in-the-next-project.md) | fixed |  |
+| S532 | [What a project's token had fetched outlived its revocation](S532-derived-tokens-outlive-their-source.md) | fixed |  |
+| S533 | [A machine token was handed out as its sandbox's traffic token](S533-traffic-token-is-the-key.md) | fixed |  |
+| S534 | [A token for a free name opened a project's machine](S534-free-name-opens-a-projects-machine.md) | fixed |  |
+| S560 | [A project could give the steps of another's template](S560-project-fills-anothers-template.md) | fixed |  |
+| S561 | [A commit gave the copy of a closed machine the network](S561-commit-lets-a-closed-machine-out.md) | fixed |  |
+| S562 | [A project was served the operator's cached stages](S562-project-reads-the-operators-stages.md) | fixed |  |
+| S570 | [The next project of a name got the last one's builds](S570-builds-outlive-their-project.md) | fixed |  |
+| S571 | [An upload was taken for the files that its name stood for](S571-upload-is-not-checked.md) | fixed |  |
 | S650 | [One client got another's answer, or read its body](S650-answer-goes-to-another-client.md) | fixed |  |
 | S657 | [A client could forge its address with `X_Forwarded_For`](S657-forwarded-header-with-underscores.md) | fixed |  |
+| S671 | [A restored fleet encrypted under a retired data key](S671-restored-fleet-uses-a-retired-key.md) | fixed |  |
+| S700 | [Giving a machine a header let it reach the whole internet](S700-header-opened-the-internet.md) | fixed |  |
+| S701 | [A secret could be read by widening its domains](S701-widened-secret-was-read-back.md) | fixed |  |
+| S702 | [A guest reached the bucket's endpoint if that had `{bucket}` in it](S702-guest-reached-a-virtual-hosted-bucket.md) | fixed |  |
+| S703 | [A host without KVM ran guests with no isolation, by default](S703-host-emulated-by-default.md) | fixed |  |
+| S736 | [A committed image had its machine's variables after a login](S736-commit-keeps-variables-after-a-login.md) | fixed |  |
+| S739 | [`cp` of a pipe made a private file readable](S739-cp-of-a-pipe-opens-a-private-file.md) | fixed |  |
+| S740 | [`ssh-config` joined the last line of its user's file](S740-ssh-config-joins-the-last-line.md) | fixed |  |
 
 ## Wrong answers
 
@@ -219,16 +246,57 @@ There are 332: 314 fixed, 6 open, 12 assumed.
 | W251 | [After two minutes of deletes, their sweeps crowded out their collection](W251-sweeps-crowd-out-collection.md) | fixed |  |
 | W270 | [A new project could use a secret of the deleted project whose name it took](W270-namesake-project-uses-a-remembered-secret.md) | fixed |  |
 | W280 | [A download that broke off left part of a new file under its name](W280-broken-download-leaves-part-of-a-new-file.md) | fixed |  |
-| W380 | [A project's usage can fall between two readings](W380-usage-falls-between-two-readings.md) | open |  |
+| W380 | [A project's usage could fall between two readings](W380-usage-falls-between-two-readings.md) | fixed |  |
 | W381 | [A suspend ended a probe's tunnel as if its data were complete](W381-suspend-ends-a-probes-tunnel-cleanly.md) | fixed |  |
 | W420 | [A planned restart dropped the events that awaited a webhook](W420-planned-restart-drops-webhook-events.md) | fixed |  |
 | W421 | [A guest with `sleep_while_waiting` could stay awake past its project's cap](W421-waiting-guest-passes-its-awake-cap.md) | fixed |  |
 | W422 | [gRPC clients misread Roost's own errors](W422-grpc-clients-misread-errors.md) | fixed |  |
 | W423 | [`ssh vole yes` never ended after its reader had](W423-ssh-command-outlives-its-reader.md) | fixed |  |
 | W509 | [A busy registry was said to refuse the password](W509-busy-registry-is-said-to-refuse.md) | fixed |  |
+| W540 | [A deleted machine kept its room if its reservation had not been settled](W540-deleted-machine-keeps-its-room.md) | fixed |  |
+| W541 | [The repeat of a secret's create got 409 once the secret had changed](W541-repeated-secret-create-gets-409.md) | fixed |  |
+| W542 | [Usage fell when machines moved, and hosts of one name hid each other's](W542-usage-is-counted-by-host.md) | fixed |  |
+| W543 | [What only forks kept counted for little or nothing](W543-forks-data-is-not-counted.md) | fixed |  |
+| W544 | [A restart in place billed processor time again, and could drop the last seconds](W544-restart-in-place-changes-the-bill.md) | fixed |  |
+| W565 | [A tag was missing while it passed to a new image](W565-template-is-missing-while-it-is-rebuilt.md) | fixed |  |
+| W566 | [A sandbox of one build's id was made from another build](W566-pinned-build-gives-another-build.md) | fixed |  |
+| W573 | [A commit ignored the sizes that it was given](W573-commit-ignores-its-sizes.md) | fixed |  |
+| W574 | [A template copied to `/`, though its commands start at home](W574-template-copies-to-the-root.md) | fixed |  |
+| W575 | [A template lost the start command of the one that it was built on](W575-derived-template-loses-its-start-command.md) | fixed |  |
 | W630 | [A template lacked files that its snapshot had](W630-template-lacks-files-of-its-snapshot.md) | fixed |  |
 | W655 | [A gRPC call that its server cancelled was called unavailable, and so repeated](W655-cancelled-grpc-call-is-unavailable.md) | fixed |  |
 | W658 | [A guest's own `Server-Timing` was dropped](W658-guests-server-timing-is-dropped.md) | fixed |  |
+| W672 | [Commands ran without the variables that could not be decrypted](W672-commands-run-without-their-variables.md) | fixed |  |
+| W673 | [Lost and damaged data keys passed every check](W673-lost-data-keys-pass-every-check.md) | fixed |  |
+| W674 | [Hosts went by damaged documents, and `fsck` passed them](W674-documents-have-no-checksum.md) | fixed |  |
+| W677 | [A failed export was restored as if it were whole](W677-failed-export-passes-for-whole.md) | fixed |  |
+| W704 | [A download from a domain that has headers was cut short, and looked whole](W704-interception-rewrote-all-of-http.md) | fixed |  |
+| W730 | [A terminal's job was killed when its reader left](W730-ssh-terminal-is-killed-when-its-reader-leaves.md) | fixed |  |
+| W733 | [A broken SSH connection looked like the end of the data](W733-ssh-break-looks-like-the-end.md) | fixed |  |
+| W734 | [SSH lost the status of a command](W734-ssh-loses-exit-status.md) | fixed |  |
+| W742 | [SFTP listed a link as a writable file](W742-sftp-lists-a-link-as-a-writable-file.md) | fixed |  |
+| W743 | [`cp` made read-only directories writable](W743-cp-makes-read-only-directories-writable.md) | fixed |  |
+| W803 | [The answers to five calls say that `sleep_while_waiting` is off while it is on](W803-answers-deny-sleep-while-waiting.md) | open |  |
+| W804 | [A build ignores `--build-arg http_proxy` unless the Dockerfile declares it](W804-build-ignores-its-proxy-arguments.md) | open |  |
+| W805 | [What a step writes to a cache mount stays in the image](W805-cache-mount-stays-in-the-image.md) | open |  |
+| W806 | [A fork by `count` that cannot fit makes some forks, and is called retryable](W806-fork-by-count-fills-the-fleet-and-fails.md) | open |  |
+| W807 | [A fork by `count` gets 507 just after slots were freed](W807-fork-by-count-says-full-with-free-slots.md) | open |  |
+| W808 | [A fork by `count` gets 507 while a lone host restarts](W808-fork-by-count-says-full-during-a-restart.md) | open |  |
+| W809 | [A command that is cancelled at `/mcp` runs on](W809-mcp-cancelled-command-runs-on.md) | open |  |
+| W810 | [Part of a command can outlive its timeout in MCP](W810-mcp-timed-out-command-runs-on.md) | open |  |
+| W811 | [A repeated checkpoint gives two events](W811-repeated-checkpoint-is-told-twice.md) | open |  |
+| W812 | [The repeat of a fork by `count` can get 429 though its forks exist](W812-repeated-fork-by-count-gets-429.md) | open |  |
+| W813 | [E2B's fork gets 409 if it is repeated across an upgrade from format 5](W813-repeated-fork-fails-after-an-upgrade.md) | open |  |
+| W814 | [The repeat of a fork by `count` makes a deleted fork again, from a later moment](W814-repeated-fork-revives-a-deleted-fork.md) | open |  |
+| W815 | [`roost exec` drops what a script's filter prints after the script has exited](W815-exec-drops-a-scripts-last-lines.md) | open |  |
+| W816 | [A login shell overwrites the `PATH` in a sandbox's `envs`](W816-sandbox-path-is-overwritten.md) | open |  |
+| W817 | [After `ADD rootfs.tar /`, an image resolves no name](W817-added-filesystem-resolves-no-name.md) | open |  |
+| W818 | [`COPY` gives neither its owner nor its mode to directories that exist](W818-copy-leaves-existing-directories-as-they-were.md) | open |  |
+| W819 | [A Dockerfile's substitution that replaces a slash gives rubbish](W819-dockerfile-garbles-a-replaced-slash.md) | open |  |
+| W820 | [A GET that a suspend cuts is sent again, and wakes the machine](W820-earlier-get-undoes-a-pause.md) | open |  |
+| W821 | [An imported machine's image counts against its project's quota](W821-import-counts-images-against-the-quota.md) | open |  |
+| W822 | [MCP's `write_file` changes the owner of a file that exists](W822-mcp-write-gives-a-file-away.md) | open |  |
+| W823 | [`$HOME` is empty in a template's `set_envs`](W823-template-envs-lose-home.md) | open |  |
 
 ## Hangs
 
@@ -277,7 +345,18 @@ There are 332: 314 fixed, 6 open, 12 assumed.
 | H502 | [A short Dockerfile took all of a host's memory, or its guests' threads](H502-recipe-has-no-budget.md) | fixed |  |
 | H503 | [A registry's error took gigabytes of a host's memory](H503-registrys-answer-takes-gigabytes.md) | fixed |  |
 | H504 | [One project's slow calls shut every other project out of a host](H504-one-project-takes-every-turn.md) | fixed |  |
+| H545 | [One damaged usage record keeps every project from reading its usage](H545-damaged-usage-record.md) | open |  |
+| H563 | [A flipped bit in a build's record ended each host that read it](H563-flipped-bit-in-a-builds-record.md) | fixed |  |
+| H568 | [A few thousand images could not be listed](H568-thousands-of-images-cannot-be-listed.md) | fixed |  |
+| H572 | [One project's builds held up everyone's](H572-one-projects-builds-hold-up-everyones.md) | fixed |  |
+| H595 | [A host that was cut off gave up machines which the others could not run](H595-host-resigns-machines-that-nobody-can-run.md) | fixed |  |
 | H652 | [A kept connection starved other requests to a server with one thread](H652-kept-connection-starves-others.md) | fixed |  |
+| H731 | [SSH hung when a slow reader left](H731-ssh-hangs-when-a-slow-reader-leaves.md) | fixed |  |
+| H735 | [An abandoned forward hung its server](H735-abandoned-ssh-forward-hangs-its-server.md) | fixed |  |
+| H737 | [Each login on an old agent left its server running](H737-ssh-on-an-old-agent-leaks-its-server.md) | fixed |  |
+| H800 | [A fork by `count` that was cut short cannot be completed once its first forks have run](H800-forks-cannot-be-completed-once-the-first-has-run.md) | open |  |
+| H801 | [`roost mcp` never answers a call that has half of a surrogate pair](H801-mcp-never-answers-half-an-emoji.md) | open |  |
+| H802 | [`roost mcp` stays with a host that is cut off](H802-mcp-stays-with-a-cut-off-host.md) | open |  |
 
 ## Other broken promises
 
@@ -351,20 +430,58 @@ There are 332: 314 fixed, 6 open, 12 assumed.
 | P156 | [Hot wakes took five times as long on a kernel before Linux 7.2](P156-faults-read-4-mib-on-older-kernels.md) | fixed |  |
 | P157 | [A paused guest gave up pages that the cache then evicted](P157-hot-wakes-read-the-bucket.md) | fixed |  |
 | P162 | [Hosts resigned as a bucket that had been slow for all of them recovered](P162-hosts-resign-as-a-slow-bucket-recovers.md) | fixed | no |
-| P205 | [A host with a flaky path to the bucket can lose its lease, though one peer could relay for it](P205-flaky-host-loses-its-lease.md) | open |  |
+| P205 | [A host with a flaky path to the bucket lost its lease, though one peer could relay for it](P205-flaky-host-loses-its-lease.md) | fixed |  |
 | P206 | [A starved host can refuse a create slightly late](P206-starved-host-refuses-late.md) | open |  |
 | P260 | [A machine that had only been paused learnt no working set from its thaws](P260-thaws-teach-no-working-set.md) | fixed |  |
 | P382 | [A boot can leave a Linux machine's commands far too little memory](P382-boot-gives-commands-too-little-memory.md) | open |  |
-| P383 | [An event stream can skip the events of a host that was cut off](P383-stream-skips-events-of-a-cut-off-host.md) | open |  |
+| P383 | [An event stream skipped the events of a host that was cut off](P383-stream-skips-events-of-a-cut-off-host.md) | fixed |  |
 | P384 | [A starting host leaves no audit line for a project's call](P384-starting-host-writes-no-audit-line.md) | open |  |
 | P506 | [Lists of secrets, or of machines by label, took gigabytes](P506-lists-take-gigabytes.md) | fixed |  |
 | P507 | [A busy project erased others' events from the operator's list](P507-busy-project-erases-the-operators-events.md) | fixed |  |
 | P508 | [A pull never sent its password to a registry that also has public images](P508-pull-never-sends-its-password.md) | fixed |  |
 | P510 | [An import with a large disk filled the filesystem of the host's cache](P510-import-fills-the-disk.md) | fixed |  |
+| P535 | [A new token for the operator ended tenants' links](P535-rotation-ends-tenants-links.md) | fixed |  |
+| P536 | [Refused forks grew a project's record, and nothing bounded its tokens](P536-refused-forks-grow-the-ledger.md) | fixed |  |
+| P537 | [A name that was used again needed no room](P537-reused-name-passes-the-quota.md) | fixed |  |
+| P538 | [Lowering `memory_mib` freed memory that the guest kept](P538-shrinking-passes-the-quota.md) | fixed |  |
+| P539 | [A host that lagged let the operator resize past a quota](P539-lagging-host-resizes-past-the-quota.md) | fixed |  |
+| P567 | [A prune failed builds under way, even those of another project](P567-prune-fails-a-build.md) | fixed |  |
+| P569 | [An outage of the bucket failed the build of a host that lived](P569-outage-fails-a-build.md) | fixed |  |
+| P590 | [A relay that had been stopped created a lease which its peer had given up](P590-stopped-relay-creates-an-abandoned-lease.md) | fixed |  |
+| P594 | [The rescue of many sleepers held up the machines of the next host that died](P594-rescue-of-sleepers-holds-up-schedules.md) | fixed |  |
+| P596 | [A host that was cut off stayed in the load balancer](P596-cut-off-host-stays-in-the-balancer.md) | fixed |  |
 | P625 | [A save of many zeros failed on a sound bucket](P625-save-of-zeros-fails.md) | fixed |  |
 | P626 | [Freed memory stayed in every later save](P626-freed-memory-stays-saved.md) | fixed |  |
 | P631 | [A machine with a volume could not be committed while a command ran](P631-commit-fails-while-a-command-runs.md) | fixed |  |
+| P632 | [A save on a narrow link was answered 14 to 21 s after it was asked for](P632-large-saves-are-answered-late.md) | fixed |  |
+| P633 | [A pack that landed during a takeover was never collected](P633-pack-that-lands-during-a-takeover-stays.md) | fixed |  |
 | P651 | [One client's 500 cost another its POST](P651-one-clients-error-loses-anothers-post.md) | fixed |  |
 | P653 | [A server that hung up was taken for a lost host](P653-hang-up-holds-up-neighbours.md) | fixed |  |
 | P656 | [A refused HEAD was malformed in HTTP/2](P656-refused-head-breaks-in-http2.md) | fixed |  |
 | P661 | [A tunnel was cut if its reader paused for over a minute](P661-paused-reader-loses-its-tunnel.md) | fixed |  |
+| P678 | [An imported machine woke on its schedule](P678-imported-machine-wakes-by-itself.md) | fixed |  |
+| P679 | [A backup could not be in another region](P679-backup-in-another-region.md) | fixed |  |
+| P680 | [A fleet could be founded in another's `builds/`](P680-fleet-founded-among-builds.md) | fixed |  |
+| P681 | [An imported image hid a snapshot of its name](P681-imported-image-hides-a-snapshot.md) | fixed |  |
+| P682 | [`roost doctor` blamed the endpoint and the keys when only deletes were denied](P682-doctor-blames-the-keys-for-denied-deletes.md) | fixed |  |
+| P683 | [`export` and `import` refused an image's title](P683-backups-refuse-an-images-title.md) | fixed |  |
+| P705 | [Each connection waited for a look-up of the bucket's name](P705-buckets-addresses-were-not-kept.md) | fixed |  |
+| P706 | [With `ip_nonlocal_bind`, no guest or webhook reached anything](P706-nonlocal-bind-shut-every-guest-in.md) | fixed |  |
+| P707 | [A WebSocket whose first message was compressed and in fragments was reset](P707-allowed-websocket-was-reset.md) | fixed |  |
+| P741 | [SFTP refused lawful ways to open a file](P741-sftp-cannot-create-a-file-to-read.md) | fixed |  |
+| P824 | [A joining host cuts the quiet connections of machines that sleep while they wait](P824-balancer-cuts-waiting-connections.md) | open |  |
+| P825 | [A machine that must keep running can be left asleep after a crash](P825-crashed-guest-that-must-run-is-left-asleep.md) | open |  |
+| P826 | [A guest whose machine moves during a restart in place lives on for a minute](P826-deleted-machines-guest-outlives-a-reload.md) | open |  |
+| P827 | [`RUN useradd -u 1000` fails in a Dockerfile](P827-dockerfile-cannot-add-user-1000.md) | open |  |
+| P828 | [A drain cuts a scheduled wake short](P828-drain-cuts-a-scheduled-wake-short.md) | open |  |
+| P829 | [A client that follows events keeps a host shut for 10 s in a restart in place](P829-event-follower-shuts-a-reloading-host.md) | open |  |
+| P830 | [Refused events with large labels hold up a webhook's other events](P830-large-labels-block-a-webhook.md) | open |  |
+| P831 | [A link gets 403 once its page has a service worker](P831-link-is-refused-once-its-page-has-a-service-worker.md) | open |  |
+| P832 | [MCP's official client cannot read a file of over 512 KiB at `/mcp`](P832-mcp-cannot-read-a-file-of-600-kb.md) | open |  |
+| P833 | [A long command at `/mcp` is silent, so its client times out](P833-mcp-long-run-is-silent-and-times-out.md) | open |  |
+| P834 | [A fork with a volume is refused if its memory takes 25 s to upload](P834-slow-fork-with-a-volume-is-refused.md) | open |  |
+| P835 | [A build's step fails if it removes its own `WORKDIR`](P835-step-that-removes-its-workdir-fails.md) | open |  |
+| P836 | [SIGHUP can kill a host during a restart in place](P836-stray-signal-kills-a-reloading-host.md) | open |  |
+| P837 | [A waiting guest that does not fit in `--paused-mib` is paused and thawed without end](P837-waiting-guest-past-the-bound-pauses-without-end.md) | open |  |
+| P840 | [Python's `httpx` in HTTP/2 can fail a request when its host restarts](P840-rolling-restart-behind-haproxy-fails-http2.md) | open |  |
+| P841 | [A pull is not tried again if its registry refuses connections for a moment](P841-registry-restart-fails-a-pull.md) | open |  |
