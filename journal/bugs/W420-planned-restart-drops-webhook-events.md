@@ -4,6 +4,8 @@
 
 **Found by:** [a separate check](../runs/sharing-and-reaching-check.md).
 
+**Reproduction:** lost/planned-restart-drops-a-webhooks-events
+
 ## How it showed
 
 With a quarter of posts refused, 14 of 381 events never arrived through three SIGUSR2 and a SIGTERM.

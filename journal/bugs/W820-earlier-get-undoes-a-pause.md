@@ -1,14 +1,16 @@
-# W820. A GET that a suspend cuts is sent again, and wakes the machine
+# W820. A GET that a suspend cuts can be sent again, and wake the machine
 
-**State:** open
+**State:** partly fixed
 
 **Found by:** a separate test of the clients.
 
 **Reproduction:** wrong/earlier-get-undoes-a-pause
 
-[Its test](../../testing/blackbox/known-bugs/W820-earlier-get-undoes-a-pause.py) says how it shows, and what causes it. No fix has been tried yet.
+A long poll from before an acknowledged pause was repeated, as after a move, and so woke the sandbox. A suspend of a Linux guest closes its
+connections before it ends the requests' permits, and since [P653](P653-hang-up-holds-up-neighbours.md) such a close is a final 502. The reproduction
+then held in three runs of three. Nothing tells the request that it was a suspend, though.
 
 ## Known issue
 
-A GET that a suspend cuts is sent again, and wakes the machine.
-`testing/blackbox/known-bugs/run W820` shows it.
+By reading, a GET that a suspend cuts is still repeated if its guest is a probe, or if its host is too busy to notice the close before the guest
+has been saved. It has no test that always shows it.
