@@ -20,3 +20,6 @@ with several sessions is as before. To mend that too needs a change in russh.
 ## Test
 
 `openssh_runs_commands_and_terminals_and_carries_files_and_git`
+
+The test first read the command's status from its standard error, and failed once in a full run. OpenSSH's client stops writing that once both
+directions of a channel are closed (`channel_pre_open`), so the last line can be lost with any server. The test now reads the status from a file.

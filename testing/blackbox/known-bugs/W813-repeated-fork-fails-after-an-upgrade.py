@@ -12,12 +12,12 @@ CONTROL=1: both hosts run this release.
 """
 
 import os
-import subprocess
 from pathlib import Path
 
 from rig import ROOST, TOKEN, Fleet, given, verdict
 
-FIRST = ROOST if os.environ.get("CONTROL") else subprocess.check_output(["scripts/old-build", "5"], text=True).strip()
+# `scripts/old-build 5` makes it.
+FIRST = ROOST if os.environ.get("CONTROL") else os.path.realpath("target/old-builds/format-5/roost")
 with Fleet(linux=True) as fleet:
     # The previous release needs a fleet of format 5, and so an image that is made in one. Debian's packages are at hand from the rig's own.
     fleet.store[1] = "s3://roost/five"

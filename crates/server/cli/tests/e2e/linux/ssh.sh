@@ -17,7 +17,7 @@ same "$(ssh vole.roost 'kill -9 $$' || echo $?)" 255
 [[ $(ssh nobody-at-all@vole.roost true 2>&1 || true) == *"no such user"* ]]
 # An endless command is ended when its reader has gone, though its input is still open.
 mkfifo input
-same "$(ssh vole.roost 'yes; echo $? >&2' <>input 2>errors | head -n 1) $(cat errors)" "y 141"
+same "$(ssh vole.roost 'yes; echo $? >status' <>input | head -n 1) $(ssh vole.roost cat status)" "y 141"
 same "$(ssh -tt vole.roost yes <>input | head -n 1)" $'y\r'
 # The spare server may be killed. Its end is awaited, since it would take a connection with it until then.
 "$ROOST" exec vole -u root -- sh -c 'until pkill -x guest-ssh; do sleep 0.1; done; while pgrep -x -r R guest-ssh; do :; done'
