@@ -39,6 +39,25 @@ struct Keys {
     current: Option<Arc<DataKey>>,
 }
 
+impl Keys {
+    fn is_current(&self, id: u64) -> bool {
+        self.current.as_ref().is_some_and(|it| it.id == id)
+    }
+
+    /// A key is marked as current only when it is made, so a mark on such a one is from an old copy.
+    fn has_left(&self, id: u64) -> bool {
+        self.by_id.contains_key(&id) && !self.is_current(id)
+    }
+
+    /// Whether the fleet has moved on to a key that this host cannot open. Its cluster keys may then
+    /// be retired, and their wraps gone on purpose.
+    fn is_behind(&self, stored: &WrappedKeys) -> bool {
+        let newest = stored.current.or(stored.keys.last().map(|it| it.id));
+        newest.is_some_and(|id| !self.by_id.contains_key(&id))
+            && self.by_id.keys().all(|id| stored.has(*id))
+    }
+}
+
 pub struct Keyring {
     env: Env,
     keys: RwLock<Keys>,
@@ -174,7 +193,10 @@ impl Loader {
         loop {
             let (read, etag) = self.fence.read_keys(Class::Waiting).await?;
             let (mut stored, mut keys) = (read.clone(), known.clone());
+            let went_back = stored.current.take_if(|id| known.has_left(*id)).is_some();
+            let mut readable = BTreeSet::new();
             for (key, opened) in self.unwrap_all(&read).await {
+                readable.insert(key.id);
                 let wraps: usize = read.copies_of(key.id).map(|it| it.wraps.len()).sum();
                 if rewraps && [wraps, self.cluster_keys.len()] != [opened; 2] {
                     stored.current.take_if(|id| *id == key.id && wraps > opened);
@@ -192,11 +214,18 @@ impl Loader {
                 keys.by_id.insert(key.id, key.clone());
                 (stored.current, keys.current) = (Some(key.id), Some(key));
             }
-            // These are the new key, those that are to be wrapped again, and any that the bucket has lost.
+            // These are the new key, those that are to be wrapped again, and any that the bucket has lost,
+            // or has only as it was before a rotation.
+            let is_behind = keys.is_behind(&read);
             for key in keys.by_id.values() {
-                if !stored.has(key.id) {
+                let is_stale = went_back || !readable.contains(&key.id);
+                if !stored.has(key.id) || is_stale && !is_behind {
                     stored.merge(self.wrap(key).await);
                 }
+            }
+            if went_back {
+                // A build that knows no mark encrypts under the last key.
+                stored.keys.sort_by_key(|it| keys.is_current(it.id));
             }
             if rewraps {
                 let (by, ids) = (self.fence.cluster_key_in_use().await, keys.by_id.keys());

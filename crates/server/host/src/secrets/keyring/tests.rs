@@ -226,3 +226,41 @@ async fn variables_whose_key_is_lost_are_refused_until_a_running_host_puts_it_ba
     running.reload().await.unwrap();
     assert_eq!(site.start(&[]).await.environment_of(&profile).await, Ok(plain));
 }
+
+#[tokio::test]
+async fn a_copy_from_before_a_rotation_takes_no_host_back_to_the_retired_key() {
+    for has_old_key in [false, true] {
+        let mut site = Site::new("a").await;
+        let early = site.start(&[]).await.encrypt("a test", "text").await.unwrap();
+        let (old, copy) = (site.cluster_key.clone(), site.stored().await);
+        site.rotate("new".into()).await;
+        let running = site.keyring(&[&site.cluster_key, &old][..1 + usize::from(has_old_key)]);
+        running.reload().await.unwrap();
+        site.lose_keys().await;
+        site.fence.write_keys(copy, None).await.unwrap();
+        running.reload().await.unwrap();
+        let late = running.encrypt("a test", "text").await.unwrap();
+        assert_ne!(late.key(), early.key());
+        assert_eq!(site.stored().await.keys.last().unwrap().id, late.key());
+        let next = site.start(&[]).await;
+        assert_ne!(next.newest().await.unwrap().id, early.key());
+        assert!(reads(&next, &early).await && reads(&next, &late).await);
+    }
+}
+
+#[tokio::test]
+async fn a_lost_key_is_put_back_though_an_import_has_brought_its_retired_wrap() {
+    let mut site = Site::new("a").await;
+    site.values.push(site.start(&[]).await.encrypt("a test", "text").await.unwrap());
+    let (old, _) = site.export().await;
+    site.rotate("new".into()).await;
+    let running = site.start(&[]).await;
+    site.lose_keys().await;
+    site.fence.import_keys(&site.exported_keys).await.unwrap();
+    running.reload().await.unwrap();
+    let mended = site.stored().await;
+    running.reload().await.unwrap();
+    assert_eq!(site.stored().await, mended);
+    assert!(reads(&*site.start(&[]).await, &site.values[0]).await);
+    assert!(site.opened_by(&old).await.is_empty());
+}
