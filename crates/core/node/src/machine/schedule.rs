@@ -19,12 +19,21 @@ pub(super) fn kept_until(machine: &Machine) -> u64 {
     machine.on_schedule_unix_ms.max(machine.profile.created_unix_ms)
 }
 
+/// Whether it has not run since its import. A build that does not know the mark never clears it, but
+/// the import's packs all have the birth's position, and only a guest that has run adds later ones.
+pub(super) fn is_held(machine: &Machine) -> bool {
+    let saved = [&machine.saved.memory, &machine.saved.devices, &machine.saved.disk];
+    let mut packs = saved.into_iter().flat_map(|it| it.packs());
+    machine.awaits_first_call && packs.all(|pack| pack.position <= machine.birth.position)
+}
+
 /// A new period begins with its next alarm, and so does one that was held.
 pub(super) fn set(machine: &mut Machine, period_s: u32, now_unix_ms: u64) {
-    if std::mem::take(&mut machine.awaits_first_call) || machine.profile.wake_every_s != period_s {
+    if is_held(machine) || machine.profile.wake_every_s != period_s {
         Arc::make_mut(&mut machine.profile).wake_every_s = period_s;
         machine.on_schedule_unix_ms = now_unix_ms;
     }
+    machine.awaits_first_call = false;
 }
 
 /// An alarm whose stay was cut short, as by a move, is still owed. The margin is for clocks' rates.

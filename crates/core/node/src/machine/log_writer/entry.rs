@@ -227,6 +227,7 @@ impl WriterTask {
         machine.larger_guest_mib = edit.larger_guest_mib(self.machine(), &machine);
         let (last, is_new_epoch) = (self.writer.last(), edit.begins_epoch());
         if packed.staged.is_some() || is_new_epoch || machine != *self.machine() {
+            machine.awaits_first_call &= schedule::is_held(self.machine());
             let epoch = if is_new_epoch { last.epoch.next() } else { last.epoch };
             let bytes = packed.body.iter().map(bytes::Bytes::len).sum();
             let state = State::Machine(machine.into());

@@ -30,7 +30,7 @@ impl Owner<'_> {
     }
 
     fn is_schedule_held(&self) -> bool {
-        machine_of(&self.record()).awaits_first_call && !self.alarms.has_begun
+        schedule::is_held(machine_of(&self.record())) && !self.alarms.has_begun
     }
 
     /// Completes when an alarm has come, by the bucket's clock, or a call has ended the schedule's hold.

@@ -34,6 +34,25 @@ async fn check(client: &Client, (call, shown): &(Request, String)) {
 }
 
 #[tokio::test]
+async fn a_schedule_that_an_import_held_and_a_host_of_format_6_began_outlasts_the_upgrade() {
+    let (lab, restored) = tokio::join!(Lab::start(1), Lab::start(0));
+    let new = post("/v1/machines", json!({"name": "vole", "wake_every_s": 5}));
+    lab.client(0).call(&new).await.unwrap();
+    let backup = lab.dir().join("backup.tar").display().to_string();
+    succeeds(&mut on_bucket(&lab, &format!("export {backup}"))).await;
+    let mut host = HostSpec::default();
+    host.process.binary = Some(old_build(6).await);
+    let client = restored.client(restored.add_host(host).await.unwrap());
+    succeeds(&mut on_bucket(&restored, &format!("import {backup}"))).await;
+    retried(async || client.count("vole").await).await;
+    retried(async || client.suspend("vole").await).await;
+    assert!(restored.terminate(0, TEST_TIMEOUT).await.unwrap().success());
+    restored.set_binary(0, None);
+    restored.restart(0).await.unwrap();
+    until("an alarm comes", async || restored.total_so_far("roost_alarms_total").await > 0.0).await;
+}
+
+#[tokio::test]
 async fn a_fleet_of_format_6_is_upgraded_under_load_with_its_documents_and_its_backup() {
     let old = old_build(6).await;
     let (lab, names) = old_fleet(&Release { binary: Some(old.clone()), args: &[] }).await;
