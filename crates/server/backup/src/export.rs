@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roost_chunks::{Manifest, PackId};
 use roost_fence::image::NameState;
 use roost_fence::index::{Intent, Shard};
-use roost_fence::record::Record;
+use roost_fence::record::{Record, State};
 use roost_fence::{Fence, FenceError};
 use roost_store::{Bucket, StoreError};
 use roost_types::tuning::{PROMISED_WAIT, RETRY_INTERVAL};
@@ -250,6 +250,8 @@ impl Source {
 
 const FSCK: &str = "`roost fsck` says what to do";
 const DELETED: &str = "it was deleted before its turn";
+const FORKED_AWAY: &str =
+    "it was forked and deleted as the export ended, so its forks are missing too. Export again";
 const TOO_FAST: &str = "it changes faster than it can be copied. Suspend it, or try again later";
 
 /// Adds an item and its volume. If the volume went from one machine to another during the export,
@@ -333,8 +335,15 @@ impl Exporter<'_> {
                 break;
             }
         }
+        // A busy fleet always has some of these. Data lives on only where a share is kept for forks.
         for log in missed {
-            eprintln!("{log} came or went as the export ended. Neither it nor its forks are in it");
+            let last = crate::retried(async || Ok(source.last_record(&log).await?)).await?;
+            match last.map(|it| it.state) {
+                Some(State::Tombstone(it)) if !it.shares.is_empty() => {
+                    haul.failed.insert(log, FORKED_AWAY.into());
+                }
+                _ => eprintln!("{log} came or went as the export ended, and is not in it"),
+            }
         }
         Ok(())
     }
