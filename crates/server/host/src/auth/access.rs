@@ -42,8 +42,17 @@ impl Tokens {
     }
 
     /// The same, for reaching only the machine's servers. E2B's users hand this one on to others.
-    pub fn for_traffic(&self, machine: &MachineInfo, source: Option<&Source>) -> Option<String> {
-        self.derive(machine, false, source)
+    pub fn for_traffic(
+        &self,
+        machine: &MachineInfo,
+        token: &[u8],
+        source: Option<&Source>,
+    ) -> Option<String> {
+        if source.is_some() || self.is_operators(token) || self.is_projects(token) {
+            return self.derive(machine, false, source);
+        }
+        // Some host reads no source yet. Of what it accepts, only the machine token itself ends in time.
+        self.for_sandbox(machine, token, None)
     }
 
     /// Whether `token` is of the kind that [`Tokens::for_traffic`] makes.

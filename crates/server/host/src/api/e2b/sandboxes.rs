@@ -187,7 +187,7 @@ impl Api {
             "clientID": "roost",
             "envdVersion": ENVD_VERSION,
             "envdAccessToken": token,
-            "trafficAccessToken": self.tokens.for_traffic(machine, source).filter(|_| self.env.formats().has_v6()),
+            "trafficAccessToken": self.tokens.for_traffic(machine, key, source).filter(|_| self.env.formats().has_v6()),
             "domain": domain_with_port(&self.domain, headers),
             "cpuCount": machine.settings.cpus,
             "memoryMB": machine.settings.memory_mib,

@@ -108,3 +108,25 @@ async fn a_fleet_of_format_6_is_upgraded_under_load_with_its_documents_and_its_b
         check(&client, &made[0]).await;
     }
 }
+
+#[tokio::test]
+async fn a_traffic_token_that_was_fetched_beside_a_host_of_format_6_ends_with_its_machine_token() {
+    let (lab, mut host) = (Lab::with_linux(1).await, HostSpec::default());
+    let operator = lab.client(0);
+    let sandbox = make_sandbox(&operator, "base", "key").await;
+    host.process.binary = Some(old_build(6).await);
+    let old = lab.client(lab.add_host(host).await.unwrap());
+    lab.acquainted().await;
+    let key: Value =
+        operator.call_json(&post("/v1/tokens", json!({"machines": [sandbox]}))).await.unwrap();
+    let holder = operator.with_token(key["token"].as_str().unwrap());
+    let connect = post(format!("/sandboxes/{sandbox}/connect"), json!({"timeout": 300}));
+    let fetched: Value = retried(async || holder.call_json(&connect).await).await;
+    let traffic = fetched["trafficAccessToken"].as_str().unwrap();
+    let visit = Request::machine(&format!("8000-{sandbox}"), Method::GET, "/");
+    let status = async |at: &Client| at.with_token(traffic).send(&visit).await.unwrap().status;
+    // Both let it in, and find that nothing listens there.
+    assert_eq!(futures::future::join_all([status(&operator), status(&old)]).await, [503; 2]);
+    operator.call(&delete(format!("/v1/tokens/{}", key["id"].as_str().unwrap()))).await.unwrap();
+    assert_eq!(status(&operator).await, 401);
+}

@@ -1,0 +1,27 @@
+# S546. During an upgrade, a machine token fetched a traffic token that outlived it
+
+**State:** fixed
+
+**Found by:** a separate test of the fixes to projects.
+
+**Reproduction:** security/mixed-fleet-gives-a-lasting-traffic-token
+
+## How it showed
+
+The upgrade was finished and the machine token was revoked. Its traffic token still opened the sandbox's ports.
+
+## Cause
+
+No source is named while some host would refuse it. The fix of S533 then made the operator's kind of traffic token, which names none.
+
+## Fix
+
+Until every host checks sources, a machine token is its own traffic token, as it is on the hosts of the last release. A derived one would have got 401 from those.
+
+## Test
+
+`a_traffic_token_that_was_fetched_beside_a_host_of_format_6_ends_with_its_machine_token`
+
+## Cost
+
+The fix of S533 takes effect only once every host has been upgraded.
