@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use roost_fence::record::Machine;
 use roost_store::Class;
 use roost_types::tuning::RETRY_INTERVAL;
-use roost_types::{Code, Epoch, Error, Kind, Name, Result, Settings};
+use roost_types::{Code, Epoch, Error, Kind, LogName, Name, Result, Settings};
 use serde::Serialize;
 
 use super::command::strange_answer;
@@ -33,7 +33,8 @@ impl Node {
         Settings::validate_size("count", count, 1..=MAX_FORKS)?;
         let naming = |number| self.naming(None, key, &what(number));
         let (first, mut rest) = (naming(0)?, (1..count).map(naming).collect::<Result<Vec<_>>>()?);
-        let Some((project, memory_mib)) = self.cost_of_fork(parent).await? else {
+        let Some((project, memory_mib)) = self.cost_of_fork(parent, checkpoint.as_deref()).await?
+        else {
             return self.fork_all(parent, checkpoint, extras, first, rest).await;
         };
         // Room is reserved for all at once, so that a call which would pass a quota makes none.
@@ -58,16 +59,41 @@ impl Node {
     }
 
     /// The project of `parent`, if it has one, and the memory that each fork of it counts for.
-    async fn cost_of_fork(&self, parent: Target<'_>) -> Result<Option<(Name, u32)>> {
-        let row = self.host.gossip.get(&roost_types::LogName::machine(parent.name));
-        let kept_mib = row.and_then(|it| Some(it.machine()?.kept_memory_mib)).unwrap_or(0);
-        match self.machine_in_project(parent).await {
+    async fn cost_of_fork(
+        &self,
+        parent: Target<'_>,
+        checkpoint: Option<&str>,
+    ) -> Result<Option<(Name, u32)>> {
+        let cost = async {
+            let found = self.machine_in_project(parent).await?;
+            let Some(MachineInfo { project: Some(project), settings, .. }) = found else {
+                return Ok(None);
+            };
+            let resumed_mib = Box::pin(self.resumed_mib(parent.name, checkpoint)).await?;
+            Ok::<_, Error>(Some((project, settings.memory_mib.max(resumed_mib))))
+        };
+        match cost.await {
             // The call may be a repeat, which needs no parent.
             Err(error) if !error.code.is_retryable() => Ok(None),
-            found => {
-                Ok(found?.and_then(|it| Some((it.project?, it.settings.memory_mib.max(kept_mib)))))
-            }
+            cost => cost,
         }
+    }
+
+    /// The memory that a fork of `parent` resumes with, or 0 if that is plainly within its settings.
+    async fn resumed_mib(&self, parent: &Name, checkpoint: Option<&str>) -> Result<u32> {
+        let log = LogName::machine(parent);
+        let kept_mib =
+            self.host.gossip.get(&log).and_then(|it| Some(it.machine()?.kept_memory_mib));
+        if kept_mib.unwrap_or(0) == 0 {
+            return Ok(0);
+        }
+        let record = self.host.replica.read(&log, self.deadline()).await?;
+        let Some(machine) = record.machine() else { return Ok(0) };
+        let Some(id) = checkpoint else {
+            return Ok(machine.larger_guest_mib.max(machine.saved.memory_mib()));
+        };
+        let kept = machine.checkpoints.iter().find(|it| it.id == id);
+        Ok(kept.map_or(0, |it| it.snapshot.memory_mib()))
     }
 
     async fn fork_all(

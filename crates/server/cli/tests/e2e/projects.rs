@@ -367,3 +367,21 @@ async fn a_call_whose_body_comes_after_its_project_was_deleted_gives_the_next_of
     assert!(answer.contains("HTTP/1.1 401"), "{answer}");
     assert!(names(&second, "secrets").await.is_empty());
 }
+
+#[tokio::test]
+async fn forks_by_count_need_room_for_what_they_resume_with_and_not_for_other_checkpoints() {
+    let lab = Lab::start(1).await;
+    let alpha = project(&lab.client(0), "alpha", json!({"max_memory_mib": 1024})).await;
+    let create = post("/v1/machines").json(&json!({"name": "vole", "memory_mib": 512}));
+    alpha.call(&create).await.unwrap();
+    alpha.count("vole").await.unwrap();
+    let large = alpha.checkpoint("vole").await.unwrap();
+    alpha.call(&update("vole", json!({"memory_mib": 64}))).await.unwrap();
+    let fork = async |body: Value| alpha.call(&post("/v1/machines/vole/fork").json(&body)).await;
+    assert_eq!(refusal(fork(json!({"count": 4})).await), 429);
+    alpha.call(&post("/v1/machines/vole/reboot")).await.unwrap();
+    assert_eq!(refusal(fork(json!({"count": 4, "checkpoint": large})).await), 429);
+    assert_eq!(alpha.machines().await.unwrap().len(), 1);
+    fork(json!({"count": 4})).await.unwrap();
+    assert_eq!(alpha.machines().await.unwrap().len(), 5);
+}
