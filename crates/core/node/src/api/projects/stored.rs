@@ -3,7 +3,8 @@
 //! A host's record lists its machines one by one. A machine counts while the replica has it, with the entry
 //! of its highest epoch, so no move, restart or rescue changes a sum. Packs that forks may share are listed
 //! apart, and each counts once. A host with very many machines lists only the largest, and gives a sum for
-//! the rest. A machine that nobody lists counts for the average of those.
+//! the rest. A machine that nobody lists counts for the average of those. So does one that has moved to a host
+//! which gives a sum, once that sum has room for it, since its entry is no longer kept up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -105,9 +106,49 @@ pub(super) fn list(
     (record.holder, record.held, record.unlisted) = (Some(holder), held, Some(unlisted));
 }
 
-/// A project's sums so far, how many of its machines nobody lists, and the record and the index of each set
-/// of packs that the others may share.
-type Tally = (Held, u64, BTreeSet<(usize, usize)>);
+/// A machine's entry, and the number of the record that has it.
+type Entry<'a> = (&'a ListedMachine, usize);
+
+/// What has been counted of one project.
+#[derive(Default)]
+struct Tally<'a> {
+    held: Held,
+    /// How many of its machines nobody lists.
+    not_listed: u64,
+    /// What earlier owners said of machines that may be in their present owners' sums.
+    moved: Vec<Entry<'a>>,
+    /// The record and the index of each set of packs that its machines may share.
+    sets: BTreeSet<(usize, usize)>,
+}
+
+impl Tally<'_> {
+    fn count(&mut self, (entry, record): Entry<'_>) {
+        self.held.stored_bytes += entry.own_bytes;
+        self.sets.insert((record, entry.shared));
+    }
+
+    /// Adds what its machines share, and their part of the `sum` of those that hosts do not list.
+    fn finish(mut self, sum: Held, records: &[Arc<HostUsage>]) -> Held {
+        let mut in_sum = self.not_listed.min(sum.machines);
+        for entry in std::mem::take(&mut self.moved) {
+            if in_sum < sum.machines {
+                in_sum += 1;
+            } else {
+                self.count(entry);
+            }
+        }
+        let mut shared = SharedPacks::new();
+        let sets = self.sets.iter().filter_map(|&(record, set)| records[record].shared.get(set));
+        for (&key, &bytes) in sets.flatten() {
+            let most = shared.entry(key).or_default();
+            *most = bytes.max(*most);
+        }
+        let part =
+            u128::from(sum.stored_bytes) * u128::from(in_sum) / u128::from(sum.machines.max(1));
+        self.held.stored_bytes += shared.values().sum::<u64>() + part as u64;
+        self.held
+    }
+}
 
 /// What each project, or `only` one, has of the machines in `rows`, going by all hosts' `records`.
 pub(super) fn add_up(
@@ -117,7 +158,7 @@ pub(super) fn add_up(
     has_machines: impl Fn(IncarnationId) -> bool,
 ) -> BTreeMap<Name, Held> {
     let mut latest = BTreeMap::<_, (&ListedMachine, _)>::new();
-    let mut unlisted = BTreeMap::<_, Held>::new();
+    let (mut unlisted, mut give_sums) = (BTreeMap::<_, Held>::new(), BTreeSet::new());
     for (number, record) in records.iter().enumerate() {
         for (name, entry) in
             record.machines.iter().filter(|(_, it)| only.is_none_or(|only| *only == it.project))
@@ -129,34 +170,29 @@ pub(super) fn add_up(
         let is_current = record.holder.is_some_and(&has_machines);
         for (project, &held) in record.unlisted.as_ref().unwrap_or(&record.held) {
             *unlisted.entry((project.clone(), is_current)).or_default() += held;
+            give_sums.extend(record.holder.map(|holder| (holder, project)));
         }
     }
-    let mut projects = BTreeMap::<Name, Tally>::new();
+    let mut projects = BTreeMap::<Name, Tally<'_>>::new();
     for row in rows {
         let Some(machine) = row.machine() else { continue };
         let Some(project) = &machine.project else { continue };
-        let (held, not_listed, sets) = projects.entry(project.clone()).or_default();
-        let entry = latest.get(row.name()).filter(|(entry, _)| entry.project == *project);
-        sets.extend(entry.map(|(entry, record)| (*record, entry.shared)));
-        *not_listed += u64::from(entry.is_none());
-        let stored_bytes = entry.map_or(0, |(entry, _)| entry.own_bytes);
-        *held += Held { machines: 1, memory_mib: machine.most_memory_mib().into(), stored_bytes };
+        let tally = projects.entry(project.clone()).or_default();
+        let memory_mib = machine.most_memory_mib().into();
+        tally.held += Held { machines: 1, memory_mib, stored_bytes: 0 };
+        let may_be_in_a_sum = |entry: &ListedMachine| {
+            machine.owner.is_some_and(|it| it != entry.holder && give_sums.contains(&(it, project)))
+        };
+        match latest.get(row.name()).filter(|(entry, _)| entry.project == *project) {
+            Some(&entry) if may_be_in_a_sum(entry.0) => tally.moved.push(entry),
+            Some(&entry) => tally.count(entry),
+            None => tally.not_listed += 1,
+        }
     }
-    let finish = |(project, (mut held, not_listed, sets)): (Name, Tally)| {
-        let mut shared = SharedPacks::new();
-        let sets = sets.into_iter().filter_map(|(record, set)| records[record].shared.get(set));
-        for (&key, &bytes) in sets.flatten() {
-            let most = shared.entry(key).or_default();
-            *most = bytes.max(*most);
-        }
-        held.stored_bytes += shared.values().sum::<u64>();
+    let finish = |(project, tally): (Name, Tally<'_>)| {
         // Hosts that have lost all their machines count only until one that has some has written.
-        if let Some(sum) = [true, false].iter().find_map(|&it| unlisted.get(&(project.clone(), it)))
-        {
-            let bytes = u128::from(sum.stored_bytes) * u128::from(not_listed.min(sum.machines));
-            held.stored_bytes += (bytes / u128::from(sum.machines.max(1))) as u64;
-        }
-        (project, held)
+        let sum = [true, false].iter().find_map(|&it| unlisted.get(&(project.clone(), it)));
+        (project, tally.finish(sum.copied().unwrap_or_default(), records))
     };
     projects.into_iter().map(finish).collect()
 }
