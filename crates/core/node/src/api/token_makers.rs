@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::lease::LeaseState;
 use roost_fence::record::State;
 use roost_store::Class;
-use roost_types::{Code, IncarnationId, LogName, Name, Result};
+use roost_types::{Code, IncarnationId, Instant, LogName, Name, Result, Value};
 
 use super::{Node, TokenInfo};
 use crate::tuning::api::{MAX_PROJECT_TOKENS, STATUS_TIMEOUT, TOKEN_LOOKUPS_AT_ONCE};
@@ -15,7 +15,41 @@ use crate::tuning::api::{MAX_PROJECT_TOKENS, STATUS_TIMEOUT, TOKEN_LOOKUPS_AT_ON
 /// What each member's lease has said to [`Node::all_hosts_check_sources`]. None is read twice.
 pub(crate) type SourceCheckers = tokio::sync::Mutex<BTreeMap<IncarnationId, bool>>;
 
+/// Which tokens are for whole projects. A row does not say, so this is read from the bucket, once for each.
+#[derive(Default)]
+pub(crate) struct TokenKinds {
+    is_projects: parking_lot::Mutex<BTreeMap<Name, bool>>,
+    /// Anyone can cause the reads, so only one call makes them at a time.
+    reading: tokio::sync::Mutex<()>,
+}
+
 impl Node {
+    /// Whether the token `id` is for a whole project, if [`Node::read_kinds_of_tokens`] has found that out.
+    pub fn is_projects_token(&self, id: &Name) -> Option<bool> {
+        self.state.token_kinds.is_projects.lock().get(id).copied()
+    }
+
+    /// Finds out which of these tokens are for whole projects. What it has read is kept even if it fails.
+    pub async fn read_kinds_of_tokens(&self, mut ids: Vec<Name>, deadline: Instant) -> Result<()> {
+        let TokenKinds { is_projects, reading } = &self.state.token_kinds;
+        let late = |_| Code::Unavailable.because("this host is still reading projects' tokens");
+        let _turn = self.env().timeout_at(deadline, reading.lock()).await.map_err(late)?;
+        let row = |id: &Name| self.host.gossip.get(&LogName::token(id));
+        is_projects.lock().retain(|id, _| row(id).is_some_and(|it| it.value != Value::Gone));
+        ids.retain(|id| self.is_projects_token(id).is_none());
+        let read = |id: Name| async move {
+            let read = self.host.replica.read(&LogName::token(&id), deadline).await;
+            let may_be_projects = match read.map(|record| record.state) {
+                Ok(state) => matches!(state, State::Token(token) if token.machines.is_empty()),
+                Err(error) if error.code.is_retryable() => return Err(error),
+                Err(error) => error.code != Code::NotFound,
+            };
+            is_projects.lock().insert(id, may_be_projects);
+            Ok(())
+        };
+        stream::iter(ids).map(read).buffer_unordered(TOKEN_LOOKUPS_AT_ONCE).try_collect().await
+    }
+
     /// Refuses a project that has all the tokens that it may make, since each is a row on every host.
     pub(super) fn check_room_for_token(&self) -> Result<()> {
         if self.project.is_none()

@@ -3,7 +3,8 @@
 //!
 //! When all sandboxes share the API's URL, such a URL does not even name its sandbox. The host then
 //! tries the token of every sandbox in its replica. Nor does it say which of a project's tokens fetched
-//! that access token, so the host tries those too.
+//! that access token, so the host tries those too. Its machine tokens sign nothing, but the replica does not
+//! tell them apart. So when there are too many to try, the host reads from the bucket which they are.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -113,6 +114,7 @@ impl<F: Fn(&str) -> bool> Search<F> {
     fn sources(&self, project: Option<Name>, limit: usize) -> Vec<Source> {
         let mut tokens = self.node.clone().for_project(project).tokens(None, limit);
         tokens.retain(|token| token.id.project().is_some());
+        tokens.retain(|token| self.node.is_projects_token(&token.id) != Some(false));
         tokens.sort_by_key(|token| std::cmp::Reverse(token.expires_unix_ms));
         tokens.into_iter().map(Source::from).collect()
     }
@@ -127,11 +129,12 @@ impl<F: Fn(&str) -> bool> Search<F> {
         })
     }
 
-    fn everywhere(&self) -> Option<Signer> {
+    /// If it `may_ask`, it fails with the tokens whose kinds it needs to know in order to try all the rest.
+    fn everywhere(&self, may_ask: bool) -> Result<Option<Signer>, Vec<Name>> {
         let mut sandboxes = BTreeMap::<Name, Vec<Name>>::new();
         for (sandbox, project) in self.node.linux_machines() {
             if let found @ Some(_) = self.try_one(&sandbox, None) {
-                return found;
+                return Ok(found);
             }
             if let Some(project) = project {
                 sandboxes.entry(project).or_default().push(sandbox);
@@ -148,9 +151,24 @@ impl<F: Fn(&str) -> bool> Search<F> {
                 sources.flat_map(move |source| own.iter().map(move |sandbox| (sandbox, source)))
             })
         };
-        let further = pairs(SIGNERS_ALWAYS_TRIED, usize::MAX).take(MAX_FURTHER_SIGNATURES);
-        let mut all = pairs(0, SIGNERS_ALWAYS_TRIED).chain(further);
-        all.find_map(|(sandbox, source)| self.try_one(sandbox, Some(source)))
+        let try_pair = |(sandbox, source)| self.try_one(sandbox, Some(source));
+        let (mut tries, mut of_small_projects, mut unknown) = (0, 0, Vec::new());
+        for (sources, own) in &projects {
+            let further = sources.len().saturating_sub(SIGNERS_ALWAYS_TRIED) * own.len();
+            tries += further;
+            if tries <= MAX_FURTHER_SIGNATURES {
+                of_small_projects = tries;
+            } else if may_ask && further > 0 {
+                let ids = sources.iter().flat_map(|it| &it.ids);
+                unknown.extend(ids.filter(|id| self.node.is_projects_token(id).is_none()).cloned());
+            }
+        }
+        let most = if unknown.is_empty() { MAX_FURTHER_SIGNATURES } else { of_small_projects };
+        let further = pairs(SIGNERS_ALWAYS_TRIED, usize::MAX).take(most);
+        match pairs(0, SIGNERS_ALWAYS_TRIED).chain(further).find_map(try_pair) {
+            None if !unknown.is_empty() => Err(unknown),
+            found => Ok(found),
+        }
     }
 }
 
@@ -176,17 +194,31 @@ impl Ingress {
                 }
                 found => found,
             },
-            None => self.in_turn(move || search.everywhere(), deadline).await?,
+            None => Box::pin(self.search_everywhere(search, deadline)).await?,
         };
         let (name, token) = found.ok_or_else(refused)?;
         Ok((name, token.try_into().expect("a token is plain text")))
     }
 
-    async fn in_turn(
+    async fn search_everywhere(
         &self,
-        search: impl FnOnce() -> Option<Signer> + Send + 'static,
+        search: Search<impl Fn(&str) -> bool + Send + 'static>,
         deadline: Instant,
     ) -> Result<Option<Signer>> {
+        match self.in_turn(move || (search.everywhere(true), search), deadline).await? {
+            (Ok(found), _) => Ok(found),
+            (Err(unknown), search) => {
+                self.node.read_kinds_of_tokens(unknown, deadline).await?;
+                self.in_turn(move || search.everywhere(false).ok().flatten(), deadline).await
+            }
+        }
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        search: impl FnOnce() -> T + Send + 'static,
+        deadline: Instant,
+    ) -> Result<T> {
         let busy = || Code::Overloaded.because("this host is checking too many signed URLs");
         let _waiting = self.searches.waiting.try_acquire().map_err(|_| busy())?;
         let turn = self.env.timeout_at(deadline, self.searches.turn.clone().lock_owned()).await;

@@ -142,3 +142,29 @@ async fn a_restart_in_place_does_not_bill_a_guests_processor_time_again() {
         (cpu_seconds("/v1/usage").await, cpu_seconds("/v1/machines/vole/metrics").await);
     assert!(billed > 0.0 && billed <= used, "{billed} s were billed for {used} s");
 }
+
+#[tokio::test]
+async fn a_signed_url_is_good_however_many_machines_and_machine_tokens_its_project_has() {
+    use futures::StreamExt;
+
+    let lab = Lab::with_flags(1, &["--slots", "1000"]).await;
+    lab.add_base_image().await;
+    let operator = lab.client(0);
+    let lasting = &project(&operator, "alpha", json!({})).await;
+    let add = |number| async move {
+        let name = format!("m{number}");
+        let create = post("/v1/machines").json(&json!({"name": name, "image": "base"}));
+        let token = post("/v1/tokens").json(&json!({"machines": [name]}));
+        for call in [create.header("idempotency-key", "key"), token] {
+            retried(async || lasting.call(&call).await).await;
+        }
+    };
+    futures::stream::iter(0..520).for_each_concurrent(16, add).await;
+    let (brief, _) = crate::derived_tokens::another_token(&operator).await;
+    let create = post("/sandboxes").json(&json!({"templateID": "base", "timeout": 300}));
+    let made: Value = brief.call_json(&create).await.unwrap();
+    let download = |token| get(signed_path("/etc/passwd", token));
+    let stranger = operator.without_token();
+    stranger.call(&download(made["envdAccessToken"].as_str().unwrap())).await.unwrap();
+    assert_eq!(stranger.send(&download("wrong")).await.unwrap().status, 401);
+}
