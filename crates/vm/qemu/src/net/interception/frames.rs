@@ -16,6 +16,7 @@ pub const HEADERS: u8 = 1;
 pub const RST_STREAM: u8 = 3;
 pub const SETTINGS: u8 = 4;
 pub const PUSH_PROMISE: u8 = 5;
+pub const PING: u8 = 6;
 pub const WINDOW_UPDATE: u8 = 8;
 pub const CONTINUATION: u8 = 9;
 
@@ -24,6 +25,9 @@ pub const ACK: u8 = 1;
 pub const END_HEADERS: u8 = 4;
 pub const PADDED: u8 = 8;
 pub const PRIORITY: u8 = 0x20;
+
+pub const PROTOCOL_ERROR: [u8; 4] = [0, 0, 0, 1];
+pub const CANCEL: [u8; 4] = [0, 0, 0, 8];
 
 pub const HEAD_BYTES: usize = 9;
 /// Every peer takes frames as long as this.

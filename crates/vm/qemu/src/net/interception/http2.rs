@@ -15,14 +15,37 @@ use tokio::sync::mpsc;
 use super::Interception;
 use super::flow::{Flow, malformed};
 use super::frames::*;
-use super::request::{self, Field, content_length, unclear, values};
+use super::request::{self, content_length, unclear, values};
 use crate::tuning::{MAX_INTERCEPTED_HEAD_BYTES, MAX_INTERCEPTED_REQUESTS, MAX_REFUSAL_DEBT_BYTES};
 
 /// A server's promise of a push may repeat the request's headers, so no guest may allow one.
 const NO_PUSH: [u8; 6] = [0, 2, 0, 0, 0, 0];
 
-/// The streams on which the guest may still send, with what is left of each `Content-Length`.
-type Uploads = Mutex<BTreeMap<u32, Option<u64>>>;
+/// With a stream's number, this makes the ping that follows the host's own reset of it. The guest is
+/// told when the ping comes back, since no frame of that stream may reach it afterwards.
+const RESET_MARK: [u8; 4] = *b"\xffrst";
+
+/// The streams on which the guest may still send.
+type Uploads = Mutex<BTreeMap<u32, Upload>>;
+
+enum Upload {
+    /// The server has the request. This much is left of its `Content-Length`, if it has one.
+    Passed(Option<u64>),
+    /// The host has answered the request.
+    Refused,
+}
+
+/// What becomes of a piece of a body.
+#[derive(PartialEq)]
+enum Fate {
+    Pass,
+    /// It is dropped, and more may come. Many clients heed no answer until they have sent all.
+    Drain,
+    /// It is dropped, since its stream has ended.
+    Ignore,
+    /// It belies the `Content-Length`, so its stream is reset in its place.
+    Reset,
+}
 
 /// Carries both directions to their ends.
 pub async fn serve(own: &Interception, out: Flow<'_>, mut back: Flow<'_>) -> io::Result<()> {
@@ -74,6 +97,15 @@ async fn pass_answers(
         match next.kind {
             PUSH_PROMISE => return Err(malformed("its server pushes, though it was told not to")),
             RST_STREAM => _ = uploads.lock().remove(&next.stream),
+            PING if next.has(ACK) && next.length == 8 => {
+                let payload = &back.peek(HEAD_BYTES + 8).await?[HEAD_BYTES..];
+                if let [RESET_MARK, stream] = *payload.as_chunks().0 {
+                    let stream = u32::from_be_bytes(stream);
+                    back.send(&frame(RST_STREAM, 0, stream, &PROTOCOL_ERROR)).await;
+                    back.skip(next.whole_bytes()).await?;
+                    continue;
+                }
+            }
             _ => {}
         }
         may_insert = !matches!(next.kind, HEADERS | CONTINUATION) || next.has(END_HEADERS);
@@ -102,6 +134,9 @@ impl Requests<'_> {
         self.out.pass(PREFACE.len() as u64).await?;
         loop {
             let next = Frame::peek(&mut self.out).await?;
+            if next.kind == RST_STREAM {
+                self.uploads.lock().remove(&next.stream);
+            }
             match next.kind {
                 DATA => self.pass_data(next).await?,
                 HEADERS => self.pass_headers(next).await?,
@@ -114,12 +149,7 @@ impl Requests<'_> {
                 RST_STREAM | WINDOW_UPDATE if next.stream > self.last_passed => {
                     self.out.skip(next.whole_bytes()).await?;
                 }
-                kind => {
-                    if kind == RST_STREAM {
-                        self.uploads.lock().remove(&next.stream);
-                    }
-                    self.out.pass(next.whole_bytes()).await?;
-                }
+                _ => self.out.pass(next.whole_bytes()).await?,
             }
         }
     }
@@ -144,19 +174,32 @@ impl Requests<'_> {
         Ok(())
     }
 
-    /// Counts `bytes` of a body, and says whether the server expects them. A server that passes a
-    /// request on in HTTP/1 may go by its `Content-Length`, so that must be true.
-    fn count_upload(&self, stream: u32, bytes: usize, is_last: bool) -> io::Result<bool> {
+    /// Counts `bytes` of a body. A server that passes a request on in HTTP/1 may go by its
+    /// `Content-Length`, so that must be true.
+    fn count_upload(&self, stream: u32, bytes: usize, is_last: bool) -> Fate {
         let mut uploads = self.uploads.lock();
-        let Some(left) = uploads.get_mut(&stream) else { return Ok(false) };
-        if let Some(left) = left {
-            let rest = left.checked_sub(bytes as u64).filter(|rest| *rest == 0 || !is_last);
-            *left = rest.ok_or_else(|| malformed("its request's Content-Length is wrong"))?;
-        }
-        if is_last {
+        let fate = match uploads.get_mut(&stream) {
+            None => Fate::Ignore,
+            Some(Upload::Refused) => Fate::Drain,
+            Some(Upload::Passed(None)) => Fate::Pass,
+            Some(Upload::Passed(Some(left))) => match left.checked_sub(bytes as u64) {
+                Some(rest) if rest == 0 || !is_last => {
+                    *left = rest;
+                    Fate::Pass
+                }
+                _ => Fate::Reset,
+            },
+        };
+        if is_last || fate == Fate::Reset {
             uploads.remove(&stream);
         }
-        Ok(true)
+        fate
+    }
+
+    /// Resets one stream for both sides, and leaves the others alone.
+    async fn reset(&mut self, stream: u32) {
+        let ping = frame(PING, 0, 0, [RESET_MARK, stream.to_be_bytes()].as_flattened());
+        self.out.send(&[frame(RST_STREAM, 0, stream, &CANCEL), ping].concat()).await;
     }
 
     async fn pass_data(&mut self, next: Frame) -> io::Result<()> {
@@ -165,12 +208,17 @@ impl Requests<'_> {
             false => 0,
         };
         let bytes = next.length.checked_sub(padding).ok_or_else(bad_frame)?;
-        if self.count_upload(next.stream, bytes, next.has(END_STREAM))? {
-            return self.out.pass(next.whole_bytes()).await;
+        let fate = self.count_upload(next.stream, bytes, next.has(END_STREAM));
+        match fate {
+            Fate::Pass => return self.out.pass(next.whole_bytes()).await,
+            Fate::Reset => self.reset(next.stream).await,
+            Fate::Drain | Fate::Ignore => {}
         }
         if next.length > 0 {
-            let refund = frame(WINDOW_UPDATE, 0, 0, &(next.length as u32).to_be_bytes());
-            let _ = self.to_guest.send(refund).await;
+            let goes_on = fate == Fate::Drain && !next.has(END_STREAM);
+            let windows = goes_on.then_some(next.stream).into_iter().chain([0]);
+            let refund = |it| frame(WINDOW_UPDATE, 0, it, &(next.length as u32).to_be_bytes());
+            let _ = self.to_guest.send(windows.flat_map(refund).collect()).await;
         }
         self.out.skip(next.whole_bytes()).await
     }
@@ -179,21 +227,28 @@ impl Requests<'_> {
         let mut block = Block::take(first, &mut self.out, &mut self.table).await?;
         if block.stream <= self.last_begun {
             super::check_trailers(&block.fields)?;
-            if !self.count_upload(block.stream, 0, true)? {
+            let fate = self.count_upload(block.stream, 0, true);
+            if fate == Fate::Reset {
+                self.reset(block.stream).await;
+            }
+            if fate != Fate::Pass {
                 return Ok(());
             }
         } else {
             self.last_begun = block.stream;
-            let length = match prepare(self.own, &mut block.fields).await {
-                Ok(length) => length,
-                Err(refused) => return self.refuse(&block, &refused).await,
-            };
-            if self.uploads.lock().len() >= MAX_INTERCEPTED_REQUESTS {
-                return Err(malformed("it has too many unfinished requests"));
+            let prepared = prepare(self.own, &mut block).await;
+            if !block.ends_stream {
+                let mut uploads = self.uploads.lock();
+                if uploads.len() >= MAX_INTERCEPTED_REQUESTS {
+                    return Err(malformed("it has too many unfinished requests"));
+                }
+                let upload = prepared.as_ref().map_or(Upload::Refused, |it| Upload::Passed(*it));
+                uploads.insert(block.stream, upload);
+            }
+            if let Err(refused) = prepared {
+                return self.refuse(&block, &refused).await;
             }
             self.last_passed = block.stream;
-            self.uploads.lock().insert(block.stream, length);
-            self.count_upload(block.stream, 0, block.ends_stream)?;
         }
         self.out.send(&block.written()?).await;
         Ok(())
@@ -218,7 +273,8 @@ impl Requests<'_> {
 }
 
 /// Checks a request and sets its headers. Gives its body's length, if it has said that.
-async fn prepare(own: &Interception, fields: &mut Vec<Field>) -> Result<Option<u64>, Error> {
+async fn prepare(own: &Interception, block: &mut Block) -> Result<Option<u64>, Error> {
+    let fields = &mut block.fields;
     let mut headers =
         fields.split_off(fields.iter().take_while(|it| it.0.starts_with(b":")).count());
     let given = [":method", ":scheme", ":authority", ":path", ":protocol"]
@@ -241,6 +297,9 @@ async fn prepare(own: &Interception, fields: &mut Vec<Field>) -> Result<Option<u
         return Err(unclear("header"));
     }
     let length = content_length(&headers)?;
+    if block.ends_stream && length.is_some_and(|it| it > 0) {
+        return Err(unclear("length"));
+    }
     own.set_headers(&mut headers).await?;
     fields.extend(headers);
     Ok(length)

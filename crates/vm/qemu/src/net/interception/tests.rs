@@ -276,14 +276,52 @@ async fn in_http_2_the_server_hears_nothing_of_a_refused_stream_and_the_next_one
 }
 
 #[tokio::test(start_paused = true)]
-async fn in_http_2_a_wrong_length_or_a_bad_header_block_breaks_the_connection() {
+async fn in_http_2_a_refused_upload_gets_both_windows_back_until_it_ends() {
+    let (more, last) = (frame(DATA, 0, 1, b"hi"), frame(DATA, END_STREAM, 1, b"!"));
+    let asked = [opening(), headers(1, head("evil.test", &[])), more, last].concat();
+    let (guest, server) = exchange(true, &asked, &frame(SETTINGS, 0, 0, &[]), true).await;
+    let refund = |(stream, bytes)| frame(WINDOW_UPDATE, 0, stream, &[0, 0, 0, bytes]);
+    assert!(guest.0.ends_with(&[(1, 2), (0, 2), (0, 1)].map(refund).concat()));
+    assert_eq!(server, (opening(), true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_http_2_a_wrong_length_ends_only_its_own_stream() {
+    let fields = || head(NAME, &[("x-key", "telltale"), ("content-length", "3")]);
+    let last = |fields| {
+        Block { stream: 1, ends_stream: true, priority: Vec::new(), fields }.written().unwrap()
+    };
+    let (settings, next) = (frame(SETTINGS, 0, 0, &[]), headers(3, fields()));
+    let ping = |flags| frame(PING, flags, 0, b"\xffrst\0\0\0\x01");
+    let around = |middle| [opening(), headers(1, fields()), middle, next.clone()].concat();
+    for (wrong, dropped) in [
+        (frame(DATA, END_STREAM, 1, b""), None),
+        (frame(DATA, END_STREAM, 1, b"hi"), Some(2)),
+        (frame(DATA, 0, 1, b"evil"), Some(4)),
+        (last(vec![("a".into(), "b".into())]), None),
+    ] {
+        let late = frame(DATA, 0, 1, b"late");
+        let answered = [settings.clone(), late.clone(), ping(ACK)].concat();
+        let (guest, server) = exchange(true, &around(wrong), &answered, true).await;
+        assert_eq!(server, (around([frame(RST_STREAM, 0, 1, &CANCEL), ping(0)].concat()), true));
+        let refund = dropped.map_or(Vec::new(), |it| frame(WINDOW_UPDATE, 0, 0, &[0, 0, 0, it]));
+        let reset = frame(RST_STREAM, 0, 1, &PROTOCOL_ERROR);
+        assert_eq!(guest, ([settings.clone(), refund, late, reset].concat(), true));
+    }
+    let bodiless = [opening(), last(fields()), next.clone()].concat();
+    let (guest, server) = exchange(true, &bodiless, &settings, true).await;
+    assert!(text(&guest).contains("roost-error"));
+    assert_eq!(server, ([opening(), next].concat(), true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_http_2_a_bad_header_block_breaks_the_connection() {
     let mut bomb = Vec::new();
     Encoder::default()
         .encode((b"a".to_vec(), vec![b'x'; 4000], Encoder::WITH_INDEXING), &mut bomb)
         .unwrap();
     bomb.extend([0xbe; 9000]);
     for bad in [
-        [headers(1, head(NAME, &[("content-length", "1")])), frame(DATA, 0, 1, b"evil")].concat(),
         [headers(1, head(NAME, &[])), headers(1, head("evil.test", &[]))].concat(),
         frame(CONTINUATION, END_HEADERS, 1, b"evil"),
         frame(HEADERS, END_HEADERS, 1, &[0xff]),
