@@ -182,6 +182,22 @@ async fn cp_follows_no_link_in_the_machine_that_was_not_named_and_keeps_director
 }
 
 #[tokio::test]
+async fn a_cp_that_fails_keeps_the_links_that_it_has_not_replaced() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let make = "mkdir -p tree/in; echo new >tree/in/small; yes | head -c 3M >tree/large";
+    succeeds(Command::new("bash").args(["-ec", make]).current_dir(lab.dir())).await;
+    lab.sh("vole", "mkdir tree; sudo mount -t tmpfs -o size=1m,mode=777 none tree").await;
+    lab.sh("vole", "echo old >own; ln -s ~/own tree/large; ln -s ~/own tree/in").await;
+    assert!(fails(&mut lab.cli("cp tree vole:")).await.contains("tree/large"));
+    assert_eq!(lab.sh("vole", "cat tree/large; ls -A tree").await, "old\nin\nlarge");
+    lab.sh("vole", "sudo mount -o remount,size=8m tree").await;
+    text(&lab, "cp tree vole:").await;
+    let seen = lab.sh("vole", "cat own tree/in/small; wc -c <tree/large; ls -A tree").await;
+    assert_eq!(seen, "old\nnew\n3145728\nin\nlarge");
+}
+
+#[tokio::test]
 async fn cp_takes_any_name_as_it_is() {
     use std::os::unix::ffi::OsStrExt;
 

@@ -6,16 +6,42 @@
 use std::collections::HashSet;
 use std::path::Path;
 
-use anyhow::ensure;
-use roost_agent::protocol::filesystem::{At, Entry, Found, Kind, Listing, spell};
+use anyhow::{Context, ensure};
+use roost_agent::protocol::filesystem::{At, Entry, Found, Kind, Listing, Move, spell};
 use roost_agent::protocol::{Code, Empty};
 
 use super::super::{Agent, is_fault, printable};
+use super::Copying;
 use super::upload::Source;
 
 pub fn is_in_the_way(link: &Path) -> String {
     let link = printable(&link.to_string_lossy());
     format!("{link} is a symbolic link in the machine; remove it, or name it as the destination")
+}
+
+impl Copying<'_> {
+    /// Puts `source` in place of a link, which stays until all of a file has arrived beside it.
+    pub(super) async fn replace_link(&self, source: &Source) -> anyhow::Result<()> {
+        let Source { to, metadata, .. } = source;
+        if metadata.is_dir() {
+            // A directory cannot be renamed over a link.
+            self.agent.at::<Empty>("Remove", to).await?;
+            return self.send_alone(source, to).await;
+        }
+        let beside = to.with_file_name(format!(".roost-cp-{:016x}", rand::random::<u64>()));
+        let sent = self.send_alone(source, &beside).await;
+        sent.with_context(|| format!("cannot replace {}", printable(&to.to_string_lossy())))?;
+        let rename = Move { source: spell(&beside).0, destination: spell(to).0 };
+        let Err(error) = self.agent.in_turn::<Found>("Move", &rename).await else { return Ok(()) };
+        // A try whose answer was lost may have moved it.
+        if is_fault(&error, Code::NotFound)
+            && self.agent.entry(to).await?.is_some_and(|it| !it.is_symlink)
+        {
+            return Ok(());
+        }
+        let _ = self.agent.at::<Empty>("Remove", &beside).await;
+        Err(error)
+    }
 }
 
 impl Agent<'_> {
@@ -34,23 +60,30 @@ impl Agent<'_> {
         Ok(self.entry(target.as_ref()).await?.map_or(entry.mode & 0o700, |it| it.mode))
     }
 
-    /// Removes each link under `top` whose place one of `sources` is to take. A directory never replaces
+    /// Marks each of `sources` that is to take the place of a link under `top`. A directory never replaces
     /// a link to a directory, such as `/lib`, since that would hide all that the other holds.
-    pub(super) async fn remove_links(&self, top: &Path, sources: &[Source]) -> anyhow::Result<()> {
+    pub(super) async fn find_links(
+        &self,
+        top: &Path,
+        sources: &mut [Source],
+    ) -> anyhow::Result<()> {
         let depths = sources.iter().map(|it| it.to.components().count() - top.components().count());
         let Some(depth) = depths.max() else { return Ok(()) };
-        let (names, mut links) = (self.names_of_links(top, depth as u32).await?, Vec::new());
-        for Source { to, metadata, .. } in sources.iter().filter(|it| !it.metadata.is_symlink()) {
+        let names = self.names_of_links(top, depth as u32).await?;
+        for source in sources.iter_mut().filter(|it| !it.metadata.is_symlink()) {
+            let Source { to, metadata, replaces_link, .. } = source;
             let name = to.file_name().unwrap_or_default().to_string_lossy();
             if names.as_ref().is_none_or(|names| names.contains(&*name))
                 && let Some(link) = self.entry(to).await?.filter(|it| it.is_symlink)
             {
-                ensure!(!metadata.is_dir() || link.kind != Kind::Directory, is_in_the_way(to));
-                links.push(to);
+                let can_replace = match metadata.is_dir() {
+                    true => link.kind != Kind::Directory,
+                    // `Move` takes only paths that are text.
+                    false => to.to_str().is_some(),
+                };
+                ensure!(can_replace, is_in_the_way(to));
+                *replaces_link = true;
             }
-        }
-        for link in links {
-            self.at::<Empty>("Remove", link).await?;
         }
         Ok(())
     }

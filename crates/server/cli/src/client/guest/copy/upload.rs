@@ -27,6 +27,7 @@ pub struct Source {
     pub metadata: Metadata,
     /// The mode that it is to have there.
     mode: u32,
+    pub replaces_link: bool,
 }
 
 fn cannot_read(path: &Path) -> impl Fn() -> String + Copy {
@@ -46,9 +47,13 @@ fn spool(from: &Path, metadata: &Metadata) -> anyhow::Result<Option<File>> {
 }
 
 impl Source {
+    fn new(from: PathBuf, to: PathBuf, metadata: Metadata) -> Self {
+        Self { from, to, mode: metadata.mode(), metadata, replaces_link: false }
+    }
+
     /// It as part of a batch, unless it is a file that is too large for that.
     fn item(&self) -> std::io::Result<Option<Item>> {
-        let Self { from, to, metadata, mode } = self;
+        let Self { from, to, metadata, mode, .. } = self;
         let mut bytes = Vec::new();
         let contents = if metadata.is_dir() {
             Contents::Directory(Vec::new())
@@ -87,16 +92,17 @@ impl Copying<'_> {
                     Some(old) => self.agent.mode_behind(old).await?,
                     None => metadata.mode() & own.mode(),
                 };
-                Source { from: from.into(), to, metadata: own, mode }
+                Source { mode, ..Source::new(from.into(), to, own) }
             }
-            None => Source { from: from.into(), to, mode: metadata.mode(), metadata },
+            None => Source::new(from.into(), to, metadata),
         };
-        let all = self.walk(top)?;
+        let mut all = self.walk(top)?;
+        let (top, rest) = all.split_first_mut().context("there is nothing to copy")?;
         if old.is_some_and(|it| it.kind == Kind::Directory) {
-            self.agent.remove_links(&all[0].to, &all[1..]).await?;
+            self.agent.find_links(&top.to, rest).await?;
         }
-        self.send_alone(&all[0]).await?;
-        let mut unsent = &all[1..];
+        self.send_alone(top, &top.to).await?;
+        let mut unsent = &*rest;
         while !unsent.is_empty() {
             unsent = &unsent[self.send_some(unsent).await?..];
         }
@@ -113,7 +119,7 @@ impl Copying<'_> {
                     let child = child.with_context(cannot_read(from))?;
                     let (from, to) = (child.path(), to.join(child.file_name()));
                     let metadata = child.metadata().with_context(cannot_read(&from))?;
-                    unseen.push(Source { from, to, mode: metadata.mode(), metadata });
+                    unseen.push(Source::new(from, to, metadata));
                 }
             } else if metadata.is_file() {
                 self.progress.inc_length(metadata.len());
@@ -129,8 +135,13 @@ impl Copying<'_> {
 
     /// Sends at least the first of `unsent`, and returns how many.
     async fn send_some(&self, unsent: &[Source]) -> anyhow::Result<usize> {
+        let first = &unsent[0];
+        if first.replaces_link {
+            return self.replace_link(first).await.map(|()| 1);
+        }
         let (mut batch, mut bytes) = (Batch::default(), 0);
-        for source in unsent.iter().take(self.batch_items.get()) {
+        for source in unsent.iter().take(self.batch_items.get()).take_while(|it| !it.replaces_link)
+        {
             let Some(item) = source.item().with_context(cannot_read(&source.from))? else { break };
             bytes += item.bytes();
             batch.items.push(item);
@@ -139,7 +150,7 @@ impl Copying<'_> {
             }
         }
         if batch.items.is_empty() || self.batch::<Empty>("WriteBatch", &batch).await?.is_none() {
-            return self.send_alone(&unsent[0]).await.map(|()| 1);
+            return self.send_alone(first, &first.to).await.map(|()| 1);
         }
         for item in &batch.items {
             if let Contents::File(Blob(bytes)) = &item.contents {
@@ -150,7 +161,8 @@ impl Copying<'_> {
         Ok(batch.items.len())
     }
 
-    async fn send_alone(&self, Source { from, to, metadata, mode }: &Source) -> anyhow::Result<()> {
+    pub(super) async fn send_alone(&self, source: &Source, to: &Path) -> anyhow::Result<()> {
+        let Source { from, metadata, mode, .. } = source;
         if metadata.is_dir() {
             return self.make_directory(to, *mode).await;
         } else if metadata.is_symlink() {
