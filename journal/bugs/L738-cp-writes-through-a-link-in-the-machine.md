@@ -25,5 +25,6 @@ directory in place of a link to one, which would break an image whose `/lib` is 
 
 ## Cost
 
-A copy into a directory takes one more call. One over an existing directory takes a listing too, or a call for each file if the listing is
+A copy into a directory takes one more call, unless it makes a new directory there.
+One over an existing directory takes a listing too, or a call for each file if the listing is
 too large.

@@ -14,7 +14,7 @@ use super::super::{Agent, is_fault, printable};
 use super::Copying;
 use super::upload::Source;
 
-pub fn is_in_the_way(link: &Path) -> String {
+fn is_in_the_way(link: &Path) -> String {
     let link = printable(&link.to_string_lossy());
     format!("{link} is a symbolic link in the machine; remove it, or name it as the destination")
 }
@@ -51,6 +51,13 @@ impl Agent<'_> {
             Err(error) if is_fault(&error, Code::NotFound) => Ok(None),
             found => Ok(Some(found?.entry)),
         }
+    }
+
+    /// As [`Self::entry`], but a link is an error.
+    pub(super) async fn entry_unless_link(&self, path: &Path) -> anyhow::Result<Option<Entry>> {
+        let entry = self.entry(path).await?;
+        ensure!(!entry.as_ref().is_some_and(|it| it.is_symlink), is_in_the_way(path));
+        Ok(entry)
     }
 
     /// The mode of what `entry` leads to. A link's own allows everything.

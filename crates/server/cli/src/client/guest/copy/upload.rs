@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::TryStreamExt;
 use http::Method;
 use http_body_util::{BodyExt, StreamBody};
@@ -16,7 +16,6 @@ use roost_agent::protocol::{Blob, Code, Empty};
 use tokio_util::io::ReaderStream;
 
 use super::super::{is_fault, whole};
-use super::links::is_in_the_way;
 use super::{BYTES_TYPE, Copying, destination};
 use crate::tuning::READ_BYTES;
 
@@ -78,9 +77,8 @@ impl Copying<'_> {
         let mut old = self.agent.entry(named).await?;
         let to =
             destination(from, named, old.as_ref().is_some_and(|it| it.kind == Kind::Directory));
-        if to != named {
-            old = self.agent.entry(&to).await?;
-            ensure!(!old.as_ref().is_some_and(|it| it.is_symlink), is_in_the_way(&to));
+        if to != named && !metadata.is_dir() {
+            old = self.agent.entry_unless_link(&to).await?;
         }
         let spool = spool(from, &metadata)?;
         let top = match &spool {
@@ -98,10 +96,18 @@ impl Copying<'_> {
         };
         let mut all = self.walk(top)?;
         let (top, rest) = all.split_first_mut().context("there is nothing to copy")?;
-        if old.is_some_and(|it| it.kind == Kind::Directory) {
-            self.agent.find_links(&top.to, rest).await?;
+        if top.metadata.is_dir() {
+            // This changes nothing if anything is there already, and a new directory holds no links.
+            let is_new = self.make_directory(&top.to, top.mode).await;
+            if !matches!(is_new, Ok(true)) && top.to != named {
+                self.agent.entry_unless_link(&top.to).await?;
+            }
+            if !is_new? {
+                self.agent.find_links(&top.to, rest).await?;
+            }
+        } else {
+            self.send_alone(top, &top.to).await?;
         }
-        self.send_alone(top, &top.to).await?;
         let mut unsent = &*rest;
         while !unsent.is_empty() {
             unsent = &unsent[self.send_some(unsent).await?..];
@@ -164,7 +170,7 @@ impl Copying<'_> {
     pub(super) async fn send_alone(&self, source: &Source, to: &Path) -> anyhow::Result<()> {
         let Source { from, metadata, mode, .. } = source;
         if metadata.is_dir() {
-            return self.make_directory(to, *mode).await;
+            return self.make_directory(to, *mode).await.map(drop);
         } else if metadata.is_symlink() {
             self.skip(from, true);
             return Ok(());
@@ -182,13 +188,13 @@ impl Copying<'_> {
         self.agent.repeat(send).await.map(|_| self.count_file())
     }
 
-    /// Makes a directory, unless it is there already.
-    async fn make_directory(&self, path: &Path, mode: u32) -> anyhow::Result<()> {
+    /// Makes a directory, unless it is there already, and says whether it did.
+    async fn make_directory(&self, path: &Path, mode: u32) -> anyhow::Result<bool> {
         let (path, raw) = spell(path);
         let at = At { path, raw, depth: 1, mode: Some(mode) };
         match self.agent.in_turn::<Found>("MakeDir", &at).await {
-            Err(error) if is_fault(&error, Code::AlreadyExists) => Ok(()),
-            made => made.map(drop),
+            Err(error) if is_fault(&error, Code::AlreadyExists) => Ok(false),
+            made => made.map(|_| true),
         }
     }
 }
