@@ -410,9 +410,16 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Reply<T> {
         Ok(value) => json.end().map(|()| value).map_err(bad),
         Err(error) => match with_whole_numbers(body) {
             Some(fields) => serde_path_to_error::deserialize(fields).map_err(bad),
-            None => Err(bad(error)),
+            None => Err(bad(describe_mistake(&error))),
         },
     }
+}
+
+/// A wrong value is found by its field. Its line and column mean nothing to one who filled in a form.
+fn describe_mistake(error: &serde_path_to_error::Error<serde_json::Error>) -> String {
+    let (whole, cause) = (error.to_string(), error.inner());
+    let place = format!(" at line {} column {}", cause.line(), cause.column());
+    whole.strip_suffix(&place).filter(|_| cause.is_data()).unwrap_or(&whole).to_owned()
 }
 
 /// To JSON Schema, and in languages with one kind of number, `64.0` is an integer. None if no field

@@ -177,6 +177,8 @@ fn check_health(api: &Api) -> Reply<()> {
     let node = api.node.get().ok_or_else(starting)?;
     let why_not = if api.is_leaving.load(Relaxed) {
         "this host is stopping"
+    } else if !node.is_ready() && !node.is_bucket_answering() {
+        "the bucket is not answering this host in time"
     } else if !node.is_ready() {
         "this host has no live lease, or has not yet caught up"
     } else if node.is_cut_off() {

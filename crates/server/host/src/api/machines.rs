@@ -409,6 +409,7 @@ pub async fn create(
     params(Named, IfEpoch),
     responses((status = 200, description = "From its owner, if that can be reached. A request with an epoch in the header `Roost-Moved-From` gets `Roost-Moved-To`", body = Machine,
         headers(("Roost-Suspended" = bool, description = "Whether a client has suspended it, or is stopping it. An idle sleep is no suspend. Absent if that is not known."),
+            ("Roost-Life" = String, description = "The same for as long as this machine exists, and different for a later one of its name. Absent if that is not known."),
             ("Roost-Moved-To" = u64, description = "Only if the request has an epoch in the header `Roost-Moved-From`: the latest epoch that it has reached from there by moves alone, which lose nothing.")))))]
 pub async fn show(
     State(api): State<Arc<Api>>,
@@ -430,8 +431,9 @@ pub async fn show(
         None => None,
     };
     let moved_to = moved_to.map(|it| [("roost-moved-to", it.to_string())]);
+    let life = machine.life.map(|it| [("roost-life", format!("{:x}", it.0.0))]);
     let egress = api.rules_of(&machine, &call).await?;
-    Ok((header, moved_to, api.present_with(StatusCode::OK, machine, egress)).into_response())
+    Ok((header, moved_to, life, api.present_with(StatusCode::OK, machine, egress)).into_response())
 }
 
 /// Change a machine's settings, which does not wake it
