@@ -8,7 +8,7 @@
 
 # Each need, and the nextest filter of the tests that have it.
 TESTS_NEEDING=(
-    'chromium              test(/^(linux::)?dashboard::/) | test(/^links::in_a_browser/)'
+    'chromium              test(/^(linux::)?dashboard::/) | test(/^links::in_a_browser/) | test(/^balancers::the_dashboard/)'
     'fuse_mounts           test(/^memory::fuse::/)'
     'git_history           test(/^upgrade::old_builds::/)'
     'haproxy               test(/^balancers::.*haproxy/)'

@@ -65,7 +65,9 @@ export class Agent {
       for (;;) {
         const envelope = new DataView((await take(HEAD_BYTES)).buffer);
         const told = JSON.parse(new TextDecoder().decode(await take(envelope.getUint32(1))));
-        if (envelope.getUint8(0) === LAST) throw new Error(told.error?.message ?? "The connection has ended.");
+        if (envelope.getUint8(0) === LAST) {
+          throw Object.assign(new Error(told.error?.message ?? "The connection has ended."), { code: told.error?.code });
+        }
         yield told;
       }
     } finally {

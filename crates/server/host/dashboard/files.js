@@ -17,28 +17,53 @@ const urlOf = (path) => `/files?${new URLSearchParams({ path })}`;
 
 /**
  * @param {string} machine
- * @returns {HTMLElement}
+ * @param {() => Promise<unknown>} check fails if another machine has taken the name
+ * @returns {{view: HTMLElement, clear: () => void, reload: () => Promise<void>}}
  */
-export function filesPanel(machine) {
+export function filesPanel(machine, check) {
   const agent = new Agent(machine);
   const typed = element("input", { placeholder: "~", ariaLabel: "Directory", className: "grows" });
   const chooser = element("input", { type: "file", multiple: true, hidden: true });
   const upload = element("button", { type: "button", hidden: true, onclick: () => chooser.click() }, "Upload");
   const form = element("form", {}, typed, element("button", {}, "Browse"), upload, chooser);
-  const [rows, preview] = [element("tbody", { id: "files", hidden: true }), element("pre", { className: "log", hidden: true })];
-  /** @type {{path: string, entries: Entry[]}} */
-  let directory = { path: "", entries: [] };
+  const [rows, preview] = [element("tbody", { id: "files", hidden: true }), element("pre", { id: "preview", className: "log", hidden: true })];
+  /** The paths of what was last listed and previewed. */
+  const last = { directory: "", file: "" };
+  /** Counts what has been asked for, so that a slow answer does not replace a later one. */
+  let turns = 0;
 
-  /** @param {string} asked */
-  async function browse(asked) {
-    const { entry } = await agent.call("/filesystem.Filesystem/Stat", { path: asked });
+  /** @type {(path: string) => Promise<Entry>} */
+  const stat = async (path) => (await agent.call("/filesystem.Filesystem/Stat", { path })).entry;
+  /** @param {string} path */
+  const exists = (path) => stat(path).then(Boolean, (error) => (error.code === "not_found" ? false : Promise.reject(error)));
+  const inBox = () => typed.value.trim() || "~";
+
+  /** @param {string} asked @param {string} [file] one to preview, if it is there */
+  async function browse(asked, file) {
+    const turn = ++turns;
+    await check();
+    const entry = await stat(asked);
+    /** @type {{entries: Entry[]}} */
     const { entries } = await agent.call("/filesystem.Filesystem/ListDir", { path: entry.path, depth: 1 });
-    directory = { path: entry.path.replace(/\/+$/, ""), entries };
-    const sorted = directory.entries.toSorted((a, b) => +isDirectory(b) - +isDirectory(a) || a.name.localeCompare(b.name));
-    const parent = { ...entry, name: "..", path: directory.path.replace(/[^/]*$/, ""), permissions: "", owner: "" };
-    rows.replaceChildren(...[...(directory.path ? [parent] : []), ...sorted.slice(0, MAX_ROWS)].map(row));
+    if (turn !== turns) return;
+    const path = entry.path.replace(/\/+$/, "");
+    const sorted = entries.toSorted((a, b) => +isDirectory(b) - +isDirectory(a) || a.name.localeCompare(b.name));
+    const parent = { ...entry, name: "..", path: path.replace(/[^/]*$/, ""), permissions: "", owner: "" };
+    rows.replaceChildren(...[...(path ? [parent] : []), ...sorted.slice(0, MAX_ROWS)].map(row));
     if (sorted.length > MAX_ROWS) rows.append(element("tr", {}, cell(`and ${count(sorted.length - MAX_ROWS)} more`)));
-    [typed.value, rows.hidden, upload.hidden, preview.hidden] = [directory.path || "/", false, false, true];
+    [last.directory, last.file] = [path || "/", ""];
+    [typed.value, rows.hidden, upload.hidden, preview.hidden] = [last.directory, false, false, true];
+    const previewed = entries.find((it) => it.path === file);
+    if (previewed) await show(previewed);
+  }
+
+  function clear() {
+    turns++;
+    [rows.hidden, preview.hidden] = [true, true];
+  }
+
+  async function reload() {
+    if (last.directory) await browse(last.directory, last.file);
   }
 
   /**
@@ -52,8 +77,11 @@ export function filesPanel(machine) {
 
   /** @param {Entry} entry */
   async function show(entry) {
+    const turn = ++turns;
+    [last.file, preview.hidden] = [entry.path, true];
     if (entry.size > MAX_PREVIEW_BYTES) throw new Error("That file is too large to show. Download it.");
     const text = await (await contentsOf(entry)).slice(0, MAX_PREVIEW_BYTES).text();
+    if (turn !== turns) return;
     [preview.textContent, preview.hidden] = [text.includes("\0") ? "It is not text." : text, false];
   }
 
@@ -75,17 +103,21 @@ export function filesPanel(machine) {
 
   /** @param {File[]} files */
   async function uploadAll(files) {
+    const directory = await stat(inBox());
     for (const file of files) {
-      if (directory.entries.some(({ name }) => name === file.name) && !confirm(`Replace ${file.name}?`)) continue;
-      await agent.send(urlOf(`${directory.path}/${file.name}`), "application/octet-stream", { body: file });
+      const path = `${directory.path.replace(/\/+$/, "")}/${file.name}`;
+      if ((await exists(path)) && !confirm(`Replace ${path}?`)) continue;
+      await check();
+      await agent.send(urlOf(path), "application/octet-stream", { body: file });
     }
-    await browse(`${directory.path}/`);
+    await browse(directory.path);
   }
 
   chooser.onchange = () => act(() => uploadAll([...chooser.files]).finally(() => (chooser.value = "")));
   form.onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
-    act(() => browse(typed.value.trim() || "~"));
+    act(() => browse(inBox()));
   };
-  return element("div", {}, form, element("div", { className: "scroll" }, element("table", {}, rows)), preview);
+  const view = element("div", {}, form, element("div", { className: "scroll" }, element("table", {}, rows)), preview);
+  return { view, clear, reload };
 }

@@ -2,6 +2,7 @@
 
 import { minorCell } from "./lists.js";
 import { button, byId, call, cell, count, element, figure, read, redraw, state } from "./page.js";
+import { rearrange, redrawRows } from "./rows.js";
 
 const MAX_EVENTS = 200;
 const WORST_FIRST = ["dead", "suspect", "draining", "alive"];
@@ -9,15 +10,20 @@ const WORST_FIRST = ["dead", "suspect", "draining", "alive"];
 /** By name: the host as last seen, and the line that follows its machines leaving. */
 let known;
 
-export async function showHosts() {
-  const [fleet, replica, unready] = await Promise.all([read("/v1/hosts"), read("/v1/replica"), whyUnready()]);
-  const { self, hosts, orphans } = fleet;
-  byId("viewpoint").textContent = `as ${self} sees it`;
-  const alarm = fleet.bucket_answers ? unready : `The bucket is not answering ${self} in time.`;
+/** Says why this host is not fit to serve, if it is not, and shows the operator the hosts. */
+export async function showHealth() {
+  const operators = sessionStorage.role === "operator" ? ["/v1/hosts", "/v1/replica"] : [];
+  const [unready, fleet, replica] = await Promise.all([whyUnready(), ...operators.map(read)]);
+  const alarm = !fleet || fleet.bucket_answers ? unready : `The bucket is not answering ${fleet.self} in time.`;
   byId("alarm").textContent = alarm;
   // Hosts go on gossiping that they are alive, though none of them may be able to serve.
   document.querySelector("main").classList.toggle("doubtful", Boolean(alarm));
+  if (fleet) showHosts(fleet, replica);
+}
 
+function showHosts(fleet, replica) {
+  const { self, hosts, orphans } = fleet;
+  byId("viewpoint").textContent = `as ${self} sees it`;
   const gone = fleet.gone.filter((host) => !sessionStorage[dismissal(host)]);
   const live = hosts.filter((host) => host.status !== "dead");
   const taking = hosts.filter((host) => host.status === "alive");
@@ -37,7 +43,7 @@ export async function showHosts() {
   const obstacle = fleet.bucket_answers ? (free ? "" : noRoom) : "It is waiting for the bucket.";
   const rank = (host) => WORST_FIRST.indexOf(host.status);
   const listed = [...gone, ...hosts.toSorted((a, b) => rank(a) - rank(b)).map((host) => ({ ...host, obstacle }))];
-  redraw(byId("hosts"), listed, (host) => (host.status ? row(host) : goneRow(host)));
+  redrawRows(byId("hosts"), listed, ({ name }) => name, (host) => (host.status ? row(host) : goneRow(host)));
 }
 
 /** @returns {Promise<string>} why this host is not fit to serve, or "" if it is */
@@ -65,7 +71,10 @@ const dismissal = (host) => `dismissed ${host.name} ${host.last_seen_unix_ms}`;
  */
 function goneRow(host) {
   const since = `since ${new Date(host.last_seen_unix_ms).toLocaleTimeString("en-GB")}`;
-  const dismiss = button("Dismiss", () => sessionStorage.setItem(dismissal(host), "yes"));
+  const dismiss = button("Dismiss", () => {
+    sessionStorage.setItem(dismissal(host), "yes");
+    rearrange();
+  });
   return element("tr", {}, cell(host.name), cell(state("gone")), cell(since), minorCell(""), cell(dismiss));
 }
 
@@ -87,6 +96,7 @@ function noteChanges(hosts) {
     const before = known?.get(host.name);
     let follow = before?.follow;
     if (host.status !== before?.status && (known || host.status !== "alive")) {
+      follow?.(before.machines, host.status);
       follow = note(host, Math.max(host.machines, before?.machines ?? 0));
     }
     follow?.(host.machines);
@@ -95,7 +105,7 @@ function noteChanges(hosts) {
   known = new Map(now);
 }
 
-/** Adds a line. If the host `had` machines that are now leaving it, returns what updates that. */
+/** Adds a line. If the host `had` machines that are now leaving it, returns what updates that, up to its `next` status. */
 function note({ name, status }, had) {
   const time = element("time", {}, new Date().toLocaleTimeString("en-GB"));
   const line = element("li", {}, time, `${name} is ${status}`);
@@ -105,8 +115,9 @@ function note({ name, status }, had) {
   if (!verb || had === 0) return undefined;
   const [bar, words] = [element("progress", { max: had }), element("span", {})];
   line.append(bar, words);
-  return (left) => {
+  return (left, next) => {
     bar.value = Math.max(had - left, 0);
-    words.textContent = `${count(bar.value)} of ${count(had)} ${verb}`;
+    words.textContent = `${count(bar.value)} of ${count(had)} ${verb}${next ? ` before it was ${next}` : ""}`;
+    if (next) bar.replaceWith(": ");
   };
 }

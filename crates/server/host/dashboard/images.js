@@ -1,7 +1,8 @@
 // The images, and the log of one build.
 
-import { Pages, minorCell, onSubmit } from "./lists.js";
-import { button, byId, call, cell, count, element, follow, numberCell, read, redraw, state } from "./page.js";
+import { Pages, minorCell, onSubmit, removal } from "./lists.js";
+import { byId, call, cell, count, element, follow, numberCell, read, state } from "./page.js";
+import { redrawRows } from "./rows.js";
 
 /**
  * @typedef {object} Image
@@ -23,7 +24,7 @@ let build = { id: "", lines: [], isWhole: false };
 export async function showImages(id) {
   byId("build").hidden = !id;
   const [images] = await Promise.all([pages.read(), id && showBuild(id)]);
-  if (images) redraw(byId("images"), images, row);
+  if (images) redrawRows(byId("images"), images, ({ project = "", name }) => `${project}/${name}`, row);
 }
 
 /** @param {string} id */
@@ -43,11 +44,14 @@ async function showBuild(id) {
 function row({ name, template, project, state: word, build: id, memory_mib, disk_mib, stored_mib }) {
   const sizes = `${count(memory_mib)} MiB of memory, ${count(disk_mib)} of disk`;
   const log = id ? element("a", { href: `#/images/${id}` }, "Log") : "";
-  const remove = button("Delete", () => call("DELETE", `/v1/images/${name}`), `Delete the image ${name}?`);
+  const remove = removal(`/v1/images/${name}`, "Delete", `Delete the image ${name}?`);
   const cells = [cell(template ?? name), cell(state(word)), minorCell(project ?? ""), minorCell(sizes)];
-  return element("tr", {}, ...cells, numberCell(stored_mib), cell(log, remove));
+  const mayManage = sessionStorage.role === "operator" || Boolean(project);
+  return element("tr", {}, ...cells, numberCell(stored_mib), mayManage ? cell(log, remove) : cell());
 }
 
 onSubmit(byId("images-form"), async (fields) => {
-  location.hash = `/images/${(await call("POST", "/v1/images", fields)).build}`;
+  const from = location.hash;
+  const { build: id } = await call("POST", "/v1/images", fields);
+  if (location.hash === from) location.hash = `/images/${id}`;
 });

@@ -1,6 +1,7 @@
 // What every list has: pages, and a form that adds to it.
 
-import { act, byId, element, read } from "./page.js";
+import { act, button, byId, call, element, read } from "./page.js";
+import { rearrange } from "./rows.js";
 
 const PAGE_ROWS = 15;
 
@@ -20,6 +21,7 @@ export class Pages {
   /** @param {string[]} afters */
   turnTo(afters) {
     this.afters = afters;
+    rearrange();
     dispatchEvent(new Event("acted"));
   }
 
@@ -32,6 +34,10 @@ export class Pages {
     const query = new URLSearchParams({ limit: String(PAGE_ROWS), after: afters.at(-1) ?? "", ...filter });
     const page = await read(`/v1/${this.kind}?${query}`);
     if (turn !== this.turn) return undefined;
+    if (afters.length > 1 && page[this.kind].length === 0 && page.next === null) {
+      this.afters = afters.slice(0, -1);
+      return this.read(filter);
+    }
     Object.assign(this.previous, { disabled: afters.length === 1, onclick: () => this.turnTo(afters.slice(0, -1)) });
     Object.assign(this.next, { disabled: page.next === null, onclick: () => this.turnTo([...afters, page.next]) });
     byId(`${this.kind}-pages`).hidden = this.previous.disabled && this.next.disabled;
@@ -49,20 +55,29 @@ export function fieldsOf(form) {
 }
 
 /**
- * Has a form do `work` with its fields, one time at once.
+ * Has a form do `work` with its fields, one time at once. The focus then leaves its fields, so that a second Enter does nothing.
  * @param {HTMLFormElement} form
  * @param {(fields: Record<string, any>) => Promise<unknown>} work
  */
 export function onSubmit(form, work) {
+  form.tabIndex = -1;
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (form.ariaBusy) return;
     form.ariaBusy = "true";
-    await act(() => work(fieldsOf(form)).then(() => form.reset()));
+    await act(async () => {
+      await work(fieldsOf(form));
+      form.reset();
+      rearrange();
+      if (form.contains(document.activeElement)) form.focus();
+    });
     form.ariaBusy = null;
   };
   return form;
 }
+
+/** A button that deletes what its row shows. @param {string} path @param {string} label @param {string} question */
+export const removal = (path, label, question) => button(label, () => call("DELETE", path).then(rearrange), question);
 
 /** @param {string} name */
 export const machineLink = (name) => element("a", { href: `#/machines/${name}` }, name);

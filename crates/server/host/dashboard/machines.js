@@ -1,19 +1,24 @@
 // The machines: a page of them at a time, filtered by the host.
 
+import { callOn } from "./identity.js";
 import { Pages, fieldsOf, machineLink, minorCell, onSubmit } from "./lists.js";
-import { button, byId, call, cell, element, read, redraw, state } from "./page.js";
+import { button, byId, call, cell, element, read, state } from "./page.js";
+import { redrawRows } from "./rows.js";
 
-/** @typedef {{name: string, state: string, host: ?string, epoch: number, image: string}} Machine */
+/** @typedef {{name: string, project?: string, state: string, host: ?string, epoch: number, image: string}} Machine */
 
 const pages = new Pages("machines");
 const filters = byId("filters");
+/** The machine that has just been made, which leads the list until the user looks for another. */
+let made = "";
 
 export async function showMachines() {
   const filter = fieldsOf(filters);
+  const first = made ? { search: made } : filter;
   try {
-    const [exact, page] = await Promise.all([exactMatch(filter), pages.read(filter)]);
+    const [exact, page] = await Promise.all([exactMatch(first), pages.read(filter)]);
     if (!page || JSON.stringify(filter) !== JSON.stringify(fieldsOf(filters))) return;
-    const others = page.filter((machine) => machine.name !== filter.search);
+    const others = page.filter((machine) => machine.name !== first.search);
     list([...exact, ...others], Object.keys(filter).length ? "No machine matches." : "There are no machines yet.");
   } catch (/** @type {any} */ error) {
     // A filter may be half typed.
@@ -37,14 +42,14 @@ async function exactMatch(filter) {
 
 /** @param {Machine[]} machines @param {string} whyNone */
 function list(machines, whyNone) {
-  redraw(byId("machines"), machines, row);
+  redrawRows(byId("machines"), machines, ({ project = "", name }) => `${project}/${name}`, row);
   byId("machines-hint").textContent = machines.length ? "" : whyNone;
 }
 
 /** @param {Machine} machine */
 function row({ name, state: word, host, epoch, image }) {
   const [label, verb] = word === "running" ? ["Suspend", "suspend"] : ["Wake", "wake"];
-  const toggle = button(label, () => call("POST", `/v1/machines/${name}/${verb}`));
+  const toggle = button(label, () => callOn({ name, epoch }, "POST", `/${verb}`));
   const minor = [minorCell(host ?? ""), minorCell(String(epoch), "number"), minorCell(image)];
   return element("tr", {}, cell(machineLink(name)), cell(state(word)), ...minor, cell(toggle));
 }
@@ -52,10 +57,12 @@ function row({ name, state: word, host, epoch, image }) {
 filters.onsubmit = () => false;
 filters.oninput = () => {
   if (/[A-Z]/.test(filters.search.value)) filters.search.value = filters.search.value.toLowerCase();
+  made = "";
   pages.turnTo([""]);
 };
 onSubmit(byId("create"), async (fields) => {
-  const made = await call("POST", "/v1/machines", fields);
+  const { name } = await call("POST", "/v1/machines", fields);
   filters.reset();
-  [filters.search.value, pages.afters] = [made.name, [""]];
+  [made, pages.afters] = [name, [""]];
 });
+addEventListener("hashchange", () => (made = ""));

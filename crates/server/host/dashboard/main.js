@@ -1,14 +1,16 @@
 // Signing in, choosing the view that the address names, and keeping that up to date.
 
-import { showHosts } from "./hosts.js";
+import { showHealth } from "./hosts.js";
 import { showImages } from "./images.js";
-import { leaveMachine, showMachine } from "./machine.js";
+import { leaveMachine, mayLeaveMachine, showMachine } from "./machine.js";
 import { showMachines } from "./machines.js";
 import { byId, read } from "./page.js";
 import { showPlots } from "./plots.js";
 import { showProjects, showTokens, showVolumes } from "./resources.js";
+import { rearrange } from "./rows.js";
 
 const REFRESH_MS = 1000;
+const WAITING = "This page is out of date. Its host answers, but is waiting for the bucket or for another host.";
 const VIEWS = {
   fleet: showMachines,
   machines: showMachine,
@@ -37,8 +39,10 @@ function arrange() {
   document.body.className = sessionStorage.role ?? "";
 }
 
-/** Reloads the page, so that nothing which the token has seen stays on it. @param {string} why */
+/** Reloads the page, so that nothing which the token has seen stays on it, or in its address. @param {string} why */
 function signOut(why) {
+  leaveMachine();
+  history.replaceState(null, "", location.pathname);
   sessionStorage.clear();
   sessionStorage.whySignedOut = why;
   location.reload();
@@ -56,13 +60,17 @@ async function refresh(operatorsParts) {
   if (!sessionStorage.role) return;
   const [before, [view, subject]] = [trouble, route()];
   const others = sessionStorage.role === "operator" ? operatorsParts : [];
+  let isAnswering = false;
+  const health = showHealth().then(() => (isAnswering = true));
   try {
-    await Promise.all([VIEWS[view](subject), ...others.map((show) => show())]);
+    await Promise.all([health, VIEWS[view](subject), ...others.map((show) => show())]);
     [trouble, heardAt] = ["", new Date()];
   } catch (error) {
     if (error.status === 401) return signOut("That token has expired, or has been revoked.");
     const silence = `This host has not answered since ${heardAt.toLocaleTimeString("en-GB")}.`;
-    trouble = error.status ? error.message : silence;
+    const isWaiting = isAnswering && error.name === "TimeoutError";
+    trouble = error.status ? error.message : isWaiting ? WAITING : silence;
+    if (isAnswering) heardAt = new Date();
   }
   document.querySelector("main").classList.toggle("stale", Boolean(trouble));
   if (trouble || before) byId("notice").textContent = trouble;
@@ -89,17 +97,19 @@ byId("sign-in").onsubmit = async (event) => {
     refuse(reasons[error.status] ?? (error.status ? error.message : "This host is not answering."));
   }
 };
-byId("sign-out").onclick = () => signOut("");
+byId("sign-out").onclick = () => mayLeaveMachine() && signOut("");
 byId("sign-in-error").textContent = sessionStorage.whySignedOut ?? "";
 byId("notice").onclick = () => byId("notice").replaceChildren();
-addEventListener("acted", () => refresh([showHosts]));
-addEventListener("hashchange", () => {
+addEventListener("acted", () => refresh([]));
+addEventListener("hashchange", ({ oldURL }) => {
+  if (!mayLeaveMachine()) return history.replaceState(null, "", oldURL);
+  rearrange();
   leaveMachine();
   byId("notice").replaceChildren();
   refresh([]);
 });
 
 for (;;) {
-  await refresh([showHosts, showPlots]);
+  await refresh([showPlots]);
   await new Promise((wake) => setTimeout(wake, REFRESH_MS));
 }

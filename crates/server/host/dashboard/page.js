@@ -33,7 +33,7 @@ export function follow(log, text) {
   if (isAtEnd) log.scrollTop = log.scrollHeight;
 }
 
-/** Redraws a list only if its data has changed, so that a click or the focus is not lost. */
+/** Redraws text only if its data has changed, so that a selection is not lost. */
 export function redraw(parent, items, draw) {
   const shown = JSON.stringify(items);
   if (parent.shown !== shown) parent.replaceChildren(...items.map(draw));
@@ -43,26 +43,31 @@ export function redraw(parent, items, draw) {
 /** How long a reading may take before the page says that its host is not answering. */
 const PATIENCE_MS = 3000;
 
-/**
- * Reads what the page keeps up to date. A host that hangs leaves its connections open, so this gives up.
- * @param {string} path
- * @returns {Promise<any>}
- */
-export const read = (path) => call("GET", path, undefined, AbortSignal.timeout(PATIENCE_MS));
+/** A host that hangs leaves its connections open, so what the page keeps up to date is read with this. */
+export const patience = () => AbortSignal.timeout(PATIENCE_MS);
 
-/** @type {(method: string, path: string, body?: object, signal?: AbortSignal) => Promise<any>} */
-export async function call(method, path, body, signal) {
-  const headers = { Authorization: `Bearer ${sessionStorage.token}` };
+/** @type {(path: string) => Promise<any>} */
+export const read = (path) => request("GET", path, { signal: patience() }).then(resultOf);
+
+/** @type {(method: string, path: string, body?: object) => Promise<any>} */
+export const call = (method, path, body) => request(method, path, { body }).then(resultOf);
+
+/** @type {(method: string, path: string, more: {headers?: object, body?: object, signal?: AbortSignal}) => Promise<Response>} */
+export async function request(method, path, { headers: own, body, signal }) {
+  const headers = { Authorization: `Bearer ${sessionStorage.token}`, ...own };
   const answer = await fetch(path, { method, headers, signal, body: body && JSON.stringify(body) });
   if (!answer.ok) throw await refusalOf(answer);
-  return answer.headers.get("Content-Type")?.includes("json") ? answer.json() : answer.text();
+  return answer;
 }
+
+/** @type {(answer: Response) => Promise<any>} */
+export const resultOf = (answer) => (answer.headers.get("Content-Type")?.includes("json") ? answer.json() : answer.text());
 
 /** @param {Response} answer a host's, an agent's or a proxy's */
 export async function refusalOf(answer) {
   const body = await answer.json().catch(() => ({}));
-  const message = (body.error ?? body).message ?? `The answer was ${answer.status}.`;
-  return Object.assign(new Error(message), { status: answer.status });
+  const { message, code } = body.error ?? body;
+  return Object.assign(new Error(message ?? `The answer was ${answer.status}.`), { status: answer.status, code });
 }
 
 /** Does what the user asked for, shows any refusal, and has the page brought up to date. */
@@ -93,10 +98,11 @@ addEventListener(
  */
 export function button(label, work, question) {
   const onclick = async ({ target }) => {
+    if (target.ariaBusy || target.closest("[aria-disabled]")) return;
     if (question && !confirm(question)) return;
-    target.disabled = true;
+    target.ariaBusy = "true";
     await act(work);
-    target.disabled = false;
+    target.ariaBusy = null;
   };
   return element("button", { onclick }, label);
 }

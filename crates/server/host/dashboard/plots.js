@@ -30,7 +30,7 @@ export async function showPlots() {
     wakes.reduce((sum, wake) => sum + rate("roost_request_wait_seconds_count", `wake="${wake}"`), 0);
   plot("requests", { awake: requests("none"), hot: requests("hot"), warm: requests("warm"), "cold or boot": requests("cold", "boot") });
   const hot = { "hot p50": wait("hot", 0.5), "hot p99": wait("hot", 0.99) };
-  plot("waits", { ...hot, "warm p99": wait("warm", 0.99), "cold p99": wait("cold", 0.99) }, true);
+  plot("waits", { ...hot, "warm p99": wait("warm", 0.99), "cold p99": wait("cold", 0.99), "boot p99": wait("boot", 0.99) }, true);
   plot("calls", { reads: calls("get"), writes: calls("put"), lists: calls("list"), deletes: calls("delete") });
   plot("bytes", { read: mib("get"), written: mib("put") });
 }

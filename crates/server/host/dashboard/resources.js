@@ -1,7 +1,8 @@
 // Volumes, tokens and projects.
 
-import { Pages, machineLink, minorCell, onSubmit } from "./lists.js";
-import { button, byId, call, cell, count, element, numberCell, redraw } from "./page.js";
+import { Pages, machineLink, minorCell, onSubmit, removal } from "./lists.js";
+import { byId, call, cell, count, element, numberCell, read } from "./page.js";
+import { redrawRows } from "./rows.js";
 
 /** @typedef {{name: string, size_mib: number, machine: ?string}} Volume */
 /** @typedef {{id: string, machines?: string[], project?: string, expires_unix_ms: number}} Token */
@@ -14,29 +15,39 @@ const USAGE_REFRESH_MS = 30_000;
 const [volumes, tokens, projects] = ["volumes", "tokens", "projects"].map((kind) => new Pages(kind));
 /** @type {{readAt: number, projects: Use[]}} */
 let usage = { readAt: -Infinity, projects: [] };
+/**
+ * The tokens that are shown, by id. A list leaves out their machines, which never change, so each is read once.
+ * @type {Map<string, Token>}
+ */
+const wholeTokens = new Map();
 
-/** @param {string} path @param {string} label @param {string} question */
-const removal = (path, label, question) => cell(button(label, () => call("DELETE", path), question));
+/** @param {{name: string}} item */
+const nameOf = ({ name }) => name;
 
 export async function showVolumes() {
   /** @param {Volume} volume */
   const row = ({ name, size_mib, machine }) => {
     const remove = removal(`/v1/volumes/${name}`, "Delete", `Delete the volume ${name} and all its data?`);
-    return element("tr", {}, cell(name), numberCell(size_mib), cell(machine ? machineLink(machine) : "none"), remove);
+    return element("tr", {}, cell(name), numberCell(size_mib), cell(machine ? machineLink(machine) : "none"), cell(remove));
   };
   const page = await volumes.read();
-  if (page) redraw(byId("volumes"), page, row);
+  if (page) redrawRows(byId("volumes"), page, nameOf, row);
 }
 
 export async function showTokens() {
   /** @param {Token} token */
   const row = ({ id, machines, project, expires_unix_ms }) => {
-    const scope = project && !machines?.length ? `the project ${project}` : (machines?.join(", ") ?? "some machines");
+    const scope = wholeTokens.has(id) ? (machines?.join(", ") ?? `the project ${project}`) : "not known yet";
     const revoke = removal(`/v1/tokens/${id}`, "Revoke", `Revoke the token ${id}?`);
-    return element("tr", {}, cell(id), cell(scope), cell(new Date(expires_unix_ms).toLocaleString()), revoke);
+    return element("tr", {}, cell(id), cell(scope), cell(new Date(expires_unix_ms).toLocaleString()), cell(revoke));
   };
   const page = await tokens.read();
-  if (page) redraw(byId("tokens"), page, row);
+  if (!page) return;
+  for (const id of wholeTokens.keys()) if (!page.some((it) => it.id === id)) wholeTokens.delete(id);
+  const [turn, unread] = [tokens.turn, page.filter(({ id }) => !wholeTokens.has(id))];
+  // A token that cannot be read is still listed, so that it can be revoked.
+  await Promise.allSettled(unread.map(async ({ id }) => wholeTokens.set(id, await read(`/v1/tokens/${id}`))));
+  if (turn === tokens.turn) redrawRows(byId("tokens"), page.map((it) => wholeTokens.get(it.id) ?? it), ({ id }) => id, row);
 }
 
 export async function showProjects() {
@@ -52,14 +63,14 @@ export async function showProjects() {
       share(memory_mib, quotas.max_memory_mib),
       share(stored_bytes / 2 ** 20, quotas.max_stored_mib),
       minorCell((awake_seconds / 3600).toFixed(1)),
-      removal(`/v1/projects/${name}`, "Delete", `Delete the project ${name}?`),
+      cell(removal(`/v1/projects/${name}`, "Delete", `Delete the project ${name}?`)),
     );
   if (performance.now() - usage.readAt > USAGE_REFRESH_MS) {
     usage = { readAt: performance.now(), projects: (await call("GET", "/v1/usage")).projects };
   }
   const page = await projects.read();
   const withUse = page?.map((project) => ({ ...project, ...usage.projects.find((it) => it.project === project.name) }));
-  if (withUse) redraw(byId("projects"), withUse, row);
+  if (withUse) redrawRows(byId("projects"), withUse, nameOf, row);
 }
 
 onSubmit(byId("volumes-form"), (fields) => call("POST", "/v1/volumes", fields));

@@ -7,8 +7,10 @@
 /** @typedef {{ink?: string, paper?: string, isBold?: boolean, isUnderlined?: boolean, isInverse?: boolean}} Style */
 /** @typedef {{text: string, style: Style}} Cell */
 
-/** A control sequence, a string for the window or a device, a short escape, or one character. */
-const TOKEN = /\x1b\[([0-?]*)[ -/]*([@-~])|\x1b[\]P_^][^\x07\x1b]*(?:\x07|\x1b\\)|\x1b(?![[\]P_^])([ -/]*[0-~])|[^\x1b]/uy;
+/** A control sequence, a string for the window or a device, or a short escape. */
+const SEQUENCES = /\x1b\[([0-?]*)[ -/]*([@-~])|\x1b[\]P_^][^\x07\x1b]*(?:\x07|\x1b\\)|\x1b(?![[\]P_^])([ -/]*[0-~])/gu;
+/** One of those, or one character. */
+const TOKEN = new RegExp(`${SEQUENCES.source}|[^\\x1b]`, "uy");
 const UNFINISHED = /\x1b(?:\[[ -?]*|[\]P_^][^\x07\x1b]*\x1b?|[ -/]*)$/y;
 const MAX_SEQUENCE_CHARS = 4096;
 const WIDE = /[\p{Emoji_Presentation}\u1100-\u115f\u2e80-\ua4cf\uac00-\ud7a3\uf900-\ufaff\uff01-\uff60\u{20000}-\u{3fffd}]/u;
@@ -22,6 +24,9 @@ const STYLES = {
   7: { isInverse: true }, 27: { isInverse: false },
   39: { ink: undefined }, 49: { paper: undefined },
 };
+
+/** What a program has written, without its control sequences. @param {string} written */
+export const plainText = (written) => written.replace(SEQUENCES, "");
 
 /** @param {number} index one of xterm's 256 */
 function colour(index) {

@@ -19,24 +19,40 @@ const KEYS = {
 
 /**
  * @param {string} machine
+ * @param {() => Promise<unknown>} check fails if another machine has taken the name
  * @param {AbortSignal} leaving ends the shell
- * @returns {HTMLElement[]}
+ * @returns {{parts: HTMLElement[], isOpen: () => boolean}}
  */
-export function terminalPanel(machine, leaving) {
+export function terminalPanel(machine, check, leaving) {
   const [status, place] = [element("span", { className: "quiet" }, "It keeps the machine awake."), element("div", {})];
   const open = element("button", {}, "Open a terminal");
   const offer = element("div", { className: "row" }, open, status);
   /** @type {Terminal | undefined} */
   let terminal;
+  const isOpen = () => Boolean(terminal?.isConnected);
+
+  /** Goes back to the shell if the machine still has it, and otherwise starts one. */
+  async function run() {
+    await check();
+    try {
+      if (terminal?.hasShell) return await terminal.run();
+    } catch (/** @type {any} */ error) {
+      if (error.code !== "not_found") throw error;
+      await check();
+    }
+    terminal = new Terminal(new Agent(machine), place, leaving);
+    return terminal.run();
+  }
+
   open.onclick = async () => {
     offer.hidden = true;
-    if (!terminal?.process) terminal = new Terminal(new Agent(machine), place, leaving);
-    status.textContent = await terminal.run().catch((error) => `The terminal has lost its machine: ${error.message}`);
-    [offer.hidden, open.textContent] = [false, terminal.process ? "Connect again" : "Open a terminal"];
+    status.textContent = await run().catch((error) => `The terminal has lost its machine: ${error.message}`);
+    [offer.hidden, open.textContent] = [false, terminal?.hasShell ? "Connect again" : "Open a terminal"];
   };
   leaving.addEventListener("abort", () => terminal?.kill());
+  addEventListener("beforeunload", (event) => isOpen() && event.preventDefault(), { signal: leaving });
   addEventListener("pagehide", () => terminal?.kill(), { signal: leaving });
-  return [place, offer];
+  return { parts: [place, offer], isOpen };
 }
 
 class Terminal {
@@ -44,8 +60,9 @@ class Terminal {
   constructor(agent, place, leaving) {
     this.agent = agent;
     this.leaving = leaving;
-    /** @type {{pid: number} | undefined} */
-    this.process = undefined;
+    // After a reboot or a restore, the shell's pid may be another command's.
+    this.process = { tag: `terminal-${crypto.getRandomValues(new BigUint64Array(1))[0]}` };
+    this.hasShell = false;
     this.isConnected = false;
     /** @type {Promise<unknown>} */
     this.sending = Promise.resolve();
@@ -66,15 +83,14 @@ class Terminal {
   async run() {
     const { process, screen } = this;
     const shell = { cmd: "/bin/bash", args: ["-il"], envs: { TERM: "xterm-256color", LANG: "C.UTF-8" } };
-    const events = process
+    const events = this.hasShell
       ? this.agent.stream("/process.Process/Connect", { process })
-      : this.agent.stream("/process.Process/Start", { process: shell, pty: { size: { cols: screen.columns, rows: ROWS } } });
+      : this.agent.stream("/process.Process/Start", { ...process, process: shell, pty: { size: { cols: screen.columns, rows: ROWS } } });
     const decoder = new TextDecoder();
-    this.process = undefined;
     try {
       for await (const { event } of events) {
         if (event.end) break;
-        if (event.start) this.begin(event.start.pid);
+        if (event.start) this.begin();
         const bytes = Uint8Array.from(atob(event.data?.pty ?? ""), (byte) => byte.charCodeAt(0));
         screen.write(decoder.decode(bytes, { stream: true }));
         screen.scrolled.splice(0, screen.scrolled.length - MAX_SCROLLED_LINES);
@@ -84,13 +100,12 @@ class Terminal {
     } finally {
       this.isConnected = false;
     }
-    this.process = undefined;
+    this.hasShell = false;
     return "The shell has ended.";
   }
 
-  /** @param {number} pid */
-  begin(pid) {
-    [this.process, this.isConnected] = [{ pid }, true];
+  begin() {
+    [this.hasShell, this.isConnected] = [true, true];
     this.keyboard.focus();
     if (this.leaving.aborted) this.kill();
   }

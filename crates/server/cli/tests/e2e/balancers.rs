@@ -116,6 +116,15 @@ async fn haproxy_with_the_guides_settings_gives_hosts_each_clients_own_connectio
 }
 
 #[tokio::test]
+async fn the_dashboard_works_over_https_behind_haproxy_with_the_guides_settings() {
+    let site = Site::start().await;
+    site.await_all_up().await;
+    let (url, token) = (format!("https://api.{DOMAIN}:{FRONT_PORT}/"), &site.fleet.spec().token);
+    let mut browse = crate::dashboard::browser_at(&url, token, "dashboard_balanced.py");
+    assert!(browse.arg(site.front.addr().ip().to_string()).status().await.unwrap().success());
+}
+
+#[tokio::test]
 async fn a_lingering_host_hands_its_machines_over_at_once_and_forwards_until_it_is_signalled_again()
 {
     let lab = Lab::with_flags(2, &["--linger-s", "3600"]).await;

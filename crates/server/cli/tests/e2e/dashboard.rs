@@ -8,13 +8,51 @@ use tokio::process::Command;
 
 use crate::harness::*;
 
-/// Runs a `script` that opens the first host's page.
-pub fn browser(lab: &Lab, script: &str) -> Command {
+/// Runs a `script` that opens the page at `url`.
+pub fn browser_at(url: &str, token: &str, script: &str) -> Command {
     let here = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut browse = Command::new(here.join("../../../.tools/venv/bin/python"));
-    browse.arg(here.join("tests/e2e").join(script)).kill_on_drop(true);
-    browse.args([format!("http://{}/", lab.client(0).addr()), lab.spec().token.clone()]);
+    browse.arg("-B").arg(here.join("tests/e2e").join(script)).args([url, token]).kill_on_drop(true);
     browse
+}
+
+/// Runs a `script` that opens the first host's page.
+pub fn browser(lab: &Lab, script: &str) -> Command {
+    browser_at(&format!("http://{}/", lab.client(0).addr()), &lab.spec().token, script)
+}
+
+/// Runs a `script` to its end, and does each action that it prints and then waits for.
+async fn assist(lab: &Lab, script: &str, act: impl AsyncFn(&str)) {
+    let mut browse = browser(lab, script);
+    let mut child = browse.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut actions = BufReader::new(child.stdout.take().unwrap()).lines();
+    while let Some(action) = actions.next_line().await.unwrap() {
+        match action.as_str() {
+            "stop the bucket" => lab.tap.set(Mode::Away),
+            "resume the bucket" => lab.tap.set(Mode::Normal),
+            other => act(other).await,
+        }
+        child.stdin.as_mut().unwrap().write_all(b"\n").await.unwrap();
+    }
+    assert!(child.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn a_click_acts_on_the_machine_that_was_shown_or_on_none() {
+    let lab = Lab::start(1).await;
+    assert!(browser(&lab, "dashboard_aim.py").status().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn forms_pages_and_plots_keep_up_with_what_happens() {
+    let lab = Lab::start(1).await;
+    assert!(browser(&lab, "dashboard_lists.py").status().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn a_project_is_shown_only_what_is_its_own_and_is_warned_of_an_outage() {
+    let lab = Lab::start(1).await;
+    assist(&lab, "dashboard_project.py", async |other| panic!("{other}")).await;
 }
 
 #[tokio::test]
@@ -55,25 +93,17 @@ async fn the_dashboard_counts_through_a_restart_and_a_drain_and_shows_an_outage_
         let machine = sleepless(&format!("vole-{index}"));
         retried(async || lab.client(0).create(&machine).await).await;
     }
-    let mut browse = browser(&lab, "dashboard_trouble.py");
-    let mut child = browse.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    let mut actions = BufReader::new(child.stdout.take().unwrap()).lines();
-    while let Some(action) = actions.next_line().await.unwrap() {
-        match action.as_str() {
-            "restart host-1 with no slots" => {
-                lab.kill(1).await;
-                lab.set_args(1, ["--slots=0"]);
-                lab.restart(1).await.unwrap();
-            }
-            "add a host" => add_host(10).await,
-            "drain it" => drop(lab.client(0).drain(&lab.name(2)).await.unwrap()),
-            "stop the bucket" => lab.tap.set(Mode::Away),
-            "resume the bucket" => lab.tap.set(Mode::Normal),
-            "stop host-0" => lab.signal(0, Signal::STOP),
-            "resume host-0" => lab.signal(0, Signal::CONT),
-            other => panic!("{other}"),
+    assist(&lab, "dashboard_trouble.py", async |action| match action {
+        "restart host-1 with no slots" => {
+            lab.kill(1).await;
+            lab.set_args(1, ["--slots=0"]);
+            lab.restart(1).await.unwrap();
         }
-        child.stdin.as_mut().unwrap().write_all(b"\n").await.unwrap();
-    }
-    assert!(child.wait().await.unwrap().success());
+        "add a host" => add_host(10).await,
+        "drain it" => drop(lab.client(0).drain(&lab.name(2)).await.unwrap()),
+        "stop host-0" => lab.signal(0, Signal::STOP),
+        "resume host-0" => lab.signal(0, Signal::CONT),
+        other => panic!("{other}"),
+    })
+    .await;
 }

@@ -65,7 +65,7 @@ with sync_playwright() as playwright:
     for name in [long_name, *(f"a{index}-wren" for index in range(20))]:
         new = {"name": name, "labels": {"first": name[0]}}
         assert page.request.post(url + "v1/machines", data=new, headers={"Authorization": f"Bearer {teams}"}).ok
-    with page.expect_navigation():
+    with page.expect_event("load"):
         button("Sign out").click()
     sign_in(teams)
     expect(page.get_by_role("link", name="Projects")).to_be_hidden()
@@ -83,6 +83,11 @@ with sync_playwright() as playwright:
     page.get_by_label("New machine's name").fill("wren")
     double_click("Create", lambda: expect(machines.first).to_have_text(re.compile("^wren")))
     double_click("Wake", lambda: expect(machines.first).to_contain_text("Suspend"))
+    page.mouse.move(0, 0)
+    page.get_by_label("Search names").fill("a1")
+    expect(machines).to_have_count(11)
+    page.get_by_label("Search names").fill("wren")
+    expect(machines.first).to_have_text(re.compile("^wren"))
     page.get_by_label("Search names").clear()
     page.get_by_label("Filter by state").select_option("running")
     expect(machines).to_have_text([re.compile("^wren")])

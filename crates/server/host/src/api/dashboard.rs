@@ -15,7 +15,7 @@ macro_rules! asset {
 }
 
 /// Path, type and text.
-const FILES: [(&str, &str, &str); 15] = [
+const FILES: [(&str, &str, &str); 17] = [
     ("/", "text/html; charset=utf-8", include_str!("../../dashboard/index.html")),
     asset!("style.css", "text/css; charset=utf-8"),
     asset!("main.js", "text/javascript"),
@@ -27,6 +27,8 @@ const FILES: [(&str, &str, &str); 15] = [
     asset!("images.js", "text/javascript"),
     asset!("resources.js", "text/javascript"),
     asset!("machine.js", "text/javascript"),
+    asset!("identity.js", "text/javascript"),
+    asset!("rows.js", "text/javascript"),
     asset!("agent.js", "text/javascript"),
     asset!("files.js", "text/javascript"),
     asset!("terminal.js", "text/javascript"),

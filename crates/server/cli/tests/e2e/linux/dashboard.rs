@@ -9,3 +9,22 @@ async fn a_developer_uses_the_terminal_a_link_and_the_files_and_reads_a_builds_l
     succeeds(&mut lab.cli("create vole --image base")).await;
     assert!(browser(&lab, "dashboard_machine.py").status().await.unwrap().success());
 }
+
+#[tokio::test]
+async fn the_files_and_the_terminal_follow_their_machine_and_lose_nothing_unasked() {
+    let lab = Lab::with_linux(1).await;
+    succeeds(&mut lab.cli("create vole --image base")).await;
+    assert!(browser(&lab, "dashboard_files.py").status().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn an_image_is_pulled_and_a_machine_is_made_from_it() {
+    let registry = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = registry.local_addr().unwrap().to_string();
+    let lab = Lab::with_flags(1, &["--registry-allow", &address]).await;
+    lab.add_base_image().await;
+    make_tar(&lab, "true").await;
+    let mut browse = browser(&lab, "dashboard_pull.py");
+    browse.arg(lab.dir().join("root.tar")).stdin(std::os::fd::OwnedFd::from(registry));
+    assert!(browse.status().await.unwrap().success());
+}
