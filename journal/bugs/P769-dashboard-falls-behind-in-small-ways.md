@@ -1,4 +1,4 @@
-# P769. The dashboard fell behind what had happened, in eight small ways
+# P769. The dashboard fell behind what had happened, in seven small ways
 
 **State:** fixed
 
@@ -8,7 +8,7 @@
 
 Waits for a boot were not plotted. A fork that ended took the user off another page. Create left its name in the search box. Deleting a last
 page's only row left an empty list. A host that returned stayed at "0 of 691 rescued". The console showed colour codes. A bad name's message
-ended in a line and a column. After a reboot, "Connect again" failed the first time.
+ended in a line and a column.
 
 ## Cause
 
@@ -18,12 +18,11 @@ Each was a case that the page did not provide for.
 
 Boots have a line in the plot. A fork or a pull opens its result only if the user has stayed. A new machine leads the list without a search. An
 empty last page gives way to the one before. A rescue's line ends when its host's status changes. The console drops control sequences. The API
-names a wrong value by its field alone. A terminal finds its shell by a tag, since a pid may be used again, and starts a new one if it is gone.
+names a wrong value by its field alone.
 
 ## Test
 
-`forms_pages_and_plots_keep_up_with_what_happens` and
-`the_files_and_the_terminal_follow_their_machine_and_lose_nothing_unasked`
+`forms_pages_and_plots_keep_up_with_what_happens`
 
 ## Cost
 

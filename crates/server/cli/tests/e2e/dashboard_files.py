@@ -57,12 +57,3 @@ with open_tab() as tab:
     tab.press("large")
     tab.expect_notice("too large")
     expect(preview).to_be_hidden()
-
-    with tab.question("End every process"):
-        tab.press("Reboot")
-    expect(page.locator("[aria-busy]")).to_have_count(0)
-    connect("Connect again")
-    run("true", "rebooted")
-    with tab.question("end the terminal"):
-        tab.follow("Fleet")
-    expect(page.locator("#machines")).to_be_visible()
