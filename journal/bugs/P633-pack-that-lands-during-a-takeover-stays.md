@@ -18,7 +18,7 @@ If the listing shows part of a commit that was cut short, the log is swept again
 
 ## Test
 
-`a_dead_hosts_pack_that_lands_during_the_takeover_is_collected`.
+`a_dead_hosts_pack_that_lands_after_the_takeovers_listing_is_collected`.
 
 ## Cost
 

@@ -134,7 +134,7 @@ fn seeds_with_projects_delete_some_and_break_no_promise() {
     let overrides =
         roost_sim::Overrides { has_projects: true, hosts: Some(3), ..Default::default() };
     let outcomes =
-        Vec::from_iter((0..3).map(|seed| roost_sim::simulate_fleet(seed, overrides, None)));
+        Vec::from_iter((0..8).map(|seed| roost_sim::simulate_fleet(seed, overrides, None)));
     assert_eq!(outcomes.iter().find_map(|it| it.violation.as_ref()), None);
     assert!(outcomes.iter().any(|it| it.counts.get("projects deleted") > Some(&2)));
 }

@@ -105,7 +105,7 @@ fn a_fork_whose_data_has_stopped_moving_gets_no_fresh_time_to_be_placed() {
         world.pass_ms(1000).await;
         let slow_down = async {
             world.pass_ms(12_000).await;
-            let slow = bucket(None, Symptom::Delayed(2000, 0));
+            let slow = bucket(None, Symptom::Delayed(4000, 0));
             world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..slow })
         };
         let fork = patiently(world, Ask::Fork { child: name("child"), checkpoint: None }, machine);
