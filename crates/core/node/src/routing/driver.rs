@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_types::{Instant, LogName, Name, Result};
+use roost_types::{Code, Incarnation, Instant, LogName, Name, Result, Row};
 
 use super::router::{Action, Event, Hop, Router};
 use super::view::HostView;
@@ -27,12 +27,7 @@ pub(crate) async fn route<C: RoutedCall>(
                 Ok(output) => return Ok(output),
                 Err(error) => Event::AttemptFailed { error, may_repeat: call.may_repeat() },
             },
-            Action::LookUp => {
-                let log = LogName::machine(name);
-                Event::LookedUp(local.replica.look_up(&log, deadline).await.map(|record| {
-                    (record.row(&log), record.machine().and_then(|it| it.owner.clone()))
-                }))
-            }
+            Action::LookUp => Event::LookedUp(look_up(&local, name, deadline).await),
             Action::Sleep(until) => {
                 local.env.sleep_until(until).await;
                 Event::Ready
@@ -54,6 +49,30 @@ pub(crate) async fn route<C: RoutedCall>(
             Action::Fail(error) => return Err(error),
         };
     }
+}
+
+/// Reads a machine's row and its owner from the bucket, unless the lease of the owner that the replica
+/// names ends first. The call can then go straight to a taker, which reads the record anyway.
+async fn look_up(
+    local: &Arc<LocalIncarnation>,
+    name: &Name,
+    deadline: Instant,
+) -> Result<(Row, Option<Incarnation>)> {
+    let (log, has_ended) = (LogName::machine(name), |id| local.gossip().has_ended(id));
+    let owner = local.gossip().get(&log).and_then(|row| row.machine()?.owner);
+    let orphaned = async {
+        let owner = owner.filter(|&id| !has_ended(id))?;
+        while !has_ended(owner) {
+            local.detector.await_news(owner).await;
+        }
+        Some(Code::Unavailable.because(format!("the host of machine {name} has gone")))
+    };
+    let record = tokio::select! {
+        biased;
+        record = local.replica.look_up(&log, deadline) => record?,
+        Some(error) = orphaned => return Err(error),
+    };
+    Ok((record.row(&log), record.machine().and_then(|it| it.owner.clone())))
 }
 
 /// Makes one attempt, and notes whether the other host answered.
