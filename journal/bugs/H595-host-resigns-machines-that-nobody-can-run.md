@@ -30,4 +30,4 @@ hosts on its own side that have lower addresses. A caller of an earlier build gi
 
 If the others have room for only some of its machines, the host keeps them all. Only the clients that reach it are then served, as when the others are full.
 
-`a_request_for_an_orphan_in_a_minority_is_told_the_cause` made its orphan by way of this bug. It now withdraws a slot once the host has decided to resign, and demands the same.
+`a_request_for_an_orphan_in_a_minority_is_told_the_cause` made its orphan by way of this bug. It now withdraws a slot once the host has decided to resign, and demands the same message, and that the other slot is filled. It no longer says which machine fills it.

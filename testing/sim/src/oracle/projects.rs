@@ -96,6 +96,10 @@ impl Oracle {
 
     /// Whether a quota may have been used up, by what its project had or by calls of unknown outcome.
     pub(super) fn may_have_had_no_room(&self, attempt: &Attempt, log: &LogName) -> bool {
+        let may_use_quota = matches!(attempt.call.ask, Ask::Fork { .. } | Ask::Checkpoint);
+        if attempt.call.project.is_none() && !may_use_quota {
+            return false;
+        }
         let records = self.records_since(log, attempt.commits).into_iter().flatten();
         let mut names =
             records.filter_map(|it| project_of(log, it)).chain(attempt.call.project.clone());

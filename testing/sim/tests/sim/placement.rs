@@ -123,6 +123,8 @@ fn a_request_for_an_orphan_in_a_minority_is_told_the_cause() {
         let is_orphan = |name: &&_| !others.iter().any(|it| is_on(world, name, it));
         let orphans = Vec::from_iter(theirs.iter().filter(is_orphan));
         assert_eq!((leases_given_up(world), orphans.is_empty()), (1, false));
+        let held = names.iter().filter(|it| is_on(world, it, &others[0])).count();
+        assert_eq!(held, 2, "the slot that is left has not been filled");
         let why = message(count_at(world, &owner, orphans[0]).await);
         assert!(why.contains("majority"), "{why}");
     });

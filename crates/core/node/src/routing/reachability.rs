@@ -19,7 +19,8 @@ use roost_types::{IncarnationId, Instant};
 use crate::rate_limit::RateLimit;
 use crate::tuning::routing::{
     FAILOVER_TAKES, FORGET_PEER_AFTER, HANDOVER_TAKES, LARGEST_MINORITY_PERCENT,
-    LONG_SHOT_SEARCHES, REVIEW_INTERVAL, SEARCH_INTERVAL, SEARCH_WAIT, SEARCHES, TRUST_WAY_FOR,
+    LONG_SHOT_SEARCHES, PING_TIMEOUT, REVIEW_INTERVAL, SEARCH_INTERVAL, SEARCH_WAIT, SEARCHES,
+    TRUST_WAY_FOR,
 };
 
 /// What a call should do about a peer.
@@ -60,11 +61,26 @@ struct Peer {
     is_searching: bool,
 }
 
+#[derive(Clone, Copy)]
+struct Partition {
+    /// When the first of the peers was missed.
+    began: Instant,
+    /// When so many will have been missing for long enough to be believed.
+    certain_at: Instant,
+}
+
+impl Partition {
+    /// One host's death and a moment's doubt about another are no lasting partition.
+    fn is_lasting(self, now: Instant) -> bool {
+        now - self.began >= FAILOVER_TAKES && now >= self.certain_at
+    }
+}
+
 /// The peers that have lately been in doubt. Any other is reached directly.
 pub(crate) struct Reachability {
     peers: BTreeMap<IncarnationId, Peer>,
-    /// When the first peer was missed, if too many are missing to be a minority that hands over.
-    partitioned_since: Option<Instant>,
+    /// Present while too many peers are missing to be a minority that hands over.
+    partition: Option<Partition>,
     next_review: Instant,
     searches: RateLimit,
     long_shots: RateLimit,
@@ -74,7 +90,7 @@ impl Default for Reachability {
     fn default() -> Self {
         Self {
             peers: BTreeMap::new(),
-            partitioned_since: None,
+            partition: None,
             next_review: Instant::default(),
             searches: SEARCHES.into(),
             long_shots: LONG_SHOT_SEARCHES.into(),
@@ -120,8 +136,15 @@ impl Reachability {
         let missing = members.iter().filter(is_missing).count();
         let first_missed =
             members.iter().filter_map(|(id, _)| self.peers.get(id)?.lost_since()).min();
-        self.partitioned_since =
-            first_missed.filter(|_| 100 * missing > LARGEST_MINORITY_PERCENT * members.len());
+        let are_too_many = |count: usize| 100 * count > LARGEST_MINORITY_PERCENT * members.len();
+        let dead = members.iter().filter(is_missing).filter(|it| it.1 == Status::Dead).count();
+        let certain_at = match are_too_many(dead) {
+            true => now,
+            false => self.partition.map_or(now + PING_TIMEOUT, |it| it.certain_at),
+        };
+        self.partition = first_missed
+            .filter(|_| are_too_many(missing))
+            .map(|began| Partition { began, certain_at });
         self.next_review = now + REVIEW_INTERVAL;
     }
 
@@ -139,8 +162,8 @@ impl Reachability {
             Way::Replaced { .. } => return (Reach::Missing, false),
             Way::Lost { since } => since,
         };
-        let is_hopeless = now - since >= HANDOVER_TAKES
-            || self.partitioned_since.is_some_and(|began| now - began >= FAILOVER_TAKES);
+        let is_hopeless =
+            now - since >= HANDOVER_TAKES || self.partition.is_some_and(|it| it.is_lasting(now));
         // Gossip usually finds a peer again first, so searches for one that it misses are few.
         let is_long_shot = is_hopeless && status != Status::Alive;
         let limit = if is_long_shot { &self.long_shots } else { &self.searches };
