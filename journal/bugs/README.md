@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 449: 393 fixed, 44 open, 12 assumed.
+There are 484: 416 fixed, 1 partly fixed, 55 open, 12 assumed.
 
 ## Lost data
 
@@ -100,8 +100,16 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | L670 | [An import lost encrypted values, though the cluster key was right](L670-import-loses-data-keys.md) | fixed |  |
 | L675 | [An export had neither a fork nor its deleted parent](L675-export-misses-a-fork-and-its-parent.md) | fixed |  |
 | L676 | [An import into a fleet of format 5 lost a machine's memory](L676-import-into-format-5-loses-memory.md) | fixed |  |
+| L685 | [A host went back to a retired data key](L685-host-goes-back-to-a-retired-key.md) | fixed |  |
+| L686 | [A stale wrap kept a lost data key from being put back](L686-stale-wrap-keeps-a-key-from-being-put-back.md) | fixed |  |
+| L688 | [An export that forks had outrun passed for whole](L688-export-outrun-by-forks-passes-for-whole.md) | fixed |  |
+| L710 | [A `cp` that failed had removed the links in its way](L710-failed-cp-removes-links.md) | fixed |  |
 | L732 | [The close of a channel dropped its command's input](L732-ssh-close-drops-the-input.md) | fixed |  |
 | L738 | [`cp` wrote through a link in the machine](L738-cp-writes-through-a-link-in-the-machine.md) | fixed |  |
+| L760 | [The dashboard deleted another machine of the same name](L760-dashboard-deletes-a-namesake.md) | fixed |  |
+| L761 | [The dashboard's upload replaced a file without asking](L761-dashboard-upload-replaces-a-file.md) | fixed |  |
+| L767 | [The dashboard ended a terminal's command without asking](L767-dashboard-kills-a-terminal-unasked.md) | fixed |  |
+| L853 | [On a narrow link, a periodic flush can lose its memory beside several large sleeps](L853-flush-beside-large-sleeps.md) | open |  |
 
 ## Security
 
@@ -135,6 +143,7 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | S532 | [What a project's token had fetched outlived its revocation](S532-derived-tokens-outlive-their-source.md) | fixed |  |
 | S533 | [A machine token was handed out as its sandbox's traffic token](S533-traffic-token-is-the-key.md) | fixed |  |
 | S534 | [A token for a free name opened a project's machine](S534-free-name-opens-a-projects-machine.md) | fixed |  |
+| S546 | [During an upgrade, a machine token fetched a traffic token that outlived it](S546-traffic-token-of-a-mixed-fleet-lasts.md) | fixed |  |
 | S560 | [A project could give the steps of another's template](S560-project-fills-anothers-template.md) | fixed |  |
 | S561 | [A commit gave the copy of a closed machine the network](S561-commit-lets-a-closed-machine-out.md) | fixed |  |
 | S562 | [A project was served the operator's cached stages](S562-project-reads-the-operators-stages.md) | fixed |  |
@@ -150,6 +159,8 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | S736 | [A committed image had its machine's variables after a login](S736-commit-keeps-variables-after-a-login.md) | fixed |  |
 | S739 | [`cp` of a pipe made a private file readable](S739-cp-of-a-pipe-opens-a-private-file.md) | fixed |  |
 | S740 | [`ssh-config` joined the last line of its user's file](S740-ssh-config-joins-the-last-line.md) | fixed |  |
+| S846 | [Tokens that were derived before the upgrade outlive the token that made them](S846-old-builds-tokens-outlive-their-source.md) | open |  |
+| S854 | [A project with very many tokens can have the operator's connections closed](S854-connections-are-evicted-by-token.md) | open |  |
 
 ## Wrong answers
 
@@ -258,6 +269,9 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | W542 | [Usage fell when machines moved, and hosts of one name hid each other's](W542-usage-is-counted-by-host.md) | fixed |  |
 | W543 | [What only forks kept counted for little or nothing](W543-forks-data-is-not-counted.md) | fixed |  |
 | W544 | [A restart in place billed processor time again, and could drop the last seconds](W544-restart-in-place-changes-the-bill.md) | fixed |  |
+| W547 | [A good signed URL was refused in a large project](W547-signed-url-of-a-large-project.md) | fixed |  |
+| W548 | [A fork by count was charged for the memory of an unrelated checkpoint](W548-forks-are-charged-for-a-checkpoint.md) | fixed |  |
+| W549 | [Usage froze when a machine moved to a host that gives only a sum](W549-usage-freezes-after-a-move.md) | fixed |  |
 | W565 | [A tag was missing while it passed to a new image](W565-template-is-missing-while-it-is-rebuilt.md) | fixed |  |
 | W566 | [A sandbox of one build's id was made from another build](W566-pinned-build-gives-another-build.md) | fixed |  |
 | W573 | [A commit ignored the sizes that it was given](W573-commit-ignores-its-sizes.md) | fixed |  |
@@ -276,6 +290,10 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | W734 | [SSH lost the status of a command](W734-ssh-loses-exit-status.md) | fixed |  |
 | W742 | [SFTP listed a link as a writable file](W742-sftp-lists-a-link-as-a-writable-file.md) | fixed |  |
 | W743 | [`cp` made read-only directories writable](W743-cp-makes-read-only-directories-writable.md) | fixed |  |
+| W762 | [A click in the dashboard acted on another row](W762-dashboard-click-hits-another-row.md) | fixed |  |
+| W763 | [The dashboard showed a machine's token as its project's](W763-dashboard-misnames-a-tokens-scope.md) | fixed |  |
+| W766 | [The dashboard showed files from before a restore](W766-dashboard-shows-files-from-before-a-restore.md) | fixed |  |
+| W768 | [A second Enter in the dashboard made a second machine](W768-dashboard-second-enter-makes-a-machine.md) | fixed |  |
 | W803 | [The answers to five calls say that `sleep_while_waiting` is off while it is on](W803-answers-deny-sleep-while-waiting.md) | open |  |
 | W804 | [A build ignores `--build-arg http_proxy` unless the Dockerfile declares it](W804-build-ignores-its-proxy-arguments.md) | open |  |
 | W805 | [What a step writes to a cache mount stays in the image](W805-cache-mount-stays-in-the-image.md) | open |  |
@@ -293,10 +311,12 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | W817 | [After `ADD rootfs.tar /`, an image resolves no name](W817-added-filesystem-resolves-no-name.md) | open |  |
 | W818 | [`COPY` gives neither its owner nor its mode to directories that exist](W818-copy-leaves-existing-directories-as-they-were.md) | open |  |
 | W819 | [A Dockerfile's substitution that replaces a slash gives rubbish](W819-dockerfile-garbles-a-replaced-slash.md) | open |  |
-| W820 | [A GET that a suspend cuts is sent again, and wakes the machine](W820-earlier-get-undoes-a-pause.md) | open |  |
+| W820 | [A GET that a suspend cuts can be sent again, and wake the machine](W820-earlier-get-undoes-a-pause.md) | partly fixed |  |
 | W821 | [An imported machine's image counts against its project's quota](W821-import-counts-images-against-the-quota.md) | open |  |
 | W822 | [MCP's `write_file` changes the owner of a file that exists](W822-mcp-write-gives-a-file-away.md) | open |  |
 | W823 | [`$HOME` is empty in a template's `set_envs`](W823-template-envs-lose-home.md) | open |  |
+| W845 | [`fsck` misses damage to a secret or a project that has not been written since the upgrade](W845-old-documents-never-get-a-checksum.md) | open |  |
+| W855 | [A Unix socket that SSH forwards sees a break as the end of the data](W855-forwarded-unix-socket-ends-cleanly.md) | open |  |
 
 ## Hangs
 
@@ -351,6 +371,8 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | H572 | [One project's builds held up everyone's](H572-one-projects-builds-hold-up-everyones.md) | fixed |  |
 | H595 | [A host that was cut off gave up machines which the others could not run](H595-host-resigns-machines-that-nobody-can-run.md) | fixed |  |
 | H652 | [A kept connection starved other requests to a server with one thread](H652-kept-connection-starves-others.md) | fixed |  |
+| H687 | [An upgrade stopped an imported machine's schedule](H687-upgrade-stops-an-imported-schedule.md) | fixed |  |
+| H712 | [A refused upload hung in HTTP/2](H712-refused-upload-hangs-in-http2.md) | fixed |  |
 | H731 | [SSH hung when a slow reader left](H731-ssh-hangs-when-a-slow-reader-leaves.md) | fixed |  |
 | H735 | [An abandoned forward hung its server](H735-abandoned-ssh-forward-hangs-its-server.md) | fixed |  |
 | H737 | [Each login on an old agent left its server running](H737-ssh-on-an-old-agent-leaks-its-server.md) | fixed |  |
@@ -459,6 +481,8 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | P653 | [A server that hung up was taken for a lost host](P653-hang-up-holds-up-neighbours.md) | fixed |  |
 | P656 | [A refused HEAD was malformed in HTTP/2](P656-refused-head-breaks-in-http2.md) | fixed |  |
 | P661 | [A tunnel was cut if its reader paused for over a minute](P661-paused-reader-loses-its-tunnel.md) | fixed |  |
+| P662 | [A failover waited for a lookup that it no longer needed](P662-failover-waits-for-a-needless-lookup.md) | fixed |  |
+| P663 | [A moment's doubt about a second host refused the calls that awaited a failover](P663-moments-doubt-ends-a-failovers-wait.md) | fixed |  |
 | P678 | [An imported machine woke on its schedule](P678-imported-machine-wakes-by-itself.md) | fixed |  |
 | P679 | [A backup could not be in another region](P679-backup-in-another-region.md) | fixed |  |
 | P680 | [A fleet could be founded in another's `builds/`](P680-fleet-founded-among-builds.md) | fixed |  |
@@ -468,7 +492,12 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | P705 | [Each connection waited for a look-up of the bucket's name](P705-buckets-addresses-were-not-kept.md) | fixed |  |
 | P706 | [With `ip_nonlocal_bind`, no guest or webhook reached anything](P706-nonlocal-bind-shut-every-guest-in.md) | fixed |  |
 | P707 | [A WebSocket whose first message was compressed and in fragments was reset](P707-allowed-websocket-was-reset.md) | fixed |  |
+| P711 | [A cancelled upload in HTTP/2 reset the requests beside it](P711-cancelled-upload-resets-its-neighbours.md) | fixed |  |
 | P741 | [SFTP refused lawful ways to open a file](P741-sftp-cannot-create-a-file-to-read.md) | fixed |  |
+| P764 | [The dashboard showed a project things that were not its own](P764-dashboard-shows-a-project-others-things.md) | fixed |  |
+| P765 | [The dashboard did not warn a project that the bucket was away](P765-dashboard-hides-an-outage-from-a-project.md) | fixed |  |
+| P769 | [The dashboard fell behind what had happened, in seven small ways](P769-dashboard-falls-behind-in-small-ways.md) | fixed |  |
+| P770 | [After a reboot, the dashboard's terminal may not connect at the first try](P770-dashboard-terminal-fails-after-a-reboot.md) | open |  |
 | P824 | [A joining host cuts the quiet connections of machines that sleep while they wait](P824-balancer-cuts-waiting-connections.md) | open |  |
 | P825 | [A machine that must keep running can be left asleep after a crash](P825-crashed-guest-that-must-run-is-left-asleep.md) | open |  |
 | P826 | [A guest whose machine moves during a restart in place lives on for a minute](P826-deleted-machines-guest-outlives-a-reload.md) | open |  |
@@ -485,3 +514,9 @@ There are 449: 393 fixed, 44 open, 12 assumed.
 | P837 | [A waiting guest that does not fit in `--paused-mib` is paused and thawed without end](P837-waiting-guest-past-the-bound-pauses-without-end.md) | open |  |
 | P840 | [Python's `httpx` in HTTP/2 can fail a request when its host restarts](P840-rolling-restart-behind-haproxy-fails-http2.md) | open |  |
 | P841 | [A pull is not tried again if its registry refuses connections for a moment](P841-registry-restart-fails-a-pull.md) | open |  |
+| P842 | [Of several builds of one name that run at once, the earlier ones fail](P842-same-template-built-at-once-fails.md) | open |  |
+| P843 | [A host that is cut off stays in the balancer while the others have no room for its machines](P843-cut-off-host-returns-to-the-balancer.md) | open |  |
+| P844 | [A host that is cut off stays unhealthy for up to 12 s after the others have died](P844-every-host-leaves-the-balancer.md) | open |  |
+| P850 | [A mass rescue slows other machines' wakes](P850-stampede.md) | open |  |
+| P851 | [A large fleet at peak left requests unserved after a long outage or a wipe](P851-large-fleet-leaves-requests-unserved.md) | open |  |
+| P852 | [Hosts on a failing network gossiped 18 MB/s](P852-gossip-floods-a-failing-network.md) | open |  |
