@@ -134,6 +134,8 @@ pub enum Effect {
     Arg(Vec<(String, Word)>),
     /// Sets the working directory, and makes it.
     Workdir(Word),
+    /// The same, but a relative path starts at home unless the stage has a directory.
+    WorkdirAsInSandbox(Word),
     /// Sets the usual user.
     User(Word),
     /// Makes an account unless there is one, and makes it the usual user.

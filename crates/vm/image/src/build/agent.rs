@@ -15,6 +15,7 @@ use roost_driver::{Guest, GuestError, Stream};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Pairs, Settings};
 use serde_json::json;
+use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::records::log::{Log, plain};
@@ -44,12 +45,22 @@ impl Agent {
 
     /// Runs a command with the guest's defaults, and with `more` variables.
     pub async fn run(&self, words: &[String], more: &Pairs) -> anyhow::Result<()> {
-        self.call(words, more, false, &mut |line| self.log.output(line)).await
+        self.run_and_tell(words, more, &Notify::new()).await
     }
 
-    /// The same, for a command whose output nobody wants.
-    pub async fn run_quietly(&self, words: &[String]) -> anyhow::Result<()> {
-        self.call(words, &Pairs::new(), false, &mut |_| {}).await
+    /// The same, and tells `begun` once the command has its process.
+    pub async fn run_and_tell(
+        &self,
+        words: &[String],
+        more: &Pairs,
+        begun: &Notify,
+    ) -> anyhow::Result<()> {
+        self.call(words, more, false, Some(begun), &mut |line| self.log.output(line)).await
+    }
+
+    /// Runs a command whose output nobody wants.
+    pub async fn run_quietly(&self, words: &[String], more: &Pairs) -> anyhow::Result<()> {
+        self.call(words, more, false, None, &mut |_| {}).await
     }
 
     /// Runs one of the functions in `steps.sh`, and returns the last line that it printed.
@@ -58,7 +69,7 @@ impl Agent {
         let start = ["/.roost/bin/bash", "-p", "-c", STEPS, "roost", function];
         let words = Vec::from_iter(start.iter().chain(arguments).map(|&word| word.to_owned()));
         let (locale, mut last) = (Pairs::from([("LC_ALL".into(), "C".into())]), Vec::new());
-        match self.call(&words, &locale, true, &mut |line| last = line.into()).await {
+        match self.call(&words, &locale, true, None, &mut |line| last = line.into()).await {
             Err(_) if !last.is_empty() => {
                 bail!(plain(&String::from_utf8_lossy(&last), MAX_LINE_BYTES))
             }
@@ -71,6 +82,7 @@ impl Agent {
         words: &[String],
         variables: &Pairs,
         as_root: bool,
+        begun: Option<&Notify>,
         on_line: &mut (dyn FnMut(&[u8]) + Send),
     ) -> anyhow::Result<()> {
         let stream = TokioIo::new(self.connect(Settings::AGENT_PORT).await?);
@@ -98,6 +110,10 @@ impl Agent {
                     ensure!(end.exited, "{}", end.status);
                     ensure!(end.exit_code == 0, "it exited with {}", end.exit_code);
                     return Ok(());
+                }
+                Event::Start { .. } => {
+                    begun.into_iter().for_each(Notify::notify_one);
+                    continue;
                 }
                 _ => continue,
             };

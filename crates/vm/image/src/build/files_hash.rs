@@ -40,11 +40,10 @@ impl Build {
         drop(sender);
         // If it cannot be read, the step that unpacks it says why.
         let hash = hash.await?.unwrap_or_else(|_| upload.id.to_string());
-        if hash == name {
-            self.shop
-                .retried(|| self.shop.records.note_checked(&self.order.scope, name, upload.id))
-                .await?;
-        }
+        let (records, matches) = (&self.shop.records, hash == name);
+        self.shop
+            .retried(|| records.note_checked(&self.order.scope, name, upload.id, matches))
+            .await?;
         Ok((upload, hash))
     }
 }

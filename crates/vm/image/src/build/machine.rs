@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io::Cursor;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -18,7 +19,7 @@ use super::Build;
 use super::agent::Agent;
 use super::stage::Point;
 use crate::builder::{Network, RootDisk};
-use crate::dockerfile::context::header;
+use crate::dockerfile::context::{header, normal};
 use crate::records::steps::Key;
 use crate::records::uploads::Upload;
 use crate::tuning::{MAX_SETTINGS_BYTES, MIN_STEPS_MEMORY_MIB, READ_BYTES};
@@ -37,6 +38,11 @@ pub enum Action {
         words: Vec<String>,
         arguments: Pairs,
         defaults: Defaults,
+    },
+    /// Makes a working directory, and finds out where it is: only the disk knows a user's home.
+    EnterFromHome {
+        user: String,
+        path: String,
     },
     /// One of the functions in `steps.sh`.
     Own {
@@ -127,6 +133,12 @@ impl Build {
                 agent.own("settle", &[&defaults]).await?;
                 agent.run(words, arguments).await?;
                 agent.own("settle", &[&defaults]).await?;
+            }
+            Action::EnterFromHome { user, path } => {
+                let home = String::from_utf8(agent.own("home_of", &[user]).await?)?;
+                let path = Path::new("/").join(normal(&Path::new(&home).join(path)));
+                agent.own("make_directory", &[&path.display().to_string(), user]).await?;
+                return Ok(Defaults { directory: Some(path), ..Defaults::default() });
             }
             Action::Own { function, arguments } => {
                 agent.own(function, &Vec::from_iter(arguments.iter().map(String::as_str))).await?;

@@ -13,15 +13,14 @@ mod files_hash;
 mod machine;
 mod sources;
 mod stage;
+mod start;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use anyhow::Context;
 use roost_fence::image::{HIDDEN, NotBegun};
 use roost_fence::record::Image;
-use roost_types::{Pairs, Shape};
-use tokio::time::{sleep, timeout};
+use roost_types::Shape;
 use uuid::Uuid;
 
 use self::agent::Agent;
@@ -32,7 +31,6 @@ use crate::records::Order;
 use crate::records::log::Log;
 use crate::records::steps::{CachedStep, Key};
 use crate::registry::Rules;
-use crate::tuning::{READY_CHECK_INTERVAL, READY_TIMEOUT, UNCHECKED_START_TIME};
 use crate::workshop::{Stored, Workshop};
 use roost_init::defaults::Defaults;
 
@@ -77,14 +75,16 @@ impl Build {
 
     async fn run_stages(&self) -> anyhow::Result<Stored> {
         let (mut ends, mut steps_before) = (Vec::<Point>::new(), 0);
+        let mut of_source = Defaults::default();
         for stage in &self.recipe.stages {
             self.log.enter("base");
             let start = self.start_of(&stage.from, &ends).await?;
+            of_source.clone_from(&start.defaults);
             ends.push(self.run_steps(start, &stage.steps, steps_before, &ends).await?);
             steps_before += stage.steps.len();
         }
         self.log.enter("finalize");
-        self.finish(ends.pop().expect("a recipe has a stage")).await
+        self.finish(ends.pop().expect("a recipe has a stage"), of_source).await
     }
 
     /// Whether it only converts its source. Nothing is then kept for the cache but its own image.
@@ -136,7 +136,7 @@ impl Build {
     }
 
     /// Boots the last root disk with the image's own sizes, and saves the guest.
-    async fn finish(&self, mut end: Point) -> anyhow::Result<Stored> {
+    async fn finish(&self, mut end: Point, of_source: Defaults) -> anyhow::Result<Stored> {
         let (mut builder, guest);
         if self.is_plain()
             && let Source::Machine(machine) = &self.recipe.stages[0].from
@@ -160,8 +160,8 @@ impl Build {
         if !self.is_plain() {
             agent.own("set_defaults", &[&machine::json_of(&end.defaults)?]).await?;
         }
-        if let Some(start) = &self.start_in(&agent).await? {
-            builder.during(self.start_and_check(&agent, start)).await?;
+        if let Some(launch) = &self.launch_in(&agent, end.defaults, of_source).await? {
+            builder.during(launch.run(&agent)).await?;
         }
         self.log.say("Saving a snapshot");
         builder.save_guest(guest).await?;
@@ -179,54 +179,5 @@ impl Build {
             "the machine has not written its files out, so its sizes must stay"
         );
         self.fork(&end.stored, end.shape, None).await
-    }
-
-    /// What is to be started in the image. A template that has no start command takes that of its source,
-    /// with its check, which each template keeps on its root disk.
-    async fn start_in(&self, agent: &Agent) -> anyhow::Result<Option<Start>> {
-        let mut start = self.recipe.start.clone().unwrap_or_default();
-        if self.recipe.inherits_start && start.script.is_none() {
-            let defaults: Defaults = match agent.own("show_defaults", &[]).await {
-                // An image that is too old to build on is no template.
-                Err(_) if self.is_plain() => return Ok(None),
-                shown => serde_json::from_slice(&shown?)?,
-            };
-            let is_start = |it: &&String| {
-                defaults.entrypoint.is_empty() && defaults.command == in_login_shell(it)
-            };
-            start.script = defaults.command.last().filter(is_start).cloned();
-            if start.script.is_some() && start.check.is_none() {
-                start.check = serde_json::from_slice(&agent.own("show_check", &[]).await?)?;
-            }
-        }
-        if start.script.is_some() {
-            agent.own("set_check", &[&serde_json::to_string(&start.check)?]).await?;
-        }
-        Ok(Some(start).filter(|it| it.script.is_some() || it.check.is_some()))
-    }
-
-    async fn start_and_check(&self, agent: &Agent, start: &Start) -> anyhow::Result<()> {
-        let run = async {
-            if let Some(script) = &start.script {
-                self.log.say(format!("Starting {script}"));
-                let ran = agent.run(&in_login_shell(script), &Pairs::new()).await;
-                ran.context("the start command failed")?;
-            }
-            std::future::pending().await
-        };
-        let check = async {
-            let Some(check) = &start.check else { return sleep(UNCHECKED_START_TIME).await };
-            self.log.say(format!("Waiting for {check}"));
-            let check = in_login_shell(&format!("{}{check}", include_str!("checks.sh")));
-            while agent.run_quietly(&check).await.is_err() {
-                sleep(READY_CHECK_INTERVAL).await;
-            }
-        };
-        let late = || format!("it was not ready within {} s", READY_TIMEOUT.as_secs());
-        tokio::select! {
-            failed = run => failed,
-            () = agent.guest.exited() => anyhow::bail!("its machine has ended"),
-            ready = timeout(READY_TIMEOUT, check) => ready.ok().with_context(late),
-        }
     }
 }

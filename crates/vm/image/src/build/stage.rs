@@ -84,6 +84,11 @@ impl Point {
         }
     }
 
+    /// A template's relative paths start at home, unless it has set another directory.
+    fn starts_at_home(&self, path: &str) -> bool {
+        self.defaults.directory.is_none() && !path.starts_with('/')
+    }
+
     /// A path under the working directory, from the root.
     fn path(&self, path: &str) -> PathBuf {
         Path::new("/").join(normal(&self.defaults.directory.clone().unwrap_or_default().join(path)))
@@ -136,6 +141,9 @@ impl Build {
             Some(cached) => cached,
             None => self.carry_out(point, machine, action, key).await?,
         };
+        if matches!(action, Action::EnterFromHome { .. }) {
+            point.defaults.directory.clone_from(&defaults.directory);
+        }
         if matches!(action, Action::ReadDefaults) {
             (point.key, point.defaults) = (key, defaults);
         } else {
@@ -179,8 +187,12 @@ impl Build {
                 );
             }
             Effect::Copy(copy) => return self.copy(point, copy, ends).await.map(Some),
-            Effect::Workdir(path) => {
-                let path = point.path(&point.expand(path, budget)?);
+            Effect::Workdir(path) | Effect::WorkdirAsInSandbox(path) => {
+                let path = point.expand(path, budget)?;
+                if matches!(effect, Effect::WorkdirAsInSandbox(_)) && point.starts_at_home(&path) {
+                    return Ok(Some(Action::EnterFromHome { user: self.user(point), path }));
+                }
+                let path = point.path(&path);
                 let arguments = vec![path.display().to_string(), self.user(point)];
                 point.defaults.directory = Some(path);
                 return Ok(Some(Action::Own { function: "make_directory", arguments }));
@@ -210,10 +222,7 @@ impl Build {
         let budget = &self.recipe.budget;
         let asked = point.expand(&copy.destination, budget)?;
         let mut destination = point.path(&asked).display().to_string();
-        // A template's steps start at home, unless it has set another directory.
-        let starts_at_home =
-            matches!(copy.files, Files::Within { .. }) && point.defaults.directory.is_none();
-        if starts_at_home && !asked.starts_with('/') {
+        if matches!(copy.files, Files::Within { .. }) && point.starts_at_home(&asked) {
             destination = format!("~{}/{asked}", self.user(point));
         }
         if matches!(asked.rsplit('/').next(), Some("" | "." | "..")) && !destination.ends_with('/')

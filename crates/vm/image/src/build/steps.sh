@@ -33,13 +33,14 @@ show_defaults() {
     if [[ -e /.roost/defaults.json ]]; then exec cat /.roost/defaults.json; else echo '{}'; fi
 }
 
-# A template's check of its start command is kept for the templates that are built on it.
-set_check() {
+# The check "$1" and the defaults "$2" of a start command are kept for the templates that inherit it.
+keep_start() {
     echo "$1" >/.roost/start-check.json
+    printf %s "$2" >/.roost/start-defaults.json
 }
 
-show_check() {
-    if [[ -e /.roost/start-check.json ]]; then exec cat /.roost/start-check.json; else echo null; fi
+show_start() {
+    if [[ -e /.roost/start-$1.json ]]; then exec cat "/.roost/start-$1.json"; else echo null; fi
 }
 
 # Prints the directory in which the commands of the USER or USER:GROUP in "$1" start.

@@ -33,6 +33,9 @@ pub struct Upload {
     /// Whether a build has found that it matches that hash.
     #[serde(default)]
     pub is_checked: bool,
+    /// Whether a build has found that it does not.
+    #[serde(default)]
+    pub is_mismatched: bool,
 }
 
 impl Upload {
@@ -111,12 +114,19 @@ impl Records {
         !self.is_older(date_of(upload.id), KEEP_RECORDS_FOR / 2)
     }
 
-    /// Notes that the upload `id` matches the hash that is its `name`.
-    pub async fn note_checked(&self, scope: &Scope, name: &str, id: Uuid) -> Result<()> {
+    /// Notes whether the upload `id` matches the hash that is its `name`.
+    pub async fn note_checked(
+        &self,
+        scope: &Scope,
+        name: &str,
+        id: Uuid,
+        matches: bool,
+    ) -> Result<()> {
         let key = file_key(scope, name);
         let (found, version) = self.get_with_version::<Upload>(&key).await?;
-        let Some(upload) = found.filter(|it| it.id == id) else { return Ok(()) };
-        self.swap(&key, version, &Upload { is_checked: true, ..upload }).await.map(drop)
+        let Some(upload) = found.filter(|it| it.id == id && !it.is_checked) else { return Ok(()) };
+        let upload = Upload { is_checked: matches, is_mismatched: !matches, ..upload };
+        self.swap(&key, version, &upload).await.map(drop)
     }
 
     pub async fn upload(&self, scope: &Scope, name: &str) -> Result<Option<Upload>> {

@@ -310,12 +310,15 @@ impl Builds {
     }
 
     /// Whether there is an upload of this name, which will last for a build that begins now. Until a
-    /// build has checked it, it is there only for the `token` that sent it.
+    /// build has checked it, it is there only for the `token` that sent it. One that has failed
+    /// the check must be sent again.
     pub async fn has_upload(&self, name: &str, token: Option<&Name>) -> Result<bool> {
         let records = &self.shop.records;
         let upload = records.upload(&self.scope, name).await?;
         Ok(upload.is_some_and(|it| {
-            records.will_last(&it) && (it.is_checked || it.sender.as_ref() == token)
+            records.will_last(&it)
+                && !it.is_mismatched
+                && (it.is_checked || it.sender.as_ref() == token)
         }))
     }
 }

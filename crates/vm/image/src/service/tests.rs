@@ -332,7 +332,7 @@ async fn an_upload_is_offered_to_other_tokens_only_once_it_is_checked_and_is_the
     let first = send().await.unwrap();
     assert!(host.has_upload("hash", Some(&app())).await.unwrap());
     assert!(!host.has_upload("hash", Some(&other)).await.unwrap());
-    host.shop.records.note_checked(&host.scope, "hash", first).await.unwrap();
+    host.shop.records.note_checked(&host.scope, "hash", first, true).await.unwrap();
     assert!(host.has_upload("hash", Some(&other)).await.unwrap());
     assert_eq!(send().await.unwrap(), first);
 }

@@ -77,6 +77,13 @@ async fn both_sdks_build_templates_and_python_tags_lists_and_deletes_them() {
     }
 }
 
+#[tokio::test]
+async fn templates_get_the_settings_and_files_that_they_were_written_for() {
+    let lab = Lab::with_linux(3).await;
+    let mut script = sdk(&lab, "python", "python_template_settings.py", &[]);
+    assert!(script.status().await.unwrap().success());
+}
+
 /// Runs a script that asks for hosts to be crashed. It prints the name of a host, and is answered
 /// with a line once that host is dead; it prints an empty line to have the host started again.
 async fn run_sdk_with_crashes(program: &str, script: &str) {

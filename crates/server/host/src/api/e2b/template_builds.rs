@@ -237,7 +237,7 @@ impl TemplateStep {
             }
             ("ENV", _, _) if arguments.len().is_multiple_of(2) => Effect::Env(pairs()),
             ("ARG", _, _) if arguments.len().is_multiple_of(2) => Effect::Arg(pairs()),
-            ("WORKDIR", [path], _) => Effect::Workdir(Word::literal(path)),
+            ("WORKDIR", [path], _) => Effect::WorkdirAsInSandbox(Word::literal(path)),
             ("USER", [name, ..], _) => Effect::Account {
                 name: name.clone(),
                 is_sudoer: given(1).is_some_and(|it| it == "true"),
