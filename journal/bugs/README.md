@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 484: 416 fixed, 1 partly fixed, 55 open, 12 assumed.
+There are 487: 419 fixed, 1 partly fixed, 55 open, 12 assumed.
 
 ## Lost data
 
@@ -277,6 +277,7 @@ There are 484: 416 fixed, 1 partly fixed, 55 open, 12 assumed.
 | W573 | [A commit ignored the sizes that it was given](W573-commit-ignores-its-sizes.md) | fixed |  |
 | W574 | [A template copied to `/`, though its commands start at home](W574-template-copies-to-the-root.md) | fixed |  |
 | W575 | [A template lost the start command of the one that it was built on](W575-derived-template-loses-its-start-command.md) | fixed |  |
+| W578 | [An upload that did not match its hash was used again](W578-mismatched-upload-is-used-again.md) | fixed |  |
 | W630 | [A template lacked files that its snapshot had](W630-template-lacks-files-of-its-snapshot.md) | fixed |  |
 | W655 | [A gRPC call that its server cancelled was called unavailable, and so repeated](W655-cancelled-grpc-call-is-unavailable.md) | fixed |  |
 | W658 | [A guest's own `Server-Timing` was dropped](W658-guests-server-timing-is-dropped.md) | fixed |  |
@@ -469,6 +470,8 @@ There are 484: 416 fixed, 1 partly fixed, 55 open, 12 assumed.
 | P539 | [A host that lagged let the operator resize past a quota](P539-lagging-host-resizes-past-the-quota.md) | fixed |  |
 | P567 | [A prune failed builds under way, even those of another project](P567-prune-fails-a-build.md) | fixed |  |
 | P569 | [An outage of the bucket failed the build of a host that lived](P569-outage-fails-a-build.md) | fixed |  |
+| P576 | [An inherited start command ran with the wrong settings](P576-derived-template-with-a-workdir-fails.md) | fixed |  |
+| P577 | [A relative copy and a relative working directory disagreed](P577-relative-copy-and-workdir-disagree.md) | fixed |  |
 | P590 | [A relay that had been stopped created a lease which its peer had given up](P590-stopped-relay-creates-an-abandoned-lease.md) | fixed |  |
 | P594 | [The rescue of many sleepers held up the machines of the next host that died](P594-rescue-of-sleepers-holds-up-schedules.md) | fixed |  |
 | P596 | [A host that was cut off stayed in the load balancer](P596-cut-off-host-stays-in-the-balancer.md) | fixed |  |

@@ -32,3 +32,6 @@ A long poll on a new connection therefore costs the other clients a few handshak
 
 A request with a body, and a client's first, open a connection. [A backlog](backlogs.md) is worked off over kept connections only for
 one client's GETs. The simulator's Linux guests still share all their connections, as if they had one client.
+
+[Timed beside `4f9b157d`](../runs/cost-of-private-connections.md), a request to an awake emulated guest took about a quarter longer, and its server
+answered about half as many a second. Wakes did not change.
