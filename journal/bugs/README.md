@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 487: 419 fixed, 1 partly fixed, 55 open, 12 assumed.
+There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 
 ## Lost data
 
@@ -110,6 +110,7 @@ There are 487: 419 fixed, 1 partly fixed, 55 open, 12 assumed.
 | L761 | [The dashboard's upload replaced a file without asking](L761-dashboard-upload-replaces-a-file.md) | fixed |  |
 | L767 | [The dashboard ended a terminal's command without asking](L767-dashboard-kills-a-terminal-unasked.md) | fixed |  |
 | L853 | [On a narrow link, a periodic flush can lose its memory beside several large sleeps](L853-flush-beside-large-sleeps.md) | open |  |
+| L856 | [The dashboard deletes a volume that took the name while its question was open](L856-dashboard-deletes-a-namesake-volume.md) | open |  |
 
 ## Security
 
@@ -295,6 +296,7 @@ There are 487: 419 fixed, 1 partly fixed, 55 open, 12 assumed.
 | W763 | [The dashboard showed a machine's token as its project's](W763-dashboard-misnames-a-tokens-scope.md) | fixed |  |
 | W766 | [The dashboard showed files from before a restore](W766-dashboard-shows-files-from-before-a-restore.md) | fixed |  |
 | W768 | [A second Enter in the dashboard made a second machine](W768-dashboard-second-enter-makes-a-machine.md) | fixed |  |
+| W771 | [A click that began on Wake could suspend, and one after scrolling was refused](W771-dashboard-click-changes-its-meaning.md) | fixed |  |
 | W803 | [The answers to five calls say that `sleep_while_waiting` is off while it is on](W803-answers-deny-sleep-while-waiting.md) | open |  |
 | W804 | [A build ignores `--build-arg http_proxy` unless the Dockerfile declares it](W804-build-ignores-its-proxy-arguments.md) | open |  |
 | W805 | [What a step writes to a cache mount stays in the image](W805-cache-mount-stays-in-the-image.md) | open |  |
@@ -318,6 +320,8 @@ There are 487: 419 fixed, 1 partly fixed, 55 open, 12 assumed.
 | W823 | [`$HOME` is empty in a template's `set_envs`](W823-template-envs-lose-home.md) | open |  |
 | W845 | [`fsck` misses damage to a secret or a project that has not been written since the upgrade](W845-old-documents-never-get-a-checksum.md) | open |  |
 | W855 | [A Unix socket that SSH forwards sees a break as the end of the data](W855-forwarded-unix-socket-ends-cleanly.md) | open |  |
+| W857 | [In the dashboard, a second Enter on Suspend wakes the machine again](W857-dashboard-second-enter-undoes-suspend.md) | open |  |
+| W858 | [In the dashboard, a second Enter on Checkpoint makes a second one](W858-dashboard-second-enter-makes-a-second-checkpoint.md) | open |  |
 
 ## Hangs
 

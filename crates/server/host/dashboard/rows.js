@@ -84,16 +84,28 @@ addEventListener("pointermove", (event) => {
   aim = usesMouse ? rowOf(event) : null;
 });
 
+addEventListener("wheel", () => (aim = null), { passive: true });
+
+/** @param {Event} event */
+const labelOf = ({ target }) => (target instanceof HTMLButtonElement ? target.textContent : null);
+/**
+ * What the button said on which the last click began.
+ * @type {?string}
+ */
+let pressed = null;
+addEventListener("pointerdown", (event) => (pressed = labelOf(event)));
+
 // A whole table moves when something above it grows, such as a warning.
 addEventListener(
   "click",
   (event) => {
     const [meant, hit] = [aim, rowOf(event)];
-    if (!event.detail || !meant || !hit || meant === hit) return;
+    const [hasMoved, hasChanged] = [meant && meant !== hit, pressed && pressed !== labelOf(event)];
+    if (!event.detail || !hit || !(hasMoved || hasChanged)) return;
     event.preventDefault();
     event.stopPropagation();
     aim = hit;
-    byId("notice").textContent = "The list has moved under the pointer. Nothing was done.";
+    byId("notice").textContent = `The list has ${hasMoved ? "moved" : "changed"} under the pointer. Nothing was done.`;
   },
   { capture: true },
 );

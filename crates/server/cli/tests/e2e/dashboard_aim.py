@@ -73,6 +73,29 @@ def rows_stay_under_the_pointer(tab):
     page.mouse.down()
     page.mouse.up()
     tab.expect_notice("The list has moved")
+
+    # A click begins on Wake, and the button then turns into Suspend.
+    owls.hover()
+    page.mouse.down()
+    tab.api("POST", "machines/owl/wake")
+    expect(owls).to_have_text("Suspend")
+    owls.dispatch_event("click", {"detail": 1})
+    tab.expect_notice("under the pointer")
+    page.mouse.move(0, 0)
+    page.mouse.up()
+
+    # The user's own scrolling brings another row under the pointer.
+    owls.hover()
+    link = tab.row("machines", "wren").get_by_role("link")
+    link.evaluate(
+        """(link) => {
+            link.dispatchEvent(new WheelEvent("wheel", {bubbles: true}));
+            link.dispatchEvent(new PointerEvent("pointerdown", {bubbles: true}));
+            link.addEventListener("click", (it) => (it.preventDefault(), (window.wasClicked = true)), {once: true});
+            link.dispatchEvent(new MouseEvent("click", {bubbles: true, cancelable: true, detail: 1}));
+        }"""
+    )
+    assert page.evaluate("window.wasClicked")
     assert suspended == ["owl"], suspended
 
 
