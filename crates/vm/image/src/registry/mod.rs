@@ -2,6 +2,7 @@
 
 mod digest;
 mod proxy;
+mod retries;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use self::proxy::Proxy;
 pub use self::proxy::{Rules, allowed_registry};
-use self::session::{Passing, Session, broken, whole};
+use self::retries::{Passing, broken, pause_asked_by, retried};
+use self::session::{Session, whole};
 use crate::oci::{CONFIGURATION, can_run, is_baseline};
 use crate::records::log::plain;
 use crate::tuning::{
@@ -187,12 +189,6 @@ async fn find_manifest(
     bail!("its indexes lead to no image")
 }
 
-/// Words an error for a person.
-fn explain(error: &anyhow::Error) -> String {
-    let has_stalled = error.chain().any(|cause| cause.to_string().ends_with("timed out"));
-    if has_stalled { STALLED.into() } else { format!("{error:#}") }
-}
-
 /// The digest of the image that a machine can run.
 fn choose(mut entries: Vec<ImageIndexEntry>) -> anyhow::Result<String> {
     let mut others = BTreeSet::new();
@@ -210,13 +206,16 @@ fn choose(mut entries: Vec<ImageIndexEntry>) -> anyhow::Result<String> {
 /// Downloads any URL under the same rules.
 pub async fn fetch(rules: &Rules, url: &str, max_bytes: u64, to: &Path) -> anyhow::Result<()> {
     let proxy = Proxy::start(rules.clone()).await?;
-    let download = async {
-        let answer = client(&proxy)?.get(url).send().await;
-        let answer = answer.and_then(reqwest::Response::error_for_status).map_err(broken)?;
+    let client = client(&proxy)?;
+    let download = || async {
+        let answer = client.get(url).send().await.map_err(broken)?;
+        let (refusal, pause) =
+            (anyhow!("the server answers {}", answer.status()), pause_asked_by(&answer));
+        ensure!(pause.is_none(), Passing(refusal, pause));
+        ensure!(answer.status().is_success(), refusal);
         save(answer.bytes_stream().map_err(broken), max_bytes, File::create(to).await?).await
     };
-    let explained = |error| anyhow!(proxy.take_complaint().unwrap_or_else(|| explain(&error)));
-    download.await.map(drop).map_err(explained)
+    retried(&proxy, download).await.map(drop)
 }
 
 /// Returns the length of `body`.

@@ -4,11 +4,12 @@
 //! So this checks the address of each connection that the client makes.
 
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use base64::Engine;
 use http::header::PROXY_AUTHORIZATION;
 use http::uri::Authority;
@@ -24,6 +25,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_util::io::InspectReader;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::retries::Passing;
 use crate::tuning::{CONNECT_TIMEOUT, TUNNEL_BUFFER_BYTES};
 
 type Answer = Response<Either<Incoming, Empty<Bytes>>>;
@@ -48,6 +50,10 @@ fn server(host: &str, port: u16) -> String {
     format!("{}:{port}", host.to_ascii_lowercase())
 }
 
+fn passing(error: anyhow::Error) -> Passing {
+    Passing(error, None)
+}
+
 /// The credentials of HTTP's Basic scheme.
 pub fn encode_login(user: &str, password: &str) -> String {
     base64::engine::general_purpose::STANDARD.encode(format!("{user}:{password}"))
@@ -67,7 +73,7 @@ impl Rules {
         ensure!(is_allowed || has_tls, "plain HTTP to {server} is not allowed, {hint}");
         let addresses = tokio::net::lookup_host(server).await;
         let mut failure = None;
-        for address in addresses.with_context(|| format!("cannot find {server}"))? {
+        for address in addresses.with_context(|| format!("cannot find {server}")).map_err(passing)? {
             if is_allowed || matches!(address, SocketAddr::V4(to) if self.outbound.allows(to).await)
             {
                 let connected = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address));
@@ -78,7 +84,11 @@ impl Rules {
             }
         }
         match failure {
-            Some(error) => bail!("cannot reach {server}: {error}"),
+            // A connection that stalls has used up its time.
+            Some(error) if error.kind() == ErrorKind::TimedOut => {
+                bail!("cannot reach {server}: it does not answer")
+            }
+            Some(error) => bail!(passing(anyhow!("cannot reach {server}: {error}"))),
             None => bail!("{server} has no public IPv4 address, and so is not allowed, {hint}"),
         }
     }
@@ -96,7 +106,7 @@ struct Shared {
     rules: Rules,
     authorization: blake3::Hash,
     has_heard_tls: AtomicBool,
-    complaint: Mutex<Option<String>>,
+    complaint: Mutex<Option<anyhow::Error>>,
     stop: CancellationToken,
 }
 
@@ -122,7 +132,7 @@ impl Proxy {
     }
 
     /// Why it has refused or cut off a connection, of which its client knows only that it failed.
-    pub fn take_complaint(&self) -> Option<String> {
+    pub fn take_complaint(&self) -> Option<anyhow::Error> {
         self.shared.complaint.lock().take()
     }
 }
@@ -150,7 +160,7 @@ impl Shared {
             return Ok(empty(StatusCode::PROXY_AUTHENTICATION_REQUIRED));
         }
         Ok(self.forward(request).await.unwrap_or_else(|error| {
-            self.complaint.lock().get_or_insert(format!("{error:#}"));
+            self.complaint.lock().get_or_insert(error);
             empty(StatusCode::BAD_GATEWAY)
         }))
     }
@@ -177,7 +187,7 @@ impl Shared {
         self.spawn(connection);
         *request.uri_mut() = uri.path_and_query().map_or("/", |it| it.as_str()).parse()?;
         let answer = sender.send_request(request).await;
-        Ok(answer.with_context(|| format!("{server} gave no answer"))?.map(Either::Left))
+        Ok(answer.with_context(|| format!("{server} gave no answer")).map_err(passing)?.map(Either::Left))
     }
 
     fn note_received(&self, bytes: &[u8]) {

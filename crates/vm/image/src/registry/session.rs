@@ -1,12 +1,10 @@
-//! The calls of OCI's distribution protocol that a pull needs, with their logins and their retries.
+//! The calls of OCI's distribution protocol that a pull needs, with their logins.
 //!
 //! A project may name any registry, and so its own. Every answer is therefore read up to a limit, and
 //! only into types that skip what they have no use for.
 
-use std::time::Duration;
-
 use anyhow::{Context, anyhow, bail, ensure};
-use http::header::{ACCEPT, AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::header::{ACCEPT, AUTHORIZATION, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
 use http_auth::ChallengeParser;
 use oci_client::Reference;
@@ -15,11 +13,10 @@ use reqwest::{Client, RequestBuilder, Response, Url};
 use serde::Deserialize;
 
 use super::proxy::{Proxy, Rules, encode_login};
-use super::{Login, client, explain};
+use super::retries::{Passing, broken, pause_asked_by, retried};
+use super::{Login, client};
 use crate::records::log::plain;
-use crate::tuning::{
-    FIRST_PULL_PAUSE, LONGEST_PULL_PAUSE, MAX_LINE_BYTES, MAX_SHORT_ANSWER_BYTES, PULL_ATTEMPTS,
-};
+use crate::tuning::{MAX_LINE_BYTES, MAX_SHORT_ANSWER_BYTES};
 
 /// One repository of a registry.
 pub struct Session {
@@ -31,11 +28,6 @@ pub struct Session {
     login: Option<Login>,
     authorization: Mutex<Option<HeaderValue>>,
 }
-
-/// A failure that may well not be repeated, and how long the server has asked its client to wait.
-#[derive(Debug, thiserror::Error)]
-#[error("{0:#}")]
-pub struct Passing(pub anyhow::Error, pub Option<Duration>);
 
 impl Session {
     /// This calls nothing yet. A `login` for another registry is not used.
@@ -57,11 +49,7 @@ impl Session {
 
     /// Speaks TLS, unless the registry does not and `allows_plain`. Logs in if it asks for that here.
     pub async fn open(&mut self, allows_plain: bool) -> anyhow::Result<()> {
-        if allows_plain
-            && self.client.get(self.root.clone()).send().await.is_err_and(|it| it.is_connect())
-            && !self.proxy.has_heard_tls()
-        {
-            self.proxy.take_complaint();
+        if allows_plain && self.retried(|| self.lacks_tls()).await? {
             self.root.set_scheme("http").expect("one scheme of the web can replace the other");
         }
         let greet = || async {
@@ -71,25 +59,21 @@ impl Session {
         self.retried(greet).await
     }
 
-    /// Repeats an `attempt` that fails in [`Passing`], and words its last error for a person.
+    /// A registry that cannot be reached has not shown that it lacks TLS.
+    async fn lacks_tls(&self) -> anyhow::Result<bool> {
+        let answer = self.client.get(self.root.clone()).send().await;
+        let lacks_tls = answer.is_err_and(|it| it.is_connect()) && !self.proxy.has_heard_tls();
+        self.proxy.take_complaint().map_or(Ok(lacks_tls), Err)
+    }
+
+    /// See [`retried`]. The error has no password in it.
     pub async fn retried<T, F>(&self, attempt: impl Fn() -> F) -> anyhow::Result<T>
     where
         F: Future<Output = anyhow::Result<T>>,
     {
-        let mut pauses = (0..PULL_ATTEMPTS - 1).map(|failed| FIRST_PULL_PAUSE * (1 << failed));
-        loop {
-            let error = match attempt().await {
-                Ok(done) => return Ok(done),
-                Err(error) => self.proxy.take_complaint().map_or(error, anyhow::Error::msg),
-            };
-            let pause = error
-                .downcast_ref()
-                .and_then(|Passing(_, asked)| Some(pauses.next()?.max(asked.unwrap_or_default())));
-            match pause.filter(|pause| *pause <= LONGEST_PULL_PAUSE) {
-                Some(pause) => tokio::time::sleep(pause).await,
-                None => bail!(plain(&self.without_password(explain(&error)), MAX_LINE_BYTES)),
-            }
-        }
+        retried(&self.proxy, attempt).await.map_err(|error| {
+            anyhow!(plain(&self.without_password(format!("{error:#}")), MAX_LINE_BYTES))
+        })
     }
 
     /// A registry may have put the password in its answer.
@@ -183,17 +167,13 @@ impl Session {
             }
             _ => {}
         }
-        let pause_s =
-            answer.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
+        let pause = pause_asked_by(&answer);
         let error =
             match message_in(&whole(answer, MAX_SHORT_ANSWER_BYTES).await.unwrap_or_default()) {
                 none if none.is_empty() => anyhow!("the registry answers {status}"),
                 message => anyhow!("the registry answers {status}, with the message: {message}"),
             };
-        match status.as_u16() {
-            408 | 429 | 500 | 502..=504 => bail!(Passing(error, pause_s.map(Duration::from_secs))),
-            _ => Err(error),
-        }
+        Err(if pause.is_some() { Passing(error, pause).into() } else { error })
     }
 }
 
@@ -216,14 +196,6 @@ fn message_in(body: &[u8]) -> String {
 
 async fn send(request: RequestBuilder) -> anyhow::Result<Response> {
     request.send().await.map_err(broken)
-}
-
-/// A connection that breaks may work the next time. One that stalls has used up its time.
-pub fn broken(error: reqwest::Error) -> anyhow::Error {
-    let is_lasting = error.is_timeout() || error.is_builder() || error.is_redirect();
-    // A URL may have a password or a signature in it.
-    let error = error.without_url().into();
-    if is_lasting { error } else { Passing(error, None).into() }
 }
 
 /// Reads a body that is to be kept in memory.

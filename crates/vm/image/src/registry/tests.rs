@@ -17,7 +17,13 @@ const ENDLESS: &str = "…";
 async fn serve(
     answer: impl Fn(&str) -> String + Send + 'static,
 ) -> (String, Arc<Mutex<Vec<String>>>) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    serve_at(TcpListener::bind("127.0.0.1:0").await.unwrap(), answer)
+}
+
+fn serve_at(
+    listener: TcpListener,
+    answer: impl Fn(&str) -> String + Send + 'static,
+) -> (String, Arc<Mutex<Vec<String>>>) {
     let (address, requests) = (listener.local_addr().unwrap(), Arc::<Mutex<Vec<_>>>::default());
     let seen = requests.clone();
     tokio::spawn(async move {
@@ -202,5 +208,39 @@ async fn an_error_of_megabytes_is_not_read() {
         let registry = registry_but(end, &format!("404 No\r\n\r\n{error}")).await;
         let error = pull(&registry, &[&registry]).await;
         assert!(error.ends_with("the registry answers 404 Not Found"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_registry_that_refuses_connections_is_tried_again_and_is_not_taken_to_lack_tls() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let registry = socket.local_addr().unwrap().to_string();
+    let reference = parse(&format!("{registry}/app:v1")).unwrap();
+    let rules = Rules { allowed: vec![registry], ..Rules::default() };
+    let mut session = Session::new(&rules, &reference, None).await.unwrap();
+    assert!(session.open(true).await.unwrap_err().to_string().contains("cannot reach"));
+
+    let (socket, requests) = (Mutex::new(Some(socket)), std::sync::OnceLock::new());
+    let attempt = || async {
+        let answer = session.get("manifests/v1", &[]).await;
+        if let Some(socket) = socket.lock().take() {
+            requests.set(serve_at(socket.listen(8).unwrap(), honest).1).unwrap();
+        }
+        answer
+    };
+    assert!(session.retried(attempt).await.is_err(), "it still speaks TLS");
+    assert_eq!(requests.get().unwrap().lock().len(), 3);
+}
+
+#[tokio::test]
+async fn a_download_outlasts_one_busy_cut_or_missing_answer() {
+    for fault in ["503 Busy\r\n\r\n", "200 OK\r\ncontent-length: 9\r\n\r\nlonger", ""] {
+        let first = Mutex::new(Some(fault));
+        let answer = move |_: &str| first.lock().take().unwrap_or("200 OK\r\n\r\nfile").into();
+        let (server, file) = (serve(answer).await.0, tempfile::NamedTempFile::new().unwrap());
+        let rules = Rules { allowed: vec![server.clone()], ..Rules::default() };
+        fetch(&rules, &format!("http://{server}/file"), 99, file.path()).await.unwrap();
+        assert_eq!(std::fs::read_to_string(file).unwrap(), "file");
     }
 }
