@@ -1,8 +1,10 @@
 //! Which builds may give their image a name, and in what order.
 //!
-//! A build bids for each of its names when it is ordered. One that is about to name its image ends the
-//! bids before its own, and a delete revokes them all. Every change is a conditional write, so no
+//! A build bids for each of its names when it is ordered. One that is about to name its image overtakes
+//! the bids before its own, and a delete revokes them all. Every change is a conditional write, so no
 //! clock decides which of two builds is the later.
+
+use std::collections::BTreeMap;
 
 use roost_types::{Name, Result};
 use serde::{Deserialize, Serialize};
@@ -19,16 +21,36 @@ pub struct Bids {
     /// The builds that may take the name, earliest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub builds: Vec<Uuid>,
+    /// Those that may no longer take it, each with the later build that has overtaken it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub overtaken: BTreeMap<Uuid, Uuid>,
     /// Those that a delete has revoked, until it has shut them out of the name's log.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revoked: Vec<Uuid>,
 }
 
 impl Bids {
-    /// Ends the bids before that of `build`, and returns them. None if it has no bid.
-    pub fn end_those_before(&mut self, build: Uuid) -> Option<Vec<Uuid>> {
-        let place = self.builds.iter().position(|&it| it == build)?;
-        Some(self.builds.drain(..place).collect())
+    /// Overtakes the bids before that of `build`, and says whether it may take the name.
+    pub fn overtake(&mut self, build: Uuid) -> bool {
+        let place = self.builds.iter().position(|&it| it == build);
+        self.overtaken.extend(self.builds.drain(..place.unwrap_or(0)).map(|it| (it, build)));
+        place.is_some()
+    }
+
+    /// Whether `build` has a bid, overtaken or not.
+    pub fn has(&self, build: Uuid) -> bool {
+        self.builds.contains(&build) || self.overtaken.contains_key(&build)
+    }
+
+    /// Keeps the bids of the builds that `stays` picks.
+    pub fn retain(&mut self, stays: impl Fn(Uuid) -> bool) {
+        self.builds.retain(|&it| stays(it));
+        self.overtaken.retain(|&it, _| stays(it));
+    }
+
+    pub fn revoke_all(&mut self) {
+        self.revoked.extend(std::mem::take(&mut self.overtaken).into_keys());
+        self.revoked.append(&mut self.builds);
     }
 }
 
@@ -58,12 +80,15 @@ impl Records {
 
     /// Gives `build` the last bid for `name`.
     pub async fn bid(&self, name: &Name, build: Uuid) -> Result<()> {
-        let add = |Bids { builds, revoked, .. }: &mut Bids| {
-            builds.retain(|&it| !self.is_older(date_of(it), KEEP_BIDS_FOR));
-            if !builds.contains(&build) && !revoked.contains(&build) {
-                builds.push(build);
+        let add = |bids: &mut Bids| {
+            bids.retain(|it| !self.is_older(date_of(it), KEEP_BIDS_FOR));
+            if !bids.has(build) && !bids.revoked.contains(&build) {
+                bids.builds.push(build);
             }
-            builds.drain(..builds.len().saturating_sub(MAX_BIDS));
+            let is_full = bids.builds.len() + bids.overtaken.len() > MAX_BIDS;
+            if is_full && bids.overtaken.pop_first().is_none() {
+                bids.builds.remove(0);
+            }
         };
         self.change_bids(name, add).await
     }

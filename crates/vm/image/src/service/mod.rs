@@ -19,6 +19,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use roost_fence::image::NotBegun;
 use roost_fence::record::Image;
 use roost_node::{FairLimit, Node};
 use roost_store::ETag;
@@ -55,6 +56,7 @@ pub struct Builds {
 
 /// An image, and the build that is to give it more titles.
 pub struct Tagging {
+    of: Title,
     first: Image,
     waiting: BuildRecord,
 }
@@ -181,22 +183,38 @@ impl Builds {
 
     /// Records a build that is to give the image `of` these `titles` too.
     pub async fn order_titles(&self, of: &Title, titles: Vec<Title>) -> Result<Tagging> {
-        let gone = || Code::NotFound.because(format!("there is no image {of}"));
-        let first = self.shop.find_titled(&self.scope, of).await?.ok_or_else(gone)?.fork();
         Ok(Tagging {
-            first,
+            of: of.clone(),
+            first: self.fork_of(of).await?,
             waiting: self.order(self.order_of(titles, true, Sizes::default())).await?,
         })
     }
 
-    /// Carries that out, which boots nothing and copies nothing. Returns the build that made the image.
-    pub async fn add_titles(&self, Tagging { first, waiting }: Tagging) -> Result<Uuid> {
-        let (shop, id, made_by) = (self.shop.clone(), waiting.id, first.build.unwrap_or_default());
-        let work = async move { begin_hidden(&shop, id, 0, &first).await?.finish().await };
+    async fn fork_of(&self, title: &Title) -> Result<Image> {
+        let gone = || Code::NotFound.because(format!("there is no image {title}"));
+        Ok(self.shop.find_titled(&self.scope, title).await?.ok_or_else(gone)?.fork())
+    }
+
+    /// Carries a tagging out, which boots nothing and copies nothing. Returns the build that made the image.
+    pub async fn add_titles(&self, Tagging { of, mut first, waiting }: Tagging) -> Result<Uuid> {
+        let (builds, id, made_by) = (self.clone(), waiting.id, Arc::new(Mutex::new(Uuid::nil())));
+        let tagged = made_by.clone();
+        let work = async move {
+            loop {
+                *tagged.lock() = Uuid::from_bytes(first.build.unwrap_or_default());
+                match begin_hidden(&builds.shop, id, 0, &first).await {
+                    Err(error) if error.downcast_ref() == Some(&NotBegun::ParentGone) => {
+                        builds.shop.env.sleep(SHORT_PAUSE).await;
+                        first = builds.fork_of(&of).await?;
+                    }
+                    begun => return begun?.finish().await,
+                }
+            }
+        };
         self.launch(waiting, |_| work.boxed()).await?;
         loop {
             match self.read_if(Some(id)).await?.ok_or_else(|| no_build(id))?.phase {
-                Phase::Ready => return Ok(Uuid::from_bytes(made_by)),
+                Phase::Ready => return Ok(*made_by.lock()),
                 Phase::Failed(failure) => return Err(Code::Interrupted.because(failure.message)),
                 _ => self.shop.env.sleep(SHORT_PAUSE).await,
             }
@@ -245,9 +263,10 @@ impl Builds {
         let (records, name) = (&self.shop.records, build.order.name());
         loop {
             let (latest, version) = self.check_name(&build.order, Some(build.id)).await?;
-            let mut later =
-                records.bids(&name).await?.builds.into_iter().skip_while(|&it| it != build.id);
-            if later.any(|it| Some(it) == latest)
+            let bids = records.bids(&name).await?;
+            let mut later = bids.builds.iter().skip_while(|&&it| it != build.id);
+            if bids.overtaken.contains_key(&build.id)
+                || later.any(|&it| Some(it) == latest)
                 || records.swap(&latest_key(&name), version, &build.id).await?
             {
                 return Ok(());

@@ -3,10 +3,13 @@
 //! A build reads the end of the name's log, then checks its [bid](crate::records::bids), and then
 //! writes only what follows that end. Whoever takes a bid away writes to the log afterwards. So
 //! however long a host pauses, its entries either land before those, or are refused.
+//!
+//! A build that a later one has overtaken writes nothing. It counts as made, and replaced at once.
 
 use futures::future::{join_all, try_join_all};
 use roost_fence::image::NameState;
 use roost_fence::record::{Image, Record};
+use roost_node::Node;
 use roost_types::{Code, Error, Instant, LogName, Name, Result};
 use uuid::Uuid;
 
@@ -31,7 +34,8 @@ impl Workshop {
         }
     }
 
-    /// Says whether `title` stands for the build's image. Several hosts may do this at once.
+    /// Says whether `title` stands for the build's image, or for one that has replaced that. Several
+    /// hosts may do this at once.
     async fn give_name(&self, build: &BuildRecord, hidden: &Name, title: &Title) -> Result<bool> {
         let (name, replaces) = (build.order.scope.name_of(title), build.order.replaces);
         let (new, last) = futures::try_join!(self.find(hidden), self.last_record(&name))?;
@@ -40,7 +44,9 @@ impl Workshop {
             Some(_) if !replaces => {
                 return Err(Code::NameTaken.because("another image has taken its name meanwhile"));
             }
-            _ if !self.use_bid(build, &name).await? => false,
+            _ if !self.use_bid(build, &name).await? => {
+                replaces && self.is_replaced(build, &name).await?
+            }
             _ => {
                 let title = Some(title.to_string()).filter(|it| it != name.unqualified().as_str());
                 self.put_after(&name, last, Image { title, ..new.ok_or_else(lost)?.fork() })
@@ -53,14 +59,24 @@ impl Workshop {
 
     /// Says whether `build` may take `name`. If so, no earlier build may from now on.
     async fn use_bid(&self, build: &BuildRecord, name: &Name) -> Result<bool> {
-        let end_earlier = |bids: &mut Bids| bids.end_those_before(build.id);
-        let Some(earlier) = self.records.change_bids(name, end_earlier).await? else {
-            // Nothing says what has overtaken an older release's build, so it only fills a gap.
-            return Ok(!build.has_bids && self.fence.name_state(name).await? == NameState::Moving);
-        };
-        // One that is not stopped here fails when it comes to name its image.
-        join_all(Vec::from_iter(earlier.into_iter().map(|id| self.stop(id, OVERTAKEN)))).await;
-        Ok(true)
+        if self.records.change_bids(name, |bids| bids.overtake(build.id)).await? {
+            return Ok(true);
+        }
+        // Nothing says what has overtaken an older release's build, so it only fills a gap.
+        Ok(!build.has_bids && self.fence.name_state(name).await? == NameState::Moving)
+    }
+
+    /// Whether a later build has overtaken `build`, and is ready. Until then `name` may lead to no image
+    /// or to an older one, so there is no answer yet.
+    async fn is_replaced(&self, build: &BuildRecord, name: &Name) -> Result<bool> {
+        let bids = self.records.bids(name).await?;
+        let Some(&later) = bids.overtaken.get(&build.id) else { return Ok(false) };
+        let phase = self.records.build(later).await?.map(|it| it.phase);
+        if phase.as_ref().is_some_and(Phase::is_under_way) {
+            self.node.iter().for_each(Node::note_name_awaited);
+            return Err(Code::Unavailable.because(format!("image {name} is being replaced")));
+        }
+        Ok(phase == Some(Phase::Ready))
     }
 
     /// Puts `new` in place of whatever lives in `last`, unless the log has gone on.
@@ -87,7 +103,7 @@ impl Workshop {
 
     pub(super) async fn give_up_bids(&self, build: &BuildRecord) -> Result<()> {
         let (names, remove) =
-            (build.order.names(), |it: &mut Bids| it.builds.retain(|&it| it != build.id));
+            (build.order.names(), |it: &mut Bids| it.retain(|it| it != build.id));
         let changes = names.iter().map(|name| self.records.change_bids(name, remove));
         try_join_all(Vec::from_iter(changes)).await.map(drop)
     }
@@ -96,7 +112,7 @@ impl Workshop {
     async fn stop(&self, id: Uuid, why: &str) -> Result<()> {
         let Some(build) = self.records.build(id).await? else { return Ok(()) };
         for name in build.order.names() {
-            if self.records.bids(&name).await?.builds.contains(&id) {
+            if self.records.bids(&name).await?.has(id) {
                 return Ok(());
             }
         }
@@ -147,7 +163,7 @@ impl Builds {
         let (shop, records) = (&self.shop, &self.shop.records);
         let revoke = |bids: &mut Bids| {
             if shop.env.now() < deadline {
-                bids.revoked.append(&mut bids.builds);
+                bids.revoke_all();
             }
             bids.revoked.clone()
         };
@@ -170,7 +186,7 @@ impl Builds {
         let (records, key) = (&self.shop.records, latest_key(name));
         let (latest, version) = records.get_with_version(&key).await?;
         let Some(build) = self.read_if(latest).await? else { return Ok(false) };
-        if build.phase == Phase::Ready || records.bids(name).await?.builds.contains(&build.id) {
+        if build.phase == Phase::Ready || records.bids(name).await?.has(build.id) {
             return Ok(false);
         }
         self.shop.stop(build.id, DELETED).await?;

@@ -248,8 +248,46 @@ async fn an_earlier_build_gets_the_names_that_no_later_build_has_taken() {
     sleep(4 * MOMENT).await;
     assert_eq!(host.build_of_app().await, Some(last));
     assert_eq!(host.read(tagged).await.unwrap().phase, Phase::Ready);
-    let why = "a build that began later has taken its name";
-    assert_eq!(host.read(overtaken).await.unwrap().phase, Phase::failed(why));
+    sleep(SWEEP_INTERVAL).await;
+    assert_eq!(host.read(overtaken).await.unwrap().phase, Phase::Ready);
+    assert_eq!((host.build_of_app().await, host.hidden_images().await), (Some(last), vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_build_is_ready_only_once_its_name_has_the_later_image_and_a_delete_stops_it() {
+    let [host, paused] = hosts();
+    let begin = async |time| host.begin(host.order(order(true)).await.unwrap(), time).await.unwrap();
+    let (quick, slow) = (begin(MOMENT).await, begin(SWEEP_INTERVAL).await);
+    let later = paused.shop.take_order(&paused.order(order(true)).await.unwrap()).await.unwrap().0.id;
+    paused.shop.records.change_bids(&app(), |bids| bids.overtake(later)).await.unwrap();
+    sleep(2 * MOMENT).await;
+    assert!(host.read(quick).await.unwrap().phase.is_under_way());
+
+    let log = Log::new(later, paused.shop.records.clone());
+    paused.shop.supervise(later, &log, hidden(&paused.shop, later)).await.unwrap();
+    sleep(MOMENT).await;
+    assert_eq!(host.read(quick).await.unwrap().phase, Phase::Ready);
+    assert_eq!(host.build_of_app().await, Some(later));
+
+    host.delete_image(&app(), host.shop.env.now() + MOMENT).await.unwrap();
+    let why = "it was deleted while it was being made";
+    assert_eq!(host.read(slow).await.unwrap().phase, Phase::failed(why));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tag_whose_target_is_replaced_meanwhile_gets_the_new_build_and_says_so() {
+    let [host] = hosts();
+    let build = async || {
+        let id = host.begin(host.order(order(true)).await.unwrap(), Duration::ZERO).await.unwrap();
+        sleep(MOMENT).map(|()| id).await
+    };
+    build().await;
+    let tag = Title::parse("app:v1").unwrap();
+    let tagging = host.order_titles(&Title::from(&app()), vec![tag.clone()]).await.unwrap();
+    let new = build().await;
+    assert_eq!(host.add_titles(tagging).await.unwrap(), new);
+    let tagged = host.shop.find(&tag.name()).await.unwrap().unwrap();
+    assert_eq!(tagged.image.build, Some(new.into_bytes()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -171,9 +171,11 @@ async fn run(seed: u64, only_outages: bool) {
     }
     let orders = world.orders.lock().clone();
     for (id, ..) in orders {
-        let phase = judge.read(id).await.unwrap().phase;
+        let BuildRecord { phase, order, .. } = judge.read(id).await.unwrap();
         assert!(!phase.is_under_way(), "{phase:?}");
         if let Phase::Failed(failure) = phase {
+            let is_overtaken = failure.message.contains("has taken its name");
+            assert!(!is_overtaken || !order.titles.contains(&title(0)), "{failure:?}");
             let is_taken_for_dead = only_outages && failure.message.contains("has stopped");
             assert!(
                 !failure.message.contains("its step is lost") && !is_taken_for_dead,
