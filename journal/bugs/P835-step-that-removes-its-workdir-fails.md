@@ -1,14 +1,27 @@
-# P835. A build's step fails if it removes its own `WORKDIR`
+# P835. A build's step failed if it removed its own `WORKDIR`
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of images.
 
 **Reproduction:** promised/step-that-removes-its-workdir-fails
 
-[Its test](../../testing/blackbox/known-bugs/P835-step-that-removes-its-workdir-fails.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+The step exited with 0, and the build said "there is no directory /build to start in".
 
-A build's step fails if it removes its own `WORKDIR`.
-`testing/blackbox/known-bugs/run P835` shows it.
+## Cause
+
+Roost's own commands started in the step's directory.
+
+## Fix
+
+They start in `/`, and the directory is made again only for a step that needs it.
+
+## Test
+
+`steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should`.
+
+## Cost
+
+None.

@@ -1,14 +1,27 @@
-# P841. A pull is not tried again if its registry refuses connections for a moment
+# P841. A pull was not tried again if its registry refused connections for a moment
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fixes.
 
 **Reproduction:** promised/registry-restart-fails-a-pull
 
-[Its test](../../testing/blackbox/known-bugs/P841-registry-restart-fails-a-pull.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+A registry that restarted for 1 s failed the build.
 
-A pull is not tried again if its registry refuses connections for a moment.
-`testing/blackbox/known-bugs/run P841` shows it.
+## Cause
+
+Every complaint of the pull's proxy counted as final. A registry that was down was also taken to lack TLS, and the download of an `ADD` was never tried again.
+
+## Fix
+
+A server that cannot be found or reached, or gives no answer, is tried again. That holds for the test for TLS and for `ADD` too.
+
+## Test
+
+`a_registry_that_refuses_connections_is_tried_again_and_is_not_taken_to_lack_tls` and `a_download_outlasts_one_busy_cut_or_missing_answer`.
+
+## Cost
+
+A wrong address fails 3.5 s later.

@@ -1,14 +1,27 @@
-# W804. A build ignores `--build-arg http_proxy` unless the Dockerfile declares it
+# W804. A build ignored `--build-arg http_proxy` unless the Dockerfile declared it
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of images.
 
 **Reproduction:** wrong/build-ignores-its-proxy-arguments
 
-[Its test](../../testing/blackbox/known-bugs/W804-build-ignores-its-proxy-arguments.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+A step behind a proxy got no proxy.
 
-A build ignores `--build-arg http_proxy` unless the Dockerfile declares it.
-`testing/blackbox/known-bugs/run W804` shows it.
+## Cause
+
+Of Docker's predefined arguments, only those of the platform were known.
+
+## Fix
+
+Every `RUN` gets the five arguments for proxies, in both cases. As in Docker, they are not in the image or in the cache's keys. The log warns of any other argument that no `ARG` declares.
+
+## Test
+
+`steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should`.
+
+## Cost
+
+None.

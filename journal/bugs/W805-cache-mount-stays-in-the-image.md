@@ -1,14 +1,27 @@
-# W805. What a step writes to a cache mount stays in the image
+# W805. What a step wrote to a cache mount stayed in the image
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of stated limits.
 
 **Reproduction:** wrong/cache-mount-stays-in-the-image
 
-[Its test](../../testing/blackbox/known-bugs/W805-cache-mount-stays-in-the-image.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+A login that a step left in its cache was in every machine, and tidying the cache removed the image's own files.
 
-What a step writes to a cache mount stays in the image.
-`testing/blackbox/known-bugs/run W805` shows it.
+## Cause
+
+The mount was parsed and ignored.
+
+## Fix
+
+A directory [is mounted there](../decisions/image-builds.md#cache-mounts), with the id, the owner, the mode and the access that were asked for. `from` and unknown options are refused.
+
+## Test
+
+`steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should`.
+
+## Cost
+
+A build with a cache has one more hidden step. Cached steps hold the cache's files. A file that a step itself removes from a cache may stay in the disk's free blocks.

@@ -1,14 +1,27 @@
-# W818. `COPY` gives neither its owner nor its mode to directories that exist
+# W818. `COPY` gave neither its owner nor its mode to directories that existed
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the clients.
 
 **Reproduction:** wrong/copy-leaves-existing-directories-as-they-were
 
-[Its test](../../testing/blackbox/known-bugs/W818-copy-leaves-existing-directories-as-they-were.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+After `COPY --chown=user . /app`, the account could not write in a directory that an earlier step had made.
 
-`COPY` gives neither its owner nor its mode to directories that exist.
-`testing/blackbox/known-bugs/run W818` shows it.
+## Cause
+
+`merge` went into a directory that existed, and left it as it was.
+
+## Fix
+
+Each directory below the destination gets the owner and the mode of the copied one. One that a tar file does not list keeps its own, and so do all in a template's copy, as in E2B. Keys of the cache now follow from `steps.sh` too, so no wrong step is reused.
+
+## Test
+
+`a_copy_describes_the_directories_that_it_lists_and_leaves_the_machine_its_names`.
+
+## Cost
+
+The first build after an upgrade runs all its steps. A directory that exists keeps its own extended attributes.

@@ -1,14 +1,27 @@
-# W819. A Dockerfile's substitution that replaces a slash gives rubbish
+# W819. A Dockerfile's substitution that replaced a slash gave rubbish
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the clients.
 
 **Reproduction:** wrong/dockerfile-garbles-a-replaced-slash
 
-[Its test](../../testing/blackbox/known-bugs/W819-dockerfile-garbles-a-replaced-slash.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+`${BRANCH//\//-}` put `/-` between all characters. Brackets and an escaped star were misread too.
 
-A Dockerfile's substitution that replaces a slash gives rubbish.
-`testing/blackbox/known-bugs/run W819` shows it.
+## Cause
+
+A pattern was cut out and read only after its escapes and variables had been expanded.
+
+## Fix
+
+The lexer parts the pattern from its replacement, and a pattern keeps its escapes.
+
+## Test
+
+`quotes_escapes_and_variables_are_read_as_in_docker`.
+
+## Cost
+
+None.

@@ -1,14 +1,27 @@
-# W823. `$HOME` is empty in a template's `set_envs`
+# W823. `$HOME` was empty in a template's `set_envs`
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the clients.
 
 **Reproduction:** wrong/template-envs-lose-home
 
-[Its test](../../testing/blackbox/known-bugs/W823-template-envs-lose-home.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+`$HOME/.cargo` became `/.cargo`. Two backslashes became one.
 
-`$HOME` is empty in a template's `set_envs`.
-`testing/blackbox/known-bugs/run W823` shows it.
+## Cause
+
+A value was read as a Dockerfile's word. E2B expands it in a shell of root's.
+
+## Fix
+
+A template's words know root's `HOME`, `USER`, `LOGNAME`, `PWD` and `SHELL`, and keep two backslashes.
+
+## Test
+
+`templates_get_the_settings_and_files_that_they_were_written_for`.
+
+## Cost
+
+None.

@@ -49,11 +49,16 @@ The last build to end used to get the name, so [an earlier one could replace a l
 | --- | --- |
 | Compare the dates in builds' ids | Clocks would decide, and a deleted image leaves no date. |
 | Make `latest/<name>` the sole right to name | A build would fail as soon as another began, even one that then failed. Builds that always overlap would never end well. Older releases write that key blindly. |
-| A list of bids for each name, changed by conditional writes | Chosen. A build ends the bids before its own only when its image is ready. |
+| A list of bids for each name, changed by conditional writes | Chosen. A build overtakes the bids before its own only when its image is ready. |
 
 A check of the bid is not enough, since a host may pause after it. So a build reads the end of the name's log first, and writes only what follows that.
 A delete that revokes a bid writes a tombstone even if no image is there. One build could clear another's mark under `builds/moving`,
 so the tombstone and the birth now say that the name is moving. The mark is still written and read, for `4f9b157d`. A host of that release heeds no bids, so the order holds once none is left.
+
+At first a build failed once a later one had taken its names. That broke parallel jobs which each build the same template
+([P842](../bugs/P842-same-template-built-at-once-fails.md)). An overtaken bid now stays, with the id of the build that overtook it.
+Ending its build as ready at once would hide an error in its recipe, and could do so before the name had any image. So it runs to its end,
+waits until the later build is ready, and writes nothing.
 
 A read that meets a silent build which was naming its image still has its host finish that build. It can do only what the build's bid allows.
 
@@ -63,6 +68,24 @@ A read that meets a silent build which was naming its image still has its host f
 
 A hidden fork at each stage's end would cost five more calls to the bucket, and leave the moments between steps open. So an entry of the cache
 lists its users, in the conditional write that already dated it. The first version copied an entry aside while it could still gain users; it is now closed first.
+
+## When a Dockerfile's image gets the account `user`
+
+Docker's images have no such account, and Dockerfiles often take its name or its number. But Dockerfiles that were written for Roost may count on it.
+Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Before the first step, as at first | `useradd -u 1000 app` and `useradd user` fail, and a plain `useradd app` silently gets 1001. |
+| After the last step | `USER user`, `COPY --chown=user` and `RUN chown user` no longer build. |
+| With a number above 60,000 during the steps | `useradd user` still fails. |
+| Run a failed step again with the account | A step's effects outside the guest would happen twice. |
+| After the last step, or before the first that counts on it | Chosen. `build/user.rs` judges that from a step's text, so a script that uses the account needs a `USER user` step, or a mention, before it. |
+
+## Cache mounts
+
+Docker lets a cache be empty at any step, but many Dockerfiles fill one in one step and read it in the next. So its files are kept in `/.roost/caches`,
+on the root disk, where a cached step has them too. A tmpfs would not hold a large one. The disk has no discard, so they are overwritten with zeros after the last step.
 
 ## Uploads
 

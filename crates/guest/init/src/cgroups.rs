@@ -20,12 +20,13 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Context;
+use roost_types::PAGE_BYTES;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::tuning::{
     AGENT_SHARE, BYTES_PER_TASK, FULL_COMMANDS, KERNEL_SHARE, MAX_AGENT_BYTES, MAX_OPEN_FILES,
-    OVERCOUNTED_BYTES,
+    OVERCOUNTED_BYTES, REPORTED_BLOCK_BYTES,
 };
 
 pub(crate) const MACHINE: &str = "/sys/fs/cgroup/machine";
@@ -58,9 +59,12 @@ pub fn agent_reserve_bytes(memory_bytes: u64) -> u64 {
 
 /// Makes the cgroups, and returns how many bytes of memory the commands may use.
 pub(crate) fn set_up() -> anyhow::Result<u64> {
-    let memory = fs::read_to_string("/proc/meminfo")?;
+    let [memory, events, zones] =
+        ["/proc/meminfo", "/proc/vmstat", "/proc/zoneinfo"].map(fs::read_to_string);
+    let (memory, events, zones) = (memory?, events?, zones?);
     let bytes = |name| field(&memory, name).map(|kib| kib << 10).context(name);
-    let (total, available) = (bytes("MemTotal:")?, bytes("MemAvailable:")?);
+    let reported = being_reported_bytes(bytes("MemFree:")?, &events, &zones).unwrap_or(0);
+    let (total, available) = (bytes("MemTotal:")?, bytes("MemAvailable:")? + reported);
     // A very small guest must still be able to run a command.
     let for_machine =
         available.saturating_sub(OVERCOUNTED_BYTES + total / KERNEL_SHARE).max(available / 2);
@@ -91,6 +95,21 @@ pub(crate) fn set_up() -> anyhow::Result<u64> {
     // the others.
     setrlimit(Resource::Nproc, Rlimit { current: None, maximum: None })?;
     Ok(for_commands)
+}
+
+/// How much free memory the kernel is reporting to the host just now. That can be 128 MiB, and it does
+/// not count as free meanwhile. But it does not count as allocated either.
+fn being_reported_bytes(free_bytes: u64, vmstat: &str, zoneinfo: &str) -> Option<u64> {
+    let sum = |text: &str, start: &str| -> u64 {
+        let lines = text.lines().filter(|line| line.trim_start().starts_with(start));
+        lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).sum()
+    };
+    // Each processor keeps a count of pages at hand, which are neither free nor allocated.
+    let taken_pages = sum(vmstat, "pgalloc_") + sum(zoneinfo, "count:");
+    let untaken_pages = field(vmstat, "pgfree")?.checked_sub(taken_pages)?;
+    let missing = (untaken_pages * PAGE_BYTES as u64).checked_sub(free_bytes)?;
+    // The three files are of slightly different moments.
+    Some((missing + REPORTED_BLOCK_BYTES / 2) / REPORTED_BLOCK_BYTES * REPORTED_BLOCK_BYTES)
 }
 
 /// The number after `name`, in one of the kernel's files that have a name and a number on each
@@ -152,4 +171,22 @@ fn enter_on_exec(command: &mut Command, cgroup: &Path, limits: ProcessLimits) ->
     // SAFETY: between fork and exec this only makes system calls: it allocates and locks nothing.
     unsafe { command.pre_exec(enter) };
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_that_is_being_reported_to_the_host_counts_as_available() {
+        let vmstat = "pgalloc_dma 100\npgalloc_dma32 9900\npgalloc_normal 0\npgfree 61700\n";
+        let zoneinfo =
+            "    cpu: 0\n      count: 200\n      high:  999\n    cpu: 1\n      count: 300";
+        for (free_kib, reported_mib) in
+            [(200 << 10, 0), (204_700, 0), (204_900, 0), (78 << 10, 122), (79_900, 122)]
+        {
+            let reported = being_reported_bytes(free_kib << 10, vmstat, zoneinfo).unwrap_or(0);
+            assert_eq!(reported, reported_mib << 20);
+        }
+    }
 }

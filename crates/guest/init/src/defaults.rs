@@ -34,6 +34,12 @@ pub struct Defaults {
     pub entrypoint: Vec<String>,
     /// The rest of it, which is the image's `CMD`.
     pub command: Vec<String>,
+    /// Its `SHELL`, for the Dockerfiles that are built on it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shell: Vec<String>,
+    /// Whether it has an `ONBUILD` for those.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_triggers: bool,
 }
 
 impl Defaults {

@@ -56,6 +56,8 @@ pub const MAX_AGENT_BYTES: u64 = 64 << 20;
 /// At boot the kernel counts this much as available that it cannot give: init's and the agent's
 /// code, which is locked in memory later, and caches of its own that stay in use.
 pub const OVERCOUNTED_BYTES: u64 = 18 << 20;
+/// The kernel reports free memory to the host in whole blocks of this size.
+pub const REPORTED_BLOCK_BYTES: u64 = 2 << 20;
 /// One command may have a process or a thread for each this much memory. That many small processes
 /// fit, so a fork bomb meets this limit first, and other commands lose nothing to it.
 pub const BYTES_PER_TASK: u64 = 768 << 10;

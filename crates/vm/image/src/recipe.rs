@@ -1,7 +1,7 @@
 //! What a build is to do, whether it came as a reference, a Dockerfile or one of E2B's templates.
 
 use roost_qemu::BOOT_AREA_MIB;
-use roost_types::{Code, Name, Result, Settings, Shape};
+use roost_types::{Code, Name, Pairs, Result, Settings, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::dockerfile::{Budget, Word};
@@ -70,6 +70,12 @@ pub struct Recipe {
     pub login: Option<Login>,
     /// The usual user of a stage that names none.
     pub user: &'static str,
+    /// What its words may use, besides the variables that the image and the steps set.
+    pub ambient: Pairs,
+    /// Variables that every command gets. They are not in the image, and the cache does not heed them.
+    pub proxies: Pairs,
+    /// What it has that does nothing. The build's log begins with these.
+    pub warnings: Vec<String>,
     /// Whether all is to be done afresh.
     pub skips_cache: bool,
     /// What its build has spent on filling in variables.
@@ -82,6 +88,15 @@ pub struct Stage {
     pub from: Source,
     /// What is done, in order.
     pub steps: Vec<Step>,
+    /// Whether it begins with a Dockerfile's `FROM`, and so expects its source as Docker would give it.
+    pub is_dockers: bool,
+}
+
+impl Stage {
+    /// One that is not a Dockerfile's.
+    pub fn new(from: Source, steps: Vec<Step>) -> Self {
+        Self { from, steps, is_dockers: false }
+    }
 }
 
 /// What a stage starts from.
@@ -117,8 +132,9 @@ pub struct Step {
 /// What a step does. Most are named for the instructions of a Dockerfile.
 #[derive(Debug)]
 pub enum Effect {
-    /// Runs a command, in `/` unless the stage has another directory.
-    Run(Command),
+    /// Runs a command, in `/` unless the stage has another directory. Each word has the options of one
+    /// cache that is mounted meanwhile.
+    Run(Command, Vec<Word>),
     /// Runs a command as E2B does: in a login shell, and at home unless the stage has a directory.
     RunAsInSandbox {
         /// The command.
@@ -130,7 +146,7 @@ pub enum Effect {
     Copy(Copy),
     /// Sets variables in the image. No value sees the others of its step.
     Env(Vec<(String, Word)>),
-    /// Sets variables for the rest of the stage.
+    /// Sets variables for the rest of the stage. Each value sees those before it.
     Arg(Vec<(String, Word)>),
     /// Sets the working directory, and makes it.
     Workdir(Word),
@@ -228,7 +244,7 @@ pub struct Start {
 impl Recipe {
     /// One that makes an image of `source` as it is.
     pub fn of(source: Source) -> Self {
-        Self::of_stages(vec![Stage { from: source, steps: Vec::new() }])
+        Self::of_stages(vec![Stage::new(source, Vec::new())])
     }
 
     /// One with these stages, and nothing else.
@@ -240,9 +256,27 @@ impl Recipe {
             inherits_start: false,
             login: None,
             user: "root",
+            ambient: Pairs::from([("PATH".into(), roost_init::SEARCH_PATH.into())]),
+            proxies: Pairs::new(),
+            warnings: Vec::new(),
             skips_cache: false,
             budget,
         }
+    }
+
+    /// One of E2B's templates. E2B fills in their variables in a shell of root's.
+    pub fn of_template(from: Source, steps: Vec<Step>) -> Self {
+        let inherits_start = matches!(from, Source::Image(_));
+        let mut recipe = Self::of_stages(vec![Stage::new(from, steps)]);
+        let of_root = [
+            ("HOME", "/root"),
+            ("PWD", "/root"),
+            ("USER", "root"),
+            ("LOGNAME", "root"),
+            ("SHELL", "/bin/bash"),
+        ];
+        recipe.ambient.extend(of_root.map(|(name, value)| (name.into(), value.into())));
+        Self { inherits_start, user: roost_init::USER, ..recipe }
     }
 
     /// Gives it a login for `registry`, or else for the only registry that it may use.

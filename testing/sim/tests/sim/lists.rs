@@ -238,3 +238,30 @@ fn a_request_does_not_make_a_host_forget_that_it_has_woken_the_machine() {
         assert_eq!(node(&others[0]).machines(None, 1)[0].state, MachineState::Running);
     });
 }
+
+#[test]
+fn a_page_of_forty_thousand_images_costs_what_its_own_rows_cost() {
+    scenario_times(1, hosts(1), async |world| {
+        let names = Vec::from_iter((0..40_000).map(|number| name(&format!("app-{number:05}"))));
+        for some in names.chunks(50) {
+            let made = some.iter().map(|it| world.make_image(it, Settings::default().shape()));
+            futures::future::join_all(made).await;
+        }
+        // The host's own work on so many new images is not the page's.
+        let calls = || world.oracle().counted("other calls");
+        let mut before = 0;
+        while calls() - before > 100 {
+            before = calls();
+            world.pass_ms(10_000).await;
+        }
+        let host = &world.hosts()[0];
+        for (first, rows) in [(0, 100), (20_000, 100), (39_900, 100), (30_000, 1000)] {
+            let (node, before, after) = (node(host), calls(), names[..first].last().cloned());
+            let page = host.process.run(async move { node.images(after.as_ref(), rows).await });
+            let page = page.await.expect("it lives").expect("it has the bucket");
+            assert!(page.iter().map(|it| &it.name).eq(&names[first..][..rows]));
+            println!("{rows} rows from {first} took {} calls", calls() - before);
+            assert!(calls() - before <= 2 * rows as u64);
+        }
+    });
+}

@@ -53,8 +53,8 @@ impl Dockerfile {
         let file = self.file.unwrap_or_else(|| root.join("Dockerfile"));
         let unusable = || format!("cannot use {}", file.display());
         let text = match file == Path::new("-") {
-            true => io::read_to_string(io::stdin()),
-            false => std::fs::read_to_string(&file),
+            true => dockerfile::read_text(io::stdin()),
+            false => dockerfile::read_text(std::fs::File::open(&file).with_context(unusable)?),
         };
         let (text, target) = (text.with_context(unusable)?, self.target);
         let pair = |given: String| match given.split_once('=') {

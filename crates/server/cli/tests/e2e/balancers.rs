@@ -146,3 +146,16 @@ async fn a_lingering_host_hands_its_machines_over_at_once_and_forwards_until_it_
     assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
     lab.besides(host).check_mark("vole", 2).await;
 }
+
+#[tokio::test]
+async fn a_host_that_is_stopping_begins_no_build() {
+    let lab = Lab::with_flags(2, &["--linger-s", "3600"]).await;
+    let leaving = lab.client(0);
+    lab.signal(0, Signal::TERM);
+    let is_leaving = async || leaving.send(&get("/healthz")).await.is_ok_and(|it| it.status == 503);
+    until("it is stopping", is_leaving).await;
+    let build = post("/v1/images").json(&json!({"name": "app", "dockerfile": "FROM scratch"}));
+    let answer = leaving.send(&build).await.unwrap();
+    assert_eq!(answer.status, 503);
+    assert!(answer.json::<Value>().unwrap().to_string().contains("this host is stopping"));
+}

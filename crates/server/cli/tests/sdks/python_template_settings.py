@@ -39,5 +39,15 @@ class Settings(unittest.TestCase):
         shown = Sandbox.create("app").commands.run("pwd; cat first note").stdout
         self.assertEqual(shown, "/home/user/app\nfirstright")
 
+    def test_home_is_filled_in_and_sizes_that_disagree_are_refused(self):
+        context = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (context / "note").write_text("note")
+        template = Template(file_context_path=context).from_base_image().set_workdir("/srv").copy("note", "~/a/")
+        build(template.set_workdir("~/a").set_envs({"WHOSE": "$USER:$HOME"}), "home")
+        shown = Sandbox.create("home").commands.run("echo $PWD $WHOSE *").stdout
+        self.assertEqual(shown, "/home/user/a root:/root note\n")
+        with self.assertRaisesRegex(Exception, "at least"):
+            build(template, "home", max_memory_mb=128)
+
 
 unittest.main()

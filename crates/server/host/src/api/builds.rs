@@ -83,6 +83,10 @@ impl NewImage {
     }
 
     fn recipe(self) -> Result<Recipe> {
+        let has_arguments = self.build_args.as_ref().is_some_and(|it| !it.is_empty());
+        if self.dockerfile.is_none() && (has_arguments || self.target.is_some()) {
+            return Err(unfit("build_args and target are for a dockerfile"));
+        }
         let mut recipe = match (self.from, self.dockerfile, self.archive, self.machine) {
             (Some(reference), None, None, None) => Recipe::of(Source::Registry(reference)),
             (None, Some(text), None, None) => dockerfile::parse(
@@ -113,6 +117,16 @@ impl NewImage {
     }
 }
 
+impl Api {
+    /// A build would end with this process.
+    pub(super) fn refuse_builds_if_leaving(&self) -> Result<()> {
+        match self.is_leaving.load(std::sync::atomic::Ordering::Relaxed) {
+            true => Err(Code::Unavailable.because("this host is stopping; another can build it")),
+            false => Ok(()),
+        }
+    }
+}
+
 async fn check_machine(node: &Node, name: &Name) -> Result<()> {
     match node.machine(name.into()).await?.settings.needs() {
         Drivers::NONE => Err(unfit(format!("{name} is a probe, and images are of Linux machines"))),
@@ -132,6 +146,7 @@ pub async fn create(
     call: ProjectCall,
     Input(new): LongInput<NewImage>,
 ) -> Reply<(StatusCode, Json<Image>)> {
+    api.refuse_builds_if_leaving()?;
     if let Some(machine) = &new.machine {
         check_machine(&call.node, machine).await?;
     }

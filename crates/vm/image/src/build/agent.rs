@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::records::log::{Log, plain};
 use crate::tuning::{MAX_LINE_BYTES, MAX_SETTINGS_BYTES};
 
-const STEPS: &str = include_str!("steps.sh");
+pub const STEPS: &str = include_str!("steps.sh");
 /// `root:` in Base64.
 const AS_ROOT: &str = "Basic cm9vdDo=";
 
@@ -68,8 +68,13 @@ impl Agent {
         // With `-p`, bash takes no start-up file and no options from the image's variables.
         let start = ["/.roost/bin/bash", "-p", "-c", STEPS, "roost", function];
         let words = Vec::from_iter(start.iter().chain(arguments).map(|&word| word.to_owned()));
-        let (locale, mut last) = (Pairs::from([("LC_ALL".into(), "C".into())]), Vec::new());
-        match self.call(&words, &locale, true, None, &mut |line| last = line.into()).await {
+        let variables = [
+            ("LC_ALL".into(), "C".into()),
+            ("NAME_SERVER".into(), roost_init::protocol::HOST.to_string()),
+        ];
+        let mut last = Vec::new();
+        match self.call(&words, &variables.into(), true, None, &mut |line| last = line.into()).await
+        {
             Err(_) if !last.is_empty() => {
                 bail!(plain(&String::from_utf8_lossy(&last), MAX_LINE_BYTES))
             }
@@ -88,10 +93,12 @@ impl Agent {
         let stream = TokioIo::new(self.connect(Settings::AGENT_PORT).await?);
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
         let _connection = AbortOnDropHandle::new(tokio::spawn(contain_call_async(connection)));
-        let process = json!({"cmd": words[0], "args": words[1..], "envs": variables});
+        let mut process = json!({"cmd": words[0], "args": words[1..], "envs": variables});
         let mut request = Request::post("/process.Process/Start").header(HOST, "localhost");
         if as_root {
             request = request.header(AUTHORIZATION, AS_ROOT);
+            // A step may have removed the image's own directory.
+            process["cwd"] = "/".into();
         }
         let body = Full::<Bytes>::new(envelope(&json!({"process": process, "stdin": false})));
         let answer = sender.send_request(request.header(CONTENT_TYPE, STREAM_TYPE).body(body)?);

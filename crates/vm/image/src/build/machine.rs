@@ -19,6 +19,7 @@ use super::Build;
 use super::agent::Agent;
 use super::stage::Point;
 use crate::builder::{Network, RootDisk};
+use crate::dockerfile::CacheMount;
 use crate::dockerfile::context::{header, normal};
 use crate::records::steps::Key;
 use crate::records::uploads::Upload;
@@ -38,6 +39,11 @@ pub enum Action {
         words: Vec<String>,
         arguments: Pairs,
         defaults: Defaults,
+        mounts: Vec<CacheMount>,
+    },
+    MakeDirectory {
+        path: String,
+        owner: String,
     },
     /// Makes a working directory, and finds out where it is: only the disk knows a user's home.
     EnterFromHome {
@@ -128,11 +134,23 @@ impl Build {
             Action::ReadDefaults => {
                 return Ok(serde_json::from_slice(&agent.own("show_defaults", &[]).await?)?);
             }
-            Action::Run { words, arguments, defaults } => {
-                let defaults = json_of(defaults)?;
-                agent.own("settle", &[&defaults]).await?;
-                agent.run(words, arguments).await?;
-                agent.own("settle", &[&defaults]).await?;
+            Action::Run { words, arguments, defaults, mounts } => {
+                let mut variables = self.recipe.proxies.clone();
+                variables.extend(arguments.clone());
+                variables.retain(|name, _| !defaults.environment.contains_key(name));
+                agent.own("settle", &[&json_of(defaults)?]).await?;
+                for mount in mounts {
+                    agent
+                        .own("mount_cache", &mount.arguments().each_ref().map(String::as_str))
+                        .await?;
+                }
+                agent.run(words, &variables).await?;
+                // If the step has removed its directory, that stays removed.
+                let after = Defaults { directory: Some("/".into()), ..defaults.clone() };
+                agent.own("settle", &[&json_of(&after)?]).await?;
+            }
+            Action::MakeDirectory { path, owner } => {
+                agent.own("make_directory", &[path, owner]).await?;
             }
             Action::EnterFromHome { user, path } => {
                 let home = String::from_utf8(agent.own("home_of", &[user]).await?)?;

@@ -14,6 +14,7 @@ mod machine;
 mod sources;
 mod stage;
 mod start;
+mod user;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -62,6 +63,7 @@ pub async fn begin_hidden(
 impl Build {
     /// A panic over its recipe, or over what a registry or its guest answers, fails only this build.
     pub async fn run(&self) -> anyhow::Result<Stored> {
+        self.recipe.warnings.iter().for_each(|it| self.log.say(format!("warning: {it}")));
         let run = || roost_driver::panics::contain_call_async(Box::pin(self.run_stages()));
         match run().await? {
             // The cache keeps its steps for it, but a named image may be replaced before it is forked.
@@ -78,7 +80,9 @@ impl Build {
         let mut of_source = Defaults::default();
         for stage in &self.recipe.stages {
             self.log.enter("base");
-            let start = self.start_of(&stage.from, &ends).await?;
+            let start = self.start_of(stage, &ends).await?;
+            let why = "an image that it starts from has ONBUILD, which Roost does not support";
+            anyhow::ensure!(!(stage.is_dockers && start.defaults.has_triggers), why);
             of_source.clone_from(&start.defaults);
             ends.push(self.run_steps(start, &stage.steps, steps_before, &ends).await?);
             steps_before += stage.steps.len();

@@ -2,17 +2,17 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use roost_init::SEARCH_PATH;
+use anyhow::{Context, ensure};
 use roost_init::defaults::Defaults;
 use roost_types::{Pairs, Shape};
 
-use super::Build;
+use super::agent::STEPS;
 use super::disk_room::while_there_is_room;
 use super::machine::{Action, Incoming, Machine, Placement, json_of};
+use super::{Build, user};
 use crate::dockerfile::context::normal;
-use crate::dockerfile::{Budget, Word};
-use crate::recipe::{Command, Copy, Effect, Files, Owner, Step};
+use crate::dockerfile::{Budget, CacheMount, Word};
+use crate::recipe::{Command, Copy, Effect, Files, Owner, Recipe, Step};
 use crate::records::steps::Key;
 use crate::registry;
 use crate::workshop::Stored;
@@ -27,8 +27,11 @@ pub struct Point {
     /// The sizes of the image, if this stage becomes it.
     pub shape: Shape,
     pub defaults: Defaults,
+    /// See [`user`].
+    pub lacks_user: bool,
+    /// Whether the disk holds the files of cache mounts.
+    has_caches: bool,
     arguments: Pairs,
-    shell: Vec<String>,
     has_own_command: bool,
     skips_cache: bool,
 }
@@ -37,11 +40,24 @@ pub fn in_login_shell(script: &str) -> Vec<String> {
     ["/bin/bash", "-l", "-c", script].map(Into::into).into()
 }
 
+fn own(function: &'static str) -> Action {
+    Action::Own { function, arguments: Vec::new() }
+}
+
 impl Point {
     pub fn new(key: Key, stored: Stored, shape: Shape, defaults: Defaults) -> Self {
-        let shell = vec!["/bin/sh".into(), "-c".into()];
-        let (arguments, has_own_command, skips_cache) = Default::default();
-        Self { key, stored, shape, defaults, arguments, shell, has_own_command, skips_cache }
+        Self {
+            // What another release has made of a step is not taken from the cache.
+            key: key.then(&STEPS),
+            stored,
+            shape,
+            defaults,
+            lacks_user: false,
+            has_caches: false,
+            arguments: Pairs::new(),
+            has_own_command: false,
+            skips_cache: false,
+        }
     }
 
     /// The start of a stage that goes on from here.
@@ -51,27 +67,28 @@ impl Point {
 
     /// Pays for the settings that a stage has from its source, and that are kept until the build ends.
     fn pay(&self, budget: &Budget) -> anyhow::Result<()> {
-        let Defaults { environment, entrypoint, command, directory, user, .. } = &self.defaults;
+        let Defaults { environment, entrypoint, command, directory, user, shell, .. } =
+            &self.defaults;
         budget.spend_on_pairs(environment)?;
         budget.spend_on_pairs(&self.arguments)?;
         budget.spend(directory.as_ref().map_or(0, |it| it.as_os_str().len()))?;
-        budget.spend_on(self.shell.iter().chain(entrypoint).chain(command).chain(user))
+        budget.spend_on(shell.iter().chain(entrypoint).chain(command).chain(user))
     }
 
-    fn expand(&self, word: &Word, budget: &Budget) -> anyhow::Result<String> {
+    fn expand(&self, word: &Word, recipe: &Recipe) -> anyhow::Result<String> {
         let lookup = |name: &str| {
             let value = self.defaults.environment.get(name).or(self.arguments.get(name));
-            value.cloned().or_else(|| (name == "PATH").then(|| SEARCH_PATH.into()))
+            value.or(recipe.ambient.get(name)).cloned()
         };
-        word.expand(&lookup, budget)
+        word.expand(&lookup, &recipe.budget)
     }
 
-    fn values(&self, pairs: &[(String, Word)], budget: &Budget) -> anyhow::Result<Pairs> {
+    fn values(&self, pairs: &[(String, Word)], recipe: &Recipe) -> anyhow::Result<Pairs> {
         let mut environment = Pairs::new();
         for (name, word) in pairs {
-            let value = self.expand(word, budget)?;
+            let value = self.expand(word, recipe)?;
             let is_fit = !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0');
-            anyhow::ensure!(is_fit, "{name:?} is not fit for an environment");
+            ensure!(is_fit, "{name:?} is not fit for an environment");
             environment.insert(name.clone(), value);
         }
         Ok(environment)
@@ -79,14 +96,34 @@ impl Point {
 
     fn words(&self, command: &Command) -> Vec<String> {
         match command {
-            Command::Shell(script) => self.shell.iter().chain([script]).cloned().collect(),
+            Command::Shell(script) if self.defaults.shell.is_empty() => {
+                ["/bin/sh", "-c", script].map(Into::into).into()
+            }
+            Command::Shell(script) => self.defaults.shell.iter().chain([script]).cloned().collect(),
             Command::Exec(words) => words.clone(),
         }
     }
 
-    /// A template's relative paths start at home, unless it has set another directory.
-    fn starts_at_home(&self, path: &str) -> bool {
-        self.defaults.directory.is_none() && !path.starts_with('/')
+    /// They are in the order in which they are mounted.
+    fn mounts(&self, all: &[Word], recipe: &Recipe) -> anyhow::Result<Vec<CacheMount>> {
+        let mut mounts = Vec::new();
+        for options in all {
+            let mut mount = CacheMount::parse(&self.expand(options, recipe)?)?;
+            mount.target = self.path(&mount.target).display().to_string();
+            ensure!(mount.target != "/", "a cache cannot be mounted at /");
+            mounts.push(mount);
+        }
+        mounts.sort_by(|a, b| a.target.cmp(&b.target));
+        Ok(mounts)
+    }
+
+    /// The way from home to a template's `path`, if it starts there. A relative path does so until the
+    /// template sets another directory.
+    fn way_from_home<'a>(&self, path: &'a str) -> Option<&'a str> {
+        match path.strip_prefix('~').filter(|rest| rest.is_empty() || rest.starts_with('/')) {
+            Some(rest) => Some(rest.trim_start_matches('/')),
+            None => (self.defaults.directory.is_none() && !path.starts_with('/')).then_some(path),
+        }
     }
 
     /// A path under the working directory, from the root.
@@ -105,21 +142,35 @@ impl Build {
         ends: &[Point],
     ) -> anyhow::Result<Point> {
         point.pay(&self.recipe.budget)?;
-        let mut machine = Machine::default();
+        let (mut machine, last_maker) =
+            (Machine::default(), user::last_to_make_accounts(&self.recipe));
         for (number, step) in (steps_before + 1..).zip(steps) {
             self.log.enter(number);
             self.log.say(format!("[{number}/{}] {}", self.recipe.steps(), step.text));
             point.skips_cache |= self.recipe.skips_cache || step.skips_cache;
             let done = async {
-                if let Some(action) = self.apply(&mut point, &step.effect, ends).await?
-                    && self.reach(&mut point, &mut machine, &action).await?
-                {
-                    self.log.say("Cached");
+                if let Some(action) = self.apply(&mut point, &step.effect, ends).await? {
+                    if point.lacks_user && user::is_needed_by(&action, number > last_maker) {
+                        point.lacks_user = false;
+                        self.reach(&mut point, &mut machine, &own("add_user")).await?;
+                    }
+                    if self.reach(&mut point, &mut machine, &action).await? {
+                        self.log.say("Cached");
+                    }
                 }
                 json_of(&point.defaults)
             };
             let text = crate::records::log::plain(&step.text, 200);
             done.await.with_context(|| format!("step {number} ({text})"))?;
+        }
+        if ends.len() + 1 == self.recipe.stages.len() {
+            for (is_due, function) in
+                [(point.lacks_user, "add_user"), (point.has_caches, "drop_caches")]
+            {
+                if is_due {
+                    self.reach(&mut point, &mut machine, &own(function)).await?;
+                }
+            }
         }
         Ok(point)
     }
@@ -165,49 +216,52 @@ impl Build {
         effect: &Effect,
         ends: &[Point],
     ) -> anyhow::Result<Option<Action>> {
-        let budget = &self.recipe.budget;
-        let run = |point: &Point, words, user: Option<String>, directory| {
+        let recipe = &self.recipe;
+        let run = |point: &Point, words, user: Option<String>, directory, mounts| {
             let (environment, mut arguments) =
                 (point.defaults.environment.clone(), point.arguments.clone());
             arguments.retain(|name, _| !environment.contains_key(name));
             let user = user.or_else(|| Some(self.user(point)));
             let defaults = Defaults { environment, directory, user, ..Defaults::default() };
-            Ok(Some(Action::Run { words, arguments, defaults }))
+            Ok(Some(Action::Run { words, arguments, defaults, mounts }))
         };
         match effect {
-            Effect::Run(command) => {
-                return run(point, point.words(command), None, Some(point.path("")));
+            Effect::Run(command, mounts) => {
+                point.has_caches |= !mounts.is_empty();
+                let mounts = point.mounts(mounts, recipe)?;
+                return run(point, point.words(command), None, Some(point.path("")), mounts);
             }
             Effect::RunAsInSandbox { script, user } => {
-                return run(
-                    point,
-                    in_login_shell(script),
-                    user.clone(),
-                    point.defaults.directory.clone(),
-                );
+                let directory = point.defaults.directory.clone();
+                return run(point, in_login_shell(script), user.clone(), directory, Vec::new());
             }
             Effect::Copy(copy) => return self.copy(point, copy, ends).await.map(Some),
             Effect::Workdir(path) | Effect::WorkdirAsInSandbox(path) => {
-                let path = point.expand(path, budget)?;
-                if matches!(effect, Effect::WorkdirAsInSandbox(_)) && point.starts_at_home(&path) {
+                let path = point.expand(path, recipe)?;
+                if matches!(effect, Effect::WorkdirAsInSandbox(_))
+                    && let Some(path) = point.way_from_home(&path).map(Into::into)
+                {
                     return Ok(Some(Action::EnterFromHome { user: self.user(point), path }));
                 }
                 let path = point.path(&path);
-                let arguments = vec![path.display().to_string(), self.user(point)];
-                point.defaults.directory = Some(path);
-                return Ok(Some(Action::Own { function: "make_directory", arguments }));
+                let path = point.defaults.directory.insert(path).display().to_string();
+                return Ok(Some(Action::MakeDirectory { path, owner: self.user(point) }));
             }
             Effect::Account { name, is_sudoer } => {
                 point.defaults.user = Some(name.clone());
                 let arguments = vec![name.clone(), is_sudoer.to_string()];
                 return Ok(Some(Action::Own { function: "make_account", arguments }));
             }
-            Effect::Env(pairs) => point.defaults.environment.extend(point.values(pairs, budget)?),
-            Effect::Arg(pairs) => point.arguments.extend(point.values(pairs, budget)?),
-            Effect::User(user) => point.defaults.user = Some(point.expand(user, budget)?),
-            Effect::Shell(shell) => point.shell.clone_from(shell),
+            Effect::Env(pairs) => point.defaults.environment.extend(point.values(pairs, recipe)?),
+            Effect::Arg(pairs) => {
+                for pair in pairs.chunks(1) {
+                    point.arguments.extend(point.values(pair, recipe)?);
+                }
+            }
+            Effect::User(user) => point.defaults.user = Some(point.expand(user, recipe)?),
+            Effect::Shell(shell) => point.defaults.shell.clone_from(shell),
             Effect::Entrypoint(command) => {
-                point.defaults.entrypoint = point.words(command);
+                point.defaults.entrypoint = crate::oci::entrypoint(point.words(command));
                 // The `CMD` of the stage's source was meant for another program.
                 point.defaults.command.retain(|_| point.has_own_command);
             }
@@ -219,11 +273,13 @@ impl Build {
     }
 
     async fn copy(&self, point: &Point, copy: &Copy, ends: &[Point]) -> anyhow::Result<Action> {
-        let budget = &self.recipe.budget;
-        let asked = point.expand(&copy.destination, budget)?;
+        let recipe = &self.recipe;
+        let asked = point.expand(&copy.destination, recipe)?;
         let mut destination = point.path(&asked).display().to_string();
-        if matches!(copy.files, Files::Within { .. }) && point.starts_at_home(&asked) {
-            destination = format!("~{}/{asked}", self.user(point));
+        if matches!(copy.files, Files::Within { .. })
+            && let Some(way) = point.way_from_home(&asked)
+        {
+            destination = format!("~{}/{way}", self.user(point));
         }
         if matches!(asked.rsplit('/').next(), Some("" | "." | "..")) && !destination.ends_with('/')
         {
@@ -232,10 +288,10 @@ impl Build {
         let owner = match &copy.owner {
             Owner::Kept => String::new(),
             Owner::Usual => self.user(point),
-            Owner::Named(owner) => point.expand(owner, budget)?,
+            Owner::Named(owner) => point.expand(owner, recipe)?,
         };
         let mode =
-            copy.mode.as_ref().map_or(Ok(String::new()), |mode| point.expand(mode, budget))?;
+            copy.mode.as_ref().map_or(Ok(String::new()), |mode| point.expand(mode, recipe))?;
         let mut placement =
             Placement { destination, owner, mode, unpacks: copy.unpacks, only: None };
         let (identity, files) = match &copy.files {
@@ -249,15 +305,15 @@ impl Build {
             }
             Files::Stage(earlier, patterns) => {
                 let patterns: anyhow::Result<Vec<_>> =
-                    patterns.iter().map(|it| point.expand(it, budget)).collect();
+                    patterns.iter().map(|it| point.expand(it, recipe)).collect();
                 let (from, patterns) = (ends[*earlier].clone(), patterns?);
                 (from.key.then(&patterns), Incoming::Stage(from.into(), patterns))
             }
             Files::Text(name, text) => {
-                let text = point.expand(text, budget)?;
+                let text = point.expand(text, recipe)?;
                 (Key::default().then(&(name, &text)), Incoming::Text(name.clone(), text))
             }
-            Files::Url(url) => self.download(&point.expand(url, budget)?, point.shape).await?,
+            Files::Url(url) => self.download(&point.expand(url, recipe)?, point.shape).await?,
         };
         if let Files::Within { path, .. } = &copy.files {
             placement.only = Some(Path::new(".").join(normal(path.as_ref())).display().to_string());

@@ -6,6 +6,12 @@ shopt -s dotglob nullglob
 PATH=/.roost/bin
 # It is on the root disk, so that files are moved into place and not copied.
 staging=/.roost/staging
+# The files of cache mounts stay here from step to step, until the image is made.
+caches=/.roost/caches
+# What mounting them has changed, as a script that undoes it.
+unmounts=/run/roost/unmounts
+hosts=/run/roost/hosts
+modules=/lib/modules/$(</proc/sys/kernel/osrelease)
 
 fail() {
     echo "$*" >&2
@@ -20,9 +26,76 @@ settle() {
     for group in "/sys/fs/cgroup${own#0::}"/../*/; do
         [[ $group -ef /sys/fs/cgroup${own#0::} ]] || echo 1 2>/dev/null >"$group/cgroup.kill" || true
     done
+    # shellcheck source=/dev/null
+    [[ ! -e $unmounts ]] || { source $unmounts && rm $unmounts; }
     # These are in memory, so no image and no cached step has them.
     find /run /dev/shm -xdev ! -type d ! -path '/run/roost/*' -exec rm -f {} +
+    restore_system_files
     set_defaults "$1"
+}
+
+# Puts back those of init's files that a step has replaced. Docker would cover them at each start.
+restore_system_files() {
+    local own text=''
+    if [[ ! /etc/hosts -ef $hosts ]]; then
+        [[ ! -f /etc/hosts ]] || text=$(</etc/hosts)
+        # Init keeps the machine's name up to date in this line.
+        own=$(grep -m 1 -o '^127.0.0.1 localhost [^ ]*' $hosts) || own="127.0.0.1 localhost $HOSTNAME"
+        [[ $'\n'$text$'\n' = *$'\n'"$own"[$' \n']* ]] || text=$own${text:+$'\n'}$text
+        echo "$text" >$hosts
+        ln -sf $hosts /etc/hosts
+    fi
+    [[ /etc/hostname -ef /proc/sys/kernel/hostname ]] || ln -sf /proc/sys/kernel/hostname /etc/hostname
+    [[ -L /etc/mtab ]] || ln -sf /proc/self/mounts /etc/mtab
+    [[ -f /etc/resolv.conf && $(</etc/resolv.conf) = *nameserver* ]] || set_resolver "nameserver $NAME_SERVER"
+    [[ -e $modules ]] || { mkdir -p /lib/modules && ln -s /.roost/modules "$modules"; } 2>/dev/null || true
+}
+
+set_resolver() {
+    rm -f /etc/resolv.conf
+    echo "$1" >/etc/resolv.conf
+}
+
+# Has `settle` run this command, before those that it was given earlier.
+undo_with() {
+    local earlier=''
+    [[ ! -e $unmounts ]] || earlier=$(<$unmounts)
+    printf '%s\n' "${*@Q}" "$earlier" >$unmounts
+}
+
+make_mount_point() {
+    [[ ! -d ${1:-/} ]] || return 0
+    make_mount_point "${1%/*}"
+    mkdir "$1"
+    undo_with remove_mount_point "$1"
+}
+
+remove_mount_point() {
+    rmdir "$1" 2>/dev/null || true
+}
+
+# Mounts the cache "$1" at "$2", for "$5", which is ro or rw. A new one gets the owner "$3" and the mode "$4".
+mount_cache() {
+    if [[ ! -d $caches/$1 ]]; then
+        mkdir -p "$caches/$1"
+        chown "$3" "$caches/$1"
+        chmod "$4" "$caches/$1"
+    fi
+    make_mount_point "$2"
+    mount --bind "$caches/$1" "$2"
+    undo_with umount -l "$(realpath "$2")"
+    mount --make-private "$2"
+    [[ $5 = rw ]] || mount -o remount,bind,ro "$2"
+}
+
+# A disk keeps the data of a file that is only removed.
+drop_caches() {
+    find $caches -type f -size +0 -exec shred -n 0 -z {} +
+    rm -rf $caches
+}
+
+add_user() {
+    exec /.roost/add-user
 }
 
 set_defaults() {
@@ -102,6 +175,8 @@ send() {
     local port=$1 count=0 pattern path place stage=/run/roost/sending.$$ IFS=
     shift
     mkdir "$stage"
+    # This guest's disk is not saved.
+    rm -rf $caches
     for pattern; do
         for path in /$pattern; do
             [[ -e $path ]] || fail "there is no $pattern to copy"
@@ -121,16 +196,22 @@ receive() {
     exec nc -l -p "$1" -e /.roost/archive unpack $staging "$2"
 }
 
-# Moves what the directory "$1" holds into the directory "$2", which keeps what it has besides.
+# Moves what the directory "$1" holds into the directory "$2", which keeps what it has besides. Each
+# directory that both have is added to `merged`, and its namesake to `existing`.
 merge() {
     local entry target moving=()
     for entry in "$1"/*; do
         target=$2/${entry##*/}
-        if [[ $target -ef /.roost ]]; then
+        if [[ $target -ef /.roost || $target =~ ^/(dev|proc|sys)$ ]]; then
             continue
         elif [[ -d $entry && ! -L $entry && -d $target ]]; then
+            [[ -L $target || -n ${unlisted[$entry]-} ]] || { merged+=("$entry") && existing+=("$target"); }
             merge "$entry" "$target"
             continue
+        elif [[ -L $entry && $target = /lib && ! -L /lib && -L $modules ]]; then
+            # Init has made this directory, in an image that had none.
+            rm "$modules"
+            rmdir /lib/modules /lib
         elif [[ -d $entry && (-e $target || -L $target) ]]; then
             rm "$target"
         fi
@@ -140,11 +221,45 @@ merge() {
     ((${#moving[@]} == 0)) || mv -f "${moving[@]}" "$2/"
 }
 
+# Gives each of the `existing` directories the owner and the mode of the one that was `merged` into it.
+describe_existing() {
+    local at wanted found
+    ((${#merged[@]} > 0)) || return 0
+    mapfile -t wanted < <(printf '%s\0' "${merged[@]}" | xargs -0 stat -c '%u:%g %a')
+    mapfile -t found < <(printf '%s\0' "${existing[@]}" | xargs -0 stat -c '%u:%g %a')
+    for at in "${!existing[@]}"; do
+        [[ ${wanted[at]% *} = "${found[at]% *}" ]] || chown "${wanted[at]% *}" "${existing[at]}"
+        [[ ${wanted[at]#* } = "${found[at]#* }" ]] || chmod "${wanted[at]#* }" "${existing[at]}"
+    done
+}
+
+# If `source` is a tar file, unpacks it and sets `source` to the result. The directories that it has
+# files in, and does not list, are added to `unlisted`.
+unpack() {
+    local reader path
+    for reader in zcat bzcat xzcat cat; do
+        [[ -n $({ $reader "$source" | tar -t; } 2>/dev/null | head -c 1) ]] || continue
+        mkdir "$source.unpacked"
+        # Only a directory that is not listed keeps the mode that this mask gives it.
+        $reader "$source" | { umask 765 && /.roost/archive unpack "$source.unpacked" '' && cat >/dev/null; }
+        source+=.unpacked
+        while IFS= read -r -d '' path; do unlisted[$path]=1; done < <(find "$source" -type d \( -perm 012 -o -perm 2012 \) -print0)
+        find "$source" -type d \( -perm 012 -o -perm 2012 \) -exec chmod 755 {} +
+        return
+    done
+    [[ ! $source =~ \.(tar\.zstd?|tzst)$ || $(od -An -N4 -tx1 "$source") != ' 28 b5 2f fd' ]] ||
+        fail "Roost does not unpack zstd: use gzip, bzip2 or xz for ${source##*/}, or COPY it and RUN tar"
+}
+
 # Puts what was received at the destination "$1", with any owner "$2" and any mode "$3". If "$4" is
 # true, tar files are unpacked. "$5" is the one path to take, or else each numbered directory has one.
+# That path is a template's, and E2B's rules then hold in place of Docker's.
 # A destination that begins with ~USER is in that user's home.
 place() {
-    local destination=$1 owner=$2 mode=$3 unpacks=$4 reader source sources=("$staging"/*/*)
+    local destination=$1 owner=$2 mode=$3 unpacks=$4 source sources=("$staging"/*/*)
+    local merged existing resolver=''
+    local -A unlisted=()
+    [[ ! -f /etc/resolv.conf ]] || resolver=$(</etc/resolv.conf)
     if [[ $destination =~ ^~([^/]*)(.*) ]]; then
         destination=$(home_of "${BASH_REMATCH[1]}")${BASH_REMATCH[2]}
     fi
@@ -153,24 +268,23 @@ place() {
         fail "with several sources, the destination must end in a slash"
     for source in "${sources[@]}"; do
         [[ -e $source || -L $source ]] || fail "the upload has no ${5-}"
-        for reader in zcat bzcat xzcat cat; do
-            if [[ $unpacks = true && -f $source && -n $({ $reader "$source" | tar -t; } 2>/dev/null | head -c 1) ]]; then
-                mkdir "$source.unpacked"
-                $reader "$source" | { /.roost/archive unpack "$source.unpacked" '' && cat >/dev/null; }
-                source+=.unpacked
-            fi
-        done
+        [[ $unpacks != true || ! -f $source ]] || unpack
         [[ -z $owner ]] || { look_up "$owner" && /.roost/archive chown "${ids%:*}" "${ids#*:}" "$source"; }
         [[ -z $mode || -L $source ]] || chmod -R -- "$mode" "$source"
         if [[ -d $source && ! -L $source ]]; then
             make_directory "${destination%/}" "$owner"
+            merged=() existing=()
             merge "$source" "${destination%/}"
+            [[ -n ${5-} ]] || describe_existing
         else
             make_directory "${destination%/*}" "$owner"
             mv -f "$source" "$destination"
         fi
     done
     rm -rf $staging
+    # A copied filesystem names the servers of the computer that it was made on.
+    [[ -n ${5-} || (-f /etc/resolv.conf && $(</etc/resolv.conf) = "$resolver") ]] || set_resolver "$resolver"
+    restore_system_files
 }
 
 "$@"

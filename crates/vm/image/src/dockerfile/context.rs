@@ -13,6 +13,7 @@ use anyhow::{Context as _, ensure};
 use glob::{MatchOptions, Pattern};
 use tar::{EntryType, Header};
 
+use super::read_text;
 use crate::tuning::MAX_LINKS_FOLLOWED;
 
 const WITHIN_NAMES: MatchOptions = MatchOptions {
@@ -72,9 +73,9 @@ impl Context {
         let mut rules = Vec::new();
         if let Some(file) = files.iter().find(|file| file.exists()) {
             let unusable = || format!("cannot use {}", file.display());
-            let text = fs::read_to_string(file).with_context(unusable)?;
-            let lines =
-                text.trim_start_matches('\u{feff}').lines().filter(|it| !it.starts_with('#'));
+            let text =
+                read_text(File::open(file).with_context(unusable)?).with_context(unusable)?;
+            let lines = text.lines().filter(|it| !it.starts_with('#'));
             for line in lines.map(str::trim).filter(|line| !line.is_empty()) {
                 let path = normal(line.strip_prefix('!').unwrap_or(line).trim().as_ref());
                 let pattern = pattern(&path.to_string_lossy()).with_context(unusable)?;

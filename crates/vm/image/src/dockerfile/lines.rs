@@ -33,7 +33,6 @@ impl HereDocument {
 
 /// The file's escape character, and its instructions.
 pub fn cut(text: &str, budget: &Budget) -> anyhow::Result<(char, Vec<Instruction>)> {
-    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     let (escape, mut instructions) = (escape_of(text)?, Vec::new());
     let mut lines = (1..).zip(text.lines());
     let says_something =
@@ -70,9 +69,11 @@ pub fn cut(text: &str, budget: &Budget) -> anyhow::Result<(char, Vec<Instruction
 }
 
 fn escape_of(text: &str) -> anyhow::Result<char> {
-    let mut directives =
-        text.lines().map_while(|line| line.trim().strip_prefix('#')?.split_once('='));
-    let escape = directives.find(|(name, _)| name.trim().eq_ignore_ascii_case("escape"));
+    let lines = text.lines().map_while(|line| line.trim().strip_prefix('#')?.split_once('='));
+    let lines = lines.map(|(name, value)| (name.trim().to_lowercase(), value));
+    // Any other name makes a comment, after which there are no directives.
+    let mut directives = lines.take_while(|it| matches!(&*it.0, "syntax" | "escape" | "check"));
+    let escape = directives.find(|(name, _)| name == "escape");
     match escape.map(|(_, value)| value.trim()) {
         None | Some("\\") => Ok('\\'),
         Some("`") => Ok('`'),

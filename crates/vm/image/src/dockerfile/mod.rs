@@ -6,17 +6,21 @@
 mod budget;
 pub mod context;
 mod lines;
+mod mounts;
 #[cfg(test)]
 mod tests;
+mod text;
 mod words;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use roost_types::Pairs;
 
 pub use self::budget::Budget;
 use self::lines::{HereDocument, Instruction};
+pub(crate) use self::mounts::CacheMount;
+pub use self::text::read_text;
 use self::words::Lexer;
 pub use self::words::Word;
 use crate::recipe::{Command, Copy, Effect, Files, Owner, Recipe, Source, Stage, Step};
@@ -24,21 +28,24 @@ use crate::tuning::MAX_SETTINGS_BYTES;
 
 /// Stands for the value of a variable that only the stage's image could have set.
 const UNKNOWN: &str = "\0";
+/// Every step gets these arguments, in both cases, though no `ARG` declares them.
+const PROXIES: [&str; 5] = ["HTTP_PROXY", "HTTPS_PROXY", "FTP_PROXY", "NO_PROXY", "ALL_PROXY"];
 /// Runs its argument as a file, by the interpreter that its first line names.
 const RUN_AS_FILE: &str =
     r#"file=/dev/shm/script.$$; printf %s "$1" >$file && /.roost/bin/chmod +x $file && exec $file"#;
 
 /// The stage `target`, or else the last, with the stages that it needs. `arguments` are for `ARG`.
 pub fn parse(text: &str, arguments: &Pairs, target: Option<&str>) -> anyhow::Result<Recipe> {
-    ensure!(!text.contains('\0'), "it has a zero byte; save it as UTF-8");
     let budget = &Budget::default();
-    let (escape, instructions) = lines::cut(text, budget)?;
-    let platform = [("PLATFORM", "linux/amd64"), ("OS", "linux"), ("ARCH", "amd64")];
+    let (escape, instructions) = lines::cut(&text::clean(text)?, budget)?;
+    let platform =
+        [("PLATFORM", "linux/amd64"), ("OS", "linux"), ("ARCH", "amd64"), ("VARIANT", "")];
     let for_both = |(name, value): (&str, &str)| {
         ["TARGET", "BUILD"].map(|whose| (format!("{whose}{name}"), value.to_owned()))
     };
     let globals = platform.into_iter().flat_map(for_both).collect();
-    let mut parser = Parser { escape, budget, arguments, globals, done: Vec::new(), open: None };
+    let (done, open, declared, needless) = Default::default();
+    let mut parser = Parser { escape, budget, arguments, globals, done, open, declared, needless };
     for instruction in &instructions {
         let place = || format!("line {}", instruction.line);
         parser.add(instruction).with_context(place)?;
@@ -48,7 +55,17 @@ pub fn parse(text: &str, arguments: &Pairs, target: Option<&str>) -> anyhow::Res
         let last = parser.named(target).with_context(|| format!("it has no stage {target:?}"))?;
         parser.done.truncate(last + 1);
     }
-    Ok(Recipe::of_stages(needed(parser.done.into_iter().map(|it| it.stage).collect())))
+    let (proxies, warnings) = (proxies(arguments), parser.warnings());
+    let stages = needed(parser.done.into_iter().map(|it| it.stage).collect());
+    Ok(Recipe { proxies, warnings, ..Recipe::of_stages(stages) })
+}
+
+fn proxies(arguments: &Pairs) -> Pairs {
+    let given = |name: String| {
+        let in_any_case = || Some(arguments.iter().find(|it| it.0.eq_ignore_ascii_case(&name))?.1);
+        arguments.get(&name).or_else(in_any_case).cloned().map(|value| (name, value))
+    };
+    PROXIES.iter().flat_map(|&it| [it.into(), it.to_lowercase()]).filter_map(given).collect()
 }
 
 /// Leaves out the stages that the last does not need.
@@ -68,7 +85,7 @@ fn needed(mut stages: Vec<Stage>) -> Vec<Stage> {
     stages
 }
 
-fn earlier_stages(Stage { from, steps }: &mut Stage) -> impl Iterator<Item = &mut usize> {
+fn earlier_stages(Stage { from, steps, .. }: &mut Stage) -> impl Iterator<Item = &mut usize> {
     let copied = steps.iter_mut().filter_map(|step| match &mut step.effect {
         Effect::Copy(Copy { files: Files::Stage(earlier, _), .. }) => Some(earlier),
         _ => None,
@@ -84,6 +101,10 @@ struct Parser<'a> {
     globals: Pairs,
     done: Vec<Parsed>,
     open: Option<Parsed>,
+    /// The names that any `ARG` has.
+    declared: BTreeSet<String>,
+    /// The instructions so far that a machine has no use for.
+    needless: BTreeSet<String>,
 }
 
 struct Parsed {
@@ -98,7 +119,7 @@ struct Parsed {
 impl Parsed {
     fn new(from: Source) -> Self {
         let (names, environment, arguments) = Default::default();
-        Self { names, stage: Stage { from, steps: Vec::new() }, environment, arguments }
+        Self { names, stage: Stage::new(from, Vec::new()), environment, arguments }
     }
 
     fn foresee(&self, word: &Word, budget: &Budget) -> anyhow::Result<String> {
@@ -110,10 +131,21 @@ impl Parsed {
     }
 
     fn note(&mut self, effect: &Effect, budget: &Budget) -> anyhow::Result<()> {
+        if let Effect::Run(_, mounts) = effect {
+            for options in mounts {
+                CacheMount::parse(&self.foresee(options, budget)?)?;
+            }
+        }
         let pairs = match effect {
-            Effect::Env(pairs) | Effect::Arg(pairs) => pairs,
+            Effect::Env(pairs) => pairs,
+            Effect::Arg(pairs) => {
+                for (name, word) in pairs {
+                    self.arguments.insert(name.clone(), self.foresee(word, budget)?);
+                }
+                return Ok(());
+            }
             Effect::Shell(list)
-            | Effect::Run(Command::Exec(list))
+            | Effect::Run(Command::Exec(list), _)
             | Effect::Entrypoint(Command::Exec(list))
             | Effect::Cmd(Command::Exec(list)) => return budget.spend_on(list),
             _ => return Ok(()),
@@ -121,10 +153,6 @@ impl Parsed {
         let mut values = Pairs::new();
         for (name, word) in pairs {
             values.insert(name.clone(), self.foresee(word, budget)?);
-        }
-        if matches!(effect, Effect::Arg(_)) {
-            self.arguments.extend(values);
-            return Ok(());
         }
         self.environment.extend(values);
         // The build would refuse this too, but only once it had got here.
@@ -142,8 +170,13 @@ impl Parser<'_> {
         let Instruction { keyword, arguments, documents, .. } = instruction;
         let mut words = Lexer::new(arguments, self.escape, self.budget);
         let effects = match &**keyword {
-            // A machine has no use for these.
-            "EXPOSE" | "HEALTHCHECK" | "LABEL" | "MAINTAINER" | "STOPSIGNAL" | "VOLUME" => vec![],
+            "EXPOSE" | "HEALTHCHECK" | "LABEL" | "MAINTAINER" | "STOPSIGNAL" | "VOLUME" => {
+                self.needless.insert(keyword.clone());
+                Vec::new()
+            }
+            "ARG" | "ENV" | "USER" | "WORKDIR" if arguments.starts_with("--") => {
+                bail!("{keyword} takes no flags")
+            }
             "FROM" => return self.begin_stage(words),
             "ARG" if self.open.is_none() => {
                 for (name, word) in self.declare(words)? {
@@ -162,7 +195,7 @@ impl Parser<'_> {
             }
             "ENTRYPOINT" => vec![Effect::Entrypoint(command(arguments))],
             "CMD" => vec![Effect::Cmd(command(arguments))],
-            "RUN" => vec![Effect::Run(run(words, documents)?)],
+            "RUN" => vec![run(words, documents)?],
             "COPY" | "ADD" => self.copy(keyword == "ADD", words, documents)?,
             "ONBUILD" => bail!("Roost does not support ONBUILD"),
             _ => bail!("{:?} is no instruction", crate::records::log::plain(keyword, 40)),
@@ -176,6 +209,18 @@ impl Parser<'_> {
             open.stage.steps.push(Step { text, effect, skips_cache: false });
         }
         Ok(())
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        let is_used =
+            |it: &String| self.declared.contains(it) || PROXIES.contains(&&*it.to_uppercase());
+        let unused = Vec::from_iter(self.arguments.keys().filter(|it| !is_used(it)).cloned());
+        let lists = [
+            ("a machine has no use for", Vec::from_iter(self.needless.iter().cloned())),
+            ("no ARG declares", unused),
+        ];
+        let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());
+        lists.map(|(what, names)| format!("{what} {}", names.join(", "))).collect()
     }
 
     fn with_globals(&self, word: &Word) -> anyhow::Result<String> {
@@ -207,6 +252,7 @@ impl Parser<'_> {
             (None, "scratch") => Parsed::new(Source::Scratch),
             (None, _) => Parsed::new(Source::ImageOrRegistry(image)),
         };
+        parsed.stage.is_dockers = true;
         parsed.names.push(self.done.iter().filter(|it| !it.names.is_empty()).count().to_string());
         match Vec::from_iter(words.rest.split_whitespace())[..] {
             [] => {}
@@ -229,6 +275,7 @@ impl Parser<'_> {
             let given = self.arguments.get(&name).map(Word::literal);
             let value = given.or(default).or_else(|| self.globals.get(&name).map(Word::literal));
             self.budget.spend(name.len() + value.as_ref().map_or(0, Word::bytes))?;
+            self.declared.insert(name.clone());
             match (value, &mut self.open) {
                 (Some(value), _) => declared.push((name, value)),
                 (None, Some(open)) => drop(open.arguments.entry(name).or_default()),
@@ -296,8 +343,11 @@ impl Parser<'_> {
         for path in paths {
             let pattern = open.foresee(&path, self.budget)?;
             let is_url = pattern.starts_with("https://") || pattern.starts_with("http://");
-            let is_git = pattern.split('#').next().is_some_and(|it| is_url && it.ends_with(".git"));
-            ensure!(!is_git && !pattern.starts_with("git@"), "use RUN git clone for a repository");
+            let is_git = ["git@", "git://", "ssh://"].iter().any(|it| pattern.starts_with(it))
+                || is_url
+                    && pattern.split(['#', '?']).next().is_some_and(|it| it.ends_with(".git"));
+            ensure!(!is_git, "use RUN git clone for a repository");
+            ensure!(is_add || !is_url, "use ADD for a URL");
             if is_add && is_url {
                 all.push(Files::Url(path));
                 continue;
@@ -373,16 +423,17 @@ fn command(text: &str) -> Command {
     list(text).map_or_else(|| Command::Shell(text.into()), Command::Exec)
 }
 
-fn run(mut words: Lexer, documents: &[HereDocument]) -> anyhow::Result<Command> {
-    for (name, value) in flags(&mut words)? {
+fn run(mut words: Lexer, documents: &[HereDocument]) -> anyhow::Result<Effect> {
+    let (mounts, others): (Flags, Flags) =
+        flags(&mut words)?.into_iter().partition(|(name, _)| name == "mount");
+    for (name, value) in others {
         let value = value.expand(&|_| None, words.budget)?;
-        // A cache only saves time, and a step is root in a machine of its own anyway.
-        let is_needless = match &*name {
-            "mount" => value.split(',').any(|option| option == "type=cache"),
-            "network" => value == "default" || value == "host",
-            name => name == "security",
-        };
-        ensure!(is_needless, "Roost does not support RUN --{name}={value}");
+        // A step has a machine of its own, with all its network and all its privileges.
+        let is_so = matches!(
+            (&*name, &*value),
+            ("network", "default" | "host") | ("security", "sandbox" | "insecure")
+        );
+        ensure!(is_so, "Roost does not support RUN --{name}={value}");
     }
     let command = match documents {
         [] => command(words.rest),
@@ -396,5 +447,5 @@ fn run(mut words: Lexer, documents: &[HereDocument]) -> anyhow::Result<Command> 
         }
     };
     ensure!(command != Command::Exec(Vec::new()), "RUN needs a command");
-    Ok(command)
+    Ok(Effect::Run(command, mounts.into_iter().map(|(_, options)| options).collect()))
 }

@@ -8,7 +8,7 @@ fn parsed(text: &str) -> anyhow::Result<Recipe> {
 }
 
 fn expanded(text: &str) -> anyhow::Result<String> {
-    let values = [("a", "x.tar.gz"), ("empty", "")];
+    let values = [("a", "x.tar.gz"), ("empty", ""), ("path", "/usr/[a]*"), ("top", "/usr")];
     let lookup = |name: &str| values.iter().find(|it| it.0 == name).map(|it| it.1.into());
     let budget = &Budget::default();
     Lexer::new(text, '\\', budget).whole()?.expand(&lookup, budget)
@@ -22,6 +22,14 @@ fn quotes_escapes_and_variables_are_read_as_in_docker() {
         (
             "${a#*.} ${a##*.} ${a%.*} ${a%%.*} ${a/./-} ${a//./}",
             "tar.gz gz x.tar x x-tar.gz xtargz",
+        ),
+        (
+            r"${path//\//-} ${path/$top/opt} ${a//./\/} ${a/.//} ${a/.tar}",
+            "-usr-[a]* opt/[a]* x/tar/gz x/tar.gz x.gz",
+        ),
+        (
+            r"${path%\*} ${path%%\*} ${path%[a]?} ${path##**/} ${path/\*/b}",
+            "/usr/[a] /usr/[a] /usr/ [a]* /usr/[a]b",
         ),
     ] {
         assert_eq!(expanded(text).unwrap(), expected);
@@ -45,7 +53,7 @@ fn a_run_keeps_its_here_documents_however_the_file_was_saved() {
     for text in [text.into(), format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"))] {
         let steps = parsed(&text).unwrap().stages.remove(0).steps.into_iter();
         let scripts = steps.map(|step| match step.effect {
-            Effect::Run(Command::Shell(script)) => script,
+            Effect::Run(Command::Shell(script), _) => script,
             other => panic!("{other:?}"),
         });
         assert_eq!(Vec::from_iter(scripts), expected);
@@ -83,6 +91,115 @@ fn what_cannot_be_built_is_refused_with_its_line() {
         (&doubling, "too long"),
     ] {
         let error = format!("{:#}", parsed(text).err().unwrap());
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+/// Each instruction and flag of Docker's reference, with a part of what it is read as, of the warning
+/// that it gets, or of its refusal.
+const REFERENCE: &[(&str, Result<&str, &str>)] = &[
+    ("ADD a /b", Ok("unpacks: true")),
+    ("ADD https://a/b /", Ok("Url(")),
+    ("ADD --chown=vole --chmod=750 --link a /", Ok("vole\")])), mode: Some(Word([Text(\"750")),
+    ("ADD --checksum=sha256:0 https://a/b /", Err("--checksum")),
+    ("ADD --exclude=a . /", Err("--exclude")),
+    ("ADD --from=a b /", Err("--from")),
+    ("ADD --keep-git-dir=true a /", Err("--keep-git-dir")),
+    ("ADD --unpack=false a /", Err("--unpack")),
+    ("ADD git@a:b.git /", Err("git clone")),
+    ("ADD ssh://git@a/b /", Err("git clone")),
+    ("ADD https://a/b.git#v1 /", Err("git clone")),
+    ("ADD https://a/b.git?branch=v1 /", Err("git clone")),
+    ("ARG GIVEN=no", Ok("a $b")),
+    ("ARG A=vo B=${A}le\nCOPY $B /", Ok("[\"vole\"]")),
+    (
+        "ARG TARGETPLATFORM BUILDARCH\nCOPY $TARGETPLATFORM $BUILDARCH /",
+        Ok("linux/amd64\", \"amd64"),
+    ),
+    ("ARG TARGETVARIANT", Ok("Arg([(\"TARGETVARIANT")),
+    ("CMD a b", Ok("Cmd(Shell(\"a b")),
+    ("CMD [\"a\"]", Ok("Cmd(Exec([\"a")),
+    ("COPY --from=b c /", Ok("Stage(0")),
+    ("COPY --chown=vole --chmod=u+x --link a /", Ok("vole\")])), mode: Some(Word([Text(\"u+x")),
+    ("COPY <<E /a\nvole\nE", Ok("vole")),
+    ("COPY --exclude=a . /", Err("--exclude")),
+    ("COPY --parents a/b /", Err("--parents")),
+    ("COPY https://a/b /", Err("use ADD")),
+    ("ENTRYPOINT a b", Ok("Entrypoint(Shell(\"a b")),
+    ("ENTRYPOINT [\"a\"]", Ok("Entrypoint(Exec([\"a")),
+    ("ENV A=1 B=vole", Ok("(\"B\", Word([Text(\"vole")),
+    ("ENV A b c", Ok("(\"A\", Word([Text(\"b c")),
+    ("ENV --a=b c=d", Err("no flags")),
+    ("EXPOSE 80/udp", Ok("no use for EXPOSE")),
+    ("FROM --platform=$BUILDPLATFORM b@sha256:0 AS c", Ok("b@sha256:0")),
+    ("FROM --platform=linux/arm64 b", Err("linux/amd64")),
+    ("HEALTHCHECK --interval=5s --retries=1 CMD a", Ok("no use for HEALTHCHECK")),
+    ("LABEL a=b", Ok("no use for LABEL")),
+    ("MAINTAINER a", Ok("no use for MAINTAINER")),
+    ("ONBUILD RUN a", Err("ONBUILD")),
+    ("RUN [\"a\"]", Ok("Run(Exec([\"a")),
+    ("RUN --device=a b", Err("--device")),
+    ("RUN --mount=type=cache,target=/vole,uid=$UNSET a", Ok("target=/vole")),
+    ("RUN --mount=type=cache a", Err("needs a target")),
+    ("RUN --mount=type=cache,target=/a,from=b c", Err("a stage's files")),
+    ("RUN --mount=type=cache,target=/a,size=1 b", Err("size=1")),
+    ("RUN --mount=type=cache,target=/a,mode=9 b", Err("mode=9")),
+    ("RUN --mount=target=/a b", Err("type=bind")),
+    ("RUN --mount=type=secret,id=a b", Err("type=secret")),
+    ("RUN --mount=type=ssh a", Err("type=ssh")),
+    ("RUN --mount=type=tmpfs,target=/a b", Err("type=tmpfs")),
+    ("RUN --network=host --security=insecure a", Ok("Run(Shell(\"a")),
+    ("RUN --network=none a", Err("--network=none")),
+    ("RUN --security=other a", Err("--security=other")),
+    ("SHELL [\"zsh\", \"-c\"]", Ok("Shell([\"zsh")),
+    ("SHELL zsh", Err("JSON")),
+    ("STOPSIGNAL 9", Ok("no use for STOPSIGNAL")),
+    ("USER a:b", Ok("User(Word([Text(\"a:b")),
+    ("VOLUME /a", Ok("no use for VOLUME")),
+    ("WORKDIR a b", Ok("Workdir(Word([Text(\"a b")),
+];
+
+#[test]
+fn no_instruction_or_flag_of_dockers_reference_is_dropped_in_silence() {
+    for (lines, expected) in REFERENCE {
+        let read = parsed(&format!("FROM a\n{lines}")).map(|recipe| {
+            let Stage { from, steps, .. } = recipe.stages.last().unwrap();
+            format!("{from:?} {:?} {:?}", steps.last().map(|it| &it.effect), recipe.warnings)
+        });
+        match (read.map_err(|error| format!("{error:#}")), expected) {
+            (Ok(text), Ok(part)) | (Err(text), Err(part)) if text.contains(part) => {}
+            (other, _) => panic!("{lines}: {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_directive_counts_only_before_the_first_comment() {
+    let steps =
+        |first| parsed(&format!("{first}\n# escape=`\nFROM a\nRUN b`\nRUN c")).unwrap().steps();
+    assert_eq!(["# syntax=a", "#check=skip=all", "# other=a", ""].map(steps), [1, 1, 2, 2]);
+}
+
+#[test]
+fn a_file_is_read_the_same_however_it_was_saved_or_its_encoding_is_named() {
+    let wide =
+        |text: &str, unit: fn(u16) -> [u8; 2]| Vec::from_iter(text.encode_utf16().flat_map(unit));
+    let root = tempfile::tempdir().unwrap();
+    std::fs::write(root.path().join("clé"), "").unwrap();
+    let copy = |rules: Vec<u8>| {
+        std::fs::write(root.path().join(".dockerignore"), rules).unwrap();
+        let context = Context::open(root.path(), Path::new("Dockerfile"));
+        format!("{:#}", context.and_then(|it| it.pack(&["clé".into()], Vec::new())).unwrap_err())
+    };
+    for (saved, expected) in [
+        ("\u{feff}clé\r\n".into(), "ignores it"),
+        ("# keys\rclé\r".into(), "ignores it"),
+        (wide("\u{feff}clé\r\n", u16::to_le_bytes), "ignores it"),
+        (wide("\u{feff}clé", u16::to_be_bytes), "ignores it"),
+        (wide("cl*\r\n", u16::to_le_bytes), "save it as UTF-8"),
+        (b"a\ncl\xe9".into(), "line 2 is in another encoding"),
+    ] {
+        let error = copy(saved);
         assert!(error.contains(expected), "{error}");
     }
 }

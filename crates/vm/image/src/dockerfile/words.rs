@@ -12,11 +12,12 @@ pub struct Word(Vec<Part>);
 #[derive(Clone, Debug, PartialEq)]
 enum Part {
     Text(String),
-    /// As in `${name:-operand}`.
+    /// As in `${name:-operand}`, or `${name/operand/replacement}`.
     Variable {
         name: String,
         operator: &'static str,
         operand: Word,
+        replacement: Word,
     },
 }
 
@@ -48,7 +49,9 @@ impl Word {
     pub(super) fn bytes(&self) -> usize {
         let bytes = self.0.iter().map(|part| match part {
             Part::Text(text) => text.len(),
-            Part::Variable { name, operand, .. } => name.len() + operand.bytes(),
+            Part::Variable { name, operand, replacement, .. } => {
+                name.len() + operand.bytes() + replacement.bytes()
+            }
         });
         size_of_val(&self.0[..]) + bytes.sum::<usize>()
     }
@@ -58,9 +61,9 @@ impl Word {
         for part in &self.0 {
             match part {
                 Part::Text(text) => budget.spend(text.len()).map(|()| whole.push_str(text))?,
-                Part::Variable { name, operator, operand } => {
-                    let operand = || operand.expand(lookup, budget);
-                    let value = evaluate(lookup(name), operator, operand, budget);
+                Part::Variable { name, operator, operand, replacement } => {
+                    let operands = [operand, replacement].map(|it| || it.expand(lookup, budget));
+                    let value = evaluate(lookup(name), operator, operands, budget);
                     whole.push_str(&value.with_context(|| format!("${name}"))?);
                 }
             }
@@ -72,7 +75,7 @@ impl Word {
 fn evaluate(
     value: Option<String>,
     operator: &str,
-    operand: impl Fn() -> anyhow::Result<String>,
+    [operand, replacement]: [impl Fn() -> anyhow::Result<String>; 2],
     budget: &Budget,
 ) -> anyhow::Result<String> {
     let is_set = value.as_ref().is_some_and(|it| !it.is_empty() || !operator.starts_with(':'));
@@ -85,24 +88,49 @@ fn evaluate(
         _ => {
             let operand = operand()?;
             ensure!(value.len().max(operand.len()) <= MAX_MATCHED_BYTES, "it is too long to match");
-            edit(&value, operator, &operand, budget)
+            match operator {
+                "/" => replace(&value, &operand, &replacement()?, 1, budget),
+                "//" => replace(&value, &operand, &replacement()?, usize::MAX, budget),
+                _ => trim(&value, operator, &operand, budget),
+            }
         }
     }
 }
 
-/// Removes a start or an end that matches a pattern, or replaces some text.
-fn edit(value: &str, operator: &str, operand: &str, budget: &Budget) -> anyhow::Result<String> {
-    if operator.starts_with('/') {
-        let (old, new) = operand.split_once('/').unwrap_or((operand, ""));
-        ensure!(!old.contains(['*', '?']), "Roost replaces only plain text, with no wildcard");
-        let most = if operator == "/" { 1 } else { usize::MAX };
-        budget.spend(value.matches(old).take(most).count() * new.len())?;
-        return Ok(value.replacen(old, new, most));
-    }
+/// The characters of a pattern, without its escapes, and whether each is a wildcard.
+fn characters_of(pattern: &str) -> impl Iterator<Item = (char, bool)> {
+    let mut rest = pattern.chars();
+    std::iter::from_fn(move || match rest.next()? {
+        '\\' => Some((rest.next().unwrap_or('\\'), false)),
+        character => Some((character, matches!(character, '*' | '?'))),
+    })
+}
+
+fn replace(
+    value: &str,
+    pattern: &str,
+    new: &str,
+    most: usize,
+    budget: &Budget,
+) -> anyhow::Result<String> {
+    let plain = characters_of(pattern).map(|(it, is_wildcard)| (!is_wildcard).then_some(it));
+    let old: Option<String> = plain.collect();
+    let old = old.context("Roost replaces only plain text, with no wildcard")?;
+    budget.spend(value.matches(&old).take(most).count() * new.len())?;
+    Ok(value.replacen(&old, new, most))
+}
+
+/// Removes a start or an end that matches a pattern.
+fn trim(value: &str, operator: &str, operand: &str, budget: &Budget) -> anyhow::Result<String> {
     // Each start or end of the value is tried, and a star is tried at each place in that.
     let places = if operand.contains('*') { value.len() / 2 + 1 } else { 1 };
     budget.spend(value.len() * places * operand.len() / COMPARISONS_PER_BYTE)?;
-    let pattern = glob::Pattern::new(operand)?;
+    // Unlike `glob`, Docker gives no meaning to brackets or to two stars.
+    let mut pieces = Vec::from_iter(characters_of(operand).map(|(it, is_wildcard)| {
+        if is_wildcard { it.into() } else { glob::Pattern::escape(&it.to_string()) }
+    }));
+    pieces.dedup_by(|a, b| a == "*" && b == "*");
+    let pattern = glob::Pattern::new(&pieces.concat())?;
     let halves = (0..=value.len()).filter_map(|at| value.split_at_checked(at));
     let cuts = halves
         .map(|(start, end)| if operator.starts_with('#') { (start, end) } else { (end, start) });
@@ -128,13 +156,15 @@ pub struct Lexer<'a> {
     pub rest: &'a str,
     escape: char,
     depth: usize,
+    /// In a pattern, a wildcard keeps its escape.
+    is_in_pattern: bool,
     /// It pays for each word that is read.
     pub budget: &'a Budget,
 }
 
 impl<'a> Lexer<'a> {
     pub fn new(text: &'a str, escape: char, budget: &'a Budget) -> Self {
-        Self { rest: text, escape, depth: 0, budget }
+        Self { rest: text, escape, depth: 0, is_in_pattern: false, budget }
     }
 
     /// Skips white space, and says whether a word follows.
@@ -187,7 +217,11 @@ impl<'a> Lexer<'a> {
         while let Some(character) = self.next_unless(ends) {
             match (character, quoting) {
                 _ if character == escape => {
-                    word.push(self.next_unless(&needs_no_escape).unwrap_or(escape));
+                    let escaped = self.next_unless(&needs_no_escape);
+                    if self.is_in_pattern && escaped.is_some() {
+                        word.push('\\');
+                    }
+                    word.push(escaped.unwrap_or(escape));
                 }
                 ('\'', Quoting::Outside) => {
                     word.0.push(Part::Text(self.plain(|it| it == '\'').into()));
@@ -214,15 +248,22 @@ impl<'a> Lexer<'a> {
             return Ok(Part::Text("$".into()));
         }
         if !is_braced || self.take("}") {
-            return Ok(Part::Variable { name, operator: "", operand: Word::default() });
+            let (operator, operand, replacement) = Default::default();
+            return Ok(Part::Variable { name, operator, operand, replacement });
         }
         let unclosed = || format!("${{{name} lacks its closing brace");
         let operator = OPERATORS.into_iter().find(|it| self.take(it)).with_context(unclosed)?;
         self.depth += 1;
         ensure!(self.depth <= MAX_WORD_DEPTH, "variables may be nested {MAX_WORD_DEPTH} deep");
-        let operand = self.read(Quoting::Outside, &|it| it == '}')?;
+        let was_in_pattern = self.is_in_pattern;
+        self.is_in_pattern |= operator.starts_with(['#', '%', '/']);
+        let ends = |it| it == '}' || it == '/' && operator.starts_with('/');
+        let operand = self.read(Quoting::Outside, &ends)?;
+        self.is_in_pattern = was_in_pattern;
+        self.take("/");
+        let replacement = self.read(Quoting::Outside, &|it| it == '}')?;
         self.depth -= 1;
         ensure!(self.take("}"), unclosed());
-        Ok(Part::Variable { name, operator, operand })
+        Ok(Part::Variable { name, operator, operand, replacement })
     }
 }

@@ -5,12 +5,11 @@ use std::io::{BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use oci_spec::image::{
-    Arch, Descriptor, ImageConfiguration, ImageIndex, ImageManifest, MediaType, Os,
-};
+use oci_spec::image::{Arch, Descriptor, ImageIndex, ImageManifest, MediaType, Os};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::Configuration;
 use super::streams::{Allowance, Checked, Extent, Spool};
 use crate::tuning::{MAX_ARCHIVE_MEMBERS, MAX_IMAGE_PATH_BYTES, MAX_TEXT_BYTES};
 use roost_agent::archive::members::{BLOCK_BYTES, Members};
@@ -30,7 +29,7 @@ pub struct Archive {
 }
 
 pub struct Image {
-    pub configuration: ImageConfiguration,
+    pub configuration: Configuration,
     /// Their names in the archive, from the lowest up.
     pub layers: Vec<String>,
 }
@@ -129,7 +128,7 @@ impl Archive {
         if images.is_empty() && self.has(OCI_MARKER) {
             images = self.runnable(self.indexed(&mut others)?, &mut others)?;
         }
-        let is_baseline = |it: &Image| is_baseline(it.configuration.variant().as_deref());
+        let is_baseline = |it: &Image| is_baseline(it.configuration.variant.as_deref());
         if images.iter().any(is_baseline) {
             images.retain(is_baseline);
         }
@@ -152,8 +151,8 @@ impl Archive {
         for (config, layers) in
             BTreeMap::from_iter(listed.into_iter().map(|it| (it.config, it.layers)))
         {
-            let configuration: ImageConfiguration = self.json(&config)?;
-            if can_run(configuration.os(), configuration.architecture(), others) {
+            let configuration: Configuration = self.json(&config)?;
+            if can_run(&configuration.os, &configuration.architecture, others) {
                 images.push(Image { configuration, layers: layers.unwrap_or_default() });
             }
         }

@@ -84,12 +84,14 @@ impl Layers {
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(()) };
         if let Some(hidden) = name.as_bytes().strip_prefix(WHITEOUT) {
             ensure!(!matches!(hidden, b"" | b"." | b".."), "this whiteout names no file");
-            // No link is followed: a directory that became one may still list what it lost.
-            if name.as_bytes() == OPAQUE {
-                self.remove(parent, |path, name, layer| path != parent && name.layer < layer);
-            } else {
-                self.remove(&parent.join(as_path(hidden)), |_, name, layer| name.layer < layer);
-            }
+            let is_opaque = name.as_bytes() == OPAQUE;
+            let top = if is_opaque { parent.into() } else { parent.join(as_path(hidden)) };
+            // This layer's own links are not followed: a directory that became one may still list what it lost.
+            let above = self.resolve_below(self.layer, top.parent().unwrap_or(&top))?;
+            let top = above.join(top.file_name().unwrap_or_default());
+            self.remove(&top, |path, name, layer| {
+                name.layer < layer && !(is_opaque && path == top)
+            });
             return Ok(());
         }
         let inode = if member.header.entry_type().is_hard_link() {
@@ -152,6 +154,11 @@ impl Layers {
 
     /// Follows the symbolic links in `path` as the guest would, and so never out of the root.
     fn resolve(&self, path: &Path) -> anyhow::Result<PathBuf> {
+        self.resolve_below(usize::MAX, path)
+    }
+
+    /// The same, for only the links of the layers below `layer`.
+    fn resolve_below(&self, layer: usize, path: &Path) -> anyhow::Result<PathBuf> {
         let (mut reached, mut followed) = (PathBuf::new(), 0);
         let mut rest = Vec::from_iter(path.components().rev());
         while let Some(component) = rest.pop() {
@@ -160,7 +167,8 @@ impl Layers {
                 Component::ParentDir => drop(reached.pop()),
                 Component::Normal(name) => {
                     reached.push(name);
-                    let inode = self.tree.get(&reached).map(|name| &name.inode);
+                    let inode =
+                        self.tree.get(&reached).filter(|it| it.layer < layer).map(|it| &it.inode);
                     if let Some(link) = inode.filter(|inode| inode.kind.is_symlink()) {
                         followed += 1;
                         ensure!(followed <= MAX_LINKS_FOLLOWED, "its links go round in a loop");

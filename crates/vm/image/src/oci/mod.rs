@@ -15,9 +15,10 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use oci_spec::image::{Config, ImageConfiguration};
+use oci_spec::image::{Arch, Config, Os, RootFs};
 use roost_init::accounts::Accounts;
 use roost_init::defaults::Defaults;
+use serde::Deserialize;
 
 use self::archive::Archive;
 pub use self::archive::{can_run, is_baseline};
@@ -26,6 +27,26 @@ pub use self::streams::{Allowance, Limited};
 
 /// The name of an image's configuration among its downloaded layers.
 pub const CONFIGURATION: &str = "configuration.json";
+
+/// As much of an image's configuration as Roost uses.
+#[derive(Deserialize)]
+pub struct Configuration {
+    os: Os,
+    architecture: Arch,
+    variant: Option<String>,
+    rootfs: RootFs,
+    config: Option<Settings>,
+}
+
+/// OCI's settings, and those that only Docker writes.
+#[derive(Clone, Default, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Settings {
+    #[serde(flatten)]
+    config: Config,
+    shell: Option<Vec<String>>,
+    on_build: Option<Vec<String>>,
+}
 
 /// If the uncompressed tar file `input` holds a container image, writes its files to `output` and
 /// returns its settings. They must fit a disk of `disk_bytes`. This blocks.
@@ -59,13 +80,13 @@ pub fn flatten_layers(
 }
 
 fn merge(
-    configuration: &ImageConfiguration,
+    configuration: &Configuration,
     each: impl ExactSizeIterator<Item = anyhow::Result<impl Read>>,
     output: impl Write,
     disk_bytes: u64,
     scratch: &Path,
 ) -> anyhow::Result<Defaults> {
-    let digests = configuration.rootfs().diff_ids();
+    let digests = configuration.rootfs.diff_ids();
     let (count, listed) = (each.len(), digests.len());
     ensure!(count == listed, "it has {count} layer(s), but its configuration lists {listed}");
     let mut layers = Layers::new(disk_bytes, scratch)?;
@@ -74,7 +95,7 @@ fn merge(
         applied.with_context(|| format!("layer {} of {count}", index + 1))?;
     }
 
-    let defaults = defaults(&configuration.config().clone().unwrap_or_default())?;
+    let defaults = defaults(configuration.config.clone().unwrap_or_default())?;
     if let Some(user) = &defaults.user {
         let (passwd, group) = (layers.text("etc/passwd")?, layers.text("etc/group")?);
         let accounts = Accounts::new(passwd, group, Some(user.clone()));
@@ -84,7 +105,12 @@ fn merge(
     Ok(defaults)
 }
 
-fn defaults(config: &Config) -> anyhow::Result<Defaults> {
+/// As in Docker, an entrypoint of one empty word is none.
+pub fn entrypoint(words: Vec<String>) -> Vec<String> {
+    if words == [""] { Vec::new() } else { words }
+}
+
+fn defaults(Settings { config, shell, on_build }: Settings) -> anyhow::Result<Defaults> {
     let given = |text: &Option<String>| text.clone().filter(|text| !text.is_empty());
     let variables = config.env().iter().flatten();
     let mut texts = variables.clone().chain(config.working_dir()).chain(config.user());
@@ -95,7 +121,9 @@ fn defaults(config: &Config) -> anyhow::Result<Defaults> {
         environment: pairs.map(|(name, value)| (name.into(), value.into())).collect(),
         directory: given(config.working_dir()).map(|path| Path::new("/").join(path)),
         user: given(config.user()),
-        entrypoint: config.entrypoint().clone().unwrap_or_default(),
+        entrypoint: entrypoint(config.entrypoint().clone().unwrap_or_default()),
         command: config.cmd().clone().unwrap_or_default(),
+        shell: shell.unwrap_or_default(),
+        has_triggers: on_build.is_some_and(|it| !it.is_empty()),
     })
 }

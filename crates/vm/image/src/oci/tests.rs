@@ -168,6 +168,10 @@ fn a_whiteout_removes_only_what_lower_layers_have() {
         ("d/old=1 d/e/old=1 x=1 | d/e/new=2 d/.wh..wh..opq d/z=2", "d/ d/e/ d/e/new=2 d/z=2 x=1"),
         ("d/old=1 | d/.wh..wh..opq", "d/"),
         ("a=1 | b=2 .wh..wh..opq", "b=2"),
+        ("d/a=1 d/b=1 l->d | l/.wh.a", "d/ d/b=1 l->d"),
+        ("d/e/a=1 l->/d | l/e/.wh..wh..opq", "d/ d/e/ l->/d"),
+        ("d/a=1 l->d | l/.wh..wh..opq l/", "d/ d/a=1 l/"),
+        ("d/a=1 l->d | .wh.l", "d/ d/a=1"),
     ] {
         assert_eq!(stack(layers).words(), expected, "{layers}");
     }
@@ -361,6 +365,12 @@ fn an_images_env_workdir_and_user_are_taken_and_an_unknown_user_is_refused() {
     };
     assert_eq!(defaults(config), expected);
     assert_eq!(defaults(json!({"Env": null, "WorkingDir": "", "User": ""})), Defaults::default());
+    assert_eq!(defaults(json!({"Entrypoint": [""], "OnBuild": []})), Defaults::default());
+    let dockers = json!({"Shell": ["zsh"], "OnBuild": ["RUN a"], "ExposedPorts": {"1/tcp": {}}, "Volumes": null});
+    assert_eq!(
+        defaults(dockers),
+        Defaults { shell: vec!["zsh".into()], has_triggers: true, ..Defaults::default() }
+    );
     saved(json!({"User": "ghost"})).is_refused("its USER, \"ghost\", is not among its accounts");
     saved(json!({"Env": ["A=\u{0}"]})).is_refused("zero byte");
 }

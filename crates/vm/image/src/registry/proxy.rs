@@ -73,7 +73,9 @@ impl Rules {
         ensure!(is_allowed || has_tls, "plain HTTP to {server} is not allowed, {hint}");
         let addresses = tokio::net::lookup_host(server).await;
         let mut failure = None;
-        for address in addresses.with_context(|| format!("cannot find {server}")).map_err(passing)? {
+        for address in
+            addresses.with_context(|| format!("cannot find {server}")).map_err(passing)?
+        {
             if is_allowed || matches!(address, SocketAddr::V4(to) if self.outbound.allows(to).await)
             {
                 let connected = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address));
@@ -187,7 +189,10 @@ impl Shared {
         self.spawn(connection);
         *request.uri_mut() = uri.path_and_query().map_or("/", |it| it.as_str()).parse()?;
         let answer = sender.send_request(request).await;
-        Ok(answer.with_context(|| format!("{server} gave no answer")).map_err(passing)?.map(Either::Left))
+        Ok(answer
+            .with_context(|| format!("{server} gave no answer"))
+            .map_err(passing)?
+            .map(Either::Left))
     }
 
     fn note_received(&self, bytes: &[u8]) {

@@ -102,8 +102,7 @@ impl Workshop {
     }
 
     pub(super) async fn give_up_bids(&self, build: &BuildRecord) -> Result<()> {
-        let (names, remove) =
-            (build.order.names(), |it: &mut Bids| it.retain(|it| it != build.id));
+        let (names, remove) = (build.order.names(), |it: &mut Bids| it.retain(|it| it != build.id));
         let changes = names.iter().map(|name| self.records.change_bids(name, remove));
         try_join_all(Vec::from_iter(changes)).await.map(drop)
     }

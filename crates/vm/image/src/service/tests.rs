@@ -254,11 +254,14 @@ async fn an_earlier_build_gets_the_names_that_no_later_build_has_taken() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_overtaken_build_is_ready_only_once_its_name_has_the_later_image_and_a_delete_stops_it() {
+async fn an_overtaken_build_is_ready_only_once_its_name_has_the_later_image_and_a_delete_stops_it()
+{
     let [host, paused] = hosts();
-    let begin = async |time| host.begin(host.order(order(true)).await.unwrap(), time).await.unwrap();
+    let begin =
+        async |time| host.begin(host.order(order(true)).await.unwrap(), time).await.unwrap();
     let (quick, slow) = (begin(MOMENT).await, begin(SWEEP_INTERVAL).await);
-    let later = paused.shop.take_order(&paused.order(order(true)).await.unwrap()).await.unwrap().0.id;
+    let later =
+        paused.shop.take_order(&paused.order(order(true)).await.unwrap()).await.unwrap().0.id;
     paused.shop.records.change_bids(&app(), |bids| bids.overtake(later)).await.unwrap();
     sleep(2 * MOMENT).await;
     assert!(host.read(quick).await.unwrap().phase.is_under_way());

@@ -23,6 +23,7 @@ mod kvm;
 mod limits;
 mod projects;
 mod reboot;
+mod recipes;
 mod service;
 mod shortage;
 mod silent_clients;

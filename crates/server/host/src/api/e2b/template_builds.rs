@@ -10,9 +10,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use http::header::HOST;
 use http::{HeaderMap, StatusCode, Uri};
 use roost_image::dockerfile::{Budget, Word};
-use roost_image::recipe::{
-    Copy, Effect, Files, Owner, Recipe, Sizes, Source, Stage, Start, Step, base,
-};
+use roost_image::recipe::{Copy, Effect, Files, Owner, Recipe, Sizes, Source, Start, Step, base};
 use roost_image::{KEEP_RECORDS_FOR, Line, Phase, Title, Uuid};
 use roost_node::Node;
 use roost_types::{Code, Name, Result};
@@ -39,6 +37,10 @@ pub struct NewBuild {
     cpu_count: Option<u32>,
     #[serde(rename = "memoryMB")]
     memory_mib: Option<u32>,
+    /// A sandbox may have any sizes, whatever its template, so these two are only checked.
+    max_cpu_count: Option<u32>,
+    #[serde(rename = "maxMemoryMB")]
+    max_memory_mib: Option<u32>,
     min_free_disk_mb: Option<u32>,
 }
 
@@ -48,6 +50,10 @@ pub async fn order(
     Input(new): Input<NewBuild>,
 ) -> Reply<(StatusCode, Json<Value>)> {
     let name = new.name.or(new.alias).ok_or_else(|| bad("a template needs a name"))?;
+    let ranges = [new.cpu_count.zip(new.max_cpu_count), new.memory_mib.zip(new.max_memory_mib)];
+    if ranges.into_iter().flatten().any(|(usual, most)| most < usual) {
+        return Err(bad("maxCpuCount and maxMemoryMB must be at least cpuCount and memoryMB"));
+    }
     let (title, mut tags) = (Title::parse(&name)?, new.tags.unwrap_or_default());
     if name.contains(':') || tags.is_empty() {
         tags.push(title.tag.clone());
@@ -202,9 +208,10 @@ impl TemplateStep {
     fn into_step(self, budget: &Budget) -> Result<Step> {
         let (kind, arguments) = (self.r#type.to_ascii_uppercase(), self.args.unwrap_or_default());
         let given = |index: usize| arguments.get(index).filter(|it| !it.is_empty()).cloned();
-        // A value that a shell could not read is meant as it is.
+        // A value that a shell could not read is meant as it is, and so are two backslashes.
         let value = |text: &String| {
-            Word::with_variables(text, budget).unwrap_or_else(|_| Word::literal(text))
+            Word::with_variables(&text.replace(r"\\", r"\\\\"), budget)
+                .unwrap_or_else(|_| Word::literal(text))
         };
         let pairs = || {
             arguments
@@ -283,9 +290,7 @@ impl Template {
     fn into_recipe(self, from: Source) -> Result<Recipe> {
         let (steps, budget) = (self.steps.into_iter().flatten(), Budget::default());
         let steps = steps.map(|step| step.into_step(&budget)).collect::<Result<_>>()?;
-        let inherits_start = matches!(from, Source::Image(_));
-        let mut recipe =
-            Recipe { inherits_start, ..Recipe::of_stages(vec![Stage { from, steps }]) };
+        let mut recipe = Recipe::of_template(from, steps);
         match self.from_image_registry {
             Some(Registry::Plain { username, password }) => recipe.log_in(None, username, password),
             Some(Registry::Gcp { service_account_json }) => {
@@ -299,7 +304,7 @@ impl Template {
         let [script, check] =
             [self.start_cmd, self.ready_cmd].map(|it| it.filter(|it| !it.is_empty()));
         let start = (script.is_some() || check.is_some()).then_some(Start { script, check });
-        Ok(Recipe { start, user: "user", skips_cache: self.force == Some(true), ..recipe })
+        Ok(Recipe { start, skips_cache: self.force == Some(true), ..recipe })
     }
 }
 
@@ -309,6 +314,7 @@ pub async fn start(
     InPath((_template, id)): InPath<(String, Uuid)>,
     Input(template): LongInput<Template>,
 ) -> Reply<StatusCode> {
+    api.refuse_builds_if_leaving()?;
     let (builds, source) = (api.builds(&call.node), template.source(&call.node).await?);
     let recipe = call.node.off_thread(move |_| template.into_recipe(source)).await??;
     call.node.check_storage(call.node.project()).await?;
@@ -353,3 +359,6 @@ pub async fn status(
     }
     Ok(Json(answer))
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,125 @@
+//! A Dockerfile gives the image that Docker's reference says it does.
+
+use tokio::process::Command;
+
+use super::*;
+use crate::harness::processes::fails;
+
+/// A fleet, and a directory `context` that the shell script `fill` has filled.
+async fn lab_with_context(fill: &str) -> Lab {
+    let lab = Lab::with_linux(1).await;
+    let fill = format!("set -e; umask 022; mkdir context; cd context; {fill}");
+    succeeds(Command::new("sh").args(["-c", &fill]).current_dir(lab.dir())).await;
+    lab
+}
+
+/// The command that builds `app` from no files, with BusyBox on its `PATH`, and then these `steps`.
+fn build(lab: &Lab, steps: &str, flags: &str) -> Command {
+    let text = format!("FROM scratch AS empty\nENV PATH=/.roost/bin\n{steps}");
+    std::fs::write(lab.dir().join("Dockerfile"), text).unwrap();
+    let sizes = "--memory-mib 128 --disk-mib 300";
+    lab.cli(&format!("image build app --replace -f Dockerfile context {sizes} {flags}"))
+}
+
+/// Builds `app`, and makes the machine `vole` of it. Returns the build's log.
+async fn build_vole(lab: &Lab, steps: &str, flags: &str) -> String {
+    let built = build(lab, steps, flags).output().await.unwrap();
+    let log = String::from_utf8_lossy(&built.stderr).into_owned();
+    assert!(built.status.success(), "{log}");
+    succeeds(&mut lab.cli("create vole --image app")).await;
+    log
+}
+
+async fn assert_shows(lab: &Lab, table: &[(&str, &str)]) {
+    for (script, expected) in table {
+        assert_eq!(lab.sh("vole", &format!("echo $({script})")).await, *expected, "{script}");
+    }
+}
+
+const RUNS: &str = r#"
+ARG A=1 B=$A$A ID=5
+SHELL ["/.roost/bin/bash", "-ec"]
+RUN ! grep -e user -e 1000 /etc/passwd /etc/group && echo app:x:1000:1000::/:/bin/sh >>/etc/passwd
+WORKDIR /build
+RUN echo $B $http_proxy $HTTP_PROXY >/seen && mkdir -p /opt/c && touch /opt/c/own && rmdir /build
+RUN --mount=type=cache,target=/opt/c,uid=$ID,gid=6,mode=0700 --mount=type=cache,dst=new/deep \
+    [ ! -e /opt/c/own ]; [ "$(stat -c %u:%g:%a /opt/c)" = 5:6:700 ]; echo se$((1))cret >/opt/c/key; \
+    touch new/deep/file; sync
+RUN --mount=type=cache,id=/opt/c,target=/other,uid=5,gid=6,mode=700,ro,sharing=locked \
+    --network=default --security=insecure [ -s /other/key ] && ! touch /other/key
+RUN rmdir /build
+WORKDIR /
+EXPOSE 80
+ENTRYPOINT [""]
+CMD echo ${BASH_VERSION:+ran}
+"#;
+
+#[tokio::test]
+async fn steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should() {
+    let lab = lab_with_context("true").await;
+    let log = build_vole(&lab, RUNS, "--build-arg http_proxy=first --build-arg TYPO=1").await;
+    assert!(log.contains("no use for EXPOSE") && log.contains("no ARG declares TYPO"), "{log}");
+    let table = [
+        ("cat /seen; printenv http_proxy", "11 first first"),
+        ("id -un; id -u; id -u app; stat -c %U /home/user", "user 1001 1000 user"),
+        ("ls -d /opt/c/* /build /other /.roost/caches 2>/dev/null", "/opt/c/own"),
+        ("/.roost/entrypoint", "ran"),
+    ];
+    assert_shows(&lab, &table).await;
+    let mut search = lab.cli("exec vole --user root -- sh -c");
+    succeeds(search.arg("! strings /dev/vda | grep -F se$((1))cret")).await;
+
+    succeeds(&mut lab.cli("rm vole")).await;
+    build_vole(&lab, RUNS, "--build-arg http_proxy=second").await;
+    assert_shows(&lab, &table).await;
+}
+
+const FILL: &str = "mkdir -p tree/web tree/keys root/etc root/usr/lib root/tmp root/srv
+    touch tree/web/a root/etc/hostname root/tmp/a; chmod 700 tree/keys; chmod 750 root/srv
+    echo 127.0.0.9 mine >root/etc/hosts; echo nameserver 127.0.0.53 >root/etc/resolv.conf
+    ln -s usr/lib root/lib; tar -C root --owner 7 --group 8 -czf root.tgz etc usr lib srv tmp/a
+    printf '\\050\\265\\057\\375' >root.tar.zst";
+
+const COPIES: &str = "
+RUN mkdir -p /app/web /app/keys /srv
+ADD root.tgz /
+ADD root.tgz /second
+COPY --chown=user:user --link tree /app
+";
+
+#[tokio::test]
+async fn a_copy_describes_the_directories_that_it_lists_and_leaves_the_machine_its_names() {
+    let lab = lab_with_context(FILL).await;
+    build_vole(&lab, COPIES, "").await;
+    let table = [
+        ("stat -c %U:%a /app /app/web /app/keys", "root:755 user:755 user:700"),
+        ("stat -c %u:%a /srv /tmp /second/tmp", "7:750 0:1777 0:755"),
+        ("cat /etc/hostname /etc/hosts", "vole 127.0.0.1 localhost vole 127.0.0.9 mine"),
+        ("grep -c nameserver /etc/resolv.conf; grep -c 127.0.0.53 /etc/resolv.conf", "1 0"),
+        ("readlink /lib; readlink /lib/modules/*", "usr/lib /.roost/modules"),
+    ];
+    assert_shows(&lab, &table).await;
+    let complaint = fails(&mut build(&lab, "ADD root.tar.zst /", "")).await;
+    assert!(complaint.contains("does not unpack zstd"), "{complaint}");
+}
+
+/// Makes the output of `docker save` for two images with no files.
+const SAVE: &str = r#"echo '[{"Config": "c.json", "Layers": []}]' >manifest.json
+    save() {
+        echo '{"os": "linux", "architecture": "amd64", "rootfs": {"type": "layers", "diff_ids": []},
+            "config": '"$2}" >c.json && tar -cf "../$1.tar" manifest.json c.json
+    }
+    save shelled '{"Shell": ["/.roost/bin/env", "WORD=vole", "/.roost/bin/sh", "-c"]}'
+    save triggered '{"OnBuild": ["RUN make"]}'"#;
+
+#[tokio::test]
+async fn a_dockerfile_gets_the_shell_of_its_image_and_refuses_its_triggers() {
+    let lab = lab_with_context(SAVE).await;
+    for name in ["shelled", "triggered"] {
+        let import = format!("image import {name} {name}.tar --memory-mib 128 --disk-mib 200");
+        succeeds(&mut lab.cli(&import)).await;
+    }
+    succeeds(&mut build(&lab, "FROM shelled\nRUN [ $WORD = vole ]", "")).await;
+    let complaint = fails(&mut build(&lab, "FROM triggered\nRUN true", "")).await;
+    assert!(complaint.contains("has ONBUILD"), "{complaint}");
+}
