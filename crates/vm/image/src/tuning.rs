@@ -125,6 +125,8 @@ pub const BUILD_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 /// How often a build's record is written: while its log grows, and while it does not.
 pub const LOG_INTERVAL: Duration = Duration::from_secs(1);
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
+/// How many of those writes may await their answers.
+pub const HEARTBEATS_AT_ONCE: usize = 8;
 /// A build has lost its host if its record has not been written for this long, though it could be.
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(20);
 /// After this much of that, another host begins to watch. If the build is naming its image, that host
@@ -164,6 +166,11 @@ pub const MAX_CACHED_STEPS: usize = 2000;
 pub const MAX_CACHED_BYTES: u64 = 100 << 30;
 
 const _: () = assert!(is_shorter(HEARTBEAT_INTERVAL.saturating_mul(5), SILENCE_LIMIT));
+// Writes that hang never hold the next one up.
+const _: () = assert!(is_shorter(
+    SILENCE_LIMIT,
+    HEARTBEAT_INTERVAL.saturating_mul(HEARTBEATS_AT_ONCE as u32)
+));
 // An upload that is said to be there must last for a whole build.
 const _: () = assert!(is_shorter(BUILD_TIMEOUT.saturating_mul(2), KEEP_RECORDS_FOR));
 const _: () = assert!(is_shorter(SWEEP_INTERVAL, roost_fence::tuning::LONGEST_MOVE_OF_A_NAME));

@@ -236,8 +236,8 @@ impl Builds {
         let bided = async {
             self.keep_project_of(&record).await?;
             self.become_latest(&record).await
-        }
-        .await;
+        };
+        let bided = self.shop.kept_alive(record.id, bided).await;
         let log = Arc::new(Log::new(record.id, self.shop.records.clone()));
         let work = match bided.clone() {
             Ok(()) => work(log.clone()),

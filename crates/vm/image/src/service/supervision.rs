@@ -7,16 +7,20 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use futures::future::try_join_all;
+use futures::future::{pending, ready, try_join_all};
+use futures::{FutureExt, StreamExt, stream};
 use roost_node::{Node, ProjectLife};
 use roost_types::{Code, Result};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
 use crate::build::start_of_hidden;
 use crate::records::log::{Log, plain};
 use crate::records::{BuildRecord, Failure, Order, Phase};
-use crate::tuning::{BUILD_TIMEOUT, HEARTBEAT_INTERVAL, LOG_INTERVAL, MAX_LINE_BYTES};
+use crate::tuning::{
+    BUILD_TIMEOUT, HEARTBEAT_INTERVAL, HEARTBEATS_AT_ONCE, LOG_INTERVAL, MAX_LINE_BYTES,
+    SILENCE_LIMIT,
+};
 use crate::workshop::{Stored, Workshop, may_pass};
 
 impl Workshop {
@@ -68,9 +72,11 @@ impl Workshop {
         work: impl Future<Output = anyhow::Result<Stored>>,
     ) -> Result<BuildRecord> {
         let late = || format!("it took over {} hours", BUILD_TIMEOUT.as_secs() / 3600);
+        let stopped = || anyhow::anyhow!("it was stopped");
         let outcome = tokio::select! {
             outcome = timeout(BUILD_TIMEOUT, work) => outcome.ok().with_context(late),
-            () = self.keep_alive(id, Some(log)) => Err(anyhow::anyhow!("it was stopped")),
+            () = self.keep_alive(id, Some(log)) => Err(stopped()),
+            () = self.keep_storing(id, log) => Err(stopped()),
         };
         let was_cut_short = outcome.is_err();
         let phase = match outcome.flatten() {
@@ -91,8 +97,11 @@ impl Workshop {
             }
             is_building
         };
-        self.retried(|| log.store()).await?;
-        let record = self.conclude(self.retried(|| self.records.update(id, &end)).await?.0).await?;
+        let write_end = async {
+            self.retried(|| log.store()).await?;
+            self.retried(|| self.records.update(id, &end)).await
+        };
+        let record = self.conclude(self.kept_alive(id, write_end).await?.0).await?;
         // Work that was cut short may have writes on their way, so the sweep tidies once more.
         if !was_cut_short {
             self.records.delete(&[format!("untidy/{id}")]).await?;
@@ -100,28 +109,45 @@ impl Workshop {
         Ok(record)
     }
 
-    /// Writes a build's record, and its log, until that says that the build has ended.
+    /// Writes a build's record until that says that the build has ended. No write waits for the one before
+    /// it, since a call that an outage has swallowed may hang for long after the outage.
     async fn keep_alive(&self, id: Uuid, log: Option<&Log>) {
-        let mut written_at = Instant::now();
+        let ticks = stream::repeat(HEARTBEAT_INTERVAL).then(sleep);
+        let beats = ticks.map(|()| timeout(SILENCE_LIMIT, self.renew(id, log)));
+        beats.buffer_unordered(HEARTBEATS_AT_ONCE).any(|goes_on| ready(goes_on == Ok(false))).await;
+    }
+
+    /// Does `work`, and keeps a build's record alive meanwhile.
+    pub(super) async fn kept_alive<T>(&self, id: Uuid, work: impl Future<Output = T>) -> T {
+        tokio::select! {
+            done = work => done,
+            never = self.keep_alive(id, None).then(|()| pending()) => never,
+        }
+    }
+
+    /// Stores a build's log until its record says that the build has ended.
+    async fn keep_storing(&self, id: Uuid, log: &Log) {
         loop {
             sleep(LOG_INTERVAL).await;
-            if let Some(log) = log.filter(|log| log.has_news()) {
+            if log.has_news() {
                 // The lines are kept for the next time.
                 let _ = log.store().await;
-            } else if written_at.elapsed() < HEARTBEAT_INTERVAL {
-                continue;
-            }
-            let renew = |record: &mut BuildRecord| {
-                record.builder = self.node.as_ref().map(Node::builder_id);
-                log.inspect(|log| record.log_ends = log.ends());
-                record.phase.is_under_way()
-            };
-            match self.records.update(id, renew).await {
-                Ok((_, true)) => written_at = Instant::now(),
-                Err(error) if error.code.is_retryable() => {}
-                Ok((_, false)) | Err(_) => return,
+                if !self.renew(id, Some(log)).await {
+                    return;
+                }
             }
         }
+    }
+
+    /// Writes a build's record once, and says whether the build may go on.
+    async fn renew(&self, id: Uuid, log: Option<&Log>) -> bool {
+        let renew = |record: &mut BuildRecord| {
+            record.builder = self.node.as_ref().map(Node::builder_id);
+            log.inspect(|log| record.log_ends = log.ends());
+            record.phase.is_under_way()
+        };
+        let renewed = self.records.update(id, renew).await;
+        renewed.map_or_else(|error| error.code.is_retryable(), |(_, is_under_way)| is_under_way)
     }
 
     /// Does all that is left once a build is past [`Phase::Building`].
