@@ -19,6 +19,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use roost_driver::panics::contain_call_async;
 use roost_fence::image::NotBegun;
 use roost_fence::record::Image;
 use roost_node::{FairLimit, Node};
@@ -221,7 +222,19 @@ impl Builds {
         }
     }
 
+    /// A caller that goes away leaves no build that this host has taken, and is not at work on.
     async fn launch(
+        &self,
+        waiting: BuildRecord,
+        work: impl FnOnce(Arc<Log>) -> BoxFuture<'static, anyhow::Result<Stored>> + Send + 'static,
+    ) -> Result<BuildRecord> {
+        let builds = self.clone();
+        let taken =
+            tokio::spawn(contain_call_async(async move { builds.take(waiting, work).await }));
+        taken.await.map_err(|error| Code::Interrupted.because(error))??
+    }
+
+    async fn take(
         &self,
         waiting: BuildRecord,
         work: impl FnOnce(Arc<Log>) -> BoxFuture<'static, anyhow::Result<Stored>>,

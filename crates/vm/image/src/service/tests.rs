@@ -176,7 +176,7 @@ async fn a_log_is_read_in_order_from_any_line_and_a_flood_of_output_is_cut_off()
         anyhow::bail!("it broke")
     };
     let id = host
-        .launch(host.order(order(false)).await.unwrap(), |log| work(log).boxed())
+        .launch(host.order(order(false)).await.unwrap(), move |log| work(log).boxed())
         .await
         .unwrap()
         .id;

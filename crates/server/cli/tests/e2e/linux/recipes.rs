@@ -67,7 +67,8 @@ async fn steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_
     ];
     assert_shows(&lab, &table).await;
     let mut search = lab.cli("exec vole --user root -- sh -c");
-    succeeds(search.arg("! strings /dev/vda | grep -F se$((1))cret")).await;
+    search.arg("strings /dev/vda | grep -Fo -e se$((1))cret -e '11 first' | uniq");
+    assert_eq!(succeeds(&mut search).await.trim(), "11 first");
 
     succeeds(&mut lab.cli("rm vole")).await;
     build_vole(&lab, RUNS, "--build-arg http_proxy=second").await;
