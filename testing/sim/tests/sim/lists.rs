@@ -242,7 +242,7 @@ fn a_request_does_not_make_a_host_forget_that_it_has_woken_the_machine() {
 #[test]
 fn a_page_of_forty_thousand_images_costs_what_its_own_rows_cost() {
     scenario_times(1, hosts(1), async |world| {
-        let names = Vec::from_iter((0..40_000).map(|number| name(&format!("app-{number:05}"))));
+        let names = Vec::from_iter((0..40_000).map(|number| name(format!("app-{number:05}"))));
         for some in names.chunks(50) {
             let made = some.iter().map(|it| world.make_image(it, Settings::default().shape()));
             futures::future::join_all(made).await;
