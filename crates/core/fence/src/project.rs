@@ -47,7 +47,7 @@ impl Project {
 
 /// Tells apart the projects that have had one name. It rises, and the first has the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ProjectLife(u64);
+pub struct ProjectLife(pub u64);
 
 /// How far a project's deletion has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,8 @@
 
 import { Agent } from "./agent.js";
 import { minorCell } from "./lists.js";
-import { act, button, cell, count, element } from "./page.js";
+import { cell, count, element } from "./page.js";
+import { act, button } from "./presses.js";
 
 /** @typedef {{name: string, type: string, path: string, size: number, permissions: string, owner: string}} Entry */
 
@@ -34,8 +35,8 @@ export function filesPanel(machine, check) {
 
   /** @type {(path: string) => Promise<Entry>} */
   const stat = async (path) => (await agent.call("/filesystem.Filesystem/Stat", { path })).entry;
-  /** @param {string} path */
-  const exists = (path) => stat(path).then(Boolean, (error) => (error.code === "not_found" ? false : Promise.reject(error)));
+  /** All that is known of what is at `path`, or "" if nothing is. @param {string} path */
+  const versionAt = (path) => stat(path).then(JSON.stringify, (error) => (error.code === "not_found" ? "" : Promise.reject(error)));
   const inBox = () => typed.value.trim() || "~";
 
   /** @param {string} asked @param {string} [file] one to preview, if it is there */
@@ -71,6 +72,7 @@ export function filesPanel(machine, check) {
    * @param {Entry} entry
    */
   async function contentsOf({ path }) {
+    await check();
     const answer = await agent.send(urlOf(path), "text/plain", { method: "GET" });
     return new Blob([await answer.blob()], { type: "application/octet-stream" });
   }
@@ -101,14 +103,22 @@ export function filesPanel(machine, check) {
     return element("tr", {}, cell(open), minorCell(`${entry.permissions} ${entry.owner}`), size, cell(save));
   }
 
+  /** Asks before a file is replaced, and fails if another has come while the question was open. @param {string} path */
+  async function mayWrite(path) {
+    const asked = await versionAt(path);
+    if (asked && !confirm(`Replace ${path}?`)) return false;
+    await check();
+    if (asked && ![asked, ""].includes(await versionAt(path))) throw new Error(`${path} has changed meanwhile, and was not replaced.`);
+    return true;
+  }
+
   /** @param {File[]} files */
   async function uploadAll(files) {
+    await check();
     const directory = await stat(inBox());
     for (const file of files) {
       const path = `${directory.path.replace(/\/+$/, "")}/${file.name}`;
-      if ((await exists(path)) && !confirm(`Replace ${path}?`)) continue;
-      await check();
-      await agent.send(urlOf(path), "application/octet-stream", { body: file });
+      if (await mayWrite(path)) await agent.send(urlOf(path), "application/octet-stream", { body: file });
     }
     await browse(directory.path);
   }

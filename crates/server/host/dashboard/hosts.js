@@ -1,7 +1,8 @@
 // The hosts as this one sees them, and what has happened to them since the page was opened.
 
 import { minorCell } from "./lists.js";
-import { button, byId, call, cell, count, element, figure, read, redraw, state } from "./page.js";
+import { byId, call, cell, count, element, figure, read, redraw, state } from "./page.js";
+import { button } from "./presses.js";
 import { rearrange, redrawRows } from "./rows.js";
 
 const MAX_EVENTS = 200;

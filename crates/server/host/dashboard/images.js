@@ -1,12 +1,13 @@
 // The images, and the log of one build.
 
-import { Pages, minorCell, onSubmit, removal } from "./lists.js";
+import { Pages, minorCell, onSubmit, removal, stamped } from "./lists.js";
 import { byId, call, cell, count, element, follow, numberCell, read, state } from "./page.js";
 import { redrawRows } from "./rows.js";
 
 /**
  * @typedef {object} Image
  * @property {string} name
+ * @property {string} [stamp]
  * @property {?string} template
  * @property {string} [project]
  * @property {string} state
@@ -23,8 +24,8 @@ let build = { id: "", lines: [], isWhole: false };
 /** @param {string} id the build whose log is shown, or "" */
 export async function showImages(id) {
   byId("build").hidden = !id;
-  const [images] = await Promise.all([pages.read(), id && showBuild(id)]);
-  if (images) redrawRows(byId("images"), images, ({ project = "", name }) => `${project}/${name}`, row);
+  const [images] = await Promise.all([pages.read({ stamps: "true" }), id && showBuild(id)]);
+  if (images) redrawRows(byId("images"), images, stamped, row);
 }
 
 /** @param {string} id */
@@ -41,10 +42,10 @@ async function showBuild(id) {
 }
 
 /** @param {Image} image */
-function row({ name, template, project, state: word, build: id, memory_mib, disk_mib, stored_mib }) {
+function row({ name, stamp, template, project, state: word, build: id, memory_mib, disk_mib, stored_mib }) {
   const sizes = `${count(memory_mib)} MiB of memory, ${count(disk_mib)} of disk`;
   const log = id ? element("a", { href: `#/images/${id}` }, "Log") : "";
-  const remove = removal(`/v1/images/${name}`, "Delete", `Delete the image ${name}?`);
+  const remove = removal(`/v1/images/${stamped({ name, stamp })}`, "Delete", `Delete the image ${name}?`);
   const cells = [cell(template ?? name), cell(state(word)), minorCell(project ?? ""), minorCell(sizes)];
   const mayManage = sessionStorage.role === "operator" || Boolean(project);
   return element("tr", {}, ...cells, numberCell(stored_mib), mayManage ? cell(log, remove) : cell());

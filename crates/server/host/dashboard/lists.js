@@ -1,6 +1,7 @@
 // What every list has: pages, and a form that adds to it.
 
-import { act, button, byId, call, element, read } from "./page.js";
+import { byId, call, element, read } from "./page.js";
+import { button, submitOnce } from "./presses.js";
 import { rearrange } from "./rows.js";
 
 const PAGE_ROWS = 15;
@@ -55,26 +56,23 @@ export function fieldsOf(form) {
 }
 
 /**
- * Has a form do `work` with its fields, one time at once. The focus then leaves its fields, so that a second Enter does nothing.
+ * Has a form do `work` with its fields.
  * @param {HTMLFormElement} form
  * @param {(fields: Record<string, any>) => Promise<unknown>} work
  */
 export function onSubmit(form, work) {
-  form.tabIndex = -1;
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    if (form.ariaBusy) return;
-    form.ariaBusy = "true";
-    await act(async () => {
-      await work(fieldsOf(form));
-      form.reset();
-      rearrange();
-      if (form.contains(document.activeElement)) form.focus();
-    });
-    form.ariaBusy = null;
-  };
-  return form;
+  submitOnce(form, async () => {
+    await work(fieldsOf(form));
+    form.reset();
+    rearrange();
+  });
 }
+
+/**
+ * What a path calls the very thing that was listed. A host of an earlier release gives no stamp, and every host refuses this then.
+ * @param {{name: string, stamp?: string}} item
+ */
+export const stamped = ({ name, stamp = "" }) => `${name}@${stamp}`;
 
 /** A button that deletes what its row shows. @param {string} path @param {string} label @param {string} question */
 export const removal = (path, label, question) => button(label, () => call("DELETE", path).then(rearrange), question);

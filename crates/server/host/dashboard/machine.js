@@ -3,7 +3,8 @@
 import { filesPanel } from "./files.js";
 import { callOn, deleteDamaged, findAgain, lookAt, replaced } from "./identity.js";
 import { onSubmit } from "./lists.js";
-import { act, button, byId, cell, count, element, figure, follow, patience, read, redraw, state } from "./page.js";
+import { byId, cell, count, element, figure, follow, patience, read, redraw, state } from "./page.js";
+import { act, button } from "./presses.js";
 import { rearrange, redrawRows } from "./rows.js";
 import { plainText } from "./screen.js";
 import { terminalPanel } from "./terminal.js";
@@ -126,7 +127,7 @@ class MachinePage {
     const mib = (bytes) => count(Math.round(bytes / 2 ** 20));
     const amounts = [["seconds of CPU", use.cpu_seconds.toFixed(1)], ["MiB of memory", mib(use.memory_bytes)]];
     redraw(this.use, [...amounts, ["MiB of disk", mib(use.disk_bytes)]], figure);
-    redrawRows(this.checkpoints, checkpoints, ({ id }) => id, this.checkpointRow.bind(this));
+    redrawRows(this.checkpoints, checkpoints, (it) => `${it.id} ${it.created_unix_ms}`, this.checkpointRow.bind(this));
     follow(this.console, plainText(text));
   }
 
@@ -172,11 +173,19 @@ class MachinePage {
 
   /** @param {{id: string, created_unix_ms: number}} checkpoint */
   checkpointRow({ id, created_unix_ms }) {
+    // An idempotency key gives its id to a new checkpoint once the last has been dropped.
+    /** @param {() => Promise<unknown>} work */
+    const ifSame = (work) => async () => {
+      /** @type {{checkpoints: {id: string, created_unix_ms: number}[]}} */
+      const { checkpoints } = await callOn(this.machine(), "GET", "/checkpoints");
+      if (checkpoints.some((it) => it.id === id && it.created_unix_ms === created_unix_ms)) return work();
+      throw new Error(`That checkpoint ${id} is gone. Nothing was done.`);
+    };
     const drop = () => callOn(this.machine(), "DELETE", `/checkpoints/${id}`).then(rearrange);
     const buttons = cell(
-      button("Restore", () => this.restore(id), `Take ${this.name} back to ${id}?`),
-      button("Fork", () => this.fork(id)),
-      button("Drop", drop, `Drop checkpoint ${id}?`),
+      button("Restore", ifSame(() => this.restore(id)), `Take ${this.name} back to ${id}?`),
+      button("Fork", ifSame(() => this.fork(id))),
+      button("Drop", ifSame(drop), `Drop checkpoint ${id}?`),
     );
     const made = element("div", { className: "quiet" }, new Date(created_unix_ms).toLocaleString());
     return element("tr", {}, cell(id, made), buttons);

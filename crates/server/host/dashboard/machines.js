@@ -2,7 +2,8 @@
 
 import { callOn } from "./identity.js";
 import { Pages, fieldsOf, machineLink, minorCell, onSubmit } from "./lists.js";
-import { button, byId, call, cell, element, read, state } from "./page.js";
+import { byId, call, cell, element, read, state } from "./page.js";
+import { button } from "./presses.js";
 import { redrawRows } from "./rows.js";
 
 /** @typedef {{name: string, project?: string, state: string, host: ?string, epoch: number, image: string}} Machine */
@@ -50,6 +51,8 @@ function list(machines, whyNone) {
 function row({ name, state: word, host, epoch, image }) {
   const [label, verb] = word === "running" ? ["Suspend", "suspend"] : ["Wake", "wake"];
   const toggle = button(label, () => callOn({ name, epoch }, "POST", `/${verb}`));
+  // A list has no lives, and in another epoch the name may be another machine's.
+  toggle.value = String(epoch);
   const minor = [minorCell(host ?? ""), minorCell(String(epoch), "number"), minorCell(image)];
   return element("tr", {}, cell(machineLink(name)), cell(state(word)), ...minor, cell(toggle));
 }

@@ -1,12 +1,12 @@
 // Volumes, tokens and projects.
 
-import { Pages, machineLink, minorCell, onSubmit, removal } from "./lists.js";
+import { Pages, machineLink, minorCell, onSubmit, removal, stamped } from "./lists.js";
 import { byId, call, cell, count, element, numberCell, read } from "./page.js";
 import { redrawRows } from "./rows.js";
 
-/** @typedef {{name: string, size_mib: number, machine: ?string}} Volume */
+/** @typedef {{name: string, stamp?: string, size_mib: number, machine: ?string}} Volume */
 /** @typedef {{id: string, machines?: string[], project?: string, expires_unix_ms: number}} Token */
-/** @typedef {{name: string, max_machines: ?number, max_memory_mib: ?number, max_stored_mib: ?number}} Project */
+/** @typedef {{name: string, stamp?: string, max_machines: ?number, max_memory_mib: ?number, max_stored_mib: ?number}} Project */
 /** @typedef {{project: string, machines: number, memory_mib: number, stored_bytes: number, awake_seconds: number}} Use */
 
 /** Reading it asks every host. */
@@ -21,17 +21,14 @@ let usage = { readAt: -Infinity, projects: [] };
  */
 const wholeTokens = new Map();
 
-/** @param {{name: string}} item */
-const nameOf = ({ name }) => name;
-
 export async function showVolumes() {
   /** @param {Volume} volume */
-  const row = ({ name, size_mib, machine }) => {
-    const remove = removal(`/v1/volumes/${name}`, "Delete", `Delete the volume ${name} and all its data?`);
+  const row = ({ name, stamp, size_mib, machine }) => {
+    const remove = removal(`/v1/volumes/${stamped({ name, stamp })}`, "Delete", `Delete the volume ${name} and all its data?`);
     return element("tr", {}, cell(name), numberCell(size_mib), cell(machine ? machineLink(machine) : "none"), cell(remove));
   };
-  const page = await volumes.read();
-  if (page) redrawRows(byId("volumes"), page, nameOf, row);
+  const page = await volumes.read({ stamps: "true" });
+  if (page) redrawRows(byId("volumes"), page, stamped, row);
 }
 
 export async function showTokens() {
@@ -54,7 +51,7 @@ export async function showProjects() {
   /** @param {number} used @param {?number} quota */
   const share = (used, quota) => cell(count(Math.ceil(used)) + (quota == null ? "" : ` of ${count(quota)}`));
   /** @param {Project & Partial<Use>} project */
-  const row = ({ name, machines = 0, memory_mib = 0, stored_bytes = 0, awake_seconds = 0, ...quotas }) =>
+  const row = ({ name, stamp, machines = 0, memory_mib = 0, stored_bytes = 0, awake_seconds = 0, ...quotas }) =>
     element(
       "tr",
       {},
@@ -63,14 +60,14 @@ export async function showProjects() {
       share(memory_mib, quotas.max_memory_mib),
       share(stored_bytes / 2 ** 20, quotas.max_stored_mib),
       minorCell((awake_seconds / 3600).toFixed(1)),
-      cell(removal(`/v1/projects/${name}`, "Delete", `Delete the project ${name}?`)),
+      cell(removal(`/v1/projects/${stamped({ name, stamp })}`, "Delete", `Delete the project ${name}?`)),
     );
   if (performance.now() - usage.readAt > USAGE_REFRESH_MS) {
     usage = { readAt: performance.now(), projects: (await call("GET", "/v1/usage")).projects };
   }
-  const page = await projects.read();
+  const page = await projects.read({ stamps: "true" });
   const withUse = page?.map((project) => ({ ...project, ...usage.projects.find((it) => it.project === project.name) }));
-  if (withUse) redrawRows(byId("projects"), withUse, nameOf, row);
+  if (withUse) redrawRows(byId("projects"), withUse, stamped, row);
 }
 
 onSubmit(byId("volumes-form"), (fields) => call("POST", "/v1/volumes", fields));

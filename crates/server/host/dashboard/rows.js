@@ -1,6 +1,6 @@
 // Tables whose rows change while somebody is about to click on one.
 
-import { byId } from "./page.js";
+import { expectMove, releaseFocus } from "./presses.js";
 
 /** A table that is under the pointer grows no longer than this. */
 const MAX_HELD_ROWS = 100;
@@ -11,18 +11,11 @@ const MAX_HELD_ROWS = 100;
  */
 let settled = new WeakSet();
 let usesMouse = false;
-/**
- * The row on which the pointer last moved.
- * @type {?Element}
- */
-let aim = null;
-
-/** @param {Event} event */
-const rowOf = ({ target }) => (target instanceof Element ? target.closest("tr[data-key]") : null);
 
 /** Lets each table put its rows in order once, even under the pointer, since the user expects a change. */
 export function rearrange() {
-  [settled, aim] = [new WeakSet(), null];
+  settled = new WeakSet();
+  expectMove();
 }
 
 /**
@@ -56,19 +49,23 @@ export function redrawRows(table, items, keyOf, draw) {
   }
 }
 
+/** A button's `value` says what it is for, where its label and its row do not. @param {ChildNode} node */
+const meaningOf = (node) => (node instanceof HTMLButtonElement ? `${node.textContent} ${node.value}` : node.nodeName);
+
 /**
  * Makes a node like another, and replaces as little as it can.
  * @param {ChildNode} shown
  * @param {ChildNode} drawn
  */
 function patch(shown, drawn) {
-  if (shown.nodeName !== drawn.nodeName || shown.childNodes.length !== drawn.childNodes.length) {
+  if (meaningOf(shown) !== meaningOf(drawn) || shown.childNodes.length !== drawn.childNodes.length) {
+    releaseFocus(shown);
     shown.replaceWith(drawn);
   } else if (shown instanceof HTMLElement && drawn instanceof HTMLElement) {
     for (const name of new Set([...shown.getAttributeNames(), ...drawn.getAttributeNames()])) {
       const value = drawn.getAttribute(name);
-      // A button is busy until its call ends.
-      if (name === "aria-busy" || value === shown.getAttribute(name)) continue;
+      // These are left by presses, and not by drawing.
+      if (name === "aria-busy" || name === "tabindex" || value === shown.getAttribute(name)) continue;
       if (value === null) shown.removeAttribute(name);
       else shown.setAttribute(name, value);
     }
@@ -79,33 +76,4 @@ function patch(shown, drawn) {
   }
 }
 
-addEventListener("pointermove", (event) => {
-  usesMouse = event.pointerType === "mouse";
-  aim = usesMouse ? rowOf(event) : null;
-});
-
-addEventListener("wheel", () => (aim = null), { passive: true });
-
-/** @param {Event} event */
-const labelOf = ({ target }) => (target instanceof HTMLButtonElement ? target.textContent : null);
-/**
- * What the button said on which the last click began.
- * @type {?string}
- */
-let pressed = null;
-addEventListener("pointerdown", (event) => (pressed = labelOf(event)));
-
-// A whole table moves when something above it grows, such as a warning.
-addEventListener(
-  "click",
-  (event) => {
-    const [meant, hit] = [aim, rowOf(event)];
-    const [hasMoved, hasChanged] = [meant && meant !== hit, pressed && pressed !== labelOf(event)];
-    if (!event.detail || !hit || !(hasMoved || hasChanged)) return;
-    event.preventDefault();
-    event.stopPropagation();
-    aim = hit;
-    byId("notice").textContent = `The list has ${hasMoved ? "moved" : "changed"} under the pointer. Nothing was done.`;
-  },
-  { capture: true },
-);
+addEventListener("pointermove", (event) => (usesMouse = event.pointerType === "mouse"));

@@ -41,6 +41,6 @@ pub use self::packaged_kernel::fetch_kernel;
 pub use self::records::log::Line;
 pub use self::records::{BuildRecord, Failure, Order, Phase, date_of};
 pub use self::registry::{Login, Rules, allowed_registry};
-pub use self::service::{Builds, Tagging};
+pub use self::service::{Builds, Listed, Tagging};
 pub use self::tuning::{KEEP_RECORDS_FOR, MAX_RECIPE_BYTES};
 pub use self::workshop::Workshop;

@@ -38,6 +38,8 @@ pub struct ImageInfo {
     pub title: Option<String>,
     /// The build that made it, unless that was before format 6.
     pub build: Option<[u8; 16]>,
+    /// The nonce of its birth, which tells it from other images of its name. None until it is born.
+    pub nonce: Option<u64>,
 }
 
 /// The ready images that this host has read. An entry may be stale, so a new machine's owner checks it
@@ -70,6 +72,7 @@ fn info(name: &Name, record: &Record) -> Option<ImageInfo> {
         is_ready: image.is_ready,
         title: image.title.clone(),
         build: image.build,
+        nonce: Some(image.birth.nonce),
     })
 }
 

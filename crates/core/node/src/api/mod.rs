@@ -68,6 +68,11 @@ pub fn time_to_refuse(env: &Env) -> Duration {
     margin.min(MOST_TIME_TO_REFUSE)
 }
 
+/// The error for a call that is meant for an earlier `thing` than the one that has its name now.
+pub fn replaced(thing: impl std::fmt::Display) -> roost_types::Error {
+    Code::NotFound.because(format!("that {thing} is gone, and another has its name"))
+}
+
 /// One host of the fleet.
 #[derive(Clone)]
 pub struct Node {

@@ -11,7 +11,7 @@ use roost_fence::project::ProjectLife;
 use roost_fence::record::{Birth, RequestId, State, Volume};
 use roost_store::Class;
 use roost_types::{
-    Code, Env, Epoch, Error, Instant, Kind, LogName, Name, Result, Row, Settings, Value,
+    Code, Env, Epoch, Error, Instant, Kind, LogName, Name, Position, Result, Row, Settings, Value,
 };
 
 use super::Node;
@@ -28,6 +28,8 @@ pub struct VolumeInfo {
     pub size_mib: u32,
     /// The machine that it is attached to.
     pub machine: Option<Name>,
+    /// In a list, the stamp of its row. Any later volume of its name is born past that.
+    pub stamp: Option<Position>,
 }
 
 impl Node {
@@ -57,7 +59,7 @@ impl Node {
         let want = (Kind::Volume, std::slice::from_ref(&stored), size_mib);
         self.within_quotas(self.project(), want, call, create, |()| true).await?;
         self.show_volume(&stored, None, deadline).await;
-        Ok(VolumeInfo { name, size_mib, machine: None })
+        Ok(VolumeInfo { name, size_mib, machine: None, stamp: None })
     }
 
     /// A volume, as the bucket has it.
@@ -76,7 +78,7 @@ impl Node {
                 _ => {}
             }
         }
-        Ok(VolumeInfo { name: name.clone(), size_mib: volume.size_mib, machine })
+        Ok(VolumeInfo { name: name.clone(), size_mib: volume.size_mib, machine, stamp: None })
     }
 
     /// Up to `limit` volumes by name, from this host's replica. The bucket is asked only about a
@@ -93,7 +95,7 @@ impl Node {
                     volume => volume?.machine,
                 };
             }
-            Ok::<_, Error>(Some(VolumeInfo { name, size_mib, machine }))
+            Ok::<_, Error>(Some(VolumeInfo { name, size_mib, machine, stamp: Some(row.stamp) }))
         };
         let volumes =
             try_join_all(self.rows_in_space(Kind::Volume, after, limit).into_iter().map(describe));
@@ -122,7 +124,19 @@ impl Node {
         let local = self.local();
         let deadline = self.deadline();
         let log = LogName::volume(&self.stored_name(name)?);
-        let deleted = self.see_through(delete_volume(local, log.clone(), deadline)).await;
+        let deleted = self.see_through(delete_volume(local, log.clone(), None, deadline)).await;
+        self.or_delete_damaged(deleted, log, deadline).await
+    }
+
+    /// The same, but only the volume that a list gave with this `stamp`.
+    pub async fn delete_listed_volume(&self, name: &Name, stamp: Position) -> Result<()> {
+        let (log, deadline) = (LogName::volume(&self.stored_name(name)?), self.deadline());
+        let deleting = delete_volume(self.local(), log.clone(), Some(stamp), deadline);
+        let deleted = self.see_through(deleting).await;
+        // A damaged log may not say when it was born.
+        if self.host.gossip.get(&log).is_none_or(|row| row.stamp != stamp) {
+            return deleted;
+        }
         self.or_delete_damaged(deleted, log, deadline).await
     }
 }
@@ -174,12 +188,16 @@ async fn create_volume(
 async fn delete_volume(
     local: Arc<LocalIncarnation>,
     log: LogName,
+    born_by: Option<Position>,
     deadline: Instant,
 ) -> Result<()> {
     let log = local.fence.log(log);
     log.retry_claim(|| async {
         let known = local.gossip().get(log.name());
         let (tail, volume) = local.machines.unattached(&log).await?;
+        if born_by.is_some_and(|stamp| volume.birth.position > stamp) {
+            return Err(super::replaced(log.name()));
+        }
         check_in_time(&local.env, deadline)?;
         if let Ok(writer) = log.claim_for_deletion(&tail.record, Class::Waiting).await? {
             let row = writer.last().row(log.name());

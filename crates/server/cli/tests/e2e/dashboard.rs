@@ -44,6 +44,18 @@ async fn a_click_acts_on_the_machine_that_was_shown_or_on_none() {
 }
 
 #[tokio::test]
+async fn a_volume_a_project_or_a_checkpoint_that_has_taken_a_shown_name_is_spared() {
+    let lab = Lab::start(1).await;
+    assert!(browser(&lab, "dashboard_namesakes.py").status().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn a_press_does_what_its_label_said_once() {
+    let lab = Lab::start(1).await;
+    assert!(browser(&lab, "dashboard_presses.py").status().await.unwrap().success());
+}
+
+#[tokio::test]
 async fn forms_pages_and_plots_keep_up_with_what_happens() {
     let lab = Lab::start(1).await;
     assert!(browser(&lab, "dashboard_lists.py").status().await.unwrap().success());

@@ -1,6 +1,6 @@
 """Files and a terminal, while their machine changes under them. See linux/dashboard.rs."""
 
-from dashboard_tab import open_tab
+from dashboard_tab import TOKEN, URL, open_tab
 from playwright.sync_api import expect
 
 
@@ -20,6 +20,11 @@ def upload(name, text):
     expect(page.locator("input[type=file]")).to_have_value("")
 
 
+def write(path, text):
+    headers = {"E2b-Sandbox-Id": "vole", "X-Access-Token": TOKEN, "Content-Type": "application/octet-stream"}
+    assert page.request.post(f"{URL}files?path={path}", headers=headers, data=text).ok
+
+
 with open_tab() as tab:
     page, preview = tab.page, tab.page.locator("#preview")
     tab.sign_in()
@@ -32,6 +37,11 @@ with open_tab() as tab:
     run("echo first >note", "written")
     with tab.question("/note?", agree=False):
         upload("note", b"lost")
+    run("echo old >draft", "drafted")
+    with tab.question("/draft?", meanwhile=lambda: write("draft", "a newer one")):
+        upload("draft", b"lost")
+    tab.expect_notice("has changed meanwhile")
+    run("grep -q newer draft", "spared")
     page.get_by_label("Directory").fill("~/other")
     upload("note", b"elsewhere")
     run("grep -q first note && grep -q elsewhere other/note", "uploaded")
@@ -57,3 +67,13 @@ with open_tab() as tab:
     tab.press("large")
     tab.expect_notice("too large")
     expect(preview).to_be_hidden()
+
+    with tab.question("End every process"):
+        tab.press("Reboot")
+    expect(page.locator("[aria-busy]")).to_have_count(0)
+    page.on("response", lambda it: "process.P" in it.url and print("DBG", it.url, it.status, it.text() if it.status>299 else "", flush=True))
+    connect("Connect again")
+    run("true", "rebooted")
+    with tab.question("end the terminal"):
+        tab.follow("Fleet")
+    expect(page.locator("#machines")).to_be_visible()

@@ -9,7 +9,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from dashboard_tab import open_tab
+from dashboard_tab import URL, open_tab
 from playwright.sync_api import expect
 
 TLS_HANDSHAKE = b"\x16"
@@ -54,7 +54,8 @@ threading.Thread(target=registry.serve_forever, daemon=True).start()
 with open_tab() as tab:
     page, (host, port) = tab.page, registry.socket.getsockname()
     tab.api("POST", "projects", name="acme")
-    tab.sign_in(tab.api("POST", "tokens", project="acme")["token"])
+    token = tab.api("POST", "tokens", project="acme")["token"]
+    tab.sign_in(token)
     tab.follow("Images")
     page.get_by_label("New image's name").fill("app")
     page.get_by_label("Reference in a registry").fill(f"{host}:{port}/app")
@@ -67,3 +68,28 @@ with open_tab() as tab:
     page.get_by_label("Image", exact=True).fill("app")
     tab.press("Create")
     expect(page.locator("#machines").get_by_role("cell", name="app", exact=True)).to_be_visible()
+
+    def tag():
+        answer = page.request.post(
+            URL + "templates/tags", data={"target": "app", "tags": ["v1"]}, headers={"X-API-Key": token}
+        )
+        assert answer.ok, answer.text()
+
+    def replace():
+        tab.api("DELETE", f"images/{name}")
+        tag()
+
+    # A tag is the quickest way to another image, and it has the same build as the last.
+    tag()
+    [name] = [it["name"] for it in tab.api("GET", "images")["images"] if it["template"] == "app:v1"]
+    tab.follow("Images")
+    delete = tab.row("images", "app:v1ready").get_by_role("button")
+    shown = delete.element_handle()
+    with tab.question("Delete the image", meanwhile=replace):
+        shown.press("Enter")
+    tab.expect_notice("another has its name")
+    assert tab.api("GET", f"images/{name}")["ready"]
+    tab.until("(button) => !button.isConnected", shown)
+    with tab.question("Delete the image"):
+        delete.press("Enter")
+    expect(page.locator("#images td:first-child")).to_have_text(["app", "base"])

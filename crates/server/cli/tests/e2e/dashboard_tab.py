@@ -57,6 +57,26 @@ class Tab:
         self.press("Sign in")
         expect(self.page.locator("main")).to_be_visible()
 
+    def expect_namesake_spared(self, kind, name, make):
+        """Deletes what `make` makes, first while another takes its name, and then undisturbed."""
+
+        def replace():
+            self.api("DELETE", f"{kind}/{name}")
+            make()
+
+        make()
+        self.follow(kind.capitalize())
+        delete = self.row(kind, name).get_by_role("button")
+        shown = delete.element_handle()
+        with self.question(name, meanwhile=replace):
+            shown.press("Enter")
+        self.expect_notice("another has its name")
+        self.api("GET", f"{kind}/{name}")
+        self.until("(button) => !button.isConnected", shown)
+        with self.question(name):
+            delete.press("Enter")
+        expect(delete).to_have_count(0)
+
     @contextmanager
     def question(self, words, agree=True, meanwhile=lambda: None):
         """The page must ask a question, which is answered after `meanwhile`."""

@@ -15,11 +15,12 @@ macro_rules! asset {
 }
 
 /// Path, type and text.
-const FILES: [(&str, &str, &str); 17] = [
+const FILES: [(&str, &str, &str); 18] = [
     ("/", "text/html; charset=utf-8", include_str!("../../dashboard/index.html")),
     asset!("style.css", "text/css; charset=utf-8"),
     asset!("main.js", "text/javascript"),
     asset!("page.js", "text/javascript"),
+    asset!("presses.js", "text/javascript"),
     asset!("hosts.js", "text/javascript"),
     asset!("machines.js", "text/javascript"),
     asset!("plots.js", "text/javascript"),

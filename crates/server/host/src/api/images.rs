@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use http::StatusCode;
-use roost_image::{BuildRecord, Builds, Phase, Uuid, date_of};
+use roost_image::{BuildRecord, Builds, Listed, Phase, Uuid, date_of};
 use roost_node::{ImageInfo, Node};
 use roost_types::{Code, Name, Result, Shape};
 use serde::Serialize;
@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 
 use super::Api;
 use super::extract::{InPath, Named, Page, ProjectCall, Reply};
+use super::stamps::{Stamped, WithStamps};
 
 /// How the making of an image stands.
 #[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
@@ -65,11 +66,17 @@ pub struct Image {
     stored_mib: u64,
     /// Whether machines can be made from it.
     ready: bool,
+    /// Only in a list with `stamps`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    stamp: Option<String>,
+    #[serde(skip)]
+    listed: Listed,
 }
 
 impl From<ImageInfo> for Image {
     fn from(
-        ImageInfo { name, project, shape, stored_bytes, is_ready, title, build }: ImageInfo,
+        ImageInfo { name, project, shape, stored_bytes, is_ready, title, build, nonce }: ImageInfo,
     ) -> Self {
         let Shape { memory_mib, disk_mib, cpus } = shape;
         Self {
@@ -84,6 +91,8 @@ impl From<ImageInfo> for Image {
             cpus,
             stored_mib: stored_bytes.div_ceil(1 << 20),
             ready: is_ready,
+            stamp: None,
+            listed: Listed { nonce, build: None },
         }
     }
 }
@@ -96,11 +105,12 @@ impl Image {
             let (name, project) =
                 (node.shown_name(&build.order.name()), build.order.scope.project.clone());
             let title = Some(title.to_string()).filter(|text| text != title.name().as_str());
-            ImageInfo { name, project, shape, stored_bytes: 0, is_ready: false, title, build: None }
+            ImageInfo { name, project, shape, stored_bytes: 0, is_ready: false, title, build: None, nonce: None }
                 .into()
         };
         let (state, error) = BuildState::of(&build.phase);
-        Self { state, error, build: Some(build.id), ..stored.unwrap_or_else(unborn) }
+        let (stored, build) = (stored.unwrap_or_else(unborn), Some(build.id));
+        Self { state, error, build, listed: Listed { build, ..stored.listed }, ..stored }
     }
 }
 
@@ -115,11 +125,12 @@ pub struct Images {
 
 /// List images, but for the built-in `probe` and those that have failed
 #[utoipa::path(get, path = "/v1/images", operation_id = "list_images", tag = "images",
-    params(Page), responses((status = 200, description = "One page", body = Images)))]
+    params(Page, WithStamps), responses((status = 200, description = "One page", body = Images)))]
 pub async fn list(
     State(api): State<Arc<Api>>,
     call: ProjectCall,
     page: Page,
+    stamps: WithStamps,
 ) -> Reply<Json<Images>> {
     let under_way = api.in_time(&call.node, api.builds(&call.node).under_way()).await?;
     let list = async |after: Option<Name>, limit| {
@@ -131,7 +142,7 @@ pub async fn list(
             all.insert(image.name.clone(), image);
         }
         let later = all.into_values().filter(|image| Some(&image.name) > after.as_ref());
-        Ok(later.take(limit).collect())
+        Ok(later.take(limit).map(|it| Image { stamp: stamps.show(&it.listed), ..it }).collect())
     };
     let (images, next) = page.of(list, |image: &Image| &image.name).await?;
     Ok(Json(Images { images, next }))
@@ -165,16 +176,17 @@ pub async fn show(
 
 /// Delete an image, and stop any build of it
 #[utoipa::path(delete, path = "/v1/images/{name}", operation_id = "delete_image", tag = "images",
-    params(Named),
+    params(Stamped),
     responses((status = 204, description = "It is gone; its machines keep what they need of it")))]
 pub async fn delete(
     State(api): State<Arc<Api>>,
     call: ProjectCall,
-    InPath(path): InPath<Named>,
+    InPath(path): InPath<Stamped>,
 ) -> Reply<StatusCode> {
-    match api.delete_image(&call.node, &path.name).await? {
+    let (name, listed) = path.split()?;
+    match api.delete_image(&call.node, &name, listed).await? {
         true => Ok(StatusCode::NO_CONTENT),
-        false => Err(Code::NotFound.because(format!("there is no image {}", path.name)).into()),
+        false => Err(Code::NotFound.because(format!("there is no image {name}")).into()),
     }
 }
 
@@ -211,9 +223,9 @@ impl Api {
     }
 
     /// Says whether there was an image, or a build of one.
-    pub(super) async fn delete_image(&self, node: &Node, name: &Name) -> Result<bool> {
+    pub(super) async fn delete_image(&self, node: &Node, name: &Name, only: Option<Listed>) -> Result<bool> {
         let (builds, name, deadline) =
             (self.builds(node), node.stored_name(name)?, node.deadline());
-        self.see_through(node, async move { builds.delete_image(&name, deadline).await }).await
+        self.see_through(node, async move { builds.delete_only(&name, only, deadline).await }).await
     }
 }

@@ -21,6 +21,7 @@ mod mcp;
 mod projects;
 mod secrets;
 mod services;
+mod stamps;
 mod tokens;
 mod tunnels;
 mod usage;

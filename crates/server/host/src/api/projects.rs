@@ -12,6 +12,7 @@ use utoipa::ToSchema;
 
 use super::Api;
 use super::extract::{Call, IdempotencyKey, InPath, Input, Named, Page, Reply};
+use super::stamps::{Stamped, WithStamps};
 use crate::error::ErrorBody;
 
 /// What to make a project with. A quota that is left out is no limit.
@@ -74,16 +75,21 @@ pub struct Project {
     max_stored_mib: Option<u64>,
     #[schema(required)]
     max_keep_awake_s: Option<u64>,
+    /// Only in a list with `stamps`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    stamp: Option<String>,
 }
 
-impl From<ProjectInfo> for Project {
-    fn from(ProjectInfo { name, quotas }: ProjectInfo) -> Self {
+impl Project {
+    fn new(name: &Name, quotas: Quotas) -> Self {
         Self {
             name: name.to_string(),
             max_machines: quotas.machines,
             max_memory_mib: quotas.memory_mib,
             max_stored_mib: quotas.stored_mib,
             max_keep_awake_s: quotas.keep_awake_s,
+            stamp: None,
         }
     }
 }
@@ -117,23 +123,24 @@ pub async fn create(
     };
     let builds = api.builds(&call.node).for_project(Some(new.name.clone()));
     call.node.create_project_with(&new.name, quotas, key.as_deref(), builds.clear()).await?;
-    Ok((StatusCode::CREATED, Json(ProjectInfo { name: new.name, quotas }.into())))
+    Ok((StatusCode::CREATED, Json(Project::new(&new.name, quotas))))
 }
 
 /// List projects
 #[utoipa::path(get, path = "/v1/projects", operation_id = "list_projects", tag = "projects",
-    params(Page), responses((status = 200, description = "One page", body = Projects)))]
-pub async fn list(call: Call, page: Page) -> Reply<Json<Projects>> {
+    params(Page, WithStamps), responses((status = 200, description = "One page", body = Projects)))]
+pub async fn list(call: Call, page: Page, stamps: WithStamps) -> Reply<Json<Projects>> {
     let list = async |after: Option<Name>, limit| call.node.projects(after.as_ref(), limit).await;
     let (projects, next) = page.of(list, |project| &project.name).await?;
-    Ok(Json(Projects { projects: projects.into_iter().map(Project::from).collect(), next }))
+    let show = |it: ProjectInfo| Project { stamp: stamps.show(&it.life), ..Project::new(&it.name, it.quotas) };
+    Ok(Json(Projects { projects: projects.into_iter().map(show).collect(), next }))
 }
 
 /// Read a project's quotas
 #[utoipa::path(get, path = "/v1/projects/{name}", operation_id = "show_project", tag = "projects",
     params(Named), responses((status = 200, description = "The project", body = Project)))]
 pub async fn show(call: Call, InPath(Named { name }): InPath<Named>) -> Reply<Json<Project>> {
-    Ok(Json(ProjectInfo { quotas: call.node.quotas(&name).await?, name }.into()))
+    Ok(Json(Project::new(&name, call.node.quotas(&name).await?)))
 }
 
 /// Change a project's quotas
@@ -152,21 +159,22 @@ pub async fn update(
         stored_mib: or(new.max_stored_mib, old.stored_mib),
         keep_awake_s: or(new.max_keep_awake_s, old.keep_awake_s),
     };
-    Ok(Json(ProjectInfo { quotas: call.node.update_quotas(&name, change).await?, name }.into()))
+    Ok(Json(Project::new(&name, call.node.update_quotas(&name, change).await?)))
 }
 
 /// Delete a project
 #[utoipa::path(delete, path = "/v1/projects/{name}", operation_id = "delete_project", tag = "projects",
-    params(Named),
+    params(Stamped),
     responses(
         (status = 204, description = "It is gone, and its tokens are revoked. Its usage is kept"),
         (status = 409, description = "It has machines, volumes or images", body = ErrorBody)))]
 pub async fn delete(
     State(api): State<Arc<Api>>,
     call: Call,
-    InPath(path): InPath<Named>,
+    InPath(path): InPath<Stamped>,
 ) -> Reply<StatusCode> {
-    let builds = api.builds(&call.node).for_project(Some(path.name.clone()));
-    call.node.delete_project_with(&path.name, || builds.refuse_if_in_use(), builds.clear()).await?;
+    let (name, life) = path.split()?;
+    let builds = api.builds(&call.node).for_project(Some(name.clone()));
+    call.node.delete_project_with(&name, life, || builds.refuse_if_in_use(), builds.clear()).await?;
     Ok(StatusCode::NO_CONTENT)
 }

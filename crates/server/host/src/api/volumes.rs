@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::extract::{IdempotencyKey, InPath, Input, Named, Page, ProjectCall, Reply};
+use super::stamps::{Stamped, WithStamps};
 use crate::error::ErrorBody;
 
 /// What to make a volume with.
@@ -29,12 +30,16 @@ pub struct Volume {
     /// The machine that it is attached to.
     #[schema(required)]
     machine: Option<String>,
+    /// Only in a list with `stamps`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    stamp: Option<String>,
 }
 
 impl From<VolumeInfo> for Volume {
     fn from(volume: VolumeInfo) -> Self {
         let machine = volume.machine.map(|machine| machine.to_string());
-        Self { name: volume.name.to_string(), size_mib: volume.size_mib, machine }
+        Self { name: volume.name.to_string(), size_mib: volume.size_mib, machine, stamp: None }
     }
 }
 
@@ -65,11 +70,12 @@ pub async fn create(
 
 /// List volumes, from this host's replica, which may lag
 #[utoipa::path(get, path = "/v1/volumes", operation_id = "list_volumes", tag = "volumes",
-    params(Page), responses((status = 200, description = "One page", body = Volumes)))]
-pub async fn list(call: ProjectCall, page: Page) -> Reply<Json<Volumes>> {
+    params(Page, WithStamps), responses((status = 200, description = "One page", body = Volumes)))]
+pub async fn list(call: ProjectCall, page: Page, stamps: WithStamps) -> Reply<Json<Volumes>> {
     let list = async |after: Option<Name>, limit| call.node.volumes(after.as_ref(), limit).await;
     let (volumes, next) = page.of(list, |volume| &volume.name).await?;
-    Ok(Json(Volumes { volumes: volumes.into_iter().map(Volume::from).collect(), next }))
+    let show = |it: VolumeInfo| Volume { stamp: it.stamp.and_then(|at| stamps.show(&at)), ..it.into() };
+    Ok(Json(Volumes { volumes: volumes.into_iter().map(show).collect(), next }))
 }
 
 /// Read a volume's status
@@ -81,11 +87,14 @@ pub async fn show(call: ProjectCall, InPath(path): InPath<Named>) -> Reply<Json<
 
 /// Delete a volume
 #[utoipa::path(delete, path = "/v1/volumes/{name}", operation_id = "delete_volume", tag = "volumes",
-    params(Named),
+    params(Stamped),
     responses(
         (status = 204, description = "It is gone"),
         (status = 409, description = "It is attached to a machine", body = ErrorBody)))]
-pub async fn delete(call: ProjectCall, InPath(path): InPath<Named>) -> Reply<StatusCode> {
-    call.node.delete_volume(&path.name).await?;
+pub async fn delete(call: ProjectCall, InPath(path): InPath<Stamped>) -> Reply<StatusCode> {
+    match path.split()? {
+        (name, Some(stamp)) => call.node.delete_listed_volume(&name, stamp).await?,
+        (name, None) => call.node.delete_volume(&name).await?,
+    }
     Ok(StatusCode::NO_CONTENT)
 }

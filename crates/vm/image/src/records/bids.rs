@@ -48,6 +48,13 @@ impl Bids {
         self.overtaken.retain(|&it, _| stays(it));
     }
 
+    /// Revokes the bid of `build`, and those before it that could still take the name.
+    pub fn revoke_up_to(&mut self, build: Uuid) {
+        let count = self.builds.iter().position(|&it| it == build).map_or(0, |place| place + 1);
+        self.revoked.extend(self.overtaken.remove(&build).map(|_| build));
+        self.revoked.extend(self.builds.drain(..count));
+    }
+
     pub fn revoke_all(&mut self) {
         self.revoked.extend(std::mem::take(&mut self.overtaken).into_keys());
         self.revoked.append(&mut self.builds);

@@ -29,6 +29,7 @@ use roost_types::{Code, Drivers, Name, Result};
 use tokio::runtime::Handle;
 use uuid::Uuid;
 
+pub use self::naming::Listed;
 use crate::build::{Build, begin_hidden};
 use crate::names::{Scope, Title};
 use crate::recipe::{Recipe, Sizes, Source};

@@ -22,6 +22,27 @@ use crate::workshop::Workshop;
 const DELETED: &str = "it was deleted while it was being made";
 const OVERTAKEN: &str = "a build that began later has taken its name";
 
+/// What a list has shown under a name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Listed {
+    /// The nonce of its image's birth, if it had an image.
+    pub nonce: Option<u64>,
+    /// The build that was under way, if one was.
+    pub build: Option<Uuid>,
+}
+
+impl Listed {
+    /// Refuses if the image in `last` was neither shown, nor made by the build that was.
+    fn check(self, name: &Name, last: Option<&Record>) -> Result<()> {
+        let is_shown = |image: &Image| {
+            self.nonce == Some(image.birth.nonce)
+                || self.build.is_some_and(|build| image.build == Some(build.into_bytes()))
+        };
+        let replaced = || roost_node::replaced(LogName::image(name));
+        last.and_then(Record::image).is_none_or(is_shown).then_some(()).ok_or_else(replaced)
+    }
+}
+
 impl Workshop {
     /// Gives a fork of the image `hidden` each name that `build` still has a bid to, and fails if
     /// there is none.
@@ -127,15 +148,16 @@ impl Workshop {
 
     /// Deletes any image that has `name`. It writes a tombstone even if none has, which shuts out the
     /// builds that have checked their bids by now.
-    async fn shut_out(&self, name: &Name, deadline: Instant) -> Result<()> {
+    async fn shut_out(&self, name: &Name, only: Option<Listed>, deadline: Instant) -> Result<()> {
         let log = self.fence.log(LogName::image(name));
         loop {
             let last = match self.by(deadline, self.last_record(name)).await {
-                Err(error) if error.code == Code::Damaged => {
+                Err(error) if error.code == Code::Damaged && only.is_none() => {
                     return self.delete_by(name, deadline).await.map(drop);
                 }
                 last => last?,
             };
+            only.map_or(Ok(()), |listed| listed.check(name, last.as_ref()))?;
             if let Ok(tombstone) = log.end_image(last.as_ref(), None).await {
                 self.announce(name, &tombstone).await?;
                 return self.mark_moving(name, false).await;
@@ -159,33 +181,48 @@ impl Builds {
     /// Deletes the image that is stored under `name`, and keeps every build that has been ordered from
     /// making another. Says whether there was an image or a build.
     pub async fn delete_image(&self, name: &Name, deadline: Instant) -> Result<bool> {
+        self.delete_only(name, None, deadline).await
+    }
+
+    /// The same, but it spares any image or build that has come since `only` was listed.
+    pub async fn delete_only(&self, name: &Name, only: Option<Listed>, deadline: Instant) -> Result<bool> {
         let (shop, records) = (&self.shop, &self.shop.records);
+        let mut has_listed_image = false;
+        if let Some(listed) = only {
+            let last = shop.by(deadline, shop.last_record(name)).await?;
+            listed.check(name, last.as_ref())?;
+            has_listed_image = last.is_some_and(|it| it.image().is_some());
+        }
         let revoke = |bids: &mut Bids| {
             if shop.env.now() < deadline {
-                bids.revoke_all();
+                match only {
+                    Some(listed) => listed.build.into_iter().for_each(|it| bids.revoke_up_to(it)),
+                    None => bids.revoke_all(),
+                }
             }
             bids.revoked.clone()
         };
         let revoked = shop.by(deadline, records.change_bids(name, revoke)).await?;
-        if revoked.is_empty() {
-            let had_build = shop.by(deadline, self.forget_latest(name)).await?;
-            return Ok(Box::pin(shop.delete_by(name, deadline)).await? || had_build);
+        if revoked.is_empty() && !has_listed_image {
+            let had_build = shop.by(deadline, self.forget_latest(name, only)).await?;
+            return Ok(only.is_none() && Box::pin(shop.delete_by(name, deadline)).await? || had_build);
         }
         let stops = try_join_all(Vec::from_iter(revoked.iter().map(|&id| shop.stop(id, DELETED))));
-        let (shut_out, stopped) = futures::join!(Box::pin(shop.shut_out(name, deadline)), stops);
+        let (shut_out, stopped) = futures::join!(Box::pin(shop.shut_out(name, only, deadline)), stops);
         shut_out.and(stopped)?;
-        self.forget_latest(name).await?;
+        self.forget_latest(name, only).await?;
         let forget = |bids: &mut Bids| bids.revoked.retain(|it| !revoked.contains(it));
         records.change_bids(name, forget).await.map(|()| true)
     }
 
     /// Has `name` no longer show a build that has not made its image and has no bid for it. Says whether
     /// it did show one.
-    async fn forget_latest(&self, name: &Name) -> Result<bool> {
+    async fn forget_latest(&self, name: &Name, only: Option<Listed>) -> Result<bool> {
         let (records, key) = (&self.shop.records, latest_key(name));
         let (latest, version) = records.get_with_version(&key).await?;
         let Some(build) = self.read_if(latest).await? else { return Ok(false) };
-        if build.phase == Phase::Ready || records.bids(name).await?.has(build.id) {
+        let is_unseen = build.phase.is_under_way() && only.is_some_and(|it| it.build != Some(build.id));
+        if is_unseen || build.phase == Phase::Ready || records.bids(name).await?.has(build.id) {
             return Ok(false);
         }
         self.shop.stop(build.id, DELETED).await?;

@@ -134,19 +134,24 @@ impl Node {
 
     /// Deletes a project, in a fleet that has no builds.
     pub async fn delete_project(&self, name: &Name) -> Result<()> {
-        self.delete_project_with(name, || ready(Ok(())), ready(Ok(()))).await
+        self.delete_project_with(name, None, || ready(Ok(())), ready(Ok(()))).await
     }
 
     /// Deletes a project that has no machines, volumes or images, with its tokens, webhooks and secrets.
     /// `in_use` refuses while it has a build, and `clear` removes what its builds have left.
+    /// If a life is `meant`, any other project of the name is spared.
     pub async fn delete_project_with<F: Future<Output = Result<()>>>(
         &self,
         name: &Name,
+        meant: Option<ProjectLife>,
         in_use: impl Fn() -> F,
         clear: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let mut project = self.read_project(name).await?;
         let life = project.life();
+        if meant.is_some_and(|meant| meant != life) {
+            return Err(crate::api::replaced(format!("project {name}")));
+        }
         let same = |last: Option<Project>| {
             last.filter(|it| it.life() == life).ok_or_else(|| no_project(name))
         };

@@ -14,7 +14,7 @@ mod stored;
 mod usage;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_fence::project::{Project, Quotas, Stage};
+use roost_fence::project::{Project, ProjectLife, Quotas, Stage};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Kind, LogName, Name, Result, Row};
@@ -40,6 +40,8 @@ pub struct ProjectInfo {
     pub name: Name,
     /// Its limits.
     pub quotas: Quotas,
+    /// Which project of its name it is.
+    pub life: ProjectLife,
 }
 
 impl Node {
@@ -106,9 +108,9 @@ impl Node {
         let mut names = self.in_time(self.local().fence.project_names()).await?;
         names.retain(|name| Some(name) > after);
         let read = |name: Name| async move {
-            match self.quotas(&name).await {
+            match self.read_project(&name).await {
                 Err(error) if error.code == Code::NotFound => None,
-                read => Some(read.map(|quotas| ProjectInfo { name, quotas })),
+                read => Some(read.map(|it| ProjectInfo { name, quotas: it.quotas, life: it.life() })),
             }
         };
         let all = stream::iter(names).map(read).buffered(PROJECT_READS_AT_ONCE);

@@ -246,7 +246,7 @@ async fn delete_some(
     template.validate_for_image().map_err(|_| no_template(template))?;
     // To E2B's clients `base` is E2B's own, and code that tidies up must not take the fleet's kernel.
     names.remove(&roost_image::recipe::base());
-    let deletes = Vec::from_iter(names.iter().map(|name| api.delete_image(node, name)));
+    let deletes = Vec::from_iter(names.iter().map(|name| api.delete_image(node, name, None)));
     let found: Vec<_> =
         stream::iter(deletes).buffer_unordered(DELETES_AT_ONCE).try_collect().await?;
     match found.contains(&true) {

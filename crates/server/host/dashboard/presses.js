@@ -1,0 +1,111 @@
+// A press does what its label said, once.
+//
+// 1. A button has one meaning for as long as it is on the page. For another, `rows.js` puts a new button in its place.
+// 2. A press counts only on the element that it was aimed at. The keyboard aims with the focus, and the pointer by moving.
+// 3. Acting uses the aim up. So a second Enter, a held key or the rest of a double click finds nothing to press.
+
+import { byId, element } from "./page.js";
+
+/**
+ * The row on which the mouse last moved, and the button on which a pointer last went down.
+ * @type {{row: ?Element, button: ?Element}}
+ */
+const aim = { row: null, button: null };
+
+/** @param {Event} event @param {string} selector */
+const around = ({ target }, selector) => (target instanceof Element ? target.closest(selector) : null);
+
+/** The user has moved the rows, and so expects another to be under the pointer. */
+export function expectMove() {
+  aim.row = null;
+}
+
+addEventListener("pointermove", (event) => (aim.row = event.pointerType === "mouse" ? around(event, "tr[data-key]") : null));
+addEventListener("pointerdown", (event) => (aim.button = around(event, "button")));
+addEventListener("wheel", expectMove, { passive: true });
+
+/**
+ * @param {MouseEvent} click one that a pointer has made
+ * @returns {?string} null if it counts, and otherwise what to tell the user
+ */
+function objectionTo(click) {
+  const [row, meant] = [around(click, "tr[data-key]"), aim.row];
+  aim.row = row;
+  if (click.detail > 1 && around(click, "button:not(.repeats)")) return "";
+  // A whole table moves when something above it grows, such as a warning.
+  if (row && meant && row !== meant) return "The list has moved under the pointer. Nothing was done.";
+  const hit = around(click, "button");
+  return hit && hit !== aim.button ? "The button has changed under the pointer. Nothing was done." : null;
+}
+
+addEventListener(
+  "click",
+  (event) => {
+    const objection = event.detail ? objectionTo(event) : null;
+    if (objection === null) return;
+    event.preventDefault();
+    event.stopPropagation();
+    if (objection) byId("notice").textContent = objection;
+  },
+  { capture: true },
+);
+
+/**
+ * Moves the focus, if `control` has it, to what is around that. Enter does nothing there, and Tab leads back.
+ * @param {Node} control
+ */
+export function releaseFocus(control) {
+  const place = control instanceof HTMLFormElement ? control : control.parentElement;
+  if (!place || !control.contains(document.activeElement)) return;
+  place.tabIndex = -1;
+  place.focus({ preventScroll: true });
+}
+
+/**
+ * Does what the user asked for, shows any refusal, and has the page brought up to date.
+ * @param {() => unknown} work
+ * @returns {Promise<boolean>} whether it may have had an effect
+ */
+export async function act(work) {
+  try {
+    byId("notice").textContent = "";
+    await work();
+    dispatchEvent(new Event("acted"));
+    return true;
+  } catch (/** @type {any} */ error) {
+    byId("notice").textContent = error.message;
+    return !(error.status < 500);
+  }
+}
+
+/** @param {HTMLElement} control a button or a form @param {() => unknown} work */
+async function actOnce(control, work) {
+  if (control.ariaBusy) return;
+  control.ariaBusy = "true";
+  if (await act(work)) releaseFocus(control);
+  control.ariaBusy = null;
+}
+
+/**
+ * A button for `work`. If there is a `question`, it is asked first.
+ * @type {(label: string, work: () => unknown, question?: string) => HTMLButtonElement}
+ */
+export function button(label, work, question) {
+  const made = element("button", {}, label);
+  made.onclick = () => {
+    if (made.ariaBusy || made.closest("[aria-disabled]")) return;
+    if (!question || confirm(question)) actOnce(made, work);
+  };
+  return made;
+}
+
+/**
+ * @param {HTMLFormElement} form
+ * @param {() => unknown} work
+ */
+export function submitOnce(form, work) {
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    actOnce(form, work);
+  };
+}
