@@ -1,14 +1,25 @@
-# P384. A starting host leaves no audit line for a project's call
+# P384. A starting host left no audit line for a project's call
 
-**State:** open
+**State:** fixed
 
 **Found by:** the mix `projects-moves` of [the check from outside](../runs/outside-checks.md#4f9b157d).
 
-## Known issue
+## How it showed
 
-A project's call that gets 503 "this host is starting" is not in the audit log. Such a call has had no effect.
-`testing/blackbox/known-bugs/run P384` shows it.
+A project's call that got 503 "this host is starting" was not in the audit log.
 
-## What has been tried
+## Cause
 
-The operator's calls did get their lines then, in 9 of 9 tries. The host probably cannot yet check a project's token.
+Only a good token gets a line, and the host could not check one yet. The same held for a host that had lost the bucket.
+
+## Fix
+
+The line waits until the host can check the token. To write it at once would let anyone fill the log.
+
+## Test
+
+`a_call_that_a_starting_host_refuses_is_audited_if_its_token_was_good`
+
+## Cost
+
+Such a line is late, and is lost if the host stops or the token ends first. A host keeps up to 32 MiB of them.

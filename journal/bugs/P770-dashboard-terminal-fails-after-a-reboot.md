@@ -1,19 +1,26 @@
-# P770. After a reboot, the dashboard's terminal may not connect at the first try
+# P770. After a reboot, the dashboard's terminal did not always connect at the first try
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the dashboard.
-
-## Known issue
-
-Just after a reboot on a busy host, the dashboard's "Connect again" may fail to open a terminal.
 
 ## How it showed
 
 Open a terminal, press Reboot, and press "Connect again" as soon as the reboot is answered.
 
-## What was tried
+## Cause
 
-The page asked for a shell that the reboot had ended. It now finds its shell by a tag, since a pid may be used again, and starts a new
-one if that is gone. Those steps then passed in a browser on a quiet computer, but failed three times on a busy one. The cause of that is
-not known. The likeliest is that the call's deadline passes during the boot, and the page does not try again.
+The page asked for a shell that the reboot had ended. On a busy host the boot also outlasted the call, which got 503, "did not wake in
+time". That was seen with three busy loops on the host's one core.
+
+## Fix
+
+The page finds its shell by a tag, and starts a new one if that is gone. It repeats a call that gets 503 for up to two minutes.
+
+## Test
+
+`the_files_and_the_terminal_follow_their_machine_and_lose_nothing_unasked`
+
+## Cost
+
+A machine that cannot wake at all is reported only after those two minutes.

@@ -1,14 +1,30 @@
-# S846. Tokens that were derived before the upgrade outlive the token that made them
+# S846. Tokens that were derived before the upgrade outlived the token that made them
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fixes.
 
 **Reproduction:** security/old-builds-tokens-outlive-their-source
 
-[Its test](../../testing/blackbox/known-bugs/S846-old-builds-tokens-outlive-their-source.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+A machine token and a sandbox's access token from 4f9b157d still worked after their project's token was revoked.
 
-Tokens that were derived before the upgrade outlive the token that made them.
-`testing/blackbox/known-bugs/run S846` shows it.
+## Cause
+
+They name no source, so hosts accepted them for ever.
+
+## Fix
+
+They [end with the first of the project's tokens that could have made them](../decisions/tokens.md#what-an-earlier-release-has-derived).
+That page also says which case cannot be told apart.
+
+## Test
+
+`what_a_host_of_format_6_has_derived_ends_with_any_token_that_could_have_asked_for_it`
+
+## Cost
+
+One old token's end also ends what the project's other old tokens had derived, and what the operator had fetched for its sandboxes.
+A host reads a project's record at the first such request, and goes through its members and the listed tokens at each. A revocation reads
+the token's log and the project's record first.

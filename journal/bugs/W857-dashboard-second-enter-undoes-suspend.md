@@ -1,14 +1,29 @@
-# W857. In the dashboard, a second Enter on Suspend wakes the machine again
+# W857. In the dashboard, a second Enter on Suspend woke the machine again
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fixes.
 
 **Reproduction:** wrong/dashboard-second-enter-undoes-suspend
 
-[Its test](../../testing/blackbox/known-bugs/W857-dashboard-second-enter-undoes-suspend.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+Two presses of Enter on a row's Suspend left the machine running.
 
-In the dashboard, a second Enter on Suspend wakes the machine again.
-`testing/blackbox/known-bugs/run W857` shows it.
+## Cause
+
+The fix of W762 kept the focused button, and gave it the opposite meaning.
+
+## Fix
+
+`crates/server/host/dashboard/presses.js` has the one rule that replaces the fixes of W762, W768 and W771 for presses. A button has one
+meaning for life, a press counts only on the element that it was aimed at, and acting uses the aim up. A pause after each press was
+weighed too. It would drop a quick user's presses, and let a slow second Enter through.
+
+## Test
+
+`a_press_does_what_its_label_said_once`
+
+## Cost
+
+After a press the focus is on what surrounds the button, so a repeat from the keyboard takes a Tab first.

@@ -46,6 +46,26 @@ A derived credential names the tokens behind it, and a host checks those against
 | A signed URL is tried with each of its project's tokens. | The SDKs make the URL, so it cannot carry an id. |
 | A tenant's link is proved with a data key. | The key that tags machine tokens is no secret. To keep the operator's old keys would let a stolen token forge links for good. |
 
+## What an earlier release has derived
+
+Machine tokens, access tokens and upload URLs from 4f9b157d name no source, and neither do the last two during an upgrade.
+
+| option | why it lost |
+| --- | --- |
+| End them all when the last host is upgraded. | Every running program would get 401 at once. |
+| Keep them while any old token of the project stands. | To revoke one leaked token would not end what it had fetched. |
+| Set a flag at each revocation. | Every host would have to hear of it, and no row can carry it in this format. |
+| **List the project's old tokens once, and end them all with the first of those.** | |
+
+The list is in the project's record. It is made when it is first needed after the upgrade, or before the project gets a new token. It never
+changes, so hosts keep it, and check its ids against the replica like any source. A revocation that finds no list writes an empty one.
+The operator's access tokens for a project's sandboxes now name an empty source, so that they are not taken for these.
+
+A token that has ended before the list is made is missed, unless a new host revoked it. What it derived then lasts until one of the project's
+other old tokens ends, and ends at once if there is none. No rule can do better for access tokens: those that two tokens have fetched for one
+sandbox are the same bytes, so to refuse one is to cut off the other's program at the upgrade. If an old host joins again after the list is made,
+what it derives ends with the listed tokens too, and not with a later one.
+
 ## Measured
 
 Eight hosts of a development build (`roost dev --hosts 8`), on a shared 32-core machine at a load average near 100.

@@ -6,6 +6,8 @@ import { Screen } from "./screen.js";
 
 const ROWS = 24;
 const MAX_SCROLLED_LINES = 2000;
+const BOOT_PATIENCE_MS = 120_000;
+const RETRY_MS = 1000;
 /** A call that outlives its page must be small. */
 const MAX_INPUT_BYTES = 16 << 10;
 /** @type {Record<string, string>} */
@@ -44,9 +46,23 @@ export function terminalPanel(machine, check, leaving) {
     return terminal.run();
   }
 
+  /** A call is refused once it has waited some seconds for a boot, which may take much longer. */
+  async function runWhenAwake() {
+    const giveUpAt = performance.now() + BOOT_PATIENCE_MS;
+    for (;;) {
+      try {
+        return await run();
+      } catch (/** @type {any} */ error) {
+        if (error.status !== 503 || performance.now() > giveUpAt) throw error;
+        await new Promise((wake) => setTimeout(wake, RETRY_MS));
+        if (leaving.aborted) throw error;
+      }
+    }
+  }
+
   open.onclick = async () => {
     offer.hidden = true;
-    status.textContent = await run().catch((error) => `The terminal has lost its machine: ${error.message}`);
+    status.textContent = await runWhenAwake().catch((error) => `The terminal has lost its machine: ${error.message}`);
     [offer.hidden, open.textContent] = [false, terminal?.hasShell ? "Connect again" : "Open a terminal"];
   };
   leaving.addEventListener("abort", () => terminal?.kill());

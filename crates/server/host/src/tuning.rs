@@ -214,6 +214,13 @@ pub const KEYS_CHECK_INTERVAL: Duration = Duration::from_secs(300);
 /// A host that starts waits this long for them, beside its wait for a lease.
 pub const KEYS_STARTUP_WAIT: Duration = Duration::from_secs(2);
 
+// The audit log.
+
+/// What the lines of calls whose tokens cannot be checked yet may take up. That is some 14,000 of them.
+pub const WAITING_AUDIT_BYTES: usize = 32 << 20;
+/// What each counts for, besides its token.
+pub const AUDIT_LINE_BYTES: usize = 2 << 10;
+
 // Events.
 
 /// A stream of events is never silent for longer, so that no load balancer takes it for idle.

@@ -126,6 +126,14 @@ impl Node {
         self.host.gossip.get(&LogName::machine(name)).is_some_and(|row| row.machine().is_some())
     }
 
+    /// Has the replica learn of this machine from the bucket, if there is one.
+    pub async fn hear_of(&self, name: &Name, deadline: Instant) -> Result<()> {
+        match self.host.replica.look_up(&LogName::machine(name), deadline).await {
+            Err(error) if error.code != Code::NotFound => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// How many machines this host's replica has, and a digest of their settings, owners and
     /// epochs.
     pub fn replica(&self) -> (usize, String) {

@@ -5,7 +5,7 @@ use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::lease::LeaseState;
-use roost_fence::record::State;
+use roost_fence::record::{State, Token};
 use roost_store::Class;
 use roost_types::{Code, IncarnationId, Instant, LogName, Name, Result, Value};
 
@@ -62,16 +62,21 @@ impl Node {
     }
 
     /// Takes the tokens that `maker` made off the record. They have ended with it already, so this only
-    /// keeps them out of lists and counts, and its caller does not wait long for it.
-    pub(super) async fn sweep_tokens_made_by(&self, maker: Name) {
+    /// keeps them out of lists and counts, and its caller does not wait long for it. With `unattributed`, those
+    /// that name no maker go too.
+    pub(super) async fn sweep_tokens_made_by(&self, maker: Name, unattributed: bool) {
         let node = Self { call: None, token: None, ..self.clone() }.for_project(maker.project());
         let (swept, is_swept) = tokio::sync::oneshot::channel();
         self.env().spawn(async move {
-            let (node, maker) = (&node, Some(&maker));
+            let (node, maker) = (&node, &maker);
+            let has_ended = |token: &Token| match &token.maker {
+                Some(its) => its == maker,
+                None => unattributed && !token.machines.is_empty(),
+            };
             let sweep = |TokenInfo { id, .. }| async move {
                 let read = node.host.replica.read(&LogName::token(&id), node.deadline()).await;
                 match read.map(|record| record.state) {
-                    Ok(State::Token(token)) if token.maker.as_ref() == maker => {
+                    Ok(State::Token(token)) if has_ended(&token) => {
                         node.revoke_if_standing(id).await
                     }
                     Err(error) if error.code == Code::Unavailable => Err(error),
@@ -86,7 +91,8 @@ impl Node {
 
     /// False if some host is known to refuse credentials that name the tokens which they were derived from.
     pub async fn all_hosts_check_sources(&self) -> bool {
-        let members = BTreeMap::from_iter(self.host.gossip.statuses());
+        let mut members = BTreeMap::from_iter(self.host.gossip.statuses());
+        members.retain(|&id, _| !self.host.gossip.has_ended(id));
         let (deadline, mut known) = (self.soon(), self.state.source_checkers.lock().await);
         known.retain(|id, _| members.contains_key(id));
         known.insert(self.local().id(), true);
@@ -106,7 +112,7 @@ impl Node {
     }
 
     /// When to stop waiting for something that the call can do without.
-    fn soon(&self) -> roost_types::Instant {
+    pub(super) fn soon(&self) -> roost_types::Instant {
         self.deadline().min(self.env().now() + STATUS_TIMEOUT)
     }
 }

@@ -19,7 +19,7 @@ use roost_fence::record::{State, Token};
 use roost_gossip::Status;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Instant, Kind, Life, LogName, Name, Position, Result, Row, Value};
+use roost_types::{Code, Error, Instant, Kind, Life, LogName, Name, Position, Result, Row, Value};
 
 use super::Node;
 use crate::gc::collect_deleted;
@@ -82,9 +82,14 @@ impl Node {
     pub async fn create_token(&self, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
         self.check_room_for_token()?;
         let (id, maker) = (token.id.clone(), self.token.clone());
+        let is_projects = machines.is_empty();
         let create = self.see_through(create_token(self.local(), token, machines, maker));
         let Some(project) = id.project() else { return create.await };
-        let life = self.open_project(&project).await?.life();
+        let record = self.open_project(&project).await?;
+        if is_projects {
+            Box::pin(self.list_sources_before_a_token(&project, &record)).await?;
+        }
+        let life = record.life();
         create.await?;
         // A delete of the project that has begun meanwhile may have missed this token.
         let refusal = match self.open_project(&project).await {
@@ -102,7 +107,7 @@ impl Node {
         let revoking = revoke_token(self.local(), LogName::token(&id), Class::Waiting);
         match self.see_through(revoking).await {
             Err(error) if error.code == Code::NotFound => Ok(()),
-            revoked => revoked.map(drop),
+            revoked => revoked,
         }
     }
 
@@ -129,12 +134,24 @@ impl Node {
     pub async fn revoke_token(&self, id: &Name) -> Result<()> {
         let local = self.local();
         let (log, deadline) = (LogName::token(&self.stored_name(id)?), self.deadline());
-        let revoked = self.see_through(revoke_token(local, log.clone(), Class::Waiting)).await;
-        let is_projects = |it: &Token| it.machines.is_empty() && log.name.project().is_some();
-        if matches!(&revoked, Ok(Some(State::Token(token))) if is_projects(token)) {
-            self.sweep_tokens_made_by(log.name.clone()).await;
+        let mut project = log.name.project();
+        if project.is_some() && !Box::pin(self.is_stored_as_projects(&log)).await? {
+            project = None;
         }
-        self.or_delete_damaged(revoked.map(drop), log, deadline).await
+        // The token's holder may keep its project's record busy, so the revocation does not wait long for that.
+        let (soon, mut ends_unattributed) = (self.for_call(self.soon()), Ok(false));
+        if let Some(project) = &project {
+            ends_unattributed = Box::pin(soon.end_unattributed_with(project, &log.name)).await;
+        }
+        let revoked = self.see_through(revoke_token(local, log.clone(), Class::Waiting)).await;
+        if let Some(project) = project.filter(|_| revoked.is_ok()) {
+            if ends_unattributed.is_err() {
+                ends_unattributed = Box::pin(self.end_unattributed_with(&project, &log.name)).await;
+            }
+            self.sweep_tokens_made_by(log.name.clone(), ends_unattributed == Ok(true)).await;
+            ends_unattributed.map_err(Error::after_possible_effect)?;
+        }
+        self.or_delete_damaged(revoked, log, deadline).await
     }
 
     /// A token and the machines that it is for, as the bucket has them.
@@ -295,16 +312,16 @@ async fn create_token(
 }
 
 /// Writes a token's tombstone. An id is never reused, so the write is harmless however late it
-/// lands. Returns what the log had, unless that is lost.
+/// lands.
 pub(crate) async fn revoke_token(
     local: Arc<LocalIncarnation>,
     log: LogName,
     class: Class,
-) -> Result<Option<State>> {
+) -> Result<()> {
     let log = local.fence.log(log);
     let is_known = local.gossip().get(log.name()).is_some();
     let Some(Tail { record: last, .. }) = log.tail(class).await? else {
-        return revoke_lost_token(&local, &log, is_known, class).await.map(|()| None);
+        return revoke_lost_token(&local, &log, is_known, class).await;
     };
     let Some(birth) = last.birth() else {
         local.replica.observe(log.name(), &last);
@@ -315,7 +332,7 @@ pub(crate) async fn revoke_token(
     let stamp = last.next();
     local.gossip().publish(Row { key: log.name().clone(), stamp, value: Value::Gone });
     collect_deleted(&local.env, &local.fence, log.name().clone(), birth.position);
-    Ok(Some(last.state))
+    Ok(())
 }
 
 /// Revokes a token that has no log, if the replica or the index shows that it was made. Hosts that

@@ -71,7 +71,9 @@ with open_tab() as tab:
     with tab.question("End every process"):
         tab.press("Reboot")
     expect(page.locator("[aria-busy]")).to_have_count(0)
-    page.on("response", lambda it: "process.P" in it.url and print("DBG", it.url, it.status, it.text() if it.status>299 else "", flush=True))
+    # A slow boot outlasts the calls that wait for it.
+    for call in ["Connect", "Start"]:
+        page.route(f"**/process.Process/{call}", lambda it: it.fulfill(status=503), times=1)
     connect("Connect again")
     run("true", "rebooted")
     with tab.question("end the terminal"):

@@ -2,7 +2,7 @@
 
 import re
 
-from dashboard_tab import URL, open_tab
+from dashboard_tab import TOKEN, URL, open_tab
 from playwright.sync_api import expect
 
 
@@ -24,6 +24,11 @@ def a_second_enter_makes_nothing(tab):
 def a_wait_for_a_boot_is_plotted(tab):
     boots = iter(range(1_000_000))
     series = 'roost_request_wait_seconds_bucket{wake="boot",le="2"}'
+    [machine] = tab.api("GET", "machines")["machines"]
+    tab.page.request.get(URL, headers={"Host": machine["name"] + ".localhost", "Roost-Token": TOKEN})
+    counted = tab.page.request.get(URL + "metrics").text()
+    assert 'roost_request_wait_seconds_count{wake="boot"} 1\n' in counted
+    # One boot is in the legend only for a moment, so the page is told of one every second.
     tab.page.route(URL + "metrics", lambda it: it.fulfill(body=f"{series} {next(boots)}\n"))
     expect(tab.page.locator("#waits")).to_contain_text("boot p99 1980")
 

@@ -3,7 +3,6 @@
 from functools import partial
 
 from dashboard_tab import TOKEN, URL, open_tab
-from playwright.sync_api import expect
 
 with open_tab() as tab:
     page = tab.page

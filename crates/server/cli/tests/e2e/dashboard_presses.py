@@ -1,12 +1,13 @@
 """Each control that asks no question is pressed twice, in each way. See dashboard.rs."""
 
-from dashboard_tab import URL, open_tab
+from dashboard_tab import open_tab
 from playwright.sync_api import expect
 
-# The page's own count is up to date as soon as a press has been handled.
-COUNT_ACTS = """window.acts = 0;
-new MutationObserver((changes) => (acts += changes.filter((it) => !it.oldValue).length))
-    .observe(document, { attributeFilter: ["aria-busy"], attributeOldValue: true, subtree: true });"""
+COUNT_ACTS = """() => {
+    const send = fetch;
+    window.acts = 0;
+    window.fetch = (path, options) => ((acts += options.method === "POST"), send(path, options));
+}"""
 
 
 def enter_twice(control, between):
@@ -36,6 +37,7 @@ def expect_one_act(gesture, within, label, becomes=None):
 
     before = page.evaluate("acts")
     gesture(within.get_by_role("button", name=label, exact=True).first, until_it_is_over)
+    expect(page.locator("[aria-busy]")).to_have_count(0)
     assert page.evaluate("acts") == before + 1, (gesture.__name__, label)
 
 
@@ -56,6 +58,7 @@ with open_tab() as tab:
     tab.api("POST", "machines/wren/wake")
     expect(row.get_by_role("button")).to_have_text("Suspend")
     page.keyboard.press("Enter")
+    expect(page.locator("[aria-busy]")).to_have_count(0)
     assert page.evaluate("acts") == before
     page.keyboard.press("Tab")
     page.keyboard.press("Enter")

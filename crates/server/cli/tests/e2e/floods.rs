@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -211,6 +212,36 @@ async fn idle_http2_connections_with_one_token_cannot_lock_a_host() {
     squat(&lab, &client, client.addr(), &[&preface[..], &frame].concat()).await;
     let refused = client.metrics().await.unwrap().sum("roost_errors_total", "forbidden");
     assert!(refused.unwrap() > 500.0, "the token was not recognised");
+}
+
+#[tokio::test]
+async fn a_project_with_a_token_for_each_connection_cannot_have_the_operators_closed() {
+    let (lab, client) = cramped_host().await;
+    client.call(&post("/v1/projects").json(&json!({"name": "acme"}))).await.unwrap();
+    let key: Value =
+        client.call_json(&post("/v1/tokens").json(&json!({"project": "acme"}))).await.unwrap();
+    let acme = client.with_token(key["token"].as_str().unwrap());
+    acme.make("mole").await;
+    let open = async |machine: &str, token: &str| {
+        let mut socket = TcpStream::connect(client.addr()).await.unwrap();
+        let head = format!("{}Roost-Token: {token}\r\n\r\n", WEBSOCKET.replace("vole", machine));
+        socket.write_all(head.as_bytes()).await.unwrap();
+        assert!(socket.read(&mut [0; 4096]).await.unwrap() > 0);
+        socket
+    };
+    let (mut tokens, mut squatters) = (Vec::new(), Vec::new());
+    for _ in 0..300 {
+        tokens.push(retried(async || acme.create_token(&["mole"], 3600).await).await.token);
+    }
+    let mut kept = open("vole", &lab.spec().token).await;
+    for token in &tokens {
+        squatters.push(open("mole", token).await);
+    }
+    kept.write_all(b"\x81\x81\0\0\0\0x").await.unwrap();
+    kept.read_exact(&mut [0; 3]).await.unwrap();
+    let oldest =
+        tokio::time::timeout(TEST_TIMEOUT, squatters[0].read_to_end(&mut Vec::new())).await.is_ok();
+    assert!(oldest, "the host never reached its limit");
 }
 
 #[tokio::test]

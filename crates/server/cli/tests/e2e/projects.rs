@@ -272,6 +272,39 @@ async fn a_call_past_a_quota_changes_nothing_and_a_deleted_projects_tokens_open_
 }
 
 #[tokio::test]
+async fn a_call_that_a_starting_host_refuses_is_audited_if_its_token_was_good() {
+    let lab = Lab::start(1).await;
+    let operator = lab.client(0);
+    operator.call(&post("/v1/projects").json(&json!({"name": "acme"}))).await.unwrap();
+    let new_token = post("/v1/tokens").json(&json!({"project": "acme"}));
+    let revoked: Value = operator.call_json(&new_token).await.unwrap();
+    let good: Value = operator.call_json(&new_token).await.unwrap();
+    operator
+        .call(&delete(format!("/v1/tokens/{}", revoked["id"].as_str().unwrap())))
+        .await
+        .unwrap();
+    lab.kill(0).await;
+    lab.tap.set(Mode::Away);
+    lab.spawn(0).unwrap();
+    for token in [&revoked, &good] {
+        let client = operator.with_token(token["token"].as_str().unwrap());
+        until("the host refuses a call", async || {
+            client
+                .send(&post("/v1/machines").json(&json!({})))
+                .await
+                .is_ok_and(|it| it.status == 503)
+        })
+        .await;
+    }
+    lab.tap.set(Mode::Normal);
+    let has_line = |token: &Value| {
+        std::fs::read_to_string(lab.log_path(0)).unwrap().contains(&format!("who={}", token["id"]))
+    };
+    until_within(TEST_TIMEOUT, "the call has its line", async || has_line(&good)).await;
+    assert!(!has_line(&revoked));
+}
+
+#[tokio::test]
 async fn the_command_line_runs_a_project_whose_changes_are_audited_and_whose_use_outlives_its_host()
 {
     let lab = Lab::with_flags(1, &["--log-format", "json"]).await;

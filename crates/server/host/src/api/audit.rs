@@ -11,35 +11,61 @@ use axum::middleware::Next;
 use axum::response::Response;
 use http::StatusCode;
 use http::request::Parts;
+use roost_node::REQUEST_DEADLINE;
+use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Name, TraceId};
 use serde_json::Value;
+use tokio::sync::{Mutex, Semaphore};
 
 use super::Api;
 use super::extract::bearer;
 use crate::auth::Caller;
+use crate::tuning::{AUDIT_LINE_BYTES, WAITING_AUDIT_BYTES};
 
 /// The longest path that is written whole.
 const MAX_PATH_CHARS: usize = 512;
 /// The fields by which answers name what a call made. The first that is there counts.
 const NAMES: [&str; 5] = ["sandboxID", "snapshotID", "templateID", "name", "id"];
 
-/// Who made a call. It is in the call's extensions, and stays empty unless the call has a good token.
-#[derive(Clone, Default)]
-struct Author(Arc<OnceLock<(String, Option<Name>)>>);
+/// The bytes of the lines that are waiting until their tokens can be checked.
+static WAITING: Semaphore = Semaphore::const_new(WAITING_AUDIT_BYTES);
+/// Anyone can cause such a check, so only one is made at a time.
+static CHECKING: Mutex<()> = Mutex::const_new(());
 
-/// Notes the `caller` of a call that is audited: `operator`, or a token's id and project.
-pub fn note_caller(call: &Parts, api: &Api, caller: &Caller) {
-    let Some(Author(author)) = call.extensions.get() else { return };
-    let found = match caller {
+/// Who made a call.
+enum Author {
+    /// `operator`, or a token's id and project.
+    Known(String, Option<Name>),
+    /// The host could not tell whether this token is good.
+    Unchecked(Arc<Api>, Vec<u8>),
+}
+
+/// It is in the extensions of a call that is audited, and stays empty if that has no good token.
+type AuthorSlot = Arc<OnceLock<Author>>;
+
+fn author_of(api: &Api, caller: &Caller, token: &[u8]) -> Option<(String, Option<Name>)> {
+    match caller {
         Caller::Operator => Some(("operator".to_owned(), None)),
         Caller::Tenant(_) | Caller::Project(_) => {
-            let token = bearer(&call.headers).and_then(|token| api.tokens.info(token));
-            token.map(|token| (token.id.to_string(), token.id.project()))
+            api.tokens.info(token).map(|token| (token.id.to_string(), token.id.project()))
         }
         _ => None,
-    };
-    if let Some(found) = found {
-        author.get_or_init(|| found);
+    }
+}
+
+/// Notes the `caller` of a call, if that is audited.
+pub fn note_caller(call: &Parts, api: &Api, caller: &Caller) {
+    if let Some((slot, token)) = call.extensions.get::<AuthorSlot>().zip(bearer(&call.headers))
+        && let Some((who, project)) = author_of(api, caller, token)
+    {
+        slot.get_or_init(|| Author::Known(who, project));
+    }
+}
+
+/// Notes that a call is refused because its token cannot be checked now, as on a host that is starting.
+pub fn note_unchecked(call: &Parts, api: &Arc<Api>) {
+    if let Some((slot, token)) = call.extensions.get::<AuthorSlot>().zip(bearer(&call.headers)) {
+        slot.get_or_init(|| Author::Unchecked(api.clone(), token.to_vec()));
     }
 }
 
@@ -50,29 +76,63 @@ pub async fn record(mut call: Request, next: Next) -> Response {
     if call.method().is_safe() && !call.headers().contains_key(http::header::UPGRADE) {
         return next.run(call).await;
     }
-    let (method, author) = (call.method().clone(), Author::default());
+    let (method, author) = (call.method().clone(), AuthorSlot::default());
     let path = String::from_iter(call.uri().path().chars().take(MAX_PATH_CHARS));
     call.extensions_mut().insert(author.clone());
     let (answer, made) = read_names(next.run(call).await).await;
-    let (who, project) = match author.0.get() {
-        Some((who, project)) => (who.as_str(), project.as_ref().map(Name::as_str)),
-        None if answer.status().is_success() && !method.is_safe() => ("signed-url", None),
-        None => return answer,
+    let (request, status) = (TraceId::current(), answer.status());
+    let is_signed = status.is_success() && !method.is_safe();
+    let error = answer.headers().get("roost-error").cloned();
+    let write = move |who: &str, project: Option<&Name>| {
+        tracing::info!(
+            target: "roost::audit",
+            request = request.map(tracing::field::display),
+            who,
+            project = project.map(Name::as_str),
+            method = method.as_str(),
+            path,
+            made = (!made.is_empty()).then(|| made.join(",")),
+            status = status.as_u16(),
+            outcome = error.as_ref().and_then(|code| code.to_str().ok()).unwrap_or("ok"),
+            "audit"
+        )
     };
-    let error = answer.headers().get("roost-error").and_then(|code| code.to_str().ok());
-    tracing::info!(
-        target: "roost::audit",
-        request = TraceId::current().map(tracing::field::display),
-        who,
-        project,
-        method = method.as_str(),
-        path,
-        made = (!made.is_empty()).then(|| made.join(",")),
-        status = answer.status().as_u16(),
-        outcome = error.unwrap_or("ok"),
-        "audit"
-    );
+    match author.get() {
+        Some(Author::Known(who, project)) => write(who, project.as_ref()),
+        Some(Author::Unchecked(api, token)) => {
+            write_once_checked(api.clone(), token.clone(), write)
+        }
+        None if is_signed => write("signed-url", None),
+        None => {}
+    }
     answer
+}
+
+/// Writes a line as soon as the host can tell that `token` is good.
+fn write_once_checked(
+    api: Arc<Api>,
+    token: Vec<u8>,
+    write: impl FnOnce(&str, Option<&Name>) + Send + 'static,
+) {
+    let Ok(room) = WAITING.try_acquire_many((token.len() + AUDIT_LINE_BYTES) as u32) else {
+        return;
+    };
+    api.env.clone().spawn(async move {
+        let (_room, env) = (room, &api.env);
+        let caller = loop {
+            let _turn = CHECKING.lock().await;
+            let checking =
+                api.tokens.identify(Some(&token), api.node.get(), env.now() + REQUEST_DEADLINE);
+            match Box::pin(checking).await {
+                Ok(caller) => break caller,
+                Err(error) if error.code.is_retryable() => env.sleep(RETRY_INTERVAL).await,
+                Err(_) => return,
+            }
+        };
+        if let Some((who, project)) = author_of(&api, &caller, &token) {
+            write(&who, project.as_ref());
+        }
+    });
 }
 
 /// The same answer, and the names of what it says was made.

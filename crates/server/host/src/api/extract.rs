@@ -133,16 +133,17 @@ async fn admit(
 ) -> Reply<(Node, Caller)> {
     let (node, deadline) = (api.node.get(), deadline(api, &parts.extensions));
     let caller = api.tokens.identify(bearer(&parts.headers), node, deadline);
-    let caller = CallRoom::while_attended(&parts.extensions, caller).await?;
-    Connection::attribute(&parts.extensions, &caller);
+    let caller = CallRoom::while_attended(&parts.extensions, caller).await;
+    let caller = caller.inspect_err(|_| audit::note_unchecked(parts, api))?;
+    let project = match caller {
+        Caller::Operator | Caller::Stranger => None,
+        _ => node.and_then(|node| api.tokens.source_of(node, bearer(&parts.headers)?)?.project()),
+    };
+    Connection::attribute(&parts.extensions, &caller, || project.clone());
     audit::note_caller(parts, api, &caller);
     if !may(&caller) {
         return Err(caller.refused(BEARER_HEADER).into());
     }
-    let project = match caller {
-        Caller::Operator => None,
-        _ => bearer(&parts.headers).and_then(|it| api.tokens.info(it)?.id.project()),
-    };
     api.calls.admit(&parts.extensions, &caller, project.as_ref())?;
     if project.is_some() && is_list(parts).await {
         api.calls.lists.wait(&api.env, &parts.extensions, project, deadline, false).await?;

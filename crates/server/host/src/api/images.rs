@@ -105,8 +105,17 @@ impl Image {
             let (name, project) =
                 (node.shown_name(&build.order.name()), build.order.scope.project.clone());
             let title = Some(title.to_string()).filter(|text| text != title.name().as_str());
-            ImageInfo { name, project, shape, stored_bytes: 0, is_ready: false, title, build: None, nonce: None }
-                .into()
+            ImageInfo {
+                name,
+                project,
+                shape,
+                stored_bytes: 0,
+                is_ready: false,
+                title,
+                build: None,
+                nonce: None,
+            }
+            .into()
         };
         let (state, error) = BuildState::of(&build.phase);
         let (stored, build) = (stored.unwrap_or_else(unborn), Some(build.id));
@@ -223,7 +232,12 @@ impl Api {
     }
 
     /// Says whether there was an image, or a build of one.
-    pub(super) async fn delete_image(&self, node: &Node, name: &Name, only: Option<Listed>) -> Result<bool> {
+    pub(super) async fn delete_image(
+        &self,
+        node: &Node,
+        name: &Name,
+        only: Option<Listed>,
+    ) -> Result<bool> {
         let (builds, name, deadline) =
             (self.builds(node), node.stored_name(name)?, node.deadline());
         self.see_through(node, async move { builds.delete_only(&name, only, deadline).await }).await

@@ -65,8 +65,8 @@ pub async fn create(
     let life = machine.life.ok_or_else(moving)?;
     let life_ms = u64::from(new.expires_in_s.map_or(DEFAULT_LIFE_S, NonZero::get)) * 1000;
     let token = bearer(&headers);
-    let endless = Source { ids: Vec::new(), expires_unix_ms: u64::MAX };
-    let source = token.and_then(|token| api.tokens.source_of(token)).unwrap_or(endless);
+    let source =
+        token.and_then(|token| api.tokens.source_of(&call.node, token)).unwrap_or(Source::OPERATOR);
     let expires_unix_ms = source.expires_unix_ms.min(call.node.unix_time_ms() + life_ms);
     let link = Link { machine: name, life, port, source: Source { expires_unix_ms, ..source } };
     let secret = match api.tokens.source_to_name(&call.node, token).await {

@@ -132,7 +132,10 @@ pub async fn create(
 pub async fn list(call: Call, page: Page, stamps: WithStamps) -> Reply<Json<Projects>> {
     let list = async |after: Option<Name>, limit| call.node.projects(after.as_ref(), limit).await;
     let (projects, next) = page.of(list, |project| &project.name).await?;
-    let show = |it: ProjectInfo| Project { stamp: stamps.show(&it.life), ..Project::new(&it.name, it.quotas) };
+    let show = |it: ProjectInfo| Project {
+        stamp: stamps.show(&it.life),
+        ..Project::new(&it.name, it.quotas)
+    };
     Ok(Json(Projects { projects: projects.into_iter().map(show).collect(), next }))
 }
 
@@ -175,6 +178,8 @@ pub async fn delete(
 ) -> Reply<StatusCode> {
     let (name, life) = path.split()?;
     let builds = api.builds(&call.node).for_project(Some(name.clone()));
-    call.node.delete_project_with(&name, life, || builds.refuse_if_in_use(), builds.clear()).await?;
+    call.node
+        .delete_project_with(&name, life, || builds.refuse_if_in_use(), builds.clear())
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -74,7 +74,8 @@ pub async fn create(
 pub async fn list(call: ProjectCall, page: Page, stamps: WithStamps) -> Reply<Json<Volumes>> {
     let list = async |after: Option<Name>, limit| call.node.volumes(after.as_ref(), limit).await;
     let (volumes, next) = page.of(list, |volume| &volume.name).await?;
-    let show = |it: VolumeInfo| Volume { stamp: it.stamp.and_then(|at| stamps.show(&at)), ..it.into() };
+    let show =
+        |it: VolumeInfo| Volume { stamp: it.stamp.and_then(|at| stamps.show(&at)), ..it.into() };
     Ok(Json(Volumes { volumes: volumes.into_iter().map(show).collect(), next }))
 }
 

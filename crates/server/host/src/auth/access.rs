@@ -73,6 +73,7 @@ impl Tokens {
         runs_commands: bool,
         source: Option<&Source>,
     ) -> Option<String> {
+        let source = source.filter(|it| machine.project.is_some() || **it != Source::OPERATOR);
         let claims = claims(&machine.name, machine.life?.unmarked(), runs_commands, source);
         // A sandbox that has just been made comes with no profile.
         let profile = machine.profile.as_ref().filter(|it| !it.purpose.is_sandbox());

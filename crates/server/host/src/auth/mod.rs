@@ -246,7 +246,14 @@ impl Tokens {
             return Ok(Caller::Stranger);
         };
         let is_on_record = matches!(claims, Claims::Machines { .. } | Claims::Project { .. });
-        let is_valid = match claims.source(token) {
+        if let (Claims::Sandbox(machine, _) | Claims::Traffic(machine, _), Some(node)) =
+            (&claims, node)
+            && has_our_tag
+            && !node.has_heard_of(machine)
+        {
+            Box::pin(node.hear_of(machine, deadline)).await?;
+        }
+        let is_valid = match claims.source_in(node, token) {
             Some(source) if is_on_record || has_our_tag => {
                 source
                     .stands(node.ok_or_else(crate::error::starting)?, has_our_tag, deadline)

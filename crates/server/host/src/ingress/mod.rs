@@ -234,12 +234,12 @@ impl Ingress {
         {
             caller = Caller::Stranger;
         }
-        Connection::attribute(&request.extensions, &caller);
+        let token = token.filter(|_| !matches!(caller, Caller::Operator | Caller::Stranger));
+        let source = token.and_then(|token| tokens.source_of(node, token));
+        Connection::attribute(&request.extensions, &caller, || source.as_ref()?.project());
         let credential = caller.at_address(machine);
         let grant = |basis| Some(Grant::new(env, node, basis));
         if credential != Credential::None {
-            let token = token.filter(|_| caller != Caller::Operator);
-            let source = token.and_then(|token| tokens.source_of(token));
             Ok((caller.project(), credential, source.map(Basis::Secret).and_then(grant)))
         } else if port == agent::PORT {
             Err(caller.refused("X-Access-Token"))
@@ -249,7 +249,9 @@ impl Ingress {
             Box::pin(self.link_of(request, (machine, port), deadline)).await?
         {
             let Link { machine, life, source, .. } = link;
-            Connection::attribute(&request.extensions, &Caller::Sandbox(machine, life));
+            Connection::attribute(&request.extensions, &Caller::Sandbox(machine, life), || {
+                source.project()
+            });
             Ok((None, Credential::For(life), grant(Basis::Secret(source))))
         } else {
             Err(caller.refused("Roost-Token"))

@@ -125,7 +125,8 @@ impl<F: Fn(&str) -> bool> Search<F> {
                 Some(None) => return None,
                 shown => shown.flatten(),
             };
-            self.sources(project, limit).iter().find_map(|it| self.try_one(sandbox, Some(it)))
+            let mut sources = self.sources(project, limit).into_iter().chain([Source::OPERATOR]);
+            sources.find_map(|it| self.try_one(sandbox, Some(&it)))
         })
     }
 
@@ -137,6 +138,9 @@ impl<F: Fn(&str) -> bool> Search<F> {
                 return Ok(found);
             }
             if let Some(project) = project {
+                if let found @ Some(_) = self.try_one(&sandbox, Some(&Source::OPERATOR)) {
+                    return Ok(found);
+                }
                 sandboxes.entry(project).or_default().push(sandbox);
             }
         }

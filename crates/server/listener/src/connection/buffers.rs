@@ -5,8 +5,6 @@
 //! yet, and one for itself and what it has sent. When the accounts of a kind together exceed their
 //! budget, the connections that keep the most are cut off.
 
-use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -20,6 +18,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::guessing::{WatchedClient, WatchedPiece};
+use super::holder::{Holder, in_order_of_loss};
 use super::limit::Connection;
 use crate::body::{Body, BoxError, is_open_ended};
 use crate::tuning::{
@@ -132,15 +131,10 @@ impl BufferBudget {
         let mut ranked: Vec<_> =
             accounts.iter().filter_map(Weak::upgrade).filter_map(score).collect();
         ranked.sort_unstable_by_key(|(score, ..)| *score);
-        // Each account now ranks by what its holder would have if all its worse ones were gone.
-        let mut held = HashMap::<_, usize>::new();
-        for (_, bytes, account) in &mut ranked {
-            let sum = held.entry(account.connection.upgrade().map(|it| it.holder())).or_default();
-            *sum += *bytes;
-            *bytes = *sum;
-        }
-        ranked.sort_unstable_by_key(|(_, held, _)| Reverse(*held));
-        for (.., account) in ranked {
+        let with_holder = |(_, bytes, account): (_, _, Arc<BufferAccount>)| {
+            (account.connection.upgrade().map_or(Holder::MAX, |it| it.holder()), bytes, account)
+        };
+        for account in in_order_of_loss(ranked.into_iter().map(with_holder).collect()) {
             if self.bytes.load(Relaxed) <= self.max_bytes - self.max_bytes / CUT_ONE_PART_IN {
                 break;
             }
@@ -393,7 +387,7 @@ mod tests {
         let stream = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (operators, mut request) = (Connections::new(1).admit(stream), Extensions::new());
         operators.attach(&mut request);
-        Connection::attribute(&request, &Caller::Operator);
+        Connection::attribute(&request, &Caller::Operator, || None);
         let large = BUDGET.open_account_of(Arc::downgrade(&operators)).charge(400);
         let small: Vec<_> = (0..500).map(|_| BUDGET.open_account().charge(10)).collect();
         assert!(!large.account.cut.is_cancelled());

@@ -4,17 +4,14 @@
 //! while it lingers. Asking one to finish is not enough, because its client can put that off. So at
 //! the limit, whoever holds the most connections has its oldest closed at once. A connection
 //! belongs to the first genuine token that it shows, and all that have shown none count as one
-//! holder.
+//! holder. A project's tokens count together, since it can make as many as it likes.
 //!
 //! A token earns no more than that, because it may be hostile, or belong to a deleted sandbox.
 
-use std::cmp::Reverse;
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use futures::task::AtomicWaker;
@@ -22,24 +19,15 @@ use http::Extensions;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use roost_peer::socket::tcp_info;
+use roost_types::Name;
 use rustix::net::sockopt::set_socket_linger;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::guessing::Unflushed;
+use super::holder::{ANONYMOUS, Holder, Identity, holder_of, in_order_of_loss};
 use crate::body::Body;
 use crate::tuning::RANKINGS_PER_TURNOVER;
-
-/// Who sent a request. Connections whose identities hash alike count as one holder's.
-pub trait Identity: std::hash::Hash {
-    /// Whether it has shown no genuine token.
-    fn is_anonymous(&self) -> bool;
-}
-
-/// A keyed hash of an [`Identity`], which tells whose a connection is.
-type Holder = u64;
-/// The holder of every connection that has shown no genuine token.
-const ANONYMOUS: Holder = 0;
 
 /// Every open connection of a listener.
 pub struct Connections {
@@ -104,22 +92,15 @@ impl Connections {
     }
 
     /// Finds the connections that would go if the largest holder lost its oldest, again and again.
-    /// Those are the ones whose holders have the most connections that are younger.
     fn rank_victims(&mut self) {
         self.all.retain(|weak| weak.upgrade().is_some_and(|it| it.socket.lock().is_some()));
-        let mut held = HashMap::<Holder, usize>::new();
-        let mut ranked = Vec::with_capacity(self.all.len());
-        for (age, weak) in self.all.iter().rev().enumerate() {
-            let Some(connection) = weak.upgrade() else { continue };
-            let holder = connection.holder.load(Relaxed);
-            let count = held.entry(holder).or_default();
-            *count += 1;
-            ranked.push(((*count, age), weak, holder));
-        }
-        ranked.sort_unstable_by_key(|(rank, ..)| Reverse(*rank));
-        ranked.truncate(self.limit.div_ceil(RANKINGS_PER_TURNOVER));
-        self.victims =
-            ranked.iter().rev().map(|&(_, weak, holder)| (weak.clone(), holder)).collect();
+        let describe = |weak: &Weak<Connection>| {
+            let holder = weak.upgrade()?.holder();
+            Some((holder, 1, (weak.clone(), holder)))
+        };
+        let ranked = in_order_of_loss(self.all.iter().rev().filter_map(describe).collect());
+        self.victims = ranked.take(self.limit.div_ceil(RANKINGS_PER_TURNOVER)).collect();
+        self.victims.reverse();
     }
 }
 
@@ -150,13 +131,16 @@ impl Connection {
         }
     }
 
-    /// Counts the connection of `request` among those of `caller`, if it was anonymous.
-    pub fn attribute(request: &Extensions, caller: &impl Identity) {
-        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    /// Counts the connection of `request` among those of `caller` and its `project`, if it was anonymous.
+    pub fn attribute(
+        request: &Extensions,
+        caller: &impl Identity,
+        project: impl FnOnce() -> Option<Name>,
+    ) {
         if !caller.is_anonymous()
             && let Some(connection) = request.get::<Weak<Self>>().and_then(Weak::upgrade)
         {
-            connection.holder.store(HASHER.hash_one(caller), Relaxed);
+            connection.holder.store(holder_of(caller, project()), Relaxed);
         }
     }
 
@@ -280,7 +264,7 @@ pub(super) mod tests {
                 drop(listener.accept().await.unwrap());
                 let (connection, mut request) = (connections.admit(stream), Extensions::new());
                 connection.attach(&mut request);
-                Connection::attribute(&request, &caller);
+                Connection::attribute(&request, &caller, || None);
                 opened.push(connection);
             }
             opened

@@ -101,7 +101,7 @@ mod tests {
         while stream.try_write(&[0; 1 << 16]).is_ok() {}
         let (connection, mut request) = (Connections::new(1).admit(stream), Extensions::new());
         connection.attach(&mut request);
-        Connection::attribute(&request, &caller);
+        Connection::attribute(&request, &caller, || None);
         let mut reader = PausedReader::new(&connection, TIMEOUT_MS, Duration::from_millis(50));
         drop(timeout(Duration::from_millis(500), reader.watch()).await);
         if vanishes {

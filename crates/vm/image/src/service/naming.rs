@@ -185,7 +185,12 @@ impl Builds {
     }
 
     /// The same, but it spares any image or build that has come since `only` was listed.
-    pub async fn delete_only(&self, name: &Name, only: Option<Listed>, deadline: Instant) -> Result<bool> {
+    pub async fn delete_only(
+        &self,
+        name: &Name,
+        only: Option<Listed>,
+        deadline: Instant,
+    ) -> Result<bool> {
         let (shop, records) = (&self.shop, &self.shop.records);
         let mut has_listed_image = false;
         if let Some(listed) = only {
@@ -205,10 +210,13 @@ impl Builds {
         let revoked = shop.by(deadline, records.change_bids(name, revoke)).await?;
         if revoked.is_empty() && !has_listed_image {
             let had_build = shop.by(deadline, self.forget_latest(name, only)).await?;
-            return Ok(only.is_none() && Box::pin(shop.delete_by(name, deadline)).await? || had_build);
+            return Ok(
+                only.is_none() && Box::pin(shop.delete_by(name, deadline)).await? || had_build
+            );
         }
         let stops = try_join_all(Vec::from_iter(revoked.iter().map(|&id| shop.stop(id, DELETED))));
-        let (shut_out, stopped) = futures::join!(Box::pin(shop.shut_out(name, only, deadline)), stops);
+        let (shut_out, stopped) =
+            futures::join!(Box::pin(shop.shut_out(name, only, deadline)), stops);
         shut_out.and(stopped)?;
         self.forget_latest(name, only).await?;
         let forget = |bids: &mut Bids| bids.revoked.retain(|it| !revoked.contains(it));
@@ -221,7 +229,8 @@ impl Builds {
         let (records, key) = (&self.shop.records, latest_key(name));
         let (latest, version) = records.get_with_version(&key).await?;
         let Some(build) = self.read_if(latest).await? else { return Ok(false) };
-        let is_unseen = build.phase.is_under_way() && only.is_some_and(|it| it.build != Some(build.id));
+        let is_unseen =
+            build.phase.is_under_way() && only.is_some_and(|it| it.build != Some(build.id));
         if is_unseen || build.phase == Phase::Ready || records.bids(name).await?.has(build.id) {
             return Ok(false);
         }

@@ -377,3 +377,22 @@ async fn an_upload_is_offered_to_other_tokens_only_once_it_is_checked_and_is_the
     assert!(host.has_upload("hash", Some(&other)).await.unwrap());
     assert_eq!(send().await.unwrap(), first);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_of_what_was_listed_spares_any_later_image_or_build() {
+    let [host] = hosts();
+    let build = async || host.begin(host.order(order(true)).await.unwrap(), MOMENT).await.unwrap();
+    let delete = async |listed| {
+        let deleted = host.delete_only(&app(), Some(listed), host.shop.env.now() + MOMENT).await;
+        sleep(2 * MOMENT).await;
+        (deleted.map_err(|error| error.code), host.build_of_app().await)
+    };
+    build().await;
+    sleep(2 * MOMENT).await;
+    let nonce = host.shop.find(&app()).await.unwrap().map(|it| it.image.birth.nonce);
+    let (first, second) = (Listed { nonce, build: None }, Some(build().await));
+    assert_eq!(delete(first).await, (Ok(true), second));
+    assert_eq!(delete(first).await, (Err(Code::NotFound), second));
+    assert_eq!(delete(Listed { nonce: None, build: second }).await, (Ok(true), None));
+    assert_eq!(delete(Listed { nonce: None, build: Some(build().await) }).await, (Ok(true), None));
+}

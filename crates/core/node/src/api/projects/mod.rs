@@ -11,6 +11,7 @@ mod lives;
 mod meter;
 mod quotas;
 mod stored;
+mod unattributed;
 mod usage;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,6 +31,7 @@ use crate::tuning::api::PROJECT_READS_AT_ONCE;
 pub(crate) struct Projects {
     queues: quotas::Queues,
     meter: meter::Meter,
+    possible_sources: unattributed::KnownSources,
     known_usage: usage::KnownUsage,
 }
 
@@ -110,7 +112,9 @@ impl Node {
         let read = |name: Name| async move {
             match self.read_project(&name).await {
                 Err(error) if error.code == Code::NotFound => None,
-                read => Some(read.map(|it| ProjectInfo { name, quotas: it.quotas, life: it.life() })),
+                read => {
+                    Some(read.map(|it| ProjectInfo { name, quotas: it.quotas, life: it.life() }))
+                }
             }
         };
         let all = stream::iter(names).map(read).buffered(PROJECT_READS_AT_ONCE);

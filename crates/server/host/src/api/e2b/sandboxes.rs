@@ -299,7 +299,7 @@ pub async fn create(
     new.check()?;
     let machine = new.make(&api, &call.node, key.as_deref()).await?;
     start(&call.node, &machine, key.is_some()).await;
-    let source = api.tokens.source_to_name(&call.node, bearer(&headers)).await;
+    let source = api.tokens.source_for_sandboxes(&call.node, bearer(&headers)).await;
     Ok((StatusCode::CREATED, Json(api.introduce(&machine, &headers, source.as_ref()))))
 }
 
@@ -354,7 +354,7 @@ pub async fn connect(
     };
     let (extended, woken) = tokio::join!(extending, waking);
     of_both_steps(extended, woken)?;
-    let source = api.tokens.source_to_name(&call.node, bearer(&headers)).await;
+    let source = api.tokens.source_for_sandboxes(&call.node, bearer(&headers)).await;
     Ok(Json(api.introduce(&machine, &headers, source.as_ref())))
 }
 

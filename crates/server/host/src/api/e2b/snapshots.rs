@@ -55,7 +55,7 @@ pub async fn fork(
     let starts =
         Vec::from_iter(made.iter().flatten().map(|it| sandboxes::start(node, it, key.is_some())));
     stream::iter(starts).buffer_unordered(STARTS_AT_ONCE).collect::<()>().await;
-    let source = api.tokens.source_to_name(&call.node, bearer(&headers)).await;
+    let source = api.tokens.source_for_sandboxes(&call.node, bearer(&headers)).await;
     let show = |made: Result<MachineInfo>| match made {
         Ok(machine) => json!({"sandbox": api.introduce(&machine, &headers, source.as_ref())}),
         Err(error) => json!({"error": {"code": error.code.status(), "message": error.message}}),

@@ -110,7 +110,16 @@ impl Ticket {
                 Some(maker) => node.clone().for_token(maker),
                 None => node.clone().for_project(self.project.clone()),
             };
-            let refusal = async move { stream::iter(node.project_life().await.err().map(Err)) };
+            let unattributed = self.project.clone().filter(|_| self.maker.is_none());
+            let checking = async move {
+                node.project_life().await?;
+                let Some(project) = unattributed else { return Ok(()) };
+                let stands = node.unattributed_stand(&project, node.deadline()).await?;
+                stands
+                    .then_some(())
+                    .ok_or_else(|| Code::Unauthorized.because("this URL's token has ended"))
+            };
+            let refusal = checking.map(|checked| stream::iter(checked.err().map(Err)));
             refusal.flatten_stream().boxed()
         };
         check().chain(body).chain(check())
@@ -161,7 +170,7 @@ pub async fn upload(State(api): State<Arc<Api>>, request: Request) -> Reply<()> 
     let caller = ticket.project.clone().map_or(Caller::Operator, Caller::Project);
     let (head, body) = request.into_parts();
     // Otherwise it would be among the first connections to be closed when there are too many.
-    roost_listener::Connection::attribute(&head.extensions, &caller);
+    roost_listener::Connection::attribute(&head.extensions, &caller, || caller.project());
     api.calls.admit(&head.extensions, &caller, ticket.project.as_ref())?;
     turn_to_upload(&api, &head.extensions, ticket.project.clone()).await?;
     let body = ticket.guard(node, pieces_of(body));

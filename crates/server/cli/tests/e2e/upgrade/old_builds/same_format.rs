@@ -130,3 +130,64 @@ async fn a_traffic_token_that_was_fetched_beside_a_host_of_format_6_ends_with_it
     operator.call(&delete(format!("/v1/tokens/{}", key["id"].as_str().unwrap()))).await.unwrap();
     assert_eq!(status(&operator).await, 401);
 }
+
+#[tokio::test]
+async fn what_a_host_of_format_6_has_derived_ends_with_any_token_that_could_have_asked_for_it() {
+    let lab = Lab::with_linux(1).await;
+    let operator = lab.client(0);
+    let run = async |binary| {
+        lab.terminate(0, TEST_TIMEOUT).await.unwrap();
+        lab.set_binary(0, binary);
+        lab.restart(0).await.unwrap();
+    };
+    let call = async |client: &Client, path: &str, body| -> Value {
+        let call = post(path, body);
+        retried(async || client.call_json(&call).await).await
+    };
+    let holder = |token: &Value| operator.with_token(token.as_str().unwrap());
+    let new_key = async |project| call(&operator, "/v1/tokens", json!({"project": project})).await;
+    let revoke = async |key: &Value| {
+        operator.call(&delete(format!("/v1/tokens/{}", key["id"].as_str().unwrap()))).await.unwrap()
+    };
+    let derive = async |key: &Value, machine: &str| {
+        call(&holder(&key["token"]), "/v1/tokens", json!({"machines": [machine]})).await["token"]
+            .take()
+    };
+    let opens = async |token: &Value, machine: &str| {
+        let visit = Request::machine(&format!("8000-{machine}"), Method::GET, "/");
+        holder(token).send(&visit).await.unwrap().status != 401
+    };
+
+    run(Some(old_build(6).await)).await;
+    for name in ["acme", "zenith"] {
+        call(&operator, "/v1/projects", json!({"name": name})).await;
+    }
+    let (key, _spare, leaked) =
+        (new_key("acme").await, new_key("acme").await, new_key("zenith").await);
+    let sandbox = make_sandbox(&holder(&key["token"]), "base", "key").await;
+    let connect = async |client| {
+        call(&client, &format!("/sandboxes/{sandbox}/connect"), json!({"timeout": 900})).await
+    };
+    let fetched = connect(holder(&key["token"])).await;
+    let old = [
+        &fetched["envdAccessToken"],
+        &fetched["trafficAccessToken"],
+        &derive(&key, &sandbox).await,
+    ];
+    holder(&leaked["token"]).make("vole").await;
+    let orphan = derive(&leaked, "vole").await;
+    revoke(&leaked).await;
+
+    run(None).await;
+    new_key("zenith").await;
+    assert!(!opens(&orphan, "vole").await);
+    revoke(&new_key("acme").await).await;
+    let operators = connect(operator.clone()).await;
+    let open = || futures::future::join_all(old.map(|token| opens(token, &sandbox)));
+    assert_eq!(open().await, [true; 3]);
+    revoke(&key).await;
+    assert_eq!(open().await, [false; 3]);
+    run(None).await;
+    assert_eq!(open().await, [false; 3]);
+    assert!(opens(&operators["envdAccessToken"], &sandbox).await);
+}
