@@ -20,7 +20,7 @@ A missed item whose tombstone keeps a share for forks fails the export, and is i
 
 ## Test
 
-`an_export_fails_if_forks_outrun_it_but_not_if_machines_only_come_and_go`, in `crates/server/backup/src/tests/losses.rs`.
+`an_export_fails_if_forks_outrun_it_but_not_if_machines_only_come_and_go_or_builds_end`, in `crates/server/backup/src/tests/losses.rs`.
 
 ## Cost
 

@@ -80,7 +80,7 @@ impl Source {
     /// The logs that the index has, and those that hold data. The bucket may have lost either.
     async fn all_logs(&self) -> Result<BTreeSet<LogName>, StoreError> {
         let indexed = self.intents.iter().map(|intent| intent.log.clone());
-        let mut logs = BTreeSet::from_iter(indexed.filter(|log| item::KINDS.contains(&log.kind)));
+        let mut logs = BTreeSet::from_iter(indexed);
         for kind in item::KINDS {
             let (prefix, mut after) = (format!("{}s/", kind.as_str()), None);
             loop {
@@ -93,6 +93,7 @@ impl Source {
                 }
             }
         }
+        logs.retain(item::can_be_in);
         Ok(logs)
     }
 
@@ -144,8 +145,7 @@ impl Source {
     async fn newcomers(&self) -> anyhow::Result<Self> {
         let intents = self.fence.intents(&Shard::all().collect(), CLASS).await?;
         let new = intents.iter().filter(|it| self.intents.binary_search(it).is_err());
-        let logs =
-            new.map(|it| it.log.clone()).filter(|it| item::KINDS.contains(&it.kind)).collect();
+        let logs = new.map(|it| it.log.clone()).filter(item::can_be_in).collect();
         Ok(Self { intents, logs, ..self.clone() })
     }
 

@@ -10,6 +10,11 @@ use roost_types::{Kind, LogName, Settings};
 /// What can be exported. Tokens cannot, since they are good in one fleet only.
 pub const KINDS: [Kind; 3] = [Kind::Machine, Kind::Volume, Kind::Image];
 
+/// Whether `log` may hold an item. What a build's hidden image holds is exported with the named one.
+pub fn can_be_in(log: &LogName) -> bool {
+    KINDS.contains(&log.kind) && !(log.kind == Kind::Image && is_hidden(&log.name))
+}
+
 /// The last entry of a log, without what ties it to its fleet: its owner, forks and parent.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Item {
@@ -31,7 +36,7 @@ impl Item {
                 (volume.holder, volume.origin, volume.shares) = (None, None, Vec::new());
                 volume.is_provisional = false;
             }
-            (Kind::Image, State::Image(image)) if image.is_ready && !is_hidden(&log.name) => {
+            (Kind::Image, State::Image(image)) if image.is_ready && can_be_in(&log) => {
                 (image.parent, image.ancestors) = (None, 0);
             }
             _ => return None,

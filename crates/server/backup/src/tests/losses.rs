@@ -1,6 +1,7 @@
 //! What an export or an import cannot carry, it says.
 
 use roost_fence::data_keys::{self, WrappedKey};
+use roost_fence::image::HIDDEN;
 use roost_fence::record::Share;
 use roost_store::{Condition, Part};
 use roost_types::Encrypted;
@@ -126,8 +127,8 @@ async fn an_export_has_the_fork_of_a_machine_that_is_deleted_before_its_turn_or_
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_export_fails_if_forks_outrun_it_but_not_if_machines_only_come_and_go() {
-    for are_forked in [true, false] {
+async fn an_export_fails_if_forks_outrun_it_but_not_if_machines_only_come_and_go_or_builds_end() {
+    for (are_forked, are_builds) in [(true, false), (false, false), (true, true)] {
         let ([backup], objects) = (stores(), MemoryBackend::default());
         let [fleet, slow] = [(); 2].map(|()| Store::new(&backup.env, &objects));
         fleet.found(Settings::default(), Profile::default()).await;
@@ -138,7 +139,10 @@ async fn an_export_fails_if_forks_outrun_it_but_not_if_machines_only_come_and_go
         tombstone.shares.extend(are_forked.then_some(share));
         let churn = async {
             for step in 0..u32::MAX {
-                let log = LogName::machine(&format!("step-{step}").parse().unwrap());
+                let log = match are_builds {
+                    true => LogName::image(&format!("{HIDDEN}step-{step}").parse().unwrap()),
+                    false => LogName::machine(&format!("step-{step}").parse().unwrap()),
+                };
                 fleet.give_birth(log, State::Tombstone(tombstone.clone())).await;
                 fleet.env.sleep(Duration::from_millis(100)).await;
             }
@@ -147,10 +151,10 @@ async fn an_export_fails_if_forks_outrun_it_but_not_if_machines_only_come_and_go
             () = churn => unreachable!(),
             exported = slow.export_to(&backup) => exported,
         };
-        assert_eq!(exported.is_err(), are_forked, "{exported:?}");
+        assert_eq!(exported.is_err(), are_forked && !are_builds, "{exported:?}");
         let backup = Backup::open(Place::Bucket(backup.bucket())).await.unwrap();
         let left_out = backup.catalog(1).await.unwrap().notes.unwrap().left_out;
-        assert_eq!(left_out.is_empty(), !are_forked);
+        assert_eq!(left_out.is_empty(), exported.is_ok());
     }
 }
 
