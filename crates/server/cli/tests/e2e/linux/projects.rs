@@ -168,3 +168,50 @@ async fn a_signed_url_is_good_however_many_machines_and_machine_tokens_its_proje
     stranger.call(&download(made["envdAccessToken"].as_str().unwrap())).await.unwrap();
     assert_eq!(stranger.send(&download("wrong")).await.unwrap().status, 401);
 }
+
+#[tokio::test]
+async fn a_projects_snapshot_is_never_one_of_the_operators_templates() {
+    let lab = Lab::with_linux(1).await;
+    let operator = lab.client(0);
+    let acme = project(&operator, "acme", json!({})).await;
+    let from =
+        |template: &str| post("/sandboxes").json(&json!({"templateID": template, "timeout": 3000}));
+    let start = async |client: &Client, template: &str| {
+        let made: Value = client.call_json(&from(template)).await.unwrap();
+        made["sandboxID"].as_str().unwrap().to_owned()
+    };
+    let sandbox = start(&acme, "base").await;
+    lab.sh(&sandbox, "touch /var/tmp/private").await;
+    let snapshot = post(format!("/sandboxes/{sandbox}/snapshots")).json(&json!({"name": "dev"}));
+    let snapshot = snapshot.header("idempotency-key", "key");
+    retried(async || acme.call(&snapshot).await).await;
+    for (request, status) in
+        [(from("dev"), 422), (get("/templates/aliases/dev"), 404), (delete("/templates/dev"), 404)]
+    {
+        assert_eq!(operator.send(&request).await.unwrap().status, status, "{request:?}");
+    }
+    assert_eq!(operator.call_json::<Value>(&get("/snapshots")).await.unwrap(), json!([]));
+
+    for (name, source) in [("dev", "base"), ("shared", "dev")] {
+        let order = post("/v3/templates").json(&json!({"name": name}));
+        let order: Value = operator.call_json(&order).await.unwrap();
+        let build = format!("/templates/{name}/builds/{}", order["buildID"].as_str().unwrap());
+        let begin = post(format!("/v2{build}")).json(&json!({"fromTemplate": source}));
+        operator.call(&begin).await.unwrap();
+        let status = async || operator.call_json::<Value>(&get(format!("{build}/status"))).await;
+        while status().await.unwrap()["status"] == "building" {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+        assert_eq!(status().await.unwrap()["status"], "ready");
+    }
+    let is_the_snapshot = async |client: &Client, template: &str| {
+        lab.sh(&start(client, template).await, "ls /var/tmp").await.contains("private")
+    };
+    assert!(
+        !is_the_snapshot(&operator, "dev").await && !is_the_snapshot(&operator, "shared").await
+    );
+    assert!(is_the_snapshot(&acme, "dev").await);
+    operator.call(&delete("/templates/dev")).await.unwrap();
+    assert_eq!(operator.send(&get("/v1/images/dev")).await.unwrap().status, 404);
+    acme.call(&delete("/templates/dev")).await.unwrap();
+}

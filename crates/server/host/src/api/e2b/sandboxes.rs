@@ -146,19 +146,20 @@ impl NewSandbox {
         naming: &Naming,
         extras: Extras,
     ) -> Result<MachineInfo> {
-        let no_image = match snapshots::image_without_namesake(node, template).await {
-            Err(error) if error.code == Code::Unprocessable => error,
-            usual => {
-                let usual = usual?;
-                let memory_mib = self.memory_mib.unwrap_or(usual.memory_mib);
-                let cpus = self.cpu_count.unwrap_or(usual.cpus);
-                let settings = Settings { memory_mib, cpus, volume: self.volume()?, ..usual };
-                return node.create_named(naming, settings, &extras).await;
+        let usual = node.default_settings(template).await;
+        let snapshot = match &usual {
+            Ok(_) if node.has_heard_of(template) => snapshots::meant_by(node, template).await?,
+            Err(no_image) if no_image.code == Code::Unprocessable => {
+                snapshots::find_own(node, template).await?
             }
+            _ => None,
         };
-        let snapshot = match snapshots::find(node, template.into()).await {
-            Err(error) if error.code == Code::NotFound => return Err(no_image),
-            snapshot => snapshot?,
+        let Some(snapshot) = snapshot else {
+            let usual = usual?;
+            let memory_mib = self.memory_mib.unwrap_or(usual.memory_mib);
+            let cpus = self.cpu_count.unwrap_or(usual.cpus);
+            let settings = Settings { memory_mib, cpus, volume: self.volume()?, ..usual };
+            return node.create_named(naming, settings, &extras).await;
         };
         refuse_any([
             (self.volume()?.is_some(), "a volume on a sandbox made from a snapshot"),

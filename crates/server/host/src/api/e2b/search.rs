@@ -173,7 +173,8 @@ pub async fn snapshots(
     let name = search.name.as_deref().map(snapshots::untagged).transpose()?;
     let show = |machine: &MachineInfo, profile: &Profile| {
         let Purpose::SnapshotOf(parent) = &profile.purpose else { return Ok(None) };
-        let fits = search.parent.as_ref().is_none_or(|wanted| wanted == parent)
+        let fits = profile.project.as_ref() == call.node.project()
+            && search.parent.as_ref().is_none_or(|wanted| wanted == parent)
             && name.as_ref().is_none_or(|wanted| *wanted == machine.name);
         Ok(fits.then(|| snapshots::describe(machine)))
     };

@@ -8,7 +8,7 @@ use axum::extract::State;
 use futures::{StreamExt, stream};
 use http::{HeaderMap, StatusCode};
 use roost_node::{Extras, MAX_FORKS, MachineInfo, Node, Target};
-use roost_types::{Code, Name, OnTimeout, Purpose, Result, Settings};
+use roost_types::{Code, Name, OnTimeout, Profile, Purpose, Result, Settings};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -121,26 +121,6 @@ async fn refuse_an_images_name(node: &Node, name: &Name) -> Result<()> {
     }
 }
 
-/// The default settings of `image`. It refuses to choose between that and a snapshot that had its
-/// name first.
-pub async fn image_without_namesake(node: &Node, image: &Name) -> Result<Settings> {
-    let settings = node.default_settings(image).await?;
-    if !node.has_heard_of(image) {
-        return Ok(settings);
-    }
-    match find(node, image.into()).await {
-        Err(error) if error.code == Code::NotFound => Ok(settings),
-        Err(error) => Err(error),
-        Ok(_) => {
-            // The image that this host remembers may have been deleted.
-            node.forget_image(image);
-            node.default_settings(image).await?;
-            let why = format!("{image} is both an image and a snapshot; delete one of them");
-            Err(Code::NameTaken.because(why))
-        }
-    }
-}
-
 /// The SDKs put the id in paths, so one that would make a fixed path is spelled with its tag.
 pub fn describe(MachineInfo { name, .. }: &MachineInfo) -> Value {
     let tag = if is_fixed_under_templates(name) { DEFAULT_TAG } else { "" };
@@ -155,19 +135,30 @@ pub fn untagged(template: &str) -> Result<Name> {
     name.parse()
 }
 
-/// The machine, if it is a snapshot.
-pub async fn find(node: &Node, target: Target<'_>) -> Result<MachineInfo> {
-    let machine = node.machine(target).await?;
-    match profile_of(&machine)?.purpose {
-        Purpose::SnapshotOf(_) => Ok(machine),
-        _ => Err(Code::NotFound.because(format!("{} is not a snapshot", target.name))),
-    }
+/// The caller's own snapshot of this name, if there is one. The operator can see a project's too, but
+/// the project chose that name and what is behind it, so it is none of the operator's templates.
+pub async fn find_own(node: &Node, name: &Name) -> Result<Option<MachineInfo>> {
+    let machine = match node.machine(name.into()).await {
+        Err(error) if error.code == Code::NotFound => return Ok(None),
+        found => found?,
+    };
+    let Profile { purpose, project, .. } = profile_of(&machine)?;
+    let is_own = matches!(purpose, Purpose::SnapshotOf(_)) && project.as_ref() == node.project();
+    Ok(is_own.then_some(machine))
 }
 
-/// The snapshot of this name, if there is one.
-pub async fn find_if_any(node: &Node, name: &Name) -> Result<Option<MachineInfo>> {
-    match find(node, name.into()).await {
-        Err(error) if error.code == Code::NotFound => Ok(None),
-        found => found.map(Some),
+/// The snapshot that a template's `name` means, if any. It comes before the operator's image, as a
+/// project's image would. This refuses to choose between it and an image of the caller's own.
+pub async fn meant_by(node: &Node, name: &Name) -> Result<Option<MachineInfo>> {
+    let Some(snapshot) = find_own(node, name).await? else { return Ok(None) };
+    match node.image(name).await {
+        Ok(image) if image.is_ready && image.project.as_ref() == node.project() => {
+            let why = format!(
+                "{name} is both an image and a snapshot; delete one, with `roost image rm` or `roost rm`"
+            );
+            Err(Code::NameTaken.because(why))
+        }
+        Err(error) if error.code != Code::NotFound => Err(error),
+        _ => Ok(Some(snapshot)),
     }
 }

@@ -61,7 +61,7 @@ pub async fn order(
     tags.sort();
     tags.dedup();
     let titles = tags.iter().map(|tag| title.with_tag(tag)).collect::<Result<_>>()?;
-    if snapshots::find_if_any(&call.node, &title.template_name()).await?.is_some() {
+    if snapshots::find_own(&call.node, &title.template_name()).await?.is_some() {
         return Err(Code::NameTaken.because(format!("there is a snapshot named {name}")).into());
     }
     let (memory_mib, more_disk_mib) = (new.memory_mib, new.min_free_disk_mb.unwrap_or(0));
@@ -285,7 +285,7 @@ impl Template {
             }
             (Some(reference), None) => Source::Registry(reference),
             (None, Some(title)) => {
-                match snapshots::find_if_any(node, &Title::parse(&title)?.name()).await? {
+                match snapshots::meant_by(node, &Title::parse(&title)?.name()).await? {
                     Some(snapshot) => Source::Machine(snapshot.name),
                     None => Source::Image(title),
                 }

@@ -150,7 +150,7 @@ pub async fn exists(call: ProjectCall, InPath(name): InPath<String>) -> Reply<Js
     node.forget_image(&title.name());
     match node.default_settings(&title.name()).await {
         Err(error) if error.code != Code::Unprocessable => return Err(error.into()),
-        _ if snapshots::find_if_any(node, &title.name()).await?.is_some() => {}
+        _ if snapshots::find_own(node, &title.name()).await?.is_some() => {}
         _ => {
             let Template(images) = Template::find(node, &title).await?;
             if name.contains(':') && images.iter().all(|image| image.name != title.name()) {
@@ -217,7 +217,7 @@ pub async fn delete(
     InPath(name): InPath<String>,
 ) -> Reply<StatusCode> {
     let (node, title) = (&call.node, Title::parse(&name)?);
-    if let Some(snapshot) = snapshots::find_if_any(node, &title.name()).await? {
+    if let Some(snapshot) = snapshots::meant_by(node, &title.name()).await? {
         node.delete((&snapshot.name).into()).await?;
         return Ok(StatusCode::NO_CONTENT);
     }
