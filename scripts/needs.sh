@@ -17,6 +17,7 @@ TESTS_NEEDING=(
     'high_priority         test(/^process::boost::/)'
     'scheduler_times       test(/^process::share::.*four_busy_threads/)'
     'registry              test(/^linux::builds::pulled_images/)'
+    'tracing               test(/^linux::images::one_failed_write/)'
     'kvm                   test(/^linux::kvm::/)'
     'memory_groups         test(/^linux::shortage::/)'
     'emulated_host         test(/^linux::shortage::delegated::/)'
@@ -152,6 +153,8 @@ has_boxes() {
         unshare "${as_root[@]}" --net --pid --fork --mount-proc sh -c 'ip link add hub type bridge &&
         ip link add h0 type veth peer name h1 && ip rule add dport 9 lookup 9'
 }
+
+has_tracing() { has_programs strace && works "programs cannot be traced" strace -o /dev/null true; }
 
 # What testing/blackbox/rig.py and the tests on it need.
 has_rig() {

@@ -68,8 +68,8 @@ pub fn set(files: &BTreeMap<Vec<u8>, Records>) -> anyhow::Result<Option<String>>
 
 fn run_script() -> anyhow::Result<()> {
     let mut debugfs = Command::new("debugfs");
-    debugfs.args(["-w", "-f", "/scratch/script", "/disk"]).env("EXT2FS_NO_MTAB_OK", "1");
-    let output = debugfs.stdin(Stdio::null()).stdout(Stdio::null()).output()?;
+    debugfs.args(["-w", "-f", "/scratch/script", "/disk"]);
+    let output = roost_qemu::run_e2fsprogs(debugfs.stdin(Stdio::null()).stdout(Stdio::null()))?;
     // It says its version, and a command that fails does not change its exit status.
     let said = String::from_utf8_lossy(&output.stderr);
     let complaint = said.lines().find(|line| !line.starts_with("debugfs 1."));

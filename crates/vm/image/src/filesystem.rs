@@ -4,8 +4,10 @@
 //! goes, and a decompressor may have bugs. So all that looks inside one is done by a second run of
 //! this program, in a jail where there is nothing else to reach. This needs no privilege.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
-use std::io::{BufWriter, Write};
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -14,7 +16,7 @@ use anyhow::{Context, bail, ensure};
 use roost_init::HOME;
 use roost_init::defaults::{self, Defaults};
 use roost_init::first_boot::USER_IS_PUT_OFF;
-use roost_qemu::Boot;
+use roost_qemu::{Boot, run_e2fsprogs};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 
@@ -29,16 +31,19 @@ pub const LAYERS: &str = "layers";
 /// The program name (`argv[0]`) under which a binary is to do the jailed part.
 const UNPACKER: &str = "roost-unpack";
 
-/// Under `fakeroot`, so that owners and modes reach the filesystem and not this computer.
-const UNPACK_AND_FORMAT: &str = r#"set -e
+/// Under `fakeroot`, so that owners and modes reach the filesystem and not this computer. It ends by
+/// printing the variables that let another program join that `fakeroot`, until its input is closed.
+const UNPACK: &str = r#"set -e
 tar --extract --numeric-owner --same-permissions --anchored --exclude=.roost --exclude=./.roost \
-    --blocking-factor 512 --file "$2" --directory /root ||
-    { echo "it is not a whole tar file, or it leads outside itself" >&2; exit 1; }
+    --blocking-factor 512 --file "$1" --directory /root ||
+    { echo "it is not a whole tar file, it leads outside itself, or the host's disk is full" >&2; exit 1; }
 # The jail has no capability to read these. A chmod under fakeroot makes the real file readable.
 LD_PRELOAD= find /root -type f ! -perm -u=r -print0 | xargs -0 -r chmod u-r
-mke2fs -q -t ext4 -b 4096 -m 1 -E lazy_itable_init=1,lazy_journal_init=1 -d /root /disk "$1" ||
-    { echo "it may need a larger --disk-mib" >&2; exit 1; }
+env -0 && printf '\0' && exec cat
 "#;
+
+const FORMAT: &str =
+    "-q -t ext4 -b 4096 -m 1 -E lazy_itable_init=1,lazy_journal_init=1 -d /root /disk";
 
 pub struct Made {
     /// The filesystem, in a sparse file.
@@ -73,6 +78,9 @@ pub async fn make(
     let mut unpacker = tokio::process::Command::from(roost_qemu::jailed(UNPACKER, workspace));
     unpacker.arg(size_mib.to_string()).stdin(Stdio::null()).kill_on_drop(true);
     run(&mut unpacker, &indicatif::ProgressBar::hidden()).await?;
+    // A disk may take a write and fail it later, which only a sync tells.
+    let synced = tokio::fs::File::from_std(disk.try_clone()?).sync_data().await;
+    synced.context("cannot keep it on the host's disk")?;
     let mut json = Vec::new();
     tokio::fs::File::from_std(report).take(2 * MAX_TEXT_BYTES).read_to_end(&mut json).await?;
     let Report { defaults, warning } = serde_json::from_slice(&json)?;
@@ -105,18 +113,35 @@ fn make_in_jail(size_mib: u32) -> anyhow::Result<()> {
     let files = if defaults.is_some() { flat } else { ARCHIVE };
     let attributes = read_archive(files, |archive| attributes::read(archive, disk_bytes))??;
 
-    let mut command = Command::new("fakeroot");
-    // In a user namespace a real `chown` fails in a way that `fakeroot` does not expect.
-    command.env("FAKEROOTDONTTRYCHOWN", "1").env("EXT2FS_NO_MTAB_OK", "1");
-    command.args(["sh", "-c", UNPACK_AND_FORMAT, "sh", &format!("{size_mib}M"), files]);
-    match command.status().context("cannot run fakeroot; is it installed?")?.code() {
-        Some(0) => {}
-        // It has said why.
-        Some(code) => std::process::exit(code),
-        None => bail!("it was killed as it was unpacked"),
-    }
+    unpack_and_format(files, size_mib)?;
     let report = Report { defaults, warning: attributes::set(&attributes)? };
     let json = serde_json::to_vec(&report)?;
     ensure!(json.len() as u64 <= 2 * MAX_TEXT_BYTES, "its settings are too long");
     Ok(File::create("/report")?.write_all(&json)?)
+}
+
+/// `mke2fs` is started from here, since `tar` could not run under the filter of [`run_e2fsprogs`].
+fn unpack_and_format(files: &str, size_mib: u32) -> anyhow::Result<()> {
+    let (mut unpack, mut format) = (Command::new("fakeroot"), Command::new("mke2fs"));
+    // In a user namespace a real `chown` fails in a way that `fakeroot` does not expect.
+    unpack.env("FAKEROOTDONTTRYCHOWN", "1").args(["sh", "-c", UNPACK, "sh", files]);
+    let fakeroot = unpack.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+    let mut fakeroot = fakeroot.context("cannot run fakeroot; is it installed?")?;
+    let mut variables = BufReader::new(fakeroot.stdout.take().context("it has no pipe")?).split(0);
+    loop {
+        let Some(variable) = variables.next().transpose()? else {
+            match fakeroot.wait()?.code() {
+                // It has said why.
+                Some(code @ 1..) => std::process::exit(code),
+                _ => bail!("it was killed as it was unpacked"),
+            }
+        };
+        let Some(at) = variable.iter().position(|&byte| byte == b'=') else { break };
+        format.env(OsStr::from_bytes(&variable[..at]), OsStr::from_bytes(&variable[at + 1..]));
+    }
+    format.args(FORMAT.split(' ')).arg(format!("{size_mib}M")).stderr(Stdio::inherit());
+    let formatted = run_e2fsprogs(&mut format);
+    fakeroot.wait()?;
+    ensure!(formatted?.status.success(), "it may need a larger --disk-mib");
+    Ok(())
 }

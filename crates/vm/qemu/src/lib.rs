@@ -35,7 +35,7 @@ mod warm_up;
 pub use self::boot::{BOOT_AREA_MIB, Boot};
 pub use self::cpu_model::CpuModel;
 pub use self::driver::QemuDriver;
-pub use self::jail::{enter_tool_jail, jailed, main_if_jailer};
+pub use self::jail::{enter_tool_jail, jailed, main_if_jailer, run_e2fsprogs};
 pub use self::limits::{Limits, Rates};
 pub use self::net::{Authority, Policy, Secrets};
 pub use self::parent::run_beside_parent;

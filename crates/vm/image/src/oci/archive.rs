@@ -48,8 +48,11 @@ impl Archive {
         let (files, links) = Default::default();
         let mut archive = Self { spool: Spool::new(scratch)?, files, links };
         let mut has_blobs = false;
+        let is_the_hosts = |error: &anyhow::Error| {
+            error.downcast_ref().and_then(std::io::Error::raw_os_error).is_some()
+        };
         match archive.fill(input, Allowance::for_disk(disk_bytes), &mut has_blobs) {
-            Err(error) if has_blobs => Err(error),
+            Err(error) if has_blobs || is_the_hosts(&error) => Err(error),
             // What is wrong with a filesystem is for `tar` to say.
             Err(_) | Ok(false) => Ok(None),
             Ok(true) => Ok(Some(archive)),

@@ -374,3 +374,16 @@ fn an_images_env_workdir_and_user_are_taken_and_an_unknown_user_is_refused() {
     saved(json!({"User": "ghost"})).is_refused("its USER, \"ghost\", is not among its accounts");
     saved(json!({"Env": ["A=\u{0}"]})).is_refused("zero byte");
 }
+
+#[test]
+fn an_archive_is_not_taken_for_a_filesystem_because_the_hosts_disk_has_failed() {
+    struct Failing;
+    impl std::io::Read for Failing {
+        fn read(&mut self, _: &mut [u8]) -> std::io::Result<usize> {
+            Err(rustix::io::Errno::NOSPC.into())
+        }
+    }
+    let (start, scratch) = (layer("manifest.json=[]"), tempfile::tempdir().unwrap());
+    let input = std::io::Read::chain(&start[..1536], Failing);
+    assert!(super::flatten(input, std::io::sink(), 1 << 30, scratch.path()).is_err());
+}

@@ -5,6 +5,7 @@
 //! libraries. Its machine is one FUSE mount and three sockets, whose other ends go to the host.
 //! As QEMU is loaded, `preload.rs` sends the host a userfaultfd. QEMU then adds its own seccomp filter.
 
+mod failed_writes;
 mod huge_pages;
 mod tool;
 
@@ -23,6 +24,7 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use rustix::process::{self, Gid, Resource, Rlimit, Signal, Uid};
 use rustix::thread;
 
+pub use self::failed_writes::run_e2fsprogs;
 pub use self::tool::{enter_tool_jail, jailed};
 use crate::tuning::{MAX_QEMU_DESCRIPTORS, MAX_QEMU_THREADS};
 use crate::{passing, sys};

@@ -223,6 +223,25 @@ async fn a_hostile_archive_cannot_link_this_computers_files_into_an_image() {
     assert!(complaint.contains("loot: Cannot hard link"), "{complaint}");
 }
 
+/// `/disk` is what the jail calls the new filesystem. A block that `pwrite` fails is tried again with `write`.
+#[tokio::test]
+async fn one_failed_write_to_a_new_filesystem_fails_its_image() {
+    let lab = Lab::with_linux(1).await;
+    make_tar(&lab, "head -c 8M /dev/urandom >data").await;
+    let import = lab.image_command("import odd root.tar --memory-mib 128 --disk-mib 200");
+    let import = import.as_std();
+    for failing in ["2000", "400", "30", "2000+"] {
+        let mut strace = tokio::process::Command::new("strace");
+        strace.args("-f --seccomp-bpf -o /dev/null -P /disk -e trace=write,pwrite64".split(' '));
+        strace.arg(format!("--inject=pwrite64:error=ENOSPC:when={failing}"));
+        strace.arg("--inject=write:error=ENOSPC").arg(import.get_program()).args(import.get_args());
+        strace.envs(import.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let complaint = fails(strace.current_dir(lab.dir()).kill_on_drop(true)).await;
+        assert!(complaint.contains("a write to the host's disk failed"), "{failing}: {complaint}");
+        assert_eq!(lab.client(0).send(&get("/v1/images/odd")).await.unwrap().status, 404);
+    }
+}
+
 /// Fedora's `/etc/shadow` is such a file, and nothing in the jail has the capability to read it.
 #[tokio::test]
 async fn a_file_that_not_even_its_owner_may_read_keeps_its_contents_and_its_mode() {
