@@ -539,6 +539,9 @@ impl Machine {
         if self.profile.project.is_some() && kept_mib > self.settings.memory_mib {
             row.kept_memory_mib = kept_mib;
         }
+        if self.profile.purpose.is_sandbox() {
+            row.earlier_epochs = self.receipt.epoch.0.saturating_sub(1);
+        }
         if self.settings.needs() != Drivers::NONE {
             row.created_unix_ms = self.profile.created_unix_ms;
         }

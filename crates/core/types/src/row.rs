@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, IncarnationId, LogName, Name, PackedLabels, Pairs, Platform, Position, Settings, Sketch,
-    tagged,
+    Epoch, IncarnationId, Life, LogName, Name, PackedLabels, Pairs, Platform, Position, Settings,
+    Sketch, tagged,
 };
 
 /// A whole record of what one log said at one position. It is a hint of where to look, and only the
@@ -68,6 +68,8 @@ tagged! {
         /// For a project's machine whose guest or checkpoints have more memory than its settings, the most
         /// that any has. Otherwise 0.
         ignorable kept_memory_mib: u32,
+        /// For a sandbox that an import has brought back, the epochs that its name had used up. Otherwise 0.
+        ignorable earlier_epochs: u64,
     }
 }
 
@@ -82,6 +84,11 @@ impl MachineRow {
     /// The most memory that it can run with, which is what counts against its project's quota.
     pub fn most_memory_mib(&self) -> u32 {
         self.settings.memory_mib.max(self.kept_memory_mib)
+    }
+
+    /// The life that its access tokens name, if it is a sandbox.
+    pub fn life_as_sandbox(&self) -> Life {
+        Life(Epoch(self.earlier_epochs).next())
     }
 
     /// As much of it as format 5 can say.

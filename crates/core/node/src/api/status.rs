@@ -107,18 +107,24 @@ impl Node {
         rows.iter().filter_map(|row| self.describe(&local, row)).collect()
     }
 
-    /// Every Linux machine in the replica, with its project. It is slow to go through them all.
-    pub fn linux_machines(&self) -> impl Iterator<Item = (Name, Option<Name>)> {
+    /// Every Linux machine in the replica, with its life if it is a sandbox, and its project. It is slow to go through them all.
+    pub fn linux_machines(&self) -> impl Iterator<Item = (Name, Life, Option<Name>)> {
         crate::replica::machine_rows(&self.host.gossip, None).filter_map(|row| {
             let machine =
                 row.machine().filter(|it| it.settings.image.as_str() != Settings::PROBE_IMAGE)?;
-            Some((row.name().clone(), machine.project.clone()))
+            Some((row.name().clone(), machine.life_as_sandbox(), machine.project.clone()))
         })
     }
 
     /// Whose the replica takes `machine` to be, unless it lacks that machine.
     pub fn shown_project_of(&self, machine: &Name) -> Option<Option<Name>> {
         Some(self.host.gossip.get(&LogName::machine(machine))?.machine()?.project.clone())
+    }
+
+    /// The life that the replica takes `sandbox` to have. One that it lacks is new, and the first of its name.
+    pub fn shown_life_of(&self, sandbox: &Name) -> Life {
+        let row = self.host.gossip.get(&LogName::machine(sandbox));
+        row.and_then(|row| Some(row.machine()?.life_as_sandbox())).unwrap_or(Life(Epoch(1)))
     }
 
     /// Whether this host's replica has a machine of this name.

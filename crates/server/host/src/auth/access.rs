@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use parking_lot::Mutex;
 use roost_node::{MachineInfo, Node, Target};
 use roost_types::codec::Format;
-use roost_types::{Code, Env, Epoch, Instant, Life, Name, Result};
+use roost_types::{Code, Env, Instant, Life, Name, Result};
 
 use super::{Claims, HALF_TAG_BYTES, PREFIX, Source, Tokens, UnverifiedToken};
 use crate::tuning::{ACCESS_TOKEN_TRUST, MAX_CONFIRMED_ACCESS_TOKENS};
@@ -61,10 +61,9 @@ impl Tokens {
         matches!(claims, Some(Claims::Traffic(..) | Claims::Derived { runs_commands: false, .. }))
     }
 
-    /// The access token of a machine that E2B's API has made. Its name was generated, so it is the first
-    /// of that name.
-    pub fn of_sandbox_named(&self, name: &Name, source: Option<&Source>) -> String {
-        self.access_token(&claims(name, Life(Epoch(1)), true, source), None)
+    /// The access token of a machine that E2B's API has made.
+    pub fn of_sandbox_named(&self, name: &Name, life: Life, source: Option<&Source>) -> String {
+        self.access_token(&claims(name, life, true, source), None)
     }
 
     fn derive(

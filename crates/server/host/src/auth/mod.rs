@@ -405,7 +405,7 @@ mod tests {
     #[test]
     fn an_access_token_is_good_in_no_other_fleet_nor_in_a_copy_of_its_own() {
         let ours = in_fleet("op", "ours", "here");
-        let token = ours.of_sandbox_named(&"vole".parse().unwrap(), None);
+        let token = ours.of_sandbox_named(&"vole".parse().unwrap(), Life(Epoch(1)), None);
         for (id, prefix, is_good) in
             [("ours", "here", true), ("theirs", "here", false), ("ours", "there", false)]
         {
@@ -438,8 +438,11 @@ mod tests {
     #[test]
     fn during_a_rotation_the_other_operators_token_is_kept_from_guests_and_its_access_tokens_are_good()
      {
-        let token =
-            in_fleet("old", "fleet", "prefix").of_sandbox_named(&"vole".parse().unwrap(), None);
+        let token = in_fleet("old", "fleet", "prefix").of_sandbox_named(
+            &"vole".parse().unwrap(),
+            Life(Epoch(1)),
+            None,
+        );
         let tokens = Tokens::new("new", "key", &[]).also_accepting("old");
         tokens.join_fleet("fleet", "prefix");
         assert!(tokens.read(token.as_bytes()).unwrap().has_our_tag);
@@ -459,7 +462,7 @@ mod tests {
     #[test]
     fn an_access_token_ends_with_the_operators_token_and_is_kept_from_guests() {
         let tokens = in_fleet("op", "fleet", "prefix");
-        let token = tokens.of_sandbox_named(&"vole".parse().unwrap(), None);
+        let token = tokens.of_sandbox_named(&"vole".parse().unwrap(), Life(Epoch(1)), None);
         assert!(tokens.read(token.as_bytes()).unwrap().has_our_tag);
         assert!(!in_fleet("new", "fleet", "prefix").read(token.as_bytes()).unwrap().has_our_tag);
         let mut headers = http::HeaderMap::new();

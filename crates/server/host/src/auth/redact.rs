@@ -77,13 +77,14 @@ fn is_separator(byte: &u8) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use roost_types::{Epoch, Life};
 
     #[test]
     fn a_long_token_is_found_whatever_touches_it() {
         let operators = "an-operators-long-token";
         let tokens = Tokens::new(operators, "key", &[]);
         tokens.join_fleet("fleet", "prefix");
-        let minted = tokens.of_sandbox_named(&"vole".parse().unwrap(), None);
+        let minted = tokens.of_sandbox_named(&"vole".parse().unwrap(), Life(Epoch(1)), None);
         for token in [operators, &minted] {
             for value in ["auth=Bearer%20{}", "%22{}%22", "token_{}", "{}_x"] {
                 assert!(tokens.is_in(value.replace("{}", token).as_bytes()), "{token} in {value}");

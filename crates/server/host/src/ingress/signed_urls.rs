@@ -14,7 +14,7 @@ use constant_time_eq::constant_time_eq;
 use http::{HeaderValue, Method, Request, Uri};
 use ring::digest::SHA256;
 use roost_node::{MAX_PROJECT_TOKENS, Node};
-use roost_types::{Code, Error, Instant, Name, Result};
+use roost_types::{Code, Error, Instant, Life, Name, Result};
 use serde::Deserialize;
 use tokio::sync::{Mutex, Semaphore};
 
@@ -104,8 +104,8 @@ struct Search<F> {
 }
 
 impl<F: Fn(&str) -> bool> Search<F> {
-    fn try_one(&self, sandbox: &Name, source: Option<&Source>) -> Option<Signer> {
-        let mut tokens = self.tokens.signers().map(|it| it.of_sandbox_named(sandbox, source));
+    fn try_one(&self, sandbox: &Name, life: Life, source: Option<&Source>) -> Option<Signer> {
+        let mut tokens = self.tokens.signers().map(|it| it.of_sandbox_named(sandbox, life, source));
         tokens.find(|token| (self.has_signed)(token)).map(|token| (sandbox.clone(), token))
     }
 
@@ -120,28 +120,29 @@ impl<F: Fn(&str) -> bool> Search<F> {
     }
 
     fn in_sandbox(&self, sandbox: &Name, limit: usize) -> Option<Signer> {
-        self.try_one(sandbox, None).or_else(|| {
+        let life = self.node.shown_life_of(sandbox);
+        self.try_one(sandbox, life, None).or_else(|| {
             let project = match self.node.shown_project_of(sandbox) {
                 Some(None) => return None,
                 shown => shown.flatten(),
             };
             let mut sources = self.sources(project, limit).into_iter().chain([Source::OPERATOR]);
-            sources.find_map(|it| self.try_one(sandbox, Some(&it)))
+            sources.find_map(|it| self.try_one(sandbox, life, Some(&it)))
         })
     }
 
     /// If it `may_ask`, it fails with the tokens whose kinds it needs to know in order to try all the rest.
     fn everywhere(&self, may_ask: bool) -> Result<Option<Signer>, Vec<Name>> {
-        let mut sandboxes = BTreeMap::<Name, Vec<Name>>::new();
-        for (sandbox, project) in self.node.linux_machines() {
-            if let found @ Some(_) = self.try_one(&sandbox, None) {
+        let mut sandboxes = BTreeMap::<Name, Vec<(Name, Life)>>::new();
+        for (sandbox, life, project) in self.node.linux_machines() {
+            if let found @ Some(_) = self.try_one(&sandbox, life, None) {
                 return Ok(found);
             }
             if let Some(project) = project {
-                if let found @ Some(_) = self.try_one(&sandbox, Some(&Source::OPERATOR)) {
+                if let found @ Some(_) = self.try_one(&sandbox, life, Some(&Source::OPERATOR)) {
                     return Ok(found);
                 }
-                sandboxes.entry(project).or_default().push(sandbox);
+                sandboxes.entry(project).or_default().push((sandbox, life));
             }
         }
         let with_sources =
@@ -152,10 +153,12 @@ impl<F: Fn(&str) -> bool> Search<F> {
         let pairs = |skipped, most| {
             projects.iter().flat_map(move |(sources, own)| {
                 let sources = sources.iter().skip(skipped).take(most);
-                sources.flat_map(move |source| own.iter().map(move |sandbox| (sandbox, source)))
+                sources.flat_map(move |source| {
+                    own.iter().map(move |(sandbox, life)| (sandbox, *life, source))
+                })
             })
         };
-        let try_pair = |(sandbox, source)| self.try_one(sandbox, Some(source));
+        let try_pair = |(sandbox, life, source)| self.try_one(sandbox, life, Some(source));
         let (mut tries, mut of_small_projects, mut unknown) = (0, 0, Vec::new());
         for (sources, own) in &projects {
             let further = sources.len().saturating_sub(SIGNERS_ALWAYS_TRIED) * own.len();

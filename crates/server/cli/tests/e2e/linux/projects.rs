@@ -3,6 +3,7 @@
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 
 use super::*;
+use crate::backups::on_bucket;
 use crate::projects::project;
 
 /// What E2B's `download_url` makes of `file` and a sandbox's access `token`.
@@ -118,6 +119,33 @@ async fn a_sandboxs_tokens_and_signed_urls_do_no_more_and_last_no_longer_than_th
     let traffic = operator.with_token(third["trafficAccessToken"].as_str().unwrap());
     assert_eq!(traffic.send(&read).await.unwrap().status, 401);
     assert_eq!(refusal(traffic.delete(sandbox).await), 401);
+}
+
+#[tokio::test]
+async fn an_imported_sandbox_takes_the_urls_that_its_new_tokens_sign_and_no_earlier_ones() {
+    let lab = Lab::with_linux(1).await;
+    let operator = lab.client(0);
+    let alpha = project(&operator, "alpha", json!({})).await;
+    let create = post("/sandboxes").json(&json!({"templateID": "base", "timeout": 900}));
+    let first: Value = alpha.call_json(&create).await.unwrap();
+    let sandbox = first["sandboxID"].as_str().unwrap();
+    succeeds(&mut on_bucket(&lab, &format!("export backup.tar {sandbox}"))).await;
+    retried(async || operator.delete(sandbox).await).await;
+    succeeds(&mut on_bucket(&lab, "import backup.tar")).await;
+    let reads = |fetched: &Value| {
+        let path = signed_path("/etc/passwd", fetched["envdAccessToken"].as_str().unwrap());
+        [Request::machine(&format!("49983-{sandbox}"), Method::GET, &path), get(path)]
+    };
+    let stranger = operator.without_token();
+    let connect = post(format!("/sandboxes/{sandbox}/connect")).json(&json!({"timeout": 900}));
+    for client in [&alpha, &operator] {
+        for read in reads(&retried(async || client.call_json(&connect).await).await) {
+            retried(async || stranger.call(&read).await).await;
+        }
+    }
+    for read in reads(&first) {
+        assert_eq!(stranger.send(&read).await.unwrap().status, 401);
+    }
 }
 
 #[tokio::test]
