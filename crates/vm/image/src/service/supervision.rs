@@ -45,19 +45,32 @@ impl Workshop {
             project_life,
         };
         self.records.swap(&format!("records/{id}"), None, &record).await?;
-        let names = record.order.names();
-        try_join_all(Vec::from_iter(names.iter().map(|name| self.records.bid(name, id)))).await?;
-        Ok(record)
+        self.make_bids(&record).await.map(|()| record)
+    }
+
+    async fn make_bids(&self, build: &BuildRecord) -> Result<()> {
+        let names = build.order.names();
+        let bids = names.iter().map(|name| self.records.bid(name, build.id));
+        try_join_all(Vec::from_iter(bids)).await.map(drop)
     }
 
     /// Begins [`Phase::Building`], and says whether this call did.
     pub(crate) async fn take_order(&self, waiting: &BuildRecord) -> Result<(BuildRecord, bool)> {
         self.records.put(&format!("untidy/{}", waiting.id), &()).await?;
+        // A host of an older release may have taken the order.
+        if !waiting.has_bids && waiting.phase == Phase::Waiting {
+            self.make_bids(waiting).await?;
+        }
         let take = |record: &mut BuildRecord| {
             let is_waiting = record.phase == Phase::Waiting;
             if is_waiting {
                 let builder = self.node.as_ref().map(Node::builder_id);
-                *record = BuildRecord { phase: Phase::Building, builder, ..waiting.clone() };
+                *record = BuildRecord {
+                    phase: Phase::Building,
+                    builder,
+                    has_bids: true,
+                    ..waiting.clone()
+                };
             }
             is_waiting
         };

@@ -321,6 +321,19 @@ async fn a_build_that_an_older_release_left_naming_fills_its_gap_and_replaces_no
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_build_that_was_ordered_on_an_older_release_gets_its_name() {
+    let [host] = hosts();
+    for _ in 0..2 {
+        let waiting = BuildRecord { has_bids: false, ..host.order(order(true)).await.unwrap() };
+        host.shop.records.put(&format!("records/{}", waiting.id), &waiting).await.unwrap();
+        host.shop.give_up_bids(&waiting).await.unwrap();
+        let id = host.begin(waiting, Duration::ZERO).await.unwrap();
+        sleep(MOMENT).await;
+        assert_eq!(host.build_of_app().await, Some(id));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_project_is_in_use_while_it_builds_and_clearing_it_leaves_its_name_nothing() {
     let [operator] = hosts();
     let (own, shop) = (operator.clone().for_project(Some(app())), &operator.shop);
