@@ -1,14 +1,27 @@
-# W807. A fork by `count` gets 507 just after slots were freed
+# W807. A fork by `count` got 507 just after slots were freed
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of ownership.
 
 **Reproduction:** wrong/fork-by-count-says-full-with-free-slots
 
-[Its test](../../testing/blackbox/known-bugs/W807-fork-by-count-says-full-with-free-slots.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+With 29 of 30 slots free, a host that had missed 0.4 s of gossip refused 20 forks.
 
-A fork by `count` gets 507 just after slots were freed.
-`testing/blackbox/known-bugs/run W807` shows it.
+## Cause
+
+It counted slots from its replica.
+
+## Fix
+
+It asks every host how many it has, unless its own are enough.
+
+## Test
+
+`slots_are_counted_by_their_hosts_and_not_by_a_replica_that_lags`, in `testing/sim/tests/sim/fork_sets.rs`
+
+## Cost
+
+A call for more forks than its host has slots lists the leases and calls each host twice. A host of an earlier build can say only whether it has any slot. Its number then comes from the replica, which is given about 5 s to catch up before a 507.

@@ -1,14 +1,27 @@
-# W812. The repeat of a fork by `count` can get 429 though its forks exist
+# W812. The repeat of a fork by `count` could get 429 though its forks existed
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of ownership.
 
 **Reproduction:** wrong/repeated-fork-by-count-gets-429
 
-[Its test](../../testing/blackbox/known-bugs/W812-repeated-fork-by-count-gets-429.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+Three forks were made, and their parent was given more memory. The repeat got a final 429.
 
-The repeat of a fork by `count` can get 429 though its forks exist.
-`testing/blackbox/known-bugs/run W812` shows it.
+## Cause
+
+Room was reserved for every name, at the parent's present size, before anything looked for a repeat.
+
+## Fix
+
+A repeat first finds what exists. It reserves room only for the rest, at the size that their siblings were born with.
+
+## Test
+
+`a_repeat_needs_room_only_for_what_is_missing_and_at_the_size_of_its_moment`, in `testing/sim/tests/sim/fork_sets.rs`
+
+## Cost
+
+A repeat reads the log of each fork that exists, within the creates' share of the bucket.

@@ -1,14 +1,27 @@
-# W813. E2B's fork gets 409 if it is repeated across an upgrade from format 5
+# W813. E2B's fork got 409 if it was repeated across an upgrade from format 5
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the operator's tools.
 
 **Reproduction:** wrong/repeated-fork-fails-after-an-upgrade
 
-[Its test](../../testing/blackbox/known-bugs/W813-repeated-fork-fails-after-an-upgrade.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+The repeat gave the first fork, and "there is already a machine" for each other.
 
-E2B's fork gets 409 if it is repeated across an upgrade from format 5.
-`testing/blackbox/known-bugs/run W813` shows it.
+## Cause
+
+A host of format 5 gave siblings request ids that do not tell their moment, and only ids that do were recognised.
+
+## Fix
+
+A repeat recognises both kinds. Where the id does not tell the moment, it reads the fork's birth.
+
+## Test
+
+`the_linux_data_of_format_5_opens_whole`
+
+## Cost
+
+None.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_node::{Extras, Force, MachineState, Node, Target};
+use roost_node::{Extras, Force, MachineState, NewForks, Node, Target};
 use roost_types::{Epoch, Error, Instant, Name, OnTimeout, Settings};
 
 use crate::guest::Work;
@@ -40,8 +40,19 @@ pub struct Call {
 #[expect(missing_docs, reason = "each is the API's call of that name")]
 pub enum Ask {
     Request(Work),
-    Create { settings: Settings, is_named: bool },
-    Fork { child: Name, checkpoint: Option<String> },
+    Create {
+        settings: Settings,
+        is_named: bool,
+    },
+    Fork {
+        child: Name,
+        checkpoint: Option<String>,
+    },
+    /// A fork by `count`, in Roost's API if it `needs_all`, and otherwise in E2B's.
+    ForkMany {
+        count: u32,
+        needs_all: bool,
+    },
     Status,
     Wake,
     Suspend,
@@ -82,6 +93,8 @@ pub struct Reply {
     pub epoch: Epoch,
     /// The machine that it made, and that machine's first epoch.
     pub made: Option<(Name, Epoch)>,
+    /// The same for each of many forks, or why that was not made.
+    pub forks: Vec<Result<(Name, Epoch), Error>>,
     /// The checkpoint that it made.
     pub checkpoint: Option<String>,
     /// Whether it is a status that says `asleep` or `paused`.
@@ -186,6 +199,15 @@ async fn serve(
                 node.fork_with(target, Some(child), checkpoint, &extras, key).await?;
             (reply.made, reply.memory_kept) = (Some((made.name, made.epoch)), made.memory_kept);
             epoch
+        }
+        Ask::ForkMany { count, needs_all } => {
+            let asked = NewForks { parent: target, count, checkpoint: None, extras: &extras, key };
+            let forks = match needs_all {
+                true => node.fork_all(asked).await?.0.into_iter().map(Ok).collect(),
+                false => node.fork_each(asked, Ok(())).await?,
+            };
+            reply.forks = forks.into_iter().map(|it| it.map(|it| (it.name, it.epoch))).collect();
+            Epoch(0)
         }
         Ask::Status => {
             let machine = node.machine(target).await?;

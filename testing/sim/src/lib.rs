@@ -48,6 +48,7 @@ pub use executor::ProcessId;
 pub use guest::{FileWriter, SimGuest, Work};
 pub use hardware::Hardware;
 pub use link::{NarrowLink, Queue};
+pub use nemesis::Nemesis;
 pub use network::NetworkFault;
 pub use oracle::{Trouble, Violation};
 pub use workload::name;

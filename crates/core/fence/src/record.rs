@@ -118,7 +118,18 @@ tagged! {
         ignorable larger_guest_mib: u32,
         /// Whether its schedule is held, because nobody has called it since it was imported.
         ignorable awaits_first_call: bool,
+        /// If it is one of many forks of one call, the last of them. It keeps its pin until that is born.
+        ignorable last_sibling: Option<Box<LastSibling>>,
     }
+}
+
+/// The fork that a call makes after all its others.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LastSibling {
+    /// Its name.
+    pub name: Name,
+    /// It has been born once its log is past this epoch.
+    pub after: Epoch,
 }
 
 /// Enough to give a repeated create its first answer again.
@@ -531,7 +542,7 @@ impl Machine {
     fn row(&self, epoch: Epoch) -> MachineRow {
         let owner = self.owner.as_ref().map(|incarnation| incarnation.id);
         let mut row = MachineRow::new(epoch, owner, self.settings.clone(), self.saved.platform);
-        row.labels = PackedLabels::if_small(&self.profile.labels);
+        row.labels = PackedLabels::if_small(self.profile.labels.pairs());
         row.project.clone_from(&self.profile.project);
         row.wake_every_s = self.profile.wake_every_s;
         let kept_mib =

@@ -126,7 +126,7 @@ impl EventLog {
             project: machine.profile.project.clone(),
             image: machine.settings.image.clone(),
             is_snapshot: matches!(machine.profile.purpose, Purpose::SnapshotOf(_)),
-            labels: PackedLabels::within(&machine.profile.labels, usize::MAX),
+            labels: PackedLabels::within(machine.profile.labels.pairs(), usize::MAX),
             epoch: record.epoch,
             host: self.first.host.clone(),
         };

@@ -136,6 +136,7 @@ pub(crate) async fn execute(
             Ok(Answer::Done)
         }
         Call::Vacancy => Ok(Answer::Vacancy(local.machines.vacancy())),
+        Call::FreeSlots => Ok(Answer::FreeSlots(local.machines.free_slots())),
         Call::ReadPack(read) => Ok(local.host.homes.answer(&read).await),
         Call::Borrow { name, wants_all } => {
             Ok(local.machines.borrow_ahead(&name, wants_all, deadline).await)

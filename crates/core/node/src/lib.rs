@@ -85,8 +85,8 @@ pub use admission::{Access, Credential, GuestConnections, GuestQueue, QueueTicke
 pub use api::events::{EventList, News};
 pub use api::{
     Extras, Filter, Found, HostInfo, HostStatus, ImageInfo, MachineInfo, MachineState, Naming,
-    Node, Order, Place, ProjectInfo, ProjectUsage, Target, TokenInfo, VolumeInfo, replaced,
-    time_to_refuse,
+    NewForks, Node, Order, Place, ProjectInfo, ProjectUsage, Target, TokenInfo, VolumeInfo,
+    replaced, time_to_refuse,
 };
 pub use background::Unsaved;
 pub use calls::{CheckpointInfo, Force, Route, RouteError, Timeout, Transition, Usage, ZoneRoom};

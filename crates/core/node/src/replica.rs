@@ -186,8 +186,13 @@ impl Replica {
 impl LookupBudgets {
     /// Spends this host's own budget, or refuses the call as part of a flood.
     pub fn spend_host_lookup(&self, now: Instant) -> Result<()> {
+        self.spend_host_lookups(1, now)
+    }
+
+    /// The same for so many `names` at once.
+    pub fn spend_host_lookups(&self, names: usize, now: Instant) -> Result<()> {
         let flood = || Code::Overloaded.because("too many requests for names that are not known");
-        self.host.spend(now).then_some(()).ok_or_else(flood)
+        self.host.spend_many(names, now).then_some(()).ok_or_else(flood)
     }
 
     /// Spends the budget for reading so many `epochs` of a log. That of `payer` comes

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Pairs;
+use crate::packed_map::each_in;
 
 /// Labels in one allocation: each key and each value after its length, in order of key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,14 +13,18 @@ impl PackedLabels {
     pub const MAX_BYTES: usize = 512;
 
     /// Packs `labels`, or nothing if they would take more than [`Self::MAX_BYTES`].
-    pub fn if_small(labels: &Pairs) -> Self {
+    pub fn if_small<S: AsRef<str>>(labels: impl IntoIterator<Item = (S, S)>) -> Self {
         Self::within(labels, Self::MAX_BYTES)
     }
 
     /// Packs `labels`, or nothing if they would take more than `max_bytes`.
-    pub fn within(labels: &Pairs, max_bytes: usize) -> Self {
+    pub fn within<S: AsRef<str>>(
+        labels: impl IntoIterator<Item = (S, S)>,
+        max_bytes: usize,
+    ) -> Self {
         let mut bytes = Vec::new();
-        for pair in labels {
+        for (key, value) in labels {
+            let pair = (key.as_ref(), value.as_ref());
             bytes = postcard::to_extend(&pair, bytes).expect("encoding into memory cannot fail");
             if bytes.len() > max_bytes {
                 return Self::default();
@@ -40,11 +44,7 @@ impl PackedLabels {
     }
 
     /// Each key and its value, read from the packed form where that lies.
-    pub fn pairs_in(mut bytes: &[u8]) -> impl Iterator<Item = (&str, &str)> {
-        std::iter::from_fn(move || {
-            let (pair, rest) = postcard::take_from_bytes(bytes).ok()?;
-            bytes = rest;
-            Some(pair)
-        })
+    pub fn pairs_in(bytes: &[u8]) -> impl Iterator<Item = (&str, &str)> {
+        each_in(bytes)
     }
 }

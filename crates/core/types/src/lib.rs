@@ -12,6 +12,7 @@ mod ids;
 mod labels;
 mod name;
 mod network;
+mod packed_map;
 mod platform;
 mod profile;
 mod rate_limit;
@@ -32,6 +33,7 @@ pub use ids::{Epoch, Incarnation, IncarnationId, Kind, Life, LogName, Position, 
 pub use labels::PackedLabels;
 pub use name::{HostName, Name, Zone};
 pub use network::{CallError, MAX_DATAGRAM_BYTES, Network, Service};
+pub use packed_map::PackedMap;
 pub use platform::{Conflict, Platform};
 pub use profile::{OnTimeout, Pairs, Profile, Purpose, Sketch};
 pub use rate_limit::{Rate, RateLimit};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::egress::Egress;
-use crate::{Code, Encrypted, Name, Result, Schedule, tagged};
+use crate::{Code, Encrypted, Name, PackedMap, Result, Schedule, tagged};
 
 /// Names and their values.
 pub type Pairs = BTreeMap<String, String>;
@@ -21,9 +21,9 @@ tagged! {
         /// When it was asked for, by the bucket's clock.
         pub created_unix_ms: u64,
         /// Whatever its creator wants to find it by.
-        pub labels: Pairs,
+        pub labels: PackedMap,
         /// These variables are given to every command that is run in it.
-        pub environment: Pairs,
+        pub environment: PackedMap,
         /// It is not put to sleep for idleness before this, and then `on_timeout` happens.
         pub timeout_unix_ms: Option<u64>,
         /// What happens at its timeout.
@@ -38,7 +38,7 @@ tagged! {
         /// The period of its [`Schedule`], or 0 if it has none. Its forks inherit it.
         required wake_every_s: u32,
         /// More of its environment. From format 6, all new variables are here.
-        required encrypted_environment: BTreeMap<String, Encrypted>,
+        required encrypted_environment: PackedMap<Encrypted>,
         /// Whether it is paused while it only waits on its connections, which are then kept. Its forks
         /// inherit it.
         // Off by default. It frees the processor and most of the memory of a guest that waits for a model or
@@ -99,20 +99,20 @@ impl Profile {
     /// Refuses labels that are too large, or that a filter of the form `key=value` could not name.
     /// E2B's metadata may have any keys.
     pub fn validate_labels(labels: &Pairs) -> Result<()> {
-        Self::validate_size("labels", labels)?;
+        Self::validate_size("labels", &labels.into())?;
         if labels.keys().any(|key| key.is_empty() || key.contains('=')) {
             return Err(Code::BadRequest.because("a label's key must not be empty, or have a `=`"));
         }
         Ok(())
     }
 
-    fn validate_size(what: &str, pairs: &Pairs) -> Result<()> {
-        Self::validate_lengths(what, pairs.iter().map(|(name, value)| (name, value.len())))
+    fn validate_size(what: &str, pairs: &PackedMap) -> Result<()> {
+        Self::validate_lengths(what, pairs.pairs().map(|(name, value)| (name, value.len())))
     }
 
     fn validate_lengths<'a>(
         what: &str,
-        lengths: impl Iterator<Item = (&'a String, usize)>,
+        lengths: impl Iterator<Item = (&'a str, usize)>,
     ) -> Result<()> {
         let bytes: usize = lengths.map(|(name, value_bytes)| name.len() + value_bytes + 2).sum();
         if bytes > Self::MAX_PAIRS_BYTES {
@@ -127,13 +127,14 @@ impl Profile {
         self.service.as_deref().map_or(Ok(()), Self::validate_service)?;
         Schedule::validate(self.wake_every_s)?;
         Self::validate_size("metadata", &self.labels)?;
-        let plain = self.environment.iter().map(|(name, value)| (name, value.len()));
-        let encrypted = self.encrypted_environment.iter().map(|(name, it)| (name, it.text_bytes()));
+        let plain = self.environment.pairs().map(|(name, value)| (name, value.len()));
+        let encrypted =
+            self.encrypted_environment.entries().map(|(name, it)| (name, it.text_bytes()));
         Self::validate_lengths("the environment", plain.chain(encrypted))?;
-        let is_unfit = |(name, value): &(&String, &String)| {
+        let is_unfit = |(name, value): &(&str, &str)| {
             name.is_empty() || name.contains(['=', '\0']) || value.contains('\0')
         };
-        match self.environment.iter().find(is_unfit) {
+        match self.environment.pairs().find(is_unfit) {
             Some((name, _)) => {
                 Err(Code::BadRequest.because(format!("{name:?} is not fit for an environment")))
             }
@@ -144,14 +145,15 @@ impl Profile {
     /// The ids of the data keys that parts of it are encrypted under.
     pub fn data_keys(&self) -> impl Iterator<Item = u64> {
         let headers = self.egress.iter().flat_map(|it| it.headers.values()).flatten();
-        headers.chain(&self.encrypted_environment).map(|(_, value)| value.key())
+        let variables = self.encrypted_environment.entries().map(|(_, value)| value.key());
+        headers.map(|(_, value)| value.key()).chain(variables)
     }
 
     /// What the replica is told of it.
     pub fn sketch(&self) -> Sketch {
         match &self.purpose {
             Purpose::SnapshotOf(parent) => Sketch::of_snapshots(Some(parent)),
-            _ => Sketch::of_labels(&self.labels),
+            _ => Sketch::of_labels(self.labels.pairs()),
         }
     }
 }
@@ -167,8 +169,10 @@ impl Sketch {
     const BITS_PER_LABEL: usize = 5;
 
     /// The sketch of a machine that has all of `labels`.
-    pub fn of_labels(labels: &Pairs) -> Self {
-        Self(labels.iter().fold(0, |bits, (name, value)| bits | Self::bits(name, value)))
+    pub fn of_labels<S: AsRef<str>>(labels: impl IntoIterator<Item = (S, S)>) -> Self {
+        let each =
+            labels.into_iter().map(|(name, value)| Self::bits(name.as_ref(), value.as_ref()));
+        Self(each.fold(0, |all, bits| all | bits))
     }
 
     /// The sketch of a snapshot, and of one of `parent` if that is given.

@@ -240,6 +240,11 @@ impl Oracle {
                         settings.volume.as_ref(),
                     )
             }
+            // The moment may be that of any earlier attempt.
+            (Ask::ForkMany { .. }, Effect::Born { parent, saved, .. }) => {
+                let first = &self.ledger.attempts[attempt.first.0];
+                parent.as_ref() == Some(&call.name) && self.could_fork(first, None, *saved, None)
+            }
             (Ask::CreateVolume, Effect::VolumeMade) => {
                 call.name.within(call.project.as_ref()) == *name
             }

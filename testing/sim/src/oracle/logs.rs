@@ -321,7 +321,9 @@ impl Oracle {
     /// The objects among `contents` whose bytes have the secret of a deleted machine. Only what
     /// need not be collected is excused.
     pub fn secrets_kept(&self, contents: &[(String, Bytes)]) -> Vec<String> {
-        let secret = |record: &Record| record.machine()?.profile.environment.get("SECRET").cloned();
+        let secret = |record: &Record| {
+            record.machine()?.profile.environment.get("SECRET").map(str::to_owned)
+        };
         let records = self.logs.values().flatten().map(|commit| &commit.record);
         let mut deleted: BTreeSet<_> = records.filter_map(secret).collect();
         for living in self.living(Kind::Machine).filter_map(|(_, record)| secret(record)) {

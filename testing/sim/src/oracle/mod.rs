@@ -14,6 +14,7 @@
 mod calls;
 mod epoch_state;
 mod flushes;
+mod fork_sets;
 mod leases;
 mod logs;
 mod paused;

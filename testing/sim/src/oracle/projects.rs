@@ -1,6 +1,6 @@
 //! Nothing lives in a project that is not open, and no project has more than its quota.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_fence::project::{Project, Stage};
@@ -96,7 +96,8 @@ impl Oracle {
 
     /// Whether a quota may have been used up, by what its project had or by calls of unknown outcome.
     pub(super) fn may_have_had_no_room(&self, attempt: &Attempt, log: &LogName) -> bool {
-        let may_use_quota = matches!(attempt.call.ask, Ask::Fork { .. } | Ask::Checkpoint);
+        let may_use_quota =
+            matches!(attempt.call.ask, Ask::Fork { .. } | Ask::ForkMany { .. } | Ask::Checkpoint);
         if attempt.call.project.is_none() && !may_use_quota {
             return false;
         }
@@ -105,17 +106,25 @@ impl Oracle {
             records.filter_map(|it| project_of(log, it)).chain(attempt.call.project.clone());
         let is_refused = |it: &Attempt| matches!(&it.outcome, Some(Err(crate::Failure::Error(it))) if it.code == Code::QuotaExceeded);
         let makes = |it: &&Attempt| {
-            matches!(it.call.ask, Ask::Create { .. } | Ask::Fork { .. }) && !is_refused(it)
+            matches!(it.call.ask, Ask::Create { .. } | Ask::Fork { .. } | Ask::ForkMany { .. })
+                && !is_refused(it)
         };
         names.any(|name| {
             let is_its = |it: &&Attempt| match &it.call.project {
                 Some(project) => *project == name,
-                None => matches!(it.call.ask, Ask::Fork { .. }),
+                None => matches!(it.call.ask, Ask::Fork { .. } | Ask::ForkMany { .. }),
             };
-            let calls = self.ledger.attempts.iter().filter(makes).filter(is_its).count() as u64;
+            let mut sets = BTreeSet::new();
+            let machines_of = |it: &Attempt| match it.call.ask {
+                Ask::ForkMany { count, .. } if sets.insert(it.first.0) => count.into(),
+                Ask::ForkMany { .. } => 0,
+                _ => 1,
+            };
+            let asked: u64 =
+                self.ledger.attempts.iter().filter(makes).filter(is_its).map(machines_of).sum();
             self.projects.get(&name).into_iter().flatten().any(|(_, Project { quotas, .. })| {
                 quotas.memory_mib.or(quotas.stored_mib).is_some()
-                    || quotas.machines.is_some_and(|most| calls >= most)
+                    || quotas.machines.is_some_and(|most| asked >= most)
             })
         })
     }

@@ -45,7 +45,12 @@ impl Oracle {
         // it likes.
         let moves_data = matches!(
             attempt.call.ask,
-            Ask::Suspend | Ask::Flush | Ask::Checkpoint | Ask::Fork { .. } | Ask::Reboot
+            Ask::Suspend
+                | Ask::Flush
+                | Ask::Checkpoint
+                | Ask::Fork { .. }
+                | Ask::ForkMany { .. }
+                | Ask::Reboot
         );
         let name = &attempt.call.name;
         let has_volume = |record: Option<&Record>| {
@@ -85,6 +90,9 @@ impl Oracle {
             }
             Err(Failure::Error(error)) => {
                 self.check_error(id, attempt, error);
+                if let Ask::ForkMany { .. } = attempt.call.ask {
+                    self.check_forks_are_named(id, attempt, error);
+                }
                 if !self.is_measured {
                     self.check_causes();
                 }
@@ -95,7 +103,7 @@ impl Oracle {
     }
 
     /// Whether `holds` of the last record of `log` at some moment of the attempt.
-    fn ever(
+    pub(super) fn ever(
         &self,
         attempt: &Attempt,
         log: &LogName,
@@ -113,7 +121,9 @@ impl Oracle {
         let (call, epoch) = (&attempt.call, reply.epoch);
         let log = LogName::machine(&call.name);
         match call.ask {
-            Ask::Create { .. } | Ask::CreateVolume | Ask::DeleteVolume => return,
+            Ask::Create { .. } | Ask::ForkMany { .. } | Ask::CreateVolume | Ask::DeleteVolume => {
+                return;
+            }
             // It may come from a replica that lags.
             Ask::Status => return,
             _ => {}
@@ -177,6 +187,7 @@ impl Oracle {
                     caused.any(|it| is_it(&it.name) && matches!(it.effect, Effect::Born { .. })),
                 )
             }
+            Ask::ForkMany { .. } => ("idempotency", self.is_one_set(attempt, reply)),
             Ask::Delete | Ask::DropCheckpoint(_) | Ask::CreateVolume | Ask::DeleteVolume => {
                 ("deleted-stays", caused.next().is_some())
             }
@@ -254,6 +265,9 @@ impl Oracle {
                     .chain([LogName::machine(child)]);
                 ("unique-name", logs.any(|log| self.ever(attempt, &log, |it| it.is_some())))
             }
+            (code @ (Code::NameTaken | Code::Unprocessable), Ask::ForkMany { count, .. }) => {
+                ("idempotency", self.may_lack_its_moment(attempt, *count, code))
+            }
             (Code::NameTaken, _) => ("unique-name", self.ever(attempt, &log, |it| it.is_some())),
             (Code::VolumeAttached, _) => {
                 let has = |it: &Record| {
@@ -268,7 +282,10 @@ impl Oracle {
             (Code::EpochMismatch, _) => {
                 ("if-epoch", self.ever(attempt, &log, |it| it.map(|it| it.epoch) != call.if_epoch))
             }
-            (Code::FleetFull, _) => ("slots", self.had_no_free_slot(attempt)),
+            (Code::FleetFull, Ask::ForkMany { count, .. }) => {
+                ("slots", self.fewest_free_slots(attempt) < *count as usize)
+            }
+            (Code::FleetFull, _) => ("slots", self.fewest_free_slots(attempt) == 0),
             (Code::QuotaExceeded, _) => ("quotas", self.may_have_had_no_room(attempt, &log)),
             (Code::Unprocessable, Ask::Fork { .. }) if call.copy.is_some() => {
                 let has_none =
@@ -283,16 +300,16 @@ impl Oracle {
         demand!(self, is_true, promise, "{id:?} {ask:?} of {} got {error:?}", call.name);
     }
 
-    /// Whether each host that held a lease throughout the attempt was, at some moment of it, full
-    /// or unwilling. No fault excuses a 507: it is final.
-    fn had_no_free_slot(&self, attempt: &Attempt) -> bool {
-        let mut hosts = self
+    /// How many slots were free throughout the attempt, on hosts that held a lease and were willing for
+    /// all of it. No fault excuses a 507: it is final.
+    fn fewest_free_slots(&self, attempt: &Attempt) -> usize {
+        let hosts = self
             .leases
             .iter()
             .filter(|(_, lease)| lease.state == LeaseState::Held && lease.began_at < attempt.began)
             // Only a listing can show a host that has just joined, so a wrong one hides its slots.
             .filter(|(_, lease)| lease.unlisted_at.is_none_or(|at| at < attempt.began));
-        hosts.all(|(_, lease)| {
+        let free = hosts.map(|(_, lease)| {
             // A try at a lease that timed out may land later. Its host has no more slots for that.
             let is_held = |id| {
                 self.leases
@@ -305,8 +322,10 @@ impl Oracle {
             let owned =
                 self.logs.keys().filter(|log| self.ever(attempt, log, |it| it.is_some_and(is_its)));
             let unwilling_until = self.ledger.unwilling.get(&lease.holder);
-            owned.count() >= self.slots || unwilling_until.is_some_and(|it| *it >= attempt.began)
-        })
+            let was_unwilling = unwilling_until.is_some_and(|it| *it >= attempt.began);
+            if was_unwilling { 0 } else { self.slots.saturating_sub(owned.count()) }
+        });
+        free.sum()
     }
 
     /// Notes that `host` is about to be told to take no machines, or has been told to take them
@@ -355,7 +374,8 @@ impl Oracle {
     /// The host that has owned the machine ever `since`, under a lease that it still holds, if the
     /// attempt needs no host but that one and its own.
     fn steady_owner(&self, attempt: &Attempt, log: &LogName, since: Duration) -> Option<ProcessId> {
-        if matches!(attempt.call.ask, Ask::Create { .. } | Ask::Fork { .. }) {
+        if matches!(attempt.call.ask, Ask::Create { .. } | Ask::Fork { .. } | Ask::ForkMany { .. })
+        {
             return None;
         }
         let commits = self.logs.get(log)?;
@@ -376,7 +396,10 @@ impl Oracle {
                 && matches!(ask, Ask::Delete | Ask::Reboot | Ask::Restore(_) | Ask::DeleteVolume);
             // A fork is a create of its child, and the same delete interrupts either.
             let deletes_its_child = *ask == Ask::Delete
-                && matches!(&attempt.call.ask, Ask::Fork { child, .. } if child == name);
+                && match &attempt.call.ask {
+                    Ask::Fork { child, .. } => child == name,
+                    ask => matches!(ask, Ask::ForkMany { .. }),
+                };
             (ends_it || deletes_its_child)
                 && (other.outcome.is_none() || other.began + PROMISED_WAIT >= attempt.began)
         };

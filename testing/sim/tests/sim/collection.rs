@@ -31,7 +31,7 @@ async fn demand_gone(world: &World, prefix: &str, text: &str) {
 fn secret_of(world: &World, name: &Name) -> String {
     let oracle = world.oracle();
     let machine = oracle.tail(&LogName::machine(name)).and_then(|record| record.machine());
-    machine.expect("it lives").profile.environment["SECRET"].clone()
+    machine.expect("it lives").profile.environment.unpack()["SECRET"].clone()
 }
 
 /// Has another host take the machine over, from an owner that is killed or that hands it over.

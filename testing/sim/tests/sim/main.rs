@@ -8,6 +8,7 @@ mod collection;
 mod dormant;
 mod events;
 mod flushing;
+mod fork_sets;
 mod guests;
 mod hosts;
 mod itself;

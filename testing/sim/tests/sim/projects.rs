@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use roost_node::{Access, Credential, Node, ProjectUsage, Quotas, RouteError};
+use roost_node::{Access, Credential, NewForks, Node, ProjectUsage, Quotas, RouteError};
 use roost_sim::{Ask, Call, Host, World, name};
 use roost_store::{Backend, Condition};
 use roost_types::{Code, Kind, Name, ProjectId, Result, Update};
@@ -429,9 +429,9 @@ fn refused_forks_leave_nothing_in_their_projects_record() {
         make_project(&host, "alpha", Quotas { machines: Some(500), ..Quotas::default() }).await;
         make(world, &host, "alpha", name("vole")).await.unwrap();
         let fork = |node: Node| async move {
-            let (vole, checkpoint, extras) =
-                (name("vole"), Some("none".into()), Default::default());
-            node.fork_many((&vole).into(), 100, checkpoint, &extras, None, |it| it).await.map(drop)
+            let (vole, checkpoint, extras) = (&name("vole"), Some("none"), &Default::default());
+            let asked = NewForks { parent: vole.into(), count: 100, checkpoint, extras, key: None };
+            node.fork_all(asked).await.map(drop)
         };
         assert_eq!(call_as(&host, "alpha", fork).await, Err(Code::NotFound));
         let record = world.store.contents().into_iter().find(|it| it.0 == "projects/alpha");

@@ -1,7 +1,7 @@
 //! Forks that take a copy of their parent's volume. The oracle checks every page that a guest reads.
 
 use futures::future::join_all;
-use roost_sim::{Ask, Call, Failure, Reply, Setup, Work, World, name};
+use roost_sim::{Ask, Call, Failure, NarrowLink, Queue, Reply, Setup, Work, World, name};
 use roost_types::{Code, FleetFormat, Kind, LogName, Name};
 
 use crate::script::*;
@@ -174,5 +174,19 @@ fn a_fleet_of_format_5_refuses_to_copy_a_volume() {
             node.fork_with((&parent).into(), None, None, &extras, None).await.map(drop)
         });
         assert!(forking.await.unwrap().unwrap_err().message.contains("format"));
+    });
+}
+
+#[test]
+fn a_copy_is_made_however_long_its_forks_memory_takes_to_upload() {
+    scenario_times(2, Setup { cache_pages: 1 << 18, ..hosts(1) }, async |world| {
+        let (parent, host) =
+            (create_with_volume_and_memory(world, 128).await, world.hosts().remove(0));
+        work(world, Work::Volume, &parent).await;
+        let _narrow = world.narrow_link(&host, NarrowLink::new(2 << 10, Queue::InTurns));
+        work(world, Work::FillMemory(100), &parent).await;
+        let (began, fork) = (world.now(), fork_of(&parent, &name("child")));
+        assert!(kept_memory(world.call_within(seconds(200), &host, fork).await));
+        assert!(world.now() - began > seconds(40), "the upload was too quick");
     });
 }

@@ -318,7 +318,7 @@ mod tests {
         };
         let label = ("key".to_owned(), "v".repeat(number() as usize % 600));
         let machine = MachineRow {
-            labels: PackedLabels::if_small(&[label].into()),
+            labels: PackedLabels::if_small::<String>([label]),
             created_unix_ms: number(),
             ..MachineRow::new(Epoch(number()), Some(IncarnationId(1)), settings, None)
         };

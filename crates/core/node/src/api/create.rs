@@ -1,6 +1,8 @@
 //! Creating and forking: choosing a name, and answering a repeated request as before.
 
-use roost_fence::record::{Machine, Receipt, Record, RequestId, Snapshot};
+use std::sync::Arc;
+
+use roost_fence::record::{LastSibling, Machine, Receipt, Record, RequestId, Snapshot};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{
@@ -22,6 +24,7 @@ use crate::tuning::api::PLACE_WITHIN;
 type Made = (MachineInfo, Epoch);
 
 /// The name that a request for a new machine takes, and what tells a repeat of that request.
+#[derive(Clone)]
 pub struct Naming {
     request: RequestId,
     pub(super) call: u32,
@@ -32,6 +35,7 @@ pub struct Naming {
     may_be_repeat: bool,
     /// The only build that the new machine's image may be of.
     build: Option<[u8; 16]>,
+    pub(super) last_sibling: Option<Box<LastSibling>>,
 }
 
 /// What a fork asks for, apart from its parent and its moment.
@@ -45,8 +49,12 @@ impl Naming {
     /// What this request was told, if it is the one that made `machine`.
     fn first_answer_from(&self, machine: &Machine) -> Option<Made> {
         let Machine { settings, receipt, profile, .. } = machine;
-        (receipt.request == self.request)
+        self.has_made(machine)
             .then(|| first_answer(&self.name, settings.clone(), profile, receipt.clone()))
+    }
+
+    pub(super) fn has_made(&self, machine: &Machine) -> bool {
+        machine.receipt.request == self.request
     }
 
     /// The new machine's name.
@@ -61,20 +69,21 @@ impl Naming {
 
     /// Makes this a request for a fork of the same moment as `first`. A machine of its name that is
     /// from any other moment is then no repeat of it.
-    pub(super) fn beside(self, first: &Machine) -> Self {
+    pub(super) fn beside(&self, first: &Machine) -> Self {
         let both = postcard::to_stdvec(&(self.request, &first.saved)).expect("it is plain data");
         let request = *blake3::hash(&both).as_bytes().first_chunk().expect("a hash has 32 bytes");
-        Self { request: RequestId(request), ..self }
+        Self { request: RequestId(request), ..self.clone() }
     }
 
     pub(super) fn create(
         &self,
         settings: Settings,
-        profile: Profile,
+        profile: impl Into<Arc<Profile>>,
         forked: Option<Forked>,
     ) -> Create {
         let Self { request, call, life, .. } = *self;
-        Create::new(request, call, life, settings, profile.into(), forked)
+        let create = Create::new(request, call, life, settings, profile.into(), forked);
+        Create { last_sibling: self.last_sibling.clone(), ..create }
     }
 }
 
@@ -186,14 +195,7 @@ impl Node {
             }
             // If its child has been deleted meanwhile, the call is no longer a repeat.
             if let Some(born) = self.at_birth(naming, &child).await? {
-                let memory_kept = Some(self.will_resume(&child, &born.saved));
-                let labels = Some(born.profile.labels.clone());
-                let child = MachineInfo {
-                    sleeps_while_waiting: born.profile.sleep_while_waiting,
-                    wake_every_s: born.profile.wake_every_s,
-                    ..child
-                };
-                return Ok((MachineInfo { memory_kept, labels, ..child }, epoch, Some(born)));
+                return Ok((self.as_born(child, &born), epoch, Some(born)));
             }
             if self.env().now() + PLACE_WITHIN >= deadline {
                 let why = "the machine that this call made is being deleted";
@@ -215,11 +217,31 @@ impl Node {
         let Some(holder) = holder.filter(is_it) else {
             return Ok(None);
         };
-        let log = self.local().fence.log(LogName::machine(&naming.name));
-        let reading = log.read(holder.birth.position, Class::Waiting);
+        self.birth_of(LogName::machine(&naming.name), &holder).await
+    }
+
+    /// What the `machine` in `log` started from, unless it has been deleted and collected since.
+    pub(super) async fn birth_of(
+        &self,
+        log: LogName,
+        machine: &Machine,
+    ) -> Result<Option<Machine>> {
+        let log = self.local().fence.log(log);
+        let reading = log.read(machine.birth.position, Class::Waiting);
         let late = |_| Code::Unavailable.because("the bucket did not answer in time");
         let birth = self.env().timeout_at(self.deadline(), reading).await.map_err(late)??;
         Ok(birth.as_ref().and_then(Record::machine).cloned())
+    }
+
+    /// Completes the answer about a fork that an earlier call may have `made`, by what it was `born` with.
+    pub(super) fn as_born(&self, made: MachineInfo, born: &Machine) -> MachineInfo {
+        MachineInfo {
+            memory_kept: Some(self.will_resume(&made, &born.saved)),
+            labels: Some(born.profile.labels.clone()),
+            sleeps_while_waiting: born.profile.sleep_while_waiting,
+            wake_every_s: born.profile.wake_every_s,
+            ..made
+        }
     }
 
     fn will_resume(&self, machine: &MachineInfo, snapshot: &Snapshot) -> bool {
@@ -382,10 +404,18 @@ impl Node {
         let name = name.unwrap_or_else(|| names::for_request(fleet_id, request));
         name.validate_for_machine()?;
         let call = self.env().random() as u32;
-        Ok(Naming { request, call, name, life: None, may_be_repeat: key.is_some(), build: None })
+        Ok(Naming {
+            request,
+            call,
+            name,
+            life: None,
+            may_be_repeat: key.is_some(),
+            build: None,
+            last_sibling: None,
+        })
     }
 
-    pub(super) async fn already_made(&self, naming: &Naming) -> Result<Option<Made>> {
+    async fn already_made(&self, naming: &Naming) -> Result<Option<Made>> {
         if !naming.may_be_repeat {
             return Ok(None);
         }
@@ -431,7 +461,12 @@ impl Node {
     }
 }
 
-fn first_answer(name: &Name, settings: Settings, profile: &Profile, receipt: Receipt) -> Made {
+pub(super) fn first_answer(
+    name: &Name,
+    settings: Settings,
+    profile: &Profile,
+    receipt: Receipt,
+) -> Made {
     let machine = MachineInfo {
         platform: None,
         unresumed: None,

@@ -74,7 +74,7 @@ impl Node {
             Some(mib) => Box::pin(self.resize(target, mib, command)).await?,
             None => self.command_and_describe(target, command).await?,
         };
-        Ok(MachineInfo { labels: machine.labels.or(labels), ..machine })
+        Ok(MachineInfo { labels: machine.labels.or(labels.as_ref().map(Into::into)), ..machine })
     }
 
     /// Refuses to turn `sleep_while_waiting` on while the fleet's format has no place for it.
@@ -95,8 +95,7 @@ impl Node {
 
     /// Carries out a `command` that sets a machine's memory, if its project has room for that.
     async fn resize(&self, target: Target<'_>, mib: u32, command: Command) -> Result<MachineInfo> {
-        // The replica may show an earlier machine of the name, which was in no project.
-        let project = Box::pin(self.machine(Target { if_epoch: None, ..target })).await?.project;
+        let project = self.project_of(target).await?;
         let want = (Kind::Machine, std::slice::from_ref(target.name), mib);
         let resize = |_| self.command_and_describe(target, command);
         self.within_quotas(project.as_ref(), want, 0, resize, |_| true).await
@@ -104,21 +103,8 @@ impl Node {
 
     /// Whose quotas a call on `target` counts against.
     async fn project_of(&self, target: Target<'_>) -> Result<Option<Name>> {
-        Ok(self.machine_in_project(target).await?.and_then(|machine| machine.project))
-    }
-
-    /// A machine, from its owner, unless both the caller and the replica suggest that it is in no project.
-    pub(super) async fn machine_in_project(
-        &self,
-        target: Target<'_>,
-    ) -> Result<Option<MachineInfo>> {
-        let row = self.host.gossip.get(&LogName::machine(target.name));
-        let is_operators =
-            row.is_some_and(|it| it.machine().is_some_and(|it| it.project.is_none()));
-        if self.project.is_none() && is_operators || !self.env().formats().has_v6() {
-            return Ok(None);
-        }
-        Box::pin(self.machine(Target { if_epoch: None, ..target })).await.map(Some)
+        // The replica may show an earlier machine of the name, which was in no project.
+        Ok(Box::pin(self.machine(Target { if_epoch: None, ..target })).await?.project)
     }
 
     /// Refuses labels that Roost's own API may not set.

@@ -44,6 +44,7 @@ use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 
 pub use self::create::Naming;
+pub use self::forks::NewForks;
 pub use self::hosts::{HostInfo, HostStatus};
 pub use self::images::ImageInfo;
 use self::images::{KnownImages, ListedImages};

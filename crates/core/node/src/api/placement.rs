@@ -8,15 +8,16 @@ use roost_fence::record::Receipt;
 use roost_gossip::Member;
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{
-    Code, Incarnation, IncarnationId, Instant, Kind, LogName, Name, Position, Result, Settings,
+    Code, Drivers, Incarnation, IncarnationId, Instant, Kind, LogName, Name, Position, Result,
+    Settings,
 };
 
 use super::Node;
-use crate::calls::{Answer, Call, Command, Create, Detail, Offer, RouteError};
+use crate::calls::{Answer, Call, Command, Create, Detail, FreeSlots, Offer, RouteError};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::ranking::{Fit, Survey, has_room};
-use crate::tuning::api::FULL_HOSTS_ASKED;
+use crate::tuning::api::{FULL_HOSTS_ASKED, SET_MADE_WITHIN};
 use crate::tuning::routing::{FAN_OUT, PING_TIMEOUT};
 
 /// What a new machine was made with, and what its client is told.
@@ -63,6 +64,80 @@ impl Node {
         };
         Err(if placement.unanswered.is_empty() { refusal } else { refusal.after_possible_effect() })
     }
+
+    /// Refuses a call for so many machines unless the hosts that can run them have slots for all.
+    pub(super) async fn check_slots_for(&self, wanted: usize, needs: Drivers) -> Result<()> {
+        loop {
+            let local = self.local();
+            let SlotCount { free, is_whole, is_exact } =
+                self.in_time(count_slots(&local, wanted, needs)).await?;
+            let is_late = local.env.now() + SET_MADE_WITHIN >= self.deadline();
+            let why = if free.now >= wanted {
+                if local.machines.orphans_leave(wanted, needs).await {
+                    return Ok(());
+                }
+                "the free slots are kept for machines that have no host"
+            } else if free.soon >= wanted {
+                "the free slots are being taken, or their hosts are stopping"
+            } else if is_whole && (is_exact || is_late) {
+                let why = format!("{wanted} forks need as many slots, and {} are free", free.soon);
+                return Err(Code::FleetFull.because(why));
+            } else {
+                local.ranking().why_out_of_reach()
+            };
+            if is_late {
+                return Err(Code::Unavailable.because(why));
+            }
+            local.env.sleep(local.env.jitter(2 * RETRY_INTERVAL)).await;
+        }
+    }
+}
+
+struct SlotCount {
+    free: FreeSlots,
+    /// Whether every host is in it.
+    is_whole: bool,
+    /// False if a host of an older build could not say how many it has. The replica then stands in, and
+    /// must be given time to catch up.
+    is_exact: bool,
+}
+
+/// The free slots of the hosts with these drivers. No other host is asked if this one has all that are `wanted`.
+async fn count_slots(
+    local: &Arc<LocalIncarnation>,
+    wanted: usize,
+    needs: Drivers,
+) -> Result<SlotCount> {
+    let (free, gossip) = (local.machines.free_slots(), local.gossip());
+    if free.now >= wanted && local.machines.summary().drivers.covers(needs) {
+        return Ok(SlotCount { free, is_whole: false, is_exact: true });
+    }
+    let survey = survey(local).await?;
+    let able = survey.vacancies.iter().filter(|(_, drivers)| drivers.covers(needs));
+    let able = Vec::from_iter(able.map(|(host, _)| host.clone()));
+    let ask = |host: Incarnation| async move {
+        (host.id, call_on(local, &host, Call::FreeSlots, local.env.now() + PING_TIMEOUT).await)
+    };
+    let answers: Vec<_> = stream::iter(able).map(ask).buffered(FAN_OUT).collect().await;
+    let is_whole = survey.is_whole && local.lease.is_live();
+    let mut count = SlotCount { free: FreeSlots::default(), is_whole, is_exact: true };
+    for (id, answer) in answers {
+        let free = match (answer, gossip.member(id)) {
+            (Ok(Answer::FreeSlots(free)), _) => free,
+            (Err(RouteError::Failed(_)), Some(Member { summary, .. })) => {
+                count.is_exact = false;
+                let soon = (summary.slots as usize).saturating_sub(gossip.owned_by(id)).max(1);
+                FreeSlots { now: if summary.draining { 0 } else { soon }, soon }
+            }
+            _ => {
+                count.is_whole = false;
+                continue;
+            }
+        };
+        count.free.now += free.now;
+        count.free.soon += free.soon;
+    }
+    Ok(count)
 }
 
 /// Whether dead hosts' machines outnumber the free slots, which no wait will mend. Those that a host has

@@ -60,7 +60,7 @@ impl Extras {
         settings: &mut Settings,
         now_unix_ms: u64,
     ) -> Result<Profile> {
-        let mut environment = parent.environment.clone();
+        let mut environment = parent.environment.unpack();
         environment.extend(self.environment.clone());
         let inherited = self.timeout_s.map(|_| parent.on_timeout);
         let mut profile = Profile {
@@ -69,8 +69,8 @@ impl Extras {
                 (purpose, _) => purpose.clone(),
             },
             created_unix_ms: now_unix_ms,
-            labels: self.labels.as_ref().unwrap_or(&parent.labels).clone(),
-            environment,
+            labels: self.labels.as_ref().map_or_else(|| parent.labels.clone(), Into::into),
+            environment: (&environment).into(),
             timeout_unix_ms: self.timeout_s.and_then(|s| Timeout::In(s).apply(None, now_unix_ms)),
             on_timeout: self.on_timeout.or(inherited).unwrap_or_default(),
             service: self.service.clone().or_else(|| parent.service.clone()),
@@ -82,12 +82,15 @@ impl Extras {
             wake_every_s: self.wake_every_s.unwrap_or(parent.wake_every_s),
             ..parent.clone()
         };
-        let added = &self.encrypted_environment;
-        profile.encrypted_environment.retain(|name, _| !self.environment.contains_key(name));
+        let mut encrypted = parent.encrypted_environment.unpack();
+        encrypted.retain(|name, _| !self.environment.contains_key(name));
+        profile.encrypted_environment = (&encrypted).into();
         // The new variables can be checked only while they are in the clear.
         profile.validate()?;
-        profile.environment.retain(|name, _| !added.contains_key(name));
-        profile.encrypted_environment.extend(added.clone());
+        environment.retain(|name, _| !self.encrypted_environment.contains_key(name));
+        encrypted.extend(self.encrypted_environment.clone());
+        profile.environment = (&environment).into();
+        profile.encrypted_environment = (&encrypted).into();
         settings.sketch = profile.sketch();
         if let Some(public) = self.public {
             settings.public = public;

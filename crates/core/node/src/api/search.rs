@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use futures::{StreamExt, stream};
 use roost_driver::panics::contain_call;
 use roost_gossip::{Among, Query};
-use roost_types::{Code, HostName, Name, Pairs, Result};
+use roost_types::{Code, HostName, Name, PackedMap, Pairs, Result};
 
 use super::Node;
 use super::status::{MachineInfo, MachineState, state_of_all};
@@ -80,7 +80,7 @@ impl Node {
                 answer => {
                     let machine = answer?;
                     let asked = machine.as_ref().filter(|_| !wanted.is_empty());
-                    labels += asked.and_then(|it| it.labels.as_ref()).map_or(0, Pairs::len);
+                    labels += asked.and_then(|it| it.labels.as_ref()).map_or(0, PackedMap::len);
                     machines.extend(machine);
                     settled = Some(name);
                     continue;
@@ -203,8 +203,8 @@ impl Node {
                 asked => asked?.labels,
             };
         }
-        let value_of = |key| machine.labels.as_ref()?.get(key);
-        let matches = wanted.iter().all(|(key, value)| value_of(key) == Some(value));
+        let matches =
+            wanted.is_empty() || machine.labels.as_ref().is_some_and(|it| it.includes(wanted));
         Ok(matches.then_some(machine))
     }
 

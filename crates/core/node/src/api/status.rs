@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status};
 use roost_types::{
-    Code, Epoch, HostName, IncarnationId, Instant, Kind, Life, LogName, Name, Pairs, Platform,
+    Code, Epoch, HostName, IncarnationId, Instant, Kind, Life, LogName, Name, PackedMap, Platform,
     Profile, Result, Row, Settings,
 };
 
@@ -27,7 +27,7 @@ pub struct MachineInfo {
     /// Whose it is, unless it is the operator's.
     pub project: Option<Name>,
     /// Its labels, unless this comes from a row that lacks them.
-    pub labels: Option<Pairs>,
+    pub labels: Option<PackedMap>,
     /// The period of its schedule, or 0.
     pub wake_every_s: u32,
     /// Whether it is known to have [`Profile::sleep_while_waiting`], which no row tells.
@@ -220,7 +220,7 @@ impl Node {
             name,
             settings,
             project: machine.project.clone(),
-            labels: machine.known_labels(),
+            labels: machine.known_labels().as_ref().map(Into::into),
             wake_every_s: machine.wake_every_s,
             sleeps_while_waiting: false,
             state,
@@ -254,7 +254,11 @@ impl Node {
             project: row.project.clone(),
             wake_every_s: row.wake_every_s,
             sleeps_while_waiting: profile.as_ref().is_some_and(|it| it.sleep_while_waiting),
-            labels: row.known_labels().or_else(|| Some(profile.as_ref()?.labels.clone())),
+            labels: row
+                .known_labels()
+                .as_ref()
+                .map(Into::into)
+                .or_else(|| Some(profile.as_ref()?.labels.clone())),
             state: match (report.is_awake, report.is_frozen) {
                 (true, _) => MachineState::Running,
                 (false, true) => MachineState::Paused,

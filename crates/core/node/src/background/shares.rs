@@ -1,6 +1,6 @@
 //! Releases the packs that a living machine or its volume keeps for its forks (a share) once no fork
 //! pins them, and narrows or removes a fork's pin as it uses fewer of its parent's packs. Garbage
-//! collection can then delete them.
+//! collection can then delete them. A fork whose siblings have yet to be made keeps its pin for them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,8 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::index::Intent;
-use roost_fence::record::{Birth, Record};
+use roost_fence::record::{Birth, LastSibling, Origin, Record};
+use roost_store::Class;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Kind, LogName, Name, Position};
 
@@ -20,6 +21,9 @@ use crate::tuning::background::{SHARE_ROUND, SHARE_ROUND_PER_SHARE, SHARES_AT_ON
 
 /// For the forks whose pins this host has narrowed, which life each is and how many packs it lists.
 type Narrowed = BTreeMap<LogName, (Birth, usize)>;
+
+/// Whether each set of forks that a round has looked at is unfinished.
+type Sets = BTreeMap<(LastSibling, Position), bool>;
 
 /// The log of a `machine` that this host owns, or that of its volume.
 struct OwnLog<'a> {
@@ -76,13 +80,13 @@ pub async fn release_unused(local: Arc<LocalIncarnation>) {
     loop {
         local.env.sleep_coarsely(local.env.jitter(pause)).await;
         let (mut shares, mut has_dropped) = (0, false);
-        let mut before = std::mem::take(&mut narrowed);
+        let (mut before, mut sets) = (std::mem::take(&mut narrowed), Sets::new());
         for name in local.machines.due_for_fork_cleanup() {
             tokio::task::coop::consume_budget().await;
             for own in OwnLog::all_of(&local, &name) {
                 let log = &own.log;
                 shares += own.record.shares().len() as u32;
-                match tidy(&own).await {
+                match tidy(&own, &mut sets).await {
                     Ok(dropped) => has_dropped |= dropped,
                     Err(error) => tracing::debug!(%log, %error, "cannot look at its forks"),
                 }
@@ -99,7 +103,7 @@ pub async fn release_unused(local: Arc<LocalIncarnation>) {
 }
 
 /// Releases what one log no longer needs, and returns whether that included a share.
-async fn tidy(own: &OwnLog<'_>) -> Result<bool, FenceError> {
+async fn tidy(own: &OwnLog<'_>, sets: &mut Sets) -> Result<bool, FenceError> {
     let OwnLog { local, log, record, .. } = own;
     let ids = |record: &Record, open: bool| -> Vec<Position> {
         record.shares().iter().filter(|share| share.open == open).map(|share| share.id).collect()
@@ -120,11 +124,34 @@ async fn tidy(own: &OwnLog<'_>) -> Result<bool, FenceError> {
     }
     if let Some(origin) = record.origin()
         && !record.inherits(log)
+        && !awaits_siblings(own, origin, sets).await?
     {
         local.fence.unpin(origin, log, own.birth()).await?;
         own.commit(ForkCleanup::ForgetOrigin(own.birth().position)).await;
     }
     Ok(has_dropped)
+}
+
+/// Whether a repeat of the call that made a fork has more to make from its `origin`, and still can.
+async fn awaits_siblings(
+    own: &OwnLog<'_>,
+    origin: &Origin,
+    sets: &mut Sets,
+) -> Result<bool, FenceError> {
+    let Some(last) = own.record.machine().and_then(|it| it.last_sibling.as_deref()) else {
+        return Ok(false);
+    };
+    let (set, fence) = ((last.clone(), origin.share), &own.local.fence);
+    if let Some(&is_unfinished) = sets.get(&set) {
+        return Ok(is_unfinished);
+    }
+    let is_born = match fence.log(LogName::machine(&last.name)).tail(Class::Background).await {
+        Err(error) if error.is_damage() => true,
+        tail => tail?.is_some_and(|tail| tail.record.epoch > last.after),
+    };
+    let is_unfinished = !is_born && fence.is_open(origin, Class::Background).await?;
+    sets.insert(set, is_unfinished);
+    Ok(is_unfinished)
 }
 
 /// Has a fork's pin list only the packs that the fork still reads, unless it `listed` those last time.

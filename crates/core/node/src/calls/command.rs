@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roost_fence::project::ProjectLife;
-use roost_fence::record::{Birth, Origin, Receipt, RequestId, Snapshot};
+use roost_fence::record::{Birth, LastSibling, Origin, Receipt, RequestId, Snapshot};
 use roost_fence::volume_copy::VolumeCopy;
 use roost_types::{
     Epoch, HostName, Incarnation, Life, Position, Profile, Row, Settings, Update, WentBack, tagged,
@@ -122,6 +122,8 @@ tagged! {
         required volume: Option<Box<VolumeCopy>>,
         /// The life of the project in `profile` that it is to be made in.
         ignorable project_life: Option<ProjectLife>,
+        /// What the new machine's record is to say of that.
+        ignorable last_sibling: Option<Box<LastSibling>>,
     }
 }
 

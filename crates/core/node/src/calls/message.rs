@@ -78,6 +78,17 @@ pub(crate) enum Call {
     WebhookBacklog(Option<Name>, Name),
     /// Has a host check the tokens that it knows of this project against the bucket.
     ReadTokens(Name),
+    /// Asks an incarnation how many slots it has to give. Not every build of format 6 can read this.
+    FreeSlots,
+}
+
+/// The slots that one host has to give, or that several have.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FreeSlots {
+    /// Those that a new machine could have now.
+    pub now: usize,
+    /// Also those that births have taken but may give back, and those of a host that is being restarted.
+    pub soon: usize,
 }
 
 /// What a machine uses.
@@ -192,6 +203,7 @@ pub(crate) enum Answer {
     Zones(Vec<ZoneRoom>),
     Events(Batch),
     Backlog(Backlog),
+    FreeSlots(FreeSlots),
 }
 
 #[derive(Serialize, Deserialize)]

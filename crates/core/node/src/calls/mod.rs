@@ -13,7 +13,9 @@ pub use self::command::{CheckpointInfo, Force, Timeout, Transition};
 pub(crate) use self::command::{
     Command, Create, Detail, ForkCleanup, Forked, ImageEntry, Offer, Priority, Report,
 };
-pub(crate) use self::message::{Answer, AttemptId, Call, LatestAttempts, Request, Response};
+pub(crate) use self::message::{
+    Answer, AttemptId, Call, FreeSlots, LatestAttempts, Request, Response,
+};
 pub use self::message::{Usage, ZoneRoom};
 pub use self::route::{Route, RouteError};
 

@@ -169,6 +169,7 @@ impl ActorContext {
         );
         // A token that forks its machine is good for the fork, whoever's project that is in.
         machine.mark = create.life.and(last).and_then(Record::next_mark);
+        machine.last_sibling.clone_from(&create.last_sibling);
         // A sandbox runs from its birth, so its first wake has no mark to write and wait for.
         let now_unix_ms = machines.host.parts.bucket.unix_time_ms();
         machine.keeps_running = create.profile.purpose.is_sandbox()

@@ -10,7 +10,7 @@ use super::dormant::{CleanupDue, Dormant, Storage};
 use super::phase::{Next, Phase};
 use super::status::Status;
 use super::table::{HostPhase, Inner, Machines};
-use crate::calls::{Detail, Report};
+use crate::calls::{Detail, FreeSlots, Report};
 
 impl Inner {
     /// The machines that are not dormant.
@@ -101,15 +101,25 @@ impl Machines {
         self.record(name).is_some_and(|record| !self.is_claimed(&record))
     }
 
-    /// What this host can run, if it has a slot to give. A slot whose machine is not claimed may
-    /// yet come free, and a host that is being restarted does not make the fleet full.
+    /// What this host can run, if it has a slot to give.
     pub fn vacancy(&self) -> Option<Drivers> {
+        (self.free_slots().soon > 0).then_some(self.drivers)
+    }
+
+    /// A slot whose machine is not claimed may yet come free, and a host that is being restarted does not
+    /// make the fleet full.
+    pub fn free_slots(&self) -> FreeSlots {
+        let summary = self.summary();
         let (me, inner) = (self.lease().incarnation().id, self.inner.lock());
         let active =
             inner.active().filter_map(|(_, it)| it.record).filter(|it| self.is_claimed(it));
         let dormant = inner.dormant.values().filter(|(it, _)| it.lease.incarnation().id == me);
-        let has_room = active.count() + dormant.count() < self.slots as usize;
-        (has_room && inner.phase != HostPhase::Draining).then_some(self.drivers)
+        let free = |taken| (self.slots as usize).saturating_sub(taken);
+        let unclaimed = free(active.count() + dormant.count());
+        FreeSlots {
+            now: if summary.draining { 0 } else { free(summary.machines as usize) },
+            soon: if inner.phase == HostPhase::Draining { 0 } else { unclaimed },
+        }
     }
 
     /// Until when the last attempt to move the machine waited for its requests, if it did.

@@ -1,13 +1,38 @@
 //! Opening and closing the shares in a machine's or a volume's record. There is no I/O here.
 
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
 use roost_fence::fork::share_of_packs;
 use roost_fence::log::Writer;
 use roost_fence::record::{Birth, Machine, Origin, Share, Volume};
 use roost_fence::volume_copy::VolumeCopy;
-use roost_types::{Code, Name, Result};
+use roost_types::{Code, Name, Position, Result};
 
 use crate::calls::ForkCleanup;
 use crate::tuning::machine::MAX_SHARES;
+
+/// The shares that must stay open, because their forks cannot have pinned them yet. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct AwaitedShares(Arc<Mutex<Vec<Weak<Position>>>>);
+
+impl AwaitedShares {
+    /// Has a `share` awaited until what this returns is dropped.
+    pub fn hold(&self, share: Position) -> Arc<Position> {
+        let (hold, mut holds) = (Arc::new(share), self.0.lock());
+        holds.retain(|it| it.strong_count() > 0);
+        holds.push(Arc::downgrade(&hold));
+        hold
+    }
+
+    /// Keeps a `step` from closing any of them.
+    pub fn spare_in(&self, step: &mut ForkCleanup) {
+        if let ForkCleanup::CloseShares(ids) = step {
+            let held = Vec::from_iter(self.0.lock().iter().filter_map(|it| Some(*it.upgrade()?)));
+            ids.retain(|id| !held.contains(id));
+        }
+    }
+}
 
 /// The open one among `shares` that keeps what `new` would, or else `new` if there is room for it.
 pub(super) fn choose(shares: &[Share], new: Share) -> Result<Share> {

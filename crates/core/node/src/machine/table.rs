@@ -289,6 +289,11 @@ impl Machines {
         self.fleet_slots().are_spare(needs, 1, Some(owner)).await
     }
 
+    /// Whether the orphans, if there are any, leave slots for so many new machines.
+    pub async fn orphans_leave(&self, wanted: usize, needs: Drivers) -> bool {
+        self.gossip().unowned() == 0 || self.fleet_slots().are_spare(needs, wanted, None).await
+    }
+
     /// How many slots are free on the hosts that take machines, going by the replica.
     pub fn free_slots_in_fleet(&self) -> usize {
         self.fleet_slots().free_slots(Drivers::NONE, &Default::default())

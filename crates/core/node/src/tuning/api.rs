@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, is_shorter};
 
 use super::reconcile::SCAN_INTERVAL;
-use super::routing::NETWORK_DELAY;
+use super::routing::{HOST_LOOKUPS, NETWORK_DELAY};
 use crate::fair_limit::Quota;
 
 /// How long a call may go on past its deadline while its machine's data is being uploaded.
@@ -81,11 +81,17 @@ pub const SHARE_HOME_PATIENCE: Duration = Duration::from_millis(500);
 pub const MAX_FORKS: u32 = 1000;
 /// How many of them are under way at once.
 pub const FORKS_AT_ONCE: usize = 500;
+/// How many of their logs a repeat of the call reads at once.
+pub const FORKS_READ_AT_ONCE: usize = 250;
+/// Such a call waits for slots, or for the budget for lookups, only while it has this long left.
+pub const SET_MADE_WITHIN: Duration = Duration::from_secs(4);
 
 const _: () = assert!(is_shorter(MOST_TIME_TO_REFUSE, REQUEST_DEADLINE));
 // Describing a machine may ask two owners, and must leave time to read the bucket between them.
 const _: () = assert!(is_shorter(STATUS_TIMEOUT.saturating_mul(2), REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(PLACE_WITHIN, REQUEST_DEADLINE));
+// A repeat may have to look up every fork of its call.
+const _: () = assert!(MAX_FORKS <= HOST_LOOKUPS.burst);
 // The news of a call's progress takes time to come.
 const _: () = assert!(is_shorter(WAIT_AFTER_PROGRESS.saturating_add(NETWORK_DELAY), PROMISED_WAIT));
 

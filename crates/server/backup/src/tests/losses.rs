@@ -15,7 +15,8 @@ fn wrapped(salt: &str, wrap: &str) -> WrappedKey {
 impl Store {
     async fn found_with_a_key(&self) {
         let mut profile = Profile::default();
-        profile.encrypted_environment.insert("KEY".into(), Encrypted(vec![0; 40].into()));
+        let variable = ("KEY".to_owned(), Encrypted(vec![0; 40].into()));
+        profile.encrypted_environment = [variable].into();
         self.found(Settings::default(), profile).await;
         self.set_key(wrapped("first", "old")).await;
     }

@@ -166,7 +166,13 @@ impl Api {
             if !is_refused && !is_later {
                 return json_of(&answer);
             }
-            let made = if is_later { ", and what the call has made is of a later one" } else { "" };
+            let made = match is_later {
+                true => format!(
+                    ", and what the call has made is of a later one: {}",
+                    names_in(&json_of(&answer)?)
+                ),
+                false => String::new(),
+            };
             let doubt = format!(
                 "{name} may have gone back to saved state while it was being saved, and lost its \
                  latest writes: it is no longer in epoch {epoch}{made}"
@@ -299,6 +305,14 @@ impl Api {
     }
 }
 
+/// The forks or the checkpoint that an `answer` tells of. A host chooses their names, which the user has
+/// no other way to learn.
+fn names_in(answer: &Value) -> String {
+    let all = answer["machines"].as_array().map_or(std::slice::from_ref(answer), Vec::as_slice);
+    let names = all.iter().filter_map(|it| it["name"].as_str().or(it["id"].as_str()));
+    Vec::from_iter(names).join(", ")
+}
+
 /// A key for every attempt at one call, so that a lost response does not make a second machine.
 fn new_key() -> String {
     hex::encode(rand::random::<[u8; 16]>())
@@ -408,5 +422,12 @@ mod tests {
         let call = || api.call(Method::GET, "/", None);
         tokio::try_join!(call(), call()).unwrap();
         assert_eq!(api.current.get(), 1);
+    }
+
+    #[test]
+    fn a_doubtful_save_names_the_forks_or_the_checkpoint_that_it_has_made() {
+        assert_eq!(names_in(&json!({"machines": [{"name": "a"}, {"name": "b"}]})), "a, b");
+        assert_eq!(names_in(&json!({"name": "a"})), "a");
+        assert_eq!(names_in(&json!({"id": "1f"})), "1f");
     }
 }

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use futures::{StreamExt, stream};
 
 use crate::harness::*;
+use crate::tenants::peak_mib;
 
 #[tokio::test]
 async fn a_fork_inherits_memory_and_disk_and_neither_sees_the_others_writes() {
@@ -277,4 +278,37 @@ async fn a_count_that_is_out_of_range_or_does_not_fit_makes_no_fork() {
     let printed = processes::succeeds(&mut lab.cli("fork parent --count 5")).await;
     assert_eq!(printed.lines().count(), 1 + 5);
     lab.converged(6).await;
+}
+
+#[tokio::test]
+async fn forks_with_thousands_of_tiny_labels_take_little_memory() {
+    let lab = Lab::start(1).await;
+    let letters = || ('a'..='z').chain('A'..='Z').chain('0'..='9');
+    let keys = letters().flat_map(|first| letters().map(move |second| format!("{first}{second}")));
+    let parent = json!({"name": "parent", "labels": Value::from_iter(keys.map(|key| (key, "")))});
+    lab.client(0).call(&post("/v1/machines").json(&parent)).await.unwrap();
+    let before_mib = peak_mib(&lab);
+    let fork = post("/v1/machines/parent/fork").header("idempotency-key", "key");
+    let fork = fork.json(&json!({"count": 200}));
+    let answer: Value = retried(async || lab.client(0).call_json(&fork).await).await;
+    assert_eq!(answer["machines"][199]["labels"], parent["labels"]);
+    let grown_mib = peak_mib(&lab) - before_mib;
+    assert!(grown_mib < 100, "200 forks took {grown_mib} MiB");
+}
+
+#[tokio::test]
+async fn the_command_line_names_every_fork_that_it_made_though_their_parent_is_deleted_meanwhile() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("parent").await;
+    let delete = async {
+        until("a fork is made", async || client.machines().await.unwrap().len() > 1).await;
+        client.delete("parent").await.unwrap();
+    };
+    let output = tokio::join!(lab.cli("fork parent --count 900").output(), delete).0.unwrap();
+    let told = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success() || told.contains("(not_found)"), "{told}");
+    for fork in client.machines().await.unwrap() {
+        assert!(told.contains(&fork.name), "{} is not in {told}", fork.name);
+    }
 }

@@ -174,12 +174,7 @@ async fn costly_recipes_and_lists_take_little_memory_and_stop_no_other_projects_
         let secret = json!({"name": format!("s{number}"), "value": "x", "metadata": pairs});
         greedy.call(&post("/secrets").json(&secret)).await.unwrap();
     }
-    let peak_mib = || {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", lab.pid(0).unwrap()));
-        let after = status.unwrap().split_once("VmHWM:").unwrap().1.to_owned();
-        after.split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
-    };
-    let before_mib = peak_mib();
+    let before_mib = peak_mib(&lab);
 
     let (long, pattern) = ("a".repeat(1000), "a".repeat(300));
     let dockerfiles = [
@@ -198,7 +193,11 @@ async fn costly_recipes_and_lists_take_little_memory_and_stop_no_other_projects_
             modest.check_mark("vole", seed).await;
         }
     });
-    assert!(peak_mib() < before_mib + 256, "it grew from {before_mib} to {} MiB", peak_mib());
+    assert!(
+        peak_mib(&lab) < before_mib + 256,
+        "it grew from {before_mib} to {} MiB",
+        peak_mib(&lab)
+    );
 }
 
 #[tokio::test]
@@ -237,4 +236,11 @@ async fn streams_of_events_keep_none_of_their_projects_turns_for_lists() {
         streams.push(stream);
     }
     client.machines().await.unwrap();
+}
+
+/// The most memory that the first host has had.
+pub fn peak_mib(lab: &Lab) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", lab.pid(0).unwrap()));
+    let after = status.unwrap().split_once("VmHWM:").unwrap().1.to_owned();
+    after.split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
 }

@@ -3,6 +3,7 @@
 //! Of a call, only the method and the path are written, and of its answer only the names of what it made.
 //! Queries, headers and bodies may hold secrets.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use axum::body::{Body, HttpBody};
@@ -14,7 +15,7 @@ use http::request::Parts;
 use roost_node::REQUEST_DEADLINE;
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Name, TraceId};
-use serde_json::Value;
+use serde_json::value::RawValue;
 use tokio::sync::{Mutex, Semaphore};
 
 use super::Api;
@@ -143,16 +144,21 @@ async fn read_names(answer: Response) -> (Response, Vec<String>) {
     }
     let (head, body) = answer.into_parts();
     let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
-    let names = names_in(&serde_json::from_slice(&body).unwrap_or_default());
+    let names = str::from_utf8(&body).map(names_in).unwrap_or_default();
     (Response::from_parts(head, Body::from(body)), names)
 }
 
-fn names_in(made: &Value) -> Vec<String> {
-    if let Some(name) = NAMES.iter().find_map(|field| made.get(field)?.as_str()) {
-        return vec![name.to_owned()];
+/// Other fields are left as text. Parsed, the labels of a thousand forks could take 500 MB.
+fn names_in(json: &str) -> Vec<String> {
+    let Ok(fields) = serde_json::from_str::<BTreeMap<String, &RawValue>>(json) else {
+        let items: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
+        return items.iter().flat_map(|it| names_in(it.get())).collect();
+    };
+    let text_of = |field: &&str| Some(fields.get(*field)?.get());
+    match NAMES.iter().filter_map(text_of).find_map(|it| serde_json::from_str(it).ok()) {
+        Some(name) => vec![name],
+        None => ["machines", "sandbox"].iter().filter_map(text_of).flat_map(names_in).collect(),
     }
-    let within = ["machines", "sandbox"].into_iter().filter_map(|field| made.get(field));
-    within.chain(made.as_array().into_iter().flatten()).flat_map(names_in).collect()
 }
 
 #[cfg(test)]
@@ -169,7 +175,7 @@ mod tests {
             (json!([{"sandbox": {"sandboxID": "a", "templateID": "base"}}, {"error": {}}]), &["a"]),
             (json!({"url": "https://secret"}), &[]),
         ] {
-            assert_eq!(names_in(&answer), expected);
+            assert_eq!(names_in(&answer.to_string()), expected);
         }
     }
 }

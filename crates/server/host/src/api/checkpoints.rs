@@ -7,8 +7,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use http::StatusCode;
-use roost_node::{CheckpointInfo, Extras, MachineInfo};
-use roost_types::{Code, Epoch, Name, Pairs, Result};
+use roost_node::{CheckpointInfo, Extras, NewForks};
+use roost_types::{Code, Name, Pairs};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -59,8 +59,8 @@ pub struct Fork {
     /// The new machine's name. By default, one like `brisk-vole-7k2m9q4xw0ad`.
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     name: Option<Name>,
-    /// In place of `name`, how many to make, all from one moment. If the answer is 502, some may have been
-    /// made, and a repeat with the same `Idempotency-Key` makes the rest.
+    /// In place of `name`, how many to make, all from one moment. After a 502, a repeat with the same
+    /// `Idempotency-Key` makes the rest, or else gets a final error that names those which exist.
     #[schema(minimum = 1, maximum = 1000)]
     count: Option<u32>,
     /// A checkpoint's id. By default, the machine as it is now.
@@ -133,7 +133,7 @@ pub async fn restore(
     params(Named, IfEpoch, IdempotencyKey), request_body = Fork,
     responses(
         (status = 201, description = "Each is durable, and has that root disk, a volume only if `volume` asks for one, and that memory if `memory_kept` says so", body = Forked),
-        (status = 422, description = "`count` was given with `name` or `volume`, or the parent has no volume to copy", body = ErrorBody),
+        (status = 422, description = "`count` was given with `name` or `volume`, or the parent has no volume to copy, or it no longer keeps the moment of a repeated call", body = ErrorBody),
         (status = 429, description = "The project's quotas have no room for all of them", body = ErrorBody),
         (status = 507, description = "Too few slots are free", body = ErrorBody)))]
 pub async fn fork(
@@ -168,8 +168,10 @@ pub async fn fork(
             (Forked::One(api.describe(child).into()), epoch)
         }
         (None, Some(count)) => {
-            let (all, epoch) =
-                fork_all(&call, count, fork.checkpoint, &extras, key.as_deref()).await?;
+            let (parent, checkpoint) = (call.target(), fork.checkpoint.as_deref());
+            let asked =
+                NewForks { parent, count, checkpoint, extras: &extras, key: key.as_deref() };
+            let (all, epoch) = call.node.fork_all(asked).await?;
             (Forked::Many { machines: all.into_iter().map(|it| api.describe(it)).collect() }, epoch)
         }
         (Some(_), Some(_)) => {
@@ -177,27 +179,4 @@ pub async fn fork(
         }
     };
     Ok(of_save(&call, at_epoch(epoch, (StatusCode::CREATED, Json(made)))))
-}
-
-/// Makes `count` forks, and fails unless every one of them exists.
-async fn fork_all(
-    call: &MachineCall,
-    count: u32,
-    checkpoint: Option<String>,
-    extras: &Extras,
-    key: Option<&str>,
-) -> Result<(Vec<MachineInfo>, Epoch)> {
-    let (node, parent) = (&call.node, call.target());
-    let what = |number: u32| ("fork many", parent.name, count, number, &checkpoint, extras);
-    node.check_room_for(count, &node.naming(None, key, &what(0))?).await?;
-    let (all, epoch) = node.fork_many(parent, count, checkpoint.clone(), extras, key, what).await?;
-    let made = all.iter().flatten().count();
-    let in_part = |cause: roost_types::Error| {
-        Code::Interrupted.because(format!(
-            "only {made} of {count} forks are known to have been made: {}. A repeat with the same \
-             Idempotency-Key tries the rest again",
-            cause.message
-        ))
-    };
-    Ok((all.into_iter().collect::<Result<_>>().map_err(in_part)?, epoch))
 }

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use http::{HeaderMap, StatusCode};
 use roost_node::{Extras, MachineInfo, MachineState, Transition};
-use roost_types::{Code, Epoch, Name, Pairs, Ports, Schedule, Settings, Update};
+use roost_types::{Code, Epoch, Name, PackedMap, Pairs, Ports, Schedule, Settings, Update};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
@@ -231,7 +231,7 @@ pub struct Machine {
     /// while the fleet's format is below 6.
     #[schema(value_type = Option<Labels>)]
     #[serde(skip_serializing_if = "Option::is_none")]
-    labels: Option<Pairs>,
+    labels: Option<PackedMap>,
     /// The `Host` that reaches it, through any host. It never changes.
     address: String,
     /// Only if its name has over 57 characters: says that `<port>-<name>` cannot reach all its ports.
@@ -399,7 +399,7 @@ pub async fn create(
         wake_every_s: new.wake_every_s.unwrap_or(0),
         ..machine
     };
-    let labels = Some(new.labels.unwrap_or_default());
+    let labels = Some((&new.labels.unwrap_or_default()).into());
     let egress = new.egress.filter(|rules| *rules != EgressRules::default());
     Ok(api.present_with(StatusCode::CREATED, MachineInfo { labels, ..machine }, egress))
 }

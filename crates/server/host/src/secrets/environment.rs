@@ -30,8 +30,8 @@ impl Keyring {
     /// A machine's variables. It fails if one cannot be read, since without it a command means
     /// something else: `$WORK/` would be `/`.
     pub async fn environment_of(&self, profile: &Profile) -> Result<Pairs> {
-        let mut plain = profile.environment.clone();
-        for (name, value) in &profile.encrypted_environment {
+        let mut plain = profile.environment.unpack();
+        for (name, value) in &profile.encrypted_environment.unpack() {
             let value = self.decrypt(&purpose(name), value).await?;
             plain.insert(name.clone(), value.ok_or_else(|| lost(name))?);
         }

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::retry::{CommitError, Packed, pack};
 use crate::machine::services::Services;
+use crate::machine::shares::AwaitedShares;
 use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR, VOLUME_STALLED_AFTER};
 use crate::uploads::SaveProgress;
 
@@ -30,6 +31,7 @@ pub struct Volume {
     writer: tokio::sync::Mutex<Writer>,
     progress: Mutex<Progress>,
     pub(in crate::machine) uploads: SaveProgress,
+    pub(in crate::machine) awaited_shares: AwaitedShares,
     wanted: Notify,
     committed: Notify,
     /// No commit will succeed any more.
@@ -98,6 +100,7 @@ impl Volume {
             }),
             writer: writer.into(),
             uploads,
+            awaited_shares: AwaitedShares::default(),
             wanted: Notify::new(),
             committed: Notify::new(),
             failed: CancellationToken::new(),

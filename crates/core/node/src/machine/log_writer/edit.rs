@@ -204,7 +204,7 @@ fn apply_update(update: &Update, machine: &mut Machine, now_unix_ms: u64) -> Res
         machine.receipt.settings.get_or_insert_with(|| Box::new(old));
     }
     if let Some(labels) = &update.labels {
-        Arc::make_mut(&mut machine.profile).labels.clone_from(labels);
+        Arc::make_mut(&mut machine.profile).labels = labels.into();
     }
     if let Some(rules) = &update.egress {
         let rules = (!rules.is_empty()).then(|| rules.clone().into());

@@ -1,9 +1,11 @@
 //! A parent's part in a fork that takes a copy of its volume.
 //!
 //! The machine and the volume each commit a share in their own log. Both are of one moment, because the
-//! volume's is taken while no guest runs.
+//! volume's is taken while no guest runs. The fork can pin neither until the machine's memory has been
+//! uploaded, so the volume's is held open meanwhile.
 
 use roost_fence::record::Birth;
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Error};
 use tokio::sync::oneshot;
 
@@ -37,16 +39,23 @@ impl Owner<'_> {
         reply: Reply<Report>,
     ) -> (Edit, Reply<Report>) {
         let volume = self.spaces.volume.as_ref().expect("it has been claimed");
-        let (writes, copying) = volume.edit(shares::copy_of);
+        let (awaited, env) = (volume.awaited_shares.clone(), self.env.clone());
+        let (writes, copying) = volume.edit(move |volume, writer| {
+            shares::copy_of(volume, writer).map(|copy| (awaited.hold(copy.origin.share), copy))
+        });
         let (of_machine, shared): (Reply<Report>, _) = oneshot::channel();
-        let both = async {
+        let both = async move {
             let mut report = shared.await.unwrap_or(Err(RouteError::Unanswered))?;
             let copy = copying.await.map_err(|it| RouteError::Later(lost(it)))?;
             let Detail::Shared(forked, profile) = report.detail else {
                 unreachable!("a share gives what its fork starts from")
             };
-            let copy = Box::new(copy.map_err(RouteError::Failed)?);
-            report.detail = Detail::SharedWithVolume(forked, profile, copy);
+            let (hold, copy) = copy.map_err(RouteError::Failed)?;
+            env.clone().spawn(async move {
+                env.sleep(REQUEST_DEADLINE).await;
+                drop(hold);
+            });
+            report.detail = Detail::SharedWithVolume(forked, profile, copy.into());
             Ok(report)
         };
         self.env.spawn(async move { drop(reply.send(both.await)) });
@@ -54,12 +63,19 @@ impl Owner<'_> {
     }
 
     /// Commits a `step` in the volume's log, if the volume has that `birth`.
-    pub(super) fn clean_up_volume(&self, birth: Birth, step: ForkCleanup, reply: Reply<Report>) {
+    pub(super) fn clean_up_volume(
+        &self,
+        birth: Birth,
+        mut step: ForkCleanup,
+        reply: Reply<Report>,
+    ) {
         let Some(volume) = &self.spaces.volume else {
             return drop(reply.send(Err(RouteError::Failed(lost("the volume is not claimed")))));
         };
+        let awaited = volume.awaited_shares.clone();
         let (_, done) = volume.edit(move |volume, _| {
             if volume.birth == birth {
+                awaited.spare_in(&mut step);
                 shares::clean_up(&step, birth, &mut volume.shares, &mut volume.origin);
             }
         });

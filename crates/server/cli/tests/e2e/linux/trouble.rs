@@ -39,6 +39,18 @@ async fn a_host_without_qemu_says_so_and_is_given_no_linux_machine() {
 }
 
 #[tokio::test]
+async fn forks_by_count_of_a_linux_machine_do_not_count_on_a_host_without_qemu() {
+    let lab = Lab::with_flags(0, &["--slots", "4"]).await;
+    add_host(&lab, |host| host.env.push(("PATH".into(), "/nowhere".into()))).await;
+    lab.add_base_image().await;
+    let client = lab.client(add_host(&lab, |_| {}).await);
+    lab.create_linux("vole", "").await;
+    let complaint = fails(&mut lab.cli("fork vole --count 6")).await;
+    assert!(complaint.contains("and 3 are free (fleet_full)"), "{complaint}");
+    assert_eq!(client.machines().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
 async fn a_guest_carries_on_after_its_host_was_stopped_past_its_lease() {
     let lab = Lab::with_linux(1).await;
     lab.client(0).create_volume("data", 64).await.unwrap();

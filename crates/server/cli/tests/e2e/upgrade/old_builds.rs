@@ -48,6 +48,15 @@ async fn make_sandbox(client: &Client, template: &str, key: &str) -> String {
     made["sandboxID"].as_str().unwrap().to_owned()
 }
 
+/// The names of two forks of one call, which always has the same key.
+async fn fork_twice(client: &Client, sandbox: &str) -> Vec<String> {
+    let fork = post(format!("/sandboxes/{sandbox}/fork"), json!({"count": 2, "timeout": 3600}));
+    let fork = fork.header("idempotency-key", "key");
+    let made: Vec<Value> = retried(async || client.call_json(&fork).await).await;
+    let name_of = |it: &Value| it["sandbox"]["sandboxID"].as_str().map(str::to_owned);
+    made.iter().map(|it| name_of(it).unwrap_or_else(|| panic!("{it}"))).collect()
+}
+
 /// What an old build has left, beside the image `base`, the machine `vole` with a volume, the
 /// snapshot `nest`, and an export of them all in `old.tar`.
 struct Left {
@@ -128,6 +137,8 @@ async fn linux_data_opens_whole(format: u32) {
     let left = leave_data(&lab, &old).await;
     // Format 2 generated names in a way that strangers could follow, and that has gone.
     let keyed = if format > 2 { Some(KeyedCalls::make(&lab.client(0)).await) } else { None };
+    let forks =
+        if format == 5 { Some(fork_twice(&lab.client(0), &left.sandbox).await) } else { None };
     assert_eq!(record(&lab).await["format"], format);
     if format < FleetFormat::OLDEST.0 {
         let complaint = refused(&lab, HostSpec::default()).await;
@@ -144,6 +155,9 @@ async fn linux_data_opens_whole(format: u32) {
     if let Some(keyed) = keyed {
         keyed.check_repeats(&client).await;
         assert_eq!(make_sandbox(&client, "base", "first").await, left.sandbox);
+    }
+    if let Some(forks) = forks {
+        assert_eq!(fork_twice(&client, &left.sandbox).await, forks);
     }
     succeeds(&mut tool(&lab, "fsck", "")).await;
 

@@ -135,7 +135,7 @@ pub async fn sandboxes(
         search.template.as_deref().map(|it| it.strip_suffix(snapshots::DEFAULT_TAG).unwrap_or(it));
     let show = |machine: &MachineInfo, profile: &Profile| {
         let fits = !matches!(profile.purpose, Purpose::SnapshotOf(_))
-            && labels.iter().all(|(name, value)| profile.labels.get(name) == Some(value))
+            && profile.labels.includes(&labels)
             && template.is_none_or(|wanted| is_made_from(wanted, machine, profile))
             && started_after.is_none_or(|after| profile.created_unix_ms.cast_signed() >= after);
         let has_state = |shown: &Value| {

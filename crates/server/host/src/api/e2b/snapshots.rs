@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, stream};
 use http::{HeaderMap, StatusCode};
-use roost_node::{Extras, MAX_FORKS, MachineInfo, Node, Target};
+use roost_node::{Extras, MAX_FORKS, MachineInfo, NewForks, Node, Target};
 use roost_types::{Code, Name, OnTimeout, Profile, Purpose, Result, Settings};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -42,12 +42,9 @@ pub async fn fork(
     let (node, parent) = (&call.node, call.target());
     let timeout_s = Some(forks.timeout.unwrap_or(DEFAULT_TIMEOUT_S));
     let extras = Extras { purpose: Purpose::Sandbox, timeout_s, ..Extras::default() };
-    let (key, what) = (key.as_deref(), |index: u32| ("forks", parent.name, count, index, &extras));
-    if let Err(error) = check_parent(node, parent, true).await {
-        node.or_first_answer(&node.naming(None, key, &what(0))?, Err(error)).await?;
-    }
-    let made = match node.fork_many(parent, count, None, &extras, key, what).await {
-        Ok((made, _)) => made,
+    let asked = NewForks { parent, count, checkpoint: None, extras: &extras, key: key.as_deref() };
+    let made = match node.fork_each(asked, check_parent(node, parent, true).await).await {
+        Ok(made) => made,
         // E2B tells for each fork what is no fault of their parent's.
         Err(error) if error.code == Code::FleetFull => vec![Err(error); count as usize],
         Err(error) => return Err(error.into()),

@@ -218,8 +218,8 @@ async fn an_import_from_before_a_rotation_gives_the_retired_cluster_key_nothing(
 async fn variables_whose_key_is_lost_are_refused_until_a_running_host_puts_it_back() {
     let site = Site::new("a").await;
     let (running, plain) = (site.start(&[]).await, [("WORK".into(), "/tmp/work".into())].into());
-    let mut profile = roost_types::Profile::default();
-    profile.encrypted_environment.extend(running.encrypt_environment(&plain).await.unwrap());
+    let encrypted_environment = (&running.encrypt_environment(&plain).await.unwrap()).into();
+    let profile = roost_types::Profile { encrypted_environment, ..Default::default() };
     site.lose_keys().await;
     let refusal = site.start(&[]).await.environment_of(&profile).await.unwrap_err();
     assert!(refusal.code == Code::Damaged && refusal.to_string().contains("WORK"), "{refusal}");
