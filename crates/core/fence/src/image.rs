@@ -13,6 +13,7 @@ mod names;
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
+use roost_chunks::PackId;
 use roost_store::{Class, Condition, StoreError};
 use roost_types::{Epoch, Instant, LogName, Name, Position, Shape};
 
@@ -22,6 +23,7 @@ use crate::index::Intent;
 use crate::inheritance::is_inherited;
 use crate::log::{Fenced, Log, Writer};
 use crate::record::{Birth, Image, Origin, Record, State, Tombstone};
+use crate::usage::is_uncounted_copy;
 use crate::{Fence, FenceError};
 
 const CLASS: Class = Class::Waiting;
@@ -35,6 +37,12 @@ pub fn is_hidden(name: &Name) -> bool {
     name.as_str().starts_with(HIDDEN)
 }
 
+/// The build that `log` is a hidden image of.
+fn build_of(log: &LogName) -> Option<[u8; 16]> {
+    let (build, _number) = log.name.as_str().strip_prefix(HIDDEN)?.split_once('-')?;
+    u128::from_str_radix(build, 16).ok().map(u128::to_be_bytes)
+}
+
 impl Image {
     /// One that holds nothing yet. [`Fence::begin_image_as`] gives it its birth.
     pub fn blank(shape: Shape) -> Self {
@@ -45,7 +53,25 @@ impl Image {
     /// One that begins as a copy of this, which is ready in `log`.
     pub fn fork(&self, log: &LogName) -> Self {
         let (parent, ancestors) = (Some(self.origin(log)), self.ancestors.saturating_add(1));
-        Self { snapshot: self.snapshot.clone(), parent, ancestors, ..Self::blank(self.shape) }
+        let read = BTreeSet::from_iter(self.snapshot.packs().filter_map(|it| build_of(&it.log)));
+        let projects_builds = read.into_iter().filter(|it| self.is_projects(log, it)).collect();
+        let snapshot = self.snapshot.clone();
+        Self { snapshot, parent, ancestors, projects_builds, ..Self::blank(self.shape) }
+    }
+
+    /// Whether the project that has this image in `log` has stored `pack`, and not the operator.
+    pub fn counts_for(&self, log: &LogName, pack: &PackId) -> bool {
+        log.name.project().is_some_and(|project| match build_of(&pack.log) {
+            Some(build) => self.is_projects(log, &build),
+            None => pack.log.name.project() == Some(project) && !is_uncounted_copy(pack),
+        })
+    }
+
+    /// An older release's image lists no builds, but it is a fork of the one that made it.
+    fn is_projects(&self, log: &LogName, build: &[u8; 16]) -> bool {
+        let parent = self.parent.as_ref().filter(|_| log.name.project().is_some());
+        self.projects_builds.contains(build)
+            || parent.and_then(|it| build_of(&it.parent)) == Some(*build)
     }
 
     /// Its tombstone.

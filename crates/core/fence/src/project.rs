@@ -160,7 +160,7 @@ impl Fence {
         Ok(self.bucket.list_all(&prefix, Class::Waiting).await?)
     }
 
-    /// What the volumes, or the images, of `project` take up in the bucket.
+    /// What the volumes, or the tokens, of `project` take up in the bucket.
     pub async fn bytes_of(&self, project: &Name, kind: Kind) -> Result<u64, FenceError> {
         Ok(self.objects_of(project, kind).await?.iter().map(|object| object.size).sum())
     }

@@ -289,6 +289,8 @@ tagged! {
         ignorable title: Option<String>,
         /// The build that made it: a UUID of version 7, and so its date too.
         ignorable build: Option<[u8; 16]>,
+        /// Its project's builds whose packs it may read. See [`Image::counts_for`].
+        ignorable projects_builds: Vec<[u8; 16]>,
         /// Until it is ready: when its name began to pass to it from another image.
         ignorable moving_since_unix_ms: Option<u64>,
     }

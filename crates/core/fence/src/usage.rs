@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use roost_chunks::PackId;
 use roost_store::{Class, ETag, StoreError};
-use roost_types::{Epoch, HostName, IncarnationId, Name};
+use roost_types::{Epoch, HostName, IncarnationId, Kind, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::{Fence, FenceError};
@@ -89,6 +90,25 @@ impl std::ops::AddAssign for Held {
         self.memory_mib += more.memory_mib;
         self.stored_bytes += more.stored_bytes;
     }
+}
+
+/// An import puts all that an item reads into the item's own log. Its copies of what counted for no
+/// project have tags that begin with these bits, which go with them into forks and later backups.
+const UNCOUNTED_COPY: u64 = 0x1a_6e5c;
+const FREE_TAG_BITS: u32 = 40;
+
+/// Makes a random `tag` into that of such a copy.
+pub fn uncounted_tag(tag: u64) -> u64 {
+    (UNCOUNTED_COPY << FREE_TAG_BITS) | (tag % (1 << FREE_TAG_BITS))
+}
+
+pub(crate) fn is_uncounted_copy(pack: &PackId) -> bool {
+    pack.side.is_some_and(|tag| tag >> FREE_TAG_BITS == UNCOUNTED_COPY)
+}
+
+/// Whether a machine that reads `pack` counts for it, which it does unless that is its image's.
+pub fn counts_for_machine(pack: &PackId) -> bool {
+    pack.log.kind != Kind::Image && !is_uncounted_copy(pack)
 }
 
 /// The host whose record has this key.

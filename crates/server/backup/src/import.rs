@@ -246,7 +246,8 @@ impl Importer<'_> {
         if let Some(tail) = tail {
             log.delete_aborted_upload(&tail.record, &tail.objects).await?;
         }
-        let rename = |pack: &PackId| PackId { side: Some(self.tag(pack)), ..log.entry(position) };
+        let rename =
+            |pack: &PackId| PackId { side: Some(self.tag(item, pack)), ..log.entry(position) };
         let moved = item.with_packs_renamed(rename);
         let sources: BTreeMap<_, _> =
             item.packs().into_iter().map(|it| (rename(&it), it)).collect();
@@ -419,9 +420,10 @@ impl Importer<'_> {
     }
 
     /// Side packs that had consecutive tags keep them, because a manifest stores those compactly.
-    fn tag(&self, PackId { log, position, side }: &PackId) -> u64 {
+    fn tag(&self, item: &Item, pack @ PackId { log, position, side }: &PackId) -> u64 {
         let first = u64::from_le_bytes(self.digest(&format!("pack {log} {position}")));
-        first.wrapping_add(side.unwrap_or(0))
+        let tag = first.wrapping_add(side.unwrap_or(0));
+        if item.is_spared(pack) { roost_fence::usage::uncounted_tag(tag) } else { tag }
     }
 
     fn digest<const BYTES: usize>(&self, text: &str) -> [u8; BYTES] {

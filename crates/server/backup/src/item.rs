@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use roost_chunks::{Manifest, PackId};
 use roost_fence::image::is_hidden;
 use roost_fence::record::{Record, Snapshot, State};
+use roost_fence::usage::counts_for_machine;
 use roost_types::{Kind, LogName, Settings};
 
 /// What can be exported. Tokens cannot, since they are good in one fleet only.
@@ -37,6 +38,8 @@ impl Item {
                 volume.is_provisional = false;
             }
             (Kind::Image, State::Image(image)) if image.is_ready && can_be_in(&log) => {
+                // The parent may be all that names its build.
+                image.projects_builds = image.fork(&log).projects_builds;
                 (image.parent, image.ancestors) = (None, 0);
             }
             _ => return None,
@@ -56,6 +59,17 @@ impl Item {
 
     pub fn packs(&self) -> BTreeSet<PackId> {
         self.record.packs(&self.log)
+    }
+
+    /// Whether it is a project's, and `pack` is no part of that project's usage.
+    pub fn is_spared(&self, pack: &PackId) -> bool {
+        match &self.record.state {
+            State::Machine(it) => it.profile.project.is_some() && !counts_for_machine(pack),
+            State::Image(it) => {
+                self.log.name.project().is_some() && !it.counts_for(&self.log, pack)
+            }
+            _ => false,
+        }
     }
 
     pub fn manifests(&self) -> Vec<Manifest> {

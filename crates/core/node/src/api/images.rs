@@ -9,12 +9,14 @@ use parking_lot::Mutex;
 use roost_chunks::Manifest;
 use roost_fence::image::{NameState, is_hidden};
 use roost_fence::record::{Image, Record, Snapshot, State, Tombstone};
+use roost_fence::usage::SharedPacks;
 use roost_store::Class;
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Drivers, IncarnationId, Instant, LogName, Name, Result, Settings, Shape};
 
 pub(crate) use self::list::ListedImages;
 use super::Node;
+use super::projects::{by_commit, kept_packs};
 use crate::calls::{Command, Forked, ImageEntry};
 use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
@@ -32,6 +34,8 @@ pub struct ImageInfo {
     pub shape: Shape,
     /// What it takes up in the bucket.
     pub stored_bytes: u64,
+    /// The packs that count towards its project's usage. Other images may have them too.
+    pub counted_packs: SharedPacks,
     /// False while it is being built, or if that was cut short.
     pub is_ready: bool,
     /// What it was asked for as, unless that is its name.
@@ -64,7 +68,10 @@ impl KnownImages {
 fn info(name: &Name, record: &Record) -> Option<ImageInfo> {
     let image = record.image().filter(|_| !is_hidden(name))?;
     let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
+    let (log, mut packs) = (LogName::image(name), kept_packs([&image.snapshot].into_iter()));
+    packs.retain(|pack, _| image.counts_for(&log, pack));
     Some(ImageInfo {
+        counted_packs: by_commit(packs),
         name: name.clone(),
         project: name.project(),
         shape: image.shape,

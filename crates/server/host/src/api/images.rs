@@ -76,7 +76,7 @@ pub struct Image {
 
 impl From<ImageInfo> for Image {
     fn from(
-        ImageInfo { name, project, shape, stored_bytes, is_ready, title, build, nonce }: ImageInfo,
+        ImageInfo { name, project, shape, stored_bytes, is_ready, title, build, nonce, .. }: ImageInfo,
     ) -> Self {
         let Shape { memory_mib, disk_mib, cpus } = shape;
         Self {
@@ -110,6 +110,7 @@ impl Image {
                 project,
                 shape,
                 stored_bytes: 0,
+                counted_packs: Default::default(),
                 is_ready: false,
                 title,
                 build: None,

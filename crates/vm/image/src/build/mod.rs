@@ -99,7 +99,11 @@ impl Build {
     /// Begins a hidden image, which is for the cache if it has a `key`.
     async fn begin(&self, first: Image, key: Option<Key>) -> anyhow::Result<Builder> {
         let title = key.map(|key| key.within(&self.order.scope));
-        let first = Image { title, build: Some(self.id.into_bytes()), ..first };
+        let mut first = Image { title, build: Some(self.id.into_bytes()), ..first };
+        match self.order.scope.project {
+            Some(_) => first.projects_builds.push(self.id.into_bytes()),
+            None => first.projects_builds.clear(),
+        }
         begin_hidden(&self.shop, self.id, self.hidden_images.fetch_add(1, Relaxed), &first).await
     }
 

@@ -9,6 +9,7 @@ mod in_use;
 mod ledger;
 mod lives;
 mod meter;
+mod packs;
 mod quotas;
 mod stored;
 mod unattributed;
@@ -20,6 +21,7 @@ use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Kind, LogName, Name, Result, Row};
 
+pub(super) use self::packs::{by_commit, bytes_once, kept_packs};
 pub use self::usage::ProjectUsage;
 use super::Node;
 use crate::admission::Credential;

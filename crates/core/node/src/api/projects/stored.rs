@@ -10,9 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roost_fence::record::Record;
-use roost_fence::usage::{Held, HostUsage, ListedMachine, SharedPacks};
-use roost_types::{Epoch, IncarnationId, Kind, LogName, Name, Row, Value};
+use roost_fence::usage::{Held, HostUsage, ListedMachine, SharedPacks, counts_for_machine};
+use roost_types::{Epoch, IncarnationId, LogName, Name, Row, Value};
 
+use super::packs::{by_commit, kept_packs};
 use crate::tuning::api::{MAX_MACHINES_LISTED, MOVED_MACHINE_LISTED_FOR};
 
 /// One of this host's machines.
@@ -29,25 +30,16 @@ impl Measured {
     /// What a project's machine and its checkpoints keep, apart from its image.
     pub fn of(log: &LogName, record: &Record) -> Option<Self> {
         let machine = record.machine()?;
-        let (project, mut packs) = (machine.profile.project.clone()?, BTreeMap::new());
-        let spaces = machine.snapshots().flat_map(|it| [&it.memory, &it.devices, &it.disk]);
-        for (pack, bytes) in spaces.flat_map(|it| it.pack_bytes()) {
-            let most: &mut u64 = packs.entry(pack).or_default();
-            *most = bytes.max(*most);
-        }
+        let (project, mut packs) =
+            (machine.profile.project.clone()?, kept_packs(machine.snapshots()));
+        packs.retain(|pack, _| counts_for_machine(pack));
         let lent = BTreeSet::from_iter(machine.shares.iter().flat_map(|it| &it.packs));
-        let (mut own_bytes, mut shared) = (0, SharedPacks::new());
-        for (pack, bytes) in packs.into_iter().filter(|(it, _)| it.log.kind != Kind::Image) {
-            if machine.birth.owns(log, pack) && !lent.contains(&(pack.position, pack.side)) {
-                own_bytes += bytes;
-            } else {
-                let hash = blake3::hash(format!("{}/{}", pack.log, pack.position).as_bytes());
-                let key = u64::from_le_bytes(*hash.as_bytes().first_chunk()?);
-                *shared.entry(key).or_default() += bytes;
-            }
-        }
+        let own = packs.extract_if(.., |pack, _| {
+            machine.birth.owns(log, pack) && !lent.contains(&(pack.position, pack.side))
+        });
+        let own_bytes = own.map(|(_, bytes)| bytes).sum();
         let (epoch, memory_mib) = (record.epoch, machine.settings.memory_mib);
-        Some(Self { project, epoch, memory_mib, own_bytes, shared })
+        Some(Self { project, epoch, memory_mib, own_bytes, shared: by_commit(packs) })
     }
 }
 

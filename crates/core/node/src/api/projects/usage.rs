@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::usage::{Held, HostUsage, Spent};
 use roost_gossip::Query;
@@ -73,12 +73,10 @@ impl Node {
         let fence = &self.local().fence.clone();
         let complete = |name: Name| async move {
             let mut usage = of_machines.get(&name).copied().unwrap_or_default();
-            let (volumes, images) = futures::try_join!(
-                fence.bytes_of(&name, Kind::Volume),
-                fence.bytes_of(&name, Kind::Image)
-            )?;
+            let volumes = fence.bytes_of(&name, Kind::Volume).err_into();
+            let (volumes, images) = futures::try_join!(volumes, self.bytes_of_images(&name))?;
             usage.held.stored_bytes += volumes + images;
-            Ok::<_, FenceError>((name, usage))
+            Result::<_>::Ok((name, usage))
         };
         self.in_time(
             stream::iter(names).map(complete).buffered(PROJECT_READS_AT_ONCE).try_collect(),
@@ -92,7 +90,7 @@ impl Node {
         let (node, only) = (self.clone(), Some(project.clone()));
         let held = self.env().offload(move || node.held_by(only, &records)).await;
         let machines = held.get(project).map_or(0, |it| it.stored_bytes);
-        Ok(machines + self.local().fence.bytes_of(project, Kind::Image).await?)
+        Ok(machines + self.bytes_of_images(project).await?)
     }
 
     /// What the machines of `project` amount to, or those of each project.

@@ -243,3 +243,45 @@ async fn a_projects_snapshot_is_never_one_of_the_operators_templates() {
     assert_eq!(operator.send(&get("/v1/images/dev")).await.unwrap().status, 404);
     acme.call(&delete("/templates/dev")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_project_counts_once_for_what_its_images_add_and_an_import_does_not_change_that() {
+    let (lab, other) = tokio::join!(Lab::with_linux(1), Lab::start(1));
+    let acme = project(&lab.client(0), "acme", json!({})).await;
+    let usage = async |client: &Client| {
+        retried(async || client.call_json::<Value>(&get("/v1/usage")).await).await
+    };
+    let stored = async |client: &Client| usage(client).await["stored_bytes"].as_u64().unwrap();
+    let recipe = "FROM base\nRUN head -c 20M /dev/urandom >/var/tmp/data\n";
+    let build = async |name: &str| {
+        let order = post("/v1/images").json(&json!({"name": name, "dockerfile": recipe}));
+        let begun: Value = acme.call_json(&order).await.unwrap();
+        let show = get(format!("/v1/builds/{}", begun["build"].as_str().unwrap()));
+        while acme.call_json::<Value>(&show).await.unwrap()["state"] == "building" {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+        stored(&acme).await
+    };
+    // The second has the first's step from the cache, and a memory of its own.
+    let (one, both) = (build("first").await, build("second").await);
+    for target in ["second", "base"] {
+        let tag = post("/templates/tags").json(&json!({"target": target, "tags": ["v1"]}));
+        acme.call(&tag).await.unwrap();
+    }
+    assert_eq!(stored(&acme).await, both);
+    acme.call(&delete("/v1/images/first")).await.unwrap();
+    acme.call(&delete("/v1/images/second")).await.unwrap();
+    let tagged = stored(&acme).await;
+    assert!(one + tagged >= both + (20 << 20), "{one}, {both}, {tagged}");
+
+    acme.call(&post("/v1/machines").json(&json!({"name": "vole", "image": "base"}))).await.unwrap();
+    let file = lab.dir().join("backup.tar").display().to_string();
+    succeeds(&mut on_bucket(&lab, &format!("export {file}"))).await;
+    succeeds(&mut on_bucket(&other, &format!("import {file}"))).await;
+    let acme = project(&other.client(0), "acme", json!({"max_stored_mib": 20})).await;
+    retried(async || acme.call(&post("/v1/machines/vole/suspend")).await).await;
+    until("its host has measured the machine", async || !other.objects("usage/").await.is_empty())
+        .await;
+    assert_eq!((stored(&acme).await, &usage(&acme).await["machines"]), (tagged, &json!(1)));
+    assert_eq!(acme.send(&post("/v1/machines").json(&json!({}))).await.unwrap().status, 429);
+}
