@@ -1,14 +1,27 @@
-# P834. A fork with a volume is refused if its memory takes 25 s to upload
+# P834. A fork with a volume was refused if its memory took 25 s to upload
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of stored data.
 
 **Reproduction:** promised/slow-fork-with-a-volume-is-refused
 
-[Its test](../../testing/blackbox/known-bugs/P834-slow-fork-with-a-volume-is-refused.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+With 128 MiB of changed memory and a bucket that took 4 MiB a second, the fork waited for the whole upload, and then got 503.
 
-A fork with a volume is refused if its memory takes 25 s to upload.
-`testing/blackbox/known-bugs/run P834` shows it.
+## Cause
+
+The volume's share was committed at once, but the fork could pin it only after the memory had been uploaded. Meanwhile its owner found it unpinned, and closed it.
+
+## Fix
+
+The owner holds that share open until the memory has been uploaded and the fork has had time to pin it.
+
+## Test
+
+`a_copy_is_made_however_long_its_forks_memory_takes_to_upload`
+
+## Cost
+
+None.
