@@ -1,14 +1,27 @@
-# P833. A long command at `/mcp` is silent, so its client times out
+# P833. A long command at `/mcp` was silent, so its client timed out
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the clients.
 
 **Reproduction:** promised/mcp-long-run-is-silent-and-times-out
 
-[Its test](../../testing/blackbox/known-bugs/P833-mcp-long-run-is-silent-and-times-out.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+`sleep 310` never gave its result to the official client.
 
-A long command at `/mcp` is silent, so its client times out.
-`testing/blackbox/known-bugs/run P833` shows it.
+## Cause
+
+rmcp sends no head to a present client before the tool has ended.
+
+## Fix
+
+The host sends the head of `run` at once, and that of any other tool after 2 s, and then a keepalive every 2 s (`crates/server/mcp/src/over_http.rs`).
+
+## Test
+
+`crates/server/cli/tests/sdks/mcp_answers.py`
+
+## Cost
+
+Three bytes every 2 s for each call that waits.

@@ -22,7 +22,7 @@ which costs a second parse of each request, and saves a socket, a certificate an
 A `roost mcp` that only passed messages on to `/mcp` would be shorter. It was not built, because the HTTP transport wants headers that depend on the protocol's
 version and on each message, so the bridge would have had to understand them anyway.
 
-Answers are event streams and not plain JSON. Their keep-alives hold a load balancer's connection open through a long command.
+Answers were all event streams, for their keep-alives. [Now only that of `run` is](ending-a-command.md#events-or-json).
 
 Each tool was timed 40 times on `/mcp`, in turn with the call that it makes, on one kept connection. That was a development build
 of `4f9b157d` with an emulated guest, on a busy computer. A tool adds 0.3 to 3 ms.

@@ -135,6 +135,7 @@ pub(crate) async fn execute(
             local.host.note_secret_change(hash);
             Ok(Answer::Done)
         }
+        Call::Cancelled(call) => Ok(local.host.cancels.note(call, local.env.now())),
         Call::Vacancy => Ok(Answer::Vacancy(local.machines.vacancy())),
         Call::FreeSlots => Ok(Answer::FreeSlots(local.machines.free_slots())),
         Call::ReadPack(read) => Ok(local.host.homes.answer(&read).await),

@@ -96,6 +96,7 @@ pub(crate) struct Host {
     pub left_behind: Recent<Name, bool>,
     /// For each group of secrets, how often this host has been told that one of them has changed.
     pub secret_changes: [AtomicU64; 32],
+    pub cancels: crate::cancels::Cancels,
 }
 
 impl Host {

@@ -44,6 +44,7 @@
 //! | `host`, `relay`, `absences`, `pack_homes`, `lenders`, `share_checks`, `standing` | what a host is given and keeps for life: its way to the bucket through a peer, its share of the packs that many machines read, its machines' last hosts, and whether it is cut off or slow |
 //! | `replica`, `gc` | lookups in the bucket, and collecting what was deleted |
 //! | `project_checks` | keeping a project from being deleted under a create |
+//! | `cancels` | the calls that clients have lately cancelled |
 //! | `calls` | the messages between hosts |
 //! | `deliveries`, `event_log` | sending this host's events to webhooks, and keeping them |
 //! | `kill_clock` | when a kill stops waiting for its guest's sync |
@@ -54,6 +55,7 @@ mod admission;
 mod api;
 mod background;
 mod calls;
+mod cancels;
 mod deliveries;
 mod event_log;
 mod fair_limit;

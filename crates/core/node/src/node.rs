@@ -68,6 +68,7 @@ impl Node {
             counted_cpu_ms: Default::default(),
             project_checks: Default::default(),
             secret_changes: Default::default(),
+            cancels: Default::default(),
             kills: Recent::new(FORGET_KILL_AFTER),
             left_behind: Recent::new(LEAVE_BEHIND_FOR),
         });

@@ -30,6 +30,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::commands::Commands;
 use crate::connection::{Connection, Socket};
 use crate::files::copies::Copies;
+use crate::files::transfer::Access;
 use crate::files::watch::{self, Watchers};
 use crate::files::{self, transfer};
 use crate::guessing::Reports;
@@ -209,6 +210,7 @@ impl Agent {
             "List" => self.unary::<Empty>(body).await.map(|_| json(&commands.list()))?,
             "Update" => json(&commands.resize(self.unary(body).await?)?),
             "SendSignal" => json(&commands.signal(self.unary(body).await?)?),
+            "Kill" => json(&commands.kill(self.unary(body).await?)?),
             "SendInput" => json(&self.send_input(body).await?),
             "CloseStdin" => json(&commands.close_input(self.unary(body).await?).await?),
             "StreamInput" => {
@@ -301,14 +303,14 @@ impl Agent {
         window: &Window,
     ) -> Result<Answer, RpcError> {
         let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
-        let Transfer { path, raw, username, mode } =
+        let Transfer { path, raw, username, mode, keep_owner } =
             query.map_err(|error| Code::InvalidArgument.because(error))?;
         let (user, window) = (user_named(username.as_deref())?, window.clone());
         let path = path.as_deref().map(|path| exactly(path, &raw));
         if head.method == Method::POST {
-            let body = body.into_data_stream();
+            let (body, access) = (body.into_data_stream(), Access { mode, keep_owner });
             return Ok(json(
-                &transfer::upload(&user, path, mode, &head.headers, body, window).await?,
+                &transfer::upload(&user, path, access, &head.headers, body, window).await?,
             ));
         }
         let (length, pieces) = transfer::download(&user, path, &self.transit, window).await?;

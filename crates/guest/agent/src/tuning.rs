@@ -76,9 +76,19 @@ pub const OWN_OUTPUT_PAGES: usize = 3;
 pub const MAX_ABSENT_CLIENTS: usize = 64;
 /// How long a command waits for a client that acknowledges output, once its stream has broken.
 pub const RETURN_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a command's pipes are read after it has exited. What it has left in the background may
-/// hold them open for ever.
-pub const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a command's pipe may be silent after it has exited. What it has left in the background may
+/// hold that open for ever.
+pub const DRAIN_SILENCE: Duration = Duration::from_millis(250);
+/// How long such a pipe is waited for in all, if it is not silent.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same, silent or not, while a filter has yet to finish. It counts from when that last took input.
+pub const FILTER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How much is read from the pipe for such a filter.
+pub const MAX_FILTERED_BYTES: usize = 256 << 20;
+/// Among how many of a command's processes filters are looked for.
+pub const MAX_FILTER_CANDIDATES: usize = 64;
+/// How long the end of a command that was killed waits for its other processes. One may be waiting for a disk.
+pub const KILL_TIMEOUT: Duration = Duration::from_secs(2);
 
 // Guessing what a silent client has read. These are frozen with their module.
 
@@ -100,6 +110,8 @@ pub const CLIENT_BUFFER_BYTES: usize = 32 << 10;
 
 /// The most threads that work on files.
 pub const MAX_FILE_THREADS: usize = 8;
+// Each of them may be overwriting a file in place.
+const _: () = assert!(MAX_FILE_THREADS <= roost_init::redo::MAX_RECORDS);
 /// How many more there are, so that spools get on while those all wait for a volume.
 pub const SPOOL_THREADS: usize = 2;
 /// The most entries in a listing.

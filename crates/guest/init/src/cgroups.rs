@@ -13,7 +13,7 @@
 //! daemon is limited too. Only root can move one out.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -137,13 +137,35 @@ pub(crate) fn protect(command: &mut Command) -> io::Result<()> {
 ///
 /// It must be spawned before the next call, which removes the cgroups that are empty. It must still
 /// be root at that point, so this comes before any `pre_exec` that changes its user.
-pub fn confine(command: &mut Command) -> io::Result<()> {
+pub fn confine(command: &mut Command) -> io::Result<Cgroup> {
     // The kernel refuses to remove a cgroup that has a process.
     let in_use: Vec<_> = command_cgroups().filter(|it| fs::remove_dir(it).is_err()).collect();
     let mut names = (0..).map(|number: u32| Path::new(COMMANDS).join(number.to_string()));
     let cgroup =
         names.find(|name| !in_use.contains(name)).expect("there are more names than cgroups");
-    confine_to(command, &cgroup)
+    confine_to(command, &cgroup)?;
+    File::open(cgroup).map(Cgroup)
+}
+
+/// One command's cgroup. It is held open, since a later command may get its name.
+pub struct Cgroup(File);
+
+impl Cgroup {
+    /// Sends SIGKILL to all its processes, however fast they fork.
+    pub fn kill(&self) {
+        // This fails if the cgroup is gone, and then so are they.
+        let _ = self.open("cgroup.kill", OFlags::WRONLY).and_then(|mut file| file.write(b"1"));
+    }
+
+    /// The ids of its processes.
+    pub fn processes(&self) -> Vec<u32> {
+        let list = self.open("cgroup.procs", OFlags::RDONLY).and_then(io::read_to_string);
+        list.unwrap_or_default().lines().flat_map(str::parse).collect()
+    }
+
+    fn open(&self, name: &str, access: OFlags) -> io::Result<File> {
+        Ok(rustix::fs::openat(&self.0, name, access | OFlags::CLOEXEC, Mode::empty())?.into())
+    }
 }
 
 /// Makes `command` start in this cgroup, which is made if need be.

@@ -91,19 +91,17 @@ impl Defaults {
         if let Some(directory) = &self.directory {
             fs::create_dir_all(directory).context("cannot make the image's WORKDIR")?;
         }
-        if let Some(path) = self.environment.get("PATH") {
-            let scripts = Path::new("/etc/profile.d");
-            fs::create_dir_all(scripts)
-                .and_then(|()| fs::write(scripts.join(PROFILE_SCRIPT), profile_script(path)))
-                .context("cannot keep the image's PATH for login shells")?;
-        }
-        Ok(())
+        let (scripts, path) = (Path::new("/etc/profile.d"), self.environment.get("PATH"));
+        let script = profile_script(path.map(String::as_str));
+        fs::create_dir_all(scripts)
+            .and_then(|()| fs::write(scripts.join(PROFILE_SCRIPT), script))
+            .context("cannot keep the PATH for login shells")
     }
 }
 
-fn profile_script(path: &str) -> String {
-    let path = path.replace('\'', r"'\''");
-    format!("PATH='{path}'\nPATH=${{{OWN_PATH}:-$PATH}}\nexport PATH\n")
+fn profile_script(images_path: Option<&str>) -> String {
+    let images = images_path.map(|path| format!("PATH='{}'\n", path.replace('\'', r"'\''")));
+    format!("{}PATH=${{{OWN_PATH}:-$PATH}}\nexport PATH\n", images.unwrap_or_default())
 }
 
 #[cfg(test)]
@@ -126,7 +124,7 @@ mod tests {
     #[test]
     fn a_login_shell_gets_the_images_path_as_plain_text() {
         let path = "/it's here:$(echo no):`echo no`\n\\:\"";
-        let script = format!("{}printf %s \"$PATH\"", profile_script(path));
+        let script = format!("{}printf %s \"$PATH\"", profile_script(Some(path)));
         let mut shell = std::process::Command::new("/bin/sh");
         assert_eq!(
             shell.args(["-c", &script]).env_clear().output().unwrap().stdout,

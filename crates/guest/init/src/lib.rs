@@ -17,6 +17,7 @@ mod oom;
 mod parking;
 pub mod programs;
 pub mod protocol;
+pub mod redo;
 mod run_directory;
 mod server;
 mod service;
@@ -70,14 +71,26 @@ fn run() -> anyhow::Result<std::convert::Infallible> {
     setup::disks();
     hosts::watch().context("cannot watch /etc/hosts")?;
     oom::watch(cgroups::set_up().context("cannot make the cgroups")?)?;
+    let service = Supervisor::start().context("cannot supervise a service")?;
+    let mut unserved = Some((calls, refresher));
+    let mut serve = || match unserved.take() {
+        Some((calls, refresher)) => {
+            server::serve(calls, refresher, service.clone()).context("cannot answer the host")
+        }
+        None => Ok(()),
+    };
+    // No program may see a torn file. But a large one takes longer to finish than the host waits for a boot.
+    service.hold_back(|| {
+        redo::unfinished().into_iter().try_for_each(|finish| serve().map(|()| finish()))
+    })?;
     // The script starts before the agent, so that the two never make cgroups for commands at once.
     run_start_script();
     let mut agent = start_agent(&listener)?;
-    let service = Supervisor::start().context("cannot supervise a service")?;
-    server::serve(calls, refresher, service.clone()).context("cannot answer the host")?;
+    serve()?;
     loop {
         // Every orphan in the machine is reaped here.
         if service.reap_a_child() == Some(agent) {
+            redo::unfinished().into_iter().for_each(|finish| finish());
             agent = loop {
                 std::thread::sleep(AGENT_RESTART_DELAY);
                 if let Ok(agent) = start_agent(&listener) {
@@ -98,7 +111,7 @@ fn start_agent(listener: &TcpListener) -> anyhow::Result<Pid> {
 
 fn run_start_script() {
     let mut script = command(START_SCRIPT);
-    match cgroups::confine(&mut script).and_then(|()| script.spawn()) {
+    match cgroups::confine(&mut script).and_then(|_| script.spawn()) {
         Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
             report(format_args!("roost-init: cannot run {START_SCRIPT}: {error}"));
         }

@@ -17,7 +17,7 @@ use rustix::mount::MountFlags;
 use crate::protocol::{BLANK_MARK, BLANK_MARK_PAGE};
 use crate::setup::mount;
 
-const DEVICE: &str = "/dev/vdb";
+pub const DEVICE: &str = "/dev/vdb";
 pub const MOUNT_POINT: &str = "/volume";
 
 /// Without `metadata_csum`, one checksum covers a whole transaction, and recovery ignores one that

@@ -1,8 +1,9 @@
 //! Calls the API and machines' agents with one token.
 
+use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use async_trait::async_trait;
 use base64::Engine;
 use bytes::Bytes;
@@ -11,19 +12,33 @@ use http::{Method, Request, Response, StatusCode, request};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use roost_agent::protocol::{BASE64, RpcError, parse};
-use roost_types::Name;
+use roost_types::{Code, Name};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
-pub(crate) const IN_DOUBT: &str = "it may have had effect, so look before you repeat it";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// No model has room for more.
 const MAX_ANSWER_BYTES: usize = 2 << 20;
 
+/// The context of the error of a request that may have had effect.
+#[derive(Debug)]
+pub struct InDoubt;
+
+impl fmt::Display for InDoubt {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("it may have had effect, so look before you repeat it")
+    }
+}
+
+pub(crate) fn is_in_doubt(error: &anyhow::Error) -> bool {
+    error.is::<InDoubt>()
+}
+
 /// A way to some host of a fleet.
 #[async_trait]
 pub trait Transport: Send + Sync {
-    /// Sends a request, whose URI is only a path, at most once.
+    /// Sends a request, whose URI is only a path, at most once. An error is [`InDoubt`] if it may have arrived.
     async fn send(&self, request: Request<Bytes>) -> anyhow::Result<Response<Incoming>>;
 }
 
@@ -72,23 +87,43 @@ impl Client {
         request: request::Builder,
         body: impl Into<Bytes>,
     ) -> anyhow::Result<Response<Incoming>> {
+        self.send_unless(&CancellationToken::new(), request, body).await
+    }
+
+    /// The same, but no attempt begins after `cancel`.
+    pub(crate) async fn send_unless(
+        &self,
+        cancel: &CancellationToken,
+        request: request::Builder,
+        body: impl Into<Bytes>,
+    ) -> anyhow::Result<Response<Incoming>> {
         let (request, began) = (request.body(body.into())?, Instant::now());
         loop {
-            let answer = self.transport.send(request.clone()).await?;
-            let code = answer.headers().get("roost-error");
-            let is_refused = answer.status() == StatusCode::SERVICE_UNAVAILABLE && code.is_some();
-            // At an agent's address a missing machine gets 502 too, as E2B's SDKs expect.
-            let is_in_doubt = answer.status() == StatusCode::BAD_GATEWAY
-                && code.is_none_or(|it| it != "not_found");
-            if answer.status().is_success() {
-                return Ok(answer);
-            } else if !is_refused || began.elapsed() >= self.retry_timeout {
-                let error = complaint(answer.status(), &whole(answer.into_body()).await?);
-                return Err(if is_in_doubt { error.context(IN_DOUBT) } else { error });
+            ensure!(!cancel.is_cancelled(), "the call was cancelled, and had no effect");
+            let (error, is_refused) = match self.transport.send(request.clone()).await {
+                Ok(answer) if answer.status().is_success() => return Ok(answer),
+                Ok(answer) => failure(answer).await?,
+                Err(error) => (error, false),
+            };
+            let may_repeat = is_refused || request.method() == Method::GET && is_in_doubt(&error);
+            if !may_repeat || began.elapsed() >= self.retry_timeout {
+                return Err(error);
             }
             sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+/// The error that `answer` is, and whether it is a refusal that may soon be over.
+async fn failure(answer: Response<Incoming>) -> anyhow::Result<(anyhow::Error, bool)> {
+    let (status, code) = (answer.status(), answer.headers().get("roost-error"));
+    let is_refused = status == StatusCode::SERVICE_UNAVAILABLE
+        && code.is_some_and(|it| it != Code::Damaged.as_str());
+    // At an agent's address a missing machine gets 502 too, as E2B's SDKs expect.
+    let is_in_doubt =
+        status == StatusCode::BAD_GATEWAY && code.is_none_or(|it| it != Code::NotFound.as_str());
+    let error = complaint(status, &whole(answer.into_body()).await?);
+    Ok((if is_in_doubt { error.context(InDoubt) } else { error }, is_refused))
 }
 
 fn complaint(status: StatusCode, body: &[u8]) -> anyhow::Error {

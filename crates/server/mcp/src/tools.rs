@@ -1,13 +1,14 @@
 //! The tools. A model reads the comments on them and on their arguments.
 
 use std::num::NonZero;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::Engine;
+use futures::FutureExt;
 use http::Method;
-use http::header::CONTENT_TYPE;
 use rmcp::handler::server::tool::{ToolCallContext, ToolRouter};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::{CallToolRequestParams, CallToolResponse, CallToolResult, ContentBlock};
@@ -21,17 +22,28 @@ use roost_types::{Name, Pairs};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
-use crate::client::{Client, whole};
+use crate::client::Client;
 use crate::command::Command;
+use crate::files::Files;
 
 const DEFAULT_TIMEOUT_S: u64 = 60;
 const MAX_TIMEOUT_S: u64 = 3600;
+/// The official client takes no event of over 1 MiB, and a result has its output both as data and in a text.
+const MAX_TEXT_BYTES: usize = 300 << 10;
 
 static ROUTER: LazyLock<ToolRouter<Tools>> = LazyLock::new(Tools::tool_router);
 
 #[derive(Clone)]
-pub struct Tools(pub Arc<Client>);
+pub struct Tools {
+    client: Arc<Client>,
+    /// It is cancelled once a tool has been called.
+    pub began: CancellationToken,
+    /// It cancels every `run`.
+    pub stop: CancellationToken,
+    pub runs: TaskTracker,
+}
 
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -82,7 +94,7 @@ struct Run {
     env: Pairs,
     /// Such as `root`. The default is the image's user.
     user: Option<String>,
-    /// It is killed after so many seconds: 60 by default, and 3600 at most.
+    /// It is killed, with all that it has started, after so many seconds: 60 by default, and 3600 at most.
     timeout_s: Option<NonZero<u64>>,
     /// Return at once and leave it running, as for a server. It sleeps whenever its machine does.
     #[serde(default)]
@@ -180,7 +192,8 @@ impl Tools {
         Parameters(run): Parameters<Run>,
         cancel: CancellationToken,
     ) -> CallToolResult {
-        let command = Command::new(&self.0, &run.machine, run.user.as_deref());
+        let (_running, either) = (self.runs.token(), self.stop.child_token());
+        let command = Command::new(&self.client, &run.machine, run.user.as_deref(), either.clone());
         let args = vec!["-l".into(), "-c".into(), run.command];
         let program = Program { cmd: "/bin/bash".into(), args, envs: run.env, cwd: run.cwd };
         let timeout_s = run.timeout_s.map_or(DEFAULT_TIMEOUT_S, NonZero::get);
@@ -190,20 +203,22 @@ impl Tools {
                 return command.detach(program).await;
             }
             ensure!(timeout_s <= MAX_TIMEOUT_S, "timeout_s may be {MAX_TIMEOUT_S} at most");
-            let timeout = Duration::from_secs(timeout_s);
-            command
-                .run(program, async { tokio::time::timeout(timeout, cancel.cancelled()).await })
-                .await
+            command.run(program, Duration::from_secs(timeout_s)).await
         };
-        result_of(ran.await)
+        let mut ran = pin!(ran.map(|outcome| fit_in_event(result_of(outcome))));
+        if let Some(result) = cancel.run_until_cancelled(&mut ran).await {
+            return result;
+        }
+        either.cancel();
+        ran.await
     }
 
     /// Read a file of up to 2 MiB. One that is not UTF-8 text comes in Base64.
     #[tool(annotations(read_only_hint = true))]
     async fn read_file(&self, Parameters(file): Parameters<ReadFile>) -> CallToolResult {
         let read = async {
-            let request = self.0.to_agent(&file.machine, None).uri(url_of(&file.path, None));
-            let bytes = whole(self.0.send(request, "").await?.into_body()).await?;
+            let files = Files { client: &self.client, machine: &file.machine, user: None };
+            let bytes = files.read(&file.path).await?;
             Ok(match str::from_utf8(&bytes) {
                 Ok(text) => json!({"content": text, "base64": false}),
                 Err(_) => json!({"content": BASE64.encode(&bytes), "base64": true}),
@@ -212,20 +227,20 @@ impl Tools {
         result_of(read.await)
     }
 
-    /// Make or replace a file, and any directories that lead to it.
+    /// Make or replace a file, and any directories that lead to it. A file that is there keeps its
+    /// owner and its mode.
     #[tool(annotations(idempotent_hint = true))]
     async fn write_file(&self, Parameters(file): Parameters<WriteFile>) -> CallToolResult {
         let written = async {
-            ensure!(!file.path.ends_with('/'), "path must name a file, and not a directory");
             let mut bytes = file.content.into_bytes();
             if file.base64 {
                 // The program `base64` breaks its lines.
                 bytes.retain(|byte| !byte.is_ascii_whitespace());
                 bytes = BASE64.decode(bytes).context("content is not Base64")?;
             }
-            let (url, length) = (url_of(&file.path, file.user.as_deref()), bytes.len());
-            let request = self.0.to_agent(&file.machine, None).method(Method::POST).uri(url);
-            self.0.send(request.header(CONTENT_TYPE, "application/octet-stream"), bytes).await?;
+            let (user, length) = (file.user.as_deref(), bytes.len());
+            let files = Files { client: &self.client, machine: &file.machine, user };
+            files.write(&file.path, bytes).await?;
             Ok(json!({"bytes": length}))
         };
         result_of(written.await)
@@ -257,12 +272,17 @@ impl Tools {
 }
 
 impl Tools {
+    pub fn new(client: Client) -> Self {
+        let (began, stop, runs) = Default::default();
+        Self { client: client.into(), began, stop, runs }
+    }
+
     async fn post(&self, machine: &Name, call: &str, body: Option<Value>) -> CallToolResult {
         self.call(Method::POST, &format!("/v1/machines/{machine}/{call}"), body).await
     }
 
     async fn call(&self, method: Method, path: &str, body: Option<Value>) -> CallToolResult {
-        result_of(self.0.call(method, path, body).await.map(|answer| {
+        result_of(self.client.call(method, path, body).await.map(|answer| {
             let (head, mut json) = answer.into_parts();
             if head.headers.contains_key("roost-went-back") {
                 json["warning"] =
@@ -285,6 +305,7 @@ impl ServerHandler for Tools {
         request: CallToolRequestParams,
         context: RequestContext<RoleServer>,
     ) -> Result<CallToolResponse, ErrorData> {
+        self.began.cancel();
         let call = contain_call_async(ROUTER.call(ToolCallContext::new(self, request, context)));
         call.await.map_err(|error| ErrorData::internal_error(error.message, None))?
     }
@@ -297,9 +318,18 @@ fn body_of(arguments: &impl Serialize) -> Value {
     fields.into()
 }
 
-fn url_of(path: &str, user: Option<&str>) -> String {
-    let query = serde_urlencoded::to_string([("path", Some(path)), ("username", user)]);
-    format!("/files?{}", query.expect("it has only texts"))
+/// JSON takes six bytes for a control character. If a command has printed very many, only the data keeps
+/// them, and the text has a question mark for each.
+fn fit_in_event(mut result: CallToolResult) -> CallToolResult {
+    let is_large = |json: &&Value| json.to_string().len() > MAX_TEXT_BYTES;
+    if let Some(mut json) = result.structured_content.as_ref().filter(is_large).cloned() {
+        for output in ["stdout", "stderr"] {
+            let text = json[output].as_str().unwrap_or_default();
+            json[output] = text.replace(|it| it < ' ' && !"\t\n\r".contains(it), "?").into();
+        }
+        result.content = vec![ContentBlock::text(json.to_string())];
+    }
+    result
 }
 
 /// A failure is a result too, so that the model reads why.

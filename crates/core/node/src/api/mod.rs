@@ -12,6 +12,7 @@
 //! | `damaged` | deleting something whose log cannot be read |
 
 mod absent;
+mod cancels;
 mod command;
 mod create;
 mod damaged;

@@ -16,11 +16,17 @@ use crate::tuning::api::STATUS_TIMEOUT;
 impl Node {
     /// Tells the hosts that can be reached that the secret with this `hash` may have changed, or that any may.
     pub async fn announce_secret_change(&self, hash: Option<u8>) {
+        self.host.note_secret_change(hash);
+        self.tell_peers(Call::SecretChanged(hash)).await;
+    }
+
+    /// Sends `news` once to every other host, whatever comes of it.
+    pub(super) async fn tell_peers(&self, news: Call) {
         let (local, deadline) =
             (&self.local(), self.deadline().min(self.env().now() + STATUS_TIMEOUT));
-        self.host.note_secret_change(hash);
+        let news = &news;
         let tell = |member: Member| async move {
-            call_on(local, &member.incarnation, Call::SecretChanged(hash), deadline).await
+            call_on(local, &member.incarnation, news.clone(), deadline).await
         };
         let is_peer = |it: &Member| it.status != Status::Dead && it.incarnation.id != local.id();
         join_all(local.gossip().members().into_iter().filter(is_peer).map(tell)).await;

@@ -80,6 +80,9 @@ pub(crate) enum Call {
     ReadTokens(Name),
     /// Asks an incarnation how many slots it has to give. Not every build of format 6 can read this.
     FreeSlots,
+    /// Tells a host that a client has cancelled the call with this hash. A host that cannot read this refuses it,
+    /// and could not act on it either, so it needs no new format.
+    Cancelled([u8; 16]),
 }
 
 /// The slots that one host has to give, or that several have.

@@ -2,6 +2,7 @@
 //! runs on when that client leaves, and sleeps and wakes with the machine.
 
 mod clients;
+mod drain;
 mod input;
 mod output_log;
 mod pages;
@@ -13,11 +14,13 @@ use std::io;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_init::AGENT_AWAKE_LOCK;
+use roost_init::cgroups::Cgroup;
 use roost_types::Pairs;
 use roost_types::tuning::SHORT_PAUSE;
 use rustix::process::{self, Pid};
@@ -26,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::clients::{Arrival, Clients, Name, Predecessor};
+use self::drain::{Drain, Late, unread_by_filters};
 use self::input::Inlet;
 use self::output_log::{OutputLog, Reader};
 pub use self::pages::Channel;
@@ -39,7 +43,7 @@ use crate::protocol::process::{
 };
 use crate::protocol::{Code, Empty, RpcError};
 use crate::spool::{Room, Spool};
-use crate::tuning::{DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING};
+use crate::tuning::{KILL_TIMEOUT, MAX_ENDED, MAX_RUNNING};
 use roost_init::accounts::User;
 
 #[cfg_attr(test, derive(Default))]
@@ -57,6 +61,11 @@ struct Command {
     input: Inlet,
     terminal: Mutex<Option<Pipe>>,
     exited: CancellationToken,
+    /// Only a test's command, which has no process, has none.
+    cgroup: Option<Cgroup>,
+    input_inode: Option<u64>,
+    timeout: Option<Duration>,
+    killed: CancellationToken,
 }
 
 impl Commands {
@@ -76,16 +85,20 @@ impl Commands {
         self.make_room()?;
         let wish = start.process.envs.get(KEEP_AWAKE).or(environment.get(KEEP_AWAKE));
         let awake = wish.is_some_and(|wish| wish == "1").then(stay_awake).transpose()?;
-        let (child, pipes) = spawn(&start, user, environment)?;
+        let (child, pipes, cgroup) = spawn(&start, user, environment)?;
         let pid = child.id().expect("it has not been waited for");
         let which = start.tag.clone().map_or(Which::Pid(pid), Which::Tag);
         let command = Arc::new(Command {
             listed: Listed { config: start.process, pid, tag: start.tag },
             output_log: OutputLog::new(&self.room),
             remarks: if start.pty.is_some() { Channel::Pty } else { Channel::Stderr },
+            input_inode: pipes.input.as_ref().and_then(Pipe::inode),
             input: Inlet::new(pipes.input),
             terminal: pipes.terminal.into(),
             exited: CancellationToken::new(),
+            cgroup: Some(cgroup),
+            timeout: start.timeout_ms.map(Duration::from_millis),
+            killed: CancellationToken::new(),
         });
         let mut reader = command.output_log.read(None, start.reading, connection)?;
         if start.reading == Reading::Acknowledged {
@@ -172,14 +185,17 @@ impl Commands {
     }
 
     pub fn signal(&self, SendSignal { process, signal }: SendSignal) -> Result<Empty, RpcError> {
-        let pid = self.running(&process)?.listed.pid;
         let signal = match signal {
             Signal::Interrupt => process::Signal::INT,
             Signal::Terminate => process::Signal::TERM,
             Signal::Kill => process::Signal::KILL,
         };
-        let group = Pid::from_raw(pid.cast_signed()).expect("a process id is positive");
-        process::kill_process_group(group, signal).map_err(|error| RpcError::of(pid, error))?;
+        self.running(&process)?.signal_group(signal)?;
+        Ok(Empty {})
+    }
+
+    pub fn kill(&self, Select { process, .. }: Select) -> Result<Empty, RpcError> {
+        self.find(&process, |_| true)?.kill();
         Ok(Empty {})
     }
 
@@ -253,11 +269,54 @@ impl Command {
             status
         };
         let copying = outputs.into_iter().map(|(channel, pipe)| self.copy(channel, pipe));
-        let (status, ..) = tokio::join!(waiting, join_all(copying), self.close_input_when_over());
-        self.output_log.finish(end_of(status));
+        let mut ending = std::pin::pin!(async {
+            tokio::join!(waiting, join_all(copying), self.close_input_when_over())
+        });
+        let in_time = match self.timeout {
+            Some(timeout) => tokio::time::timeout(timeout, &mut ending).await.ok(),
+            None => Some(ending.as_mut().await),
+        };
+        let timed_out = in_time.is_none();
+        let (status, are_whole, ()) = match in_time {
+            Some(ended) => ended,
+            None => {
+                self.kill();
+                ending.await
+            }
+        };
+        if self.killed.is_cancelled() {
+            drop(tokio::time::timeout(KILL_TIMEOUT, self.until_nothing_runs()).await);
+        }
+        let is_output_held = are_whole.contains(&false) && !self.killed.is_cancelled();
+        self.output_log.finish(End { timed_out, is_output_held, ..end_of(status) });
         *self.terminal.lock() = None;
         self.input.close(false).await;
         self.output_log.retire().await;
+    }
+
+    fn kill(&self) {
+        self.killed.cancel();
+        self.cgroup.iter().for_each(Cgroup::kill);
+        // Root may have left the cgroup. Once the command has exited, its id may be another's.
+        if !self.exited.is_cancelled() {
+            let _ = self.signal_group(process::Signal::KILL);
+        }
+    }
+
+    fn signal_group(&self, signal: process::Signal) -> Result<(), RpcError> {
+        let pid = self.listed.pid;
+        let group = Pid::from_raw(pid.cast_signed()).expect("a process id is positive");
+        process::kill_process_group(group, signal).map_err(|error| RpcError::of(pid, error))
+    }
+
+    fn processes(&self) -> Vec<u32> {
+        self.cgroup.as_ref().map(Cgroup::processes).unwrap_or_default()
+    }
+
+    async fn until_nothing_runs(&self) {
+        while !self.processes().is_empty() {
+            tokio::time::sleep(SHORT_PAUSE).await;
+        }
     }
 
     async fn close_input_when_over(&self) {
@@ -281,8 +340,8 @@ impl Command {
         reading: Reading,
     ) -> impl Stream<Item = Result<EventMessage, RpcError>> + use<> {
         let Reader { offset, dropped, .. } = reader;
-        let start =
-            Event::Start { pid: self.listed.pid, offset, checksum: Some(checksum), dropped };
+        let (pid, has_timeout) = (self.listed.pid, self.timeout.is_some());
+        let start = Event::Start { pid, offset, checksum: Some(checksum), dropped, has_timeout };
         // E2B's SDKs would take no notice of `dropped`.
         let remark = (dropped > 0 && reading == Reading::Silent).then(|| {
             let text = format!("roost: {dropped} bytes of earlier output are no longer kept\r\n");
@@ -299,26 +358,25 @@ impl Command {
         first.chain(rest).map_ok(|event| EventMessage { event })
     }
 
-    async fn copy(&self, channel: Channel, pipe: Pipe) {
-        let mut enough = std::pin::pin!(async {
-            self.exited.cancelled().await;
-            tokio::time::sleep(DRAIN_TIMEOUT).await;
-        });
-        let mut late_bytes = 0;
-        while late_bytes < MAX_OUTPUT_BYTES {
-            let bytes = tokio::select! {
-                biased;
-                bytes = pipe.read() => bytes,
-                () = &mut enough => break,
-            };
+    /// Says whether it has come to the pipe's end.
+    async fn copy(&self, channel: Channel, pipe: Pipe) -> bool {
+        while let Some(bytes) = self.exited.run_until_cancelled(pipe.read()).await {
             if bytes.is_empty() {
-                return;
+                return true;
             }
-            late_bytes += if self.exited.is_cancelled() { bytes.len() } else { 0 };
             self.output_log.write(channel, bytes).await;
+        }
+        let mut drain = Drain::new(|| unread_by_filters(&self.processes(), self.input_inode));
+        loop {
+            match drain.next(|| pipe.read()).await {
+                Late::Output(bytes) => self.output_log.write(channel, bytes).await,
+                Late::End => return true,
+                Late::Held => break,
+            }
         }
         // Whatever holds the pipe now would die of SIGPIPE if nobody read it.
         tokio::spawn(async move { while !pipe.read().await.is_empty() {} });
+        false
     }
 }
 
@@ -342,7 +400,14 @@ fn end_of(status: io::Result<ExitStatus>) -> End {
     let signal = status.as_ref().ok().and_then(ExitStatusExt::signal);
     let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
     let error = (code != Some(0)).then(|| status.clone());
-    End { exit_code: code.unwrap_or(-1), exited: code.is_some(), signal, status, error }
+    End {
+        exit_code: code.unwrap_or(-1),
+        exited: code.is_some(),
+        signal,
+        status,
+        error,
+        ..End::default()
+    }
 }
 
 #[cfg(test)]

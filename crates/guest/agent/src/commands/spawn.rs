@@ -22,6 +22,7 @@ use crate::protocol::process::{Size, Start};
 use crate::protocol::{Code, RpcError};
 use crate::tuning::PIPE_READ_BYTES;
 use roost_init::accounts::User;
+use roost_init::cgroups::{Cgroup, confine};
 use roost_init::defaults::{Defaults, OWN_PATH};
 use roost_init::programs::or_own_shell;
 
@@ -76,6 +77,11 @@ impl Pipe {
         ready.try_io(|fd| Ok(rustix::io::write(fd, bytes)?)).unwrap_or(Ok(0))
     }
 
+    /// What tells it from other pipes in `/proc`.
+    pub fn inode(&self) -> Option<u64> {
+        Some(rustix::fs::fstat(&self.0).ok()?.st_ino)
+    }
+
     pub fn resize(&self, Size { cols, rows }: Size) -> io::Result<()> {
         let size = Winsize { ws_row: rows, ws_col: cols, ws_xpixel: 0, ws_ypixel: 0 };
         Ok(tcsetwinsize(&self.0, size)?)
@@ -97,12 +103,16 @@ pub struct Pipes {
 }
 
 /// Starts what `start` asks for. `environment` is the machine's.
-pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, Pipes), RpcError> {
+pub fn spawn(
+    start: &Start,
+    user: &User,
+    environment: &Pairs,
+) -> Result<(Child, Pipes, Cgroup), RpcError> {
     let mut command = Command::new(&*or_own_shell(&start.process.cmd));
     command.args(&start.process.args);
-    roost_init::cgroups::confine(command.as_std_mut())
+    let cgroup = confine(command.as_std_mut())
         .map_err(|error| RpcError::own("cannot make a command's cgroup", error))?;
-    spawn_as(command, start, user, environment)
+    spawn_as(command, start, user, environment).map(|(child, pipes)| (child, pipes, cgroup))
 }
 
 /// The same for a `command` that has its program, its arguments and its cgroup already.
@@ -125,8 +135,7 @@ pub fn spawn_as(
     }
     command.current_dir(reached).env_clear();
     command.envs(user.environment()).envs(&image.environment).envs(environment).envs(&program.envs);
-    let own_path = program.envs.get("PATH").or(environment.get("PATH"));
-    if let Some(path) = own_path.filter(|_| image.environment.contains_key("PATH")) {
+    if let Some(path) = program.envs.get("PATH").or(environment.get("PATH")) {
         command.env(OWN_PATH, path);
     }
     become_on_exec(&mut command, user, start.pty.is_some());

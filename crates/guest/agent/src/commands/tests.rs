@@ -7,7 +7,8 @@ use super::*;
 use crate::protocol::Blob;
 use crate::protocol::process::Output;
 use crate::tuning::{
-    CLIENT_BUFFER_BYTES, DELIVERY_TIME, MAX_ABSENT_CLIENTS, PIPE_READ_BYTES, RETURN_TIMEOUT,
+    CLIENT_BUFFER_BYTES, DELIVERY_TIME, MAX_ABSENT_CLIENTS, MAX_OUTPUT_BYTES, PIPE_READ_BYTES,
+    RETURN_TIMEOUT,
 };
 
 /// Adds a command that has no process.
@@ -24,6 +25,10 @@ fn add_with_input(commands: &Commands, pid: u32, input: Option<Pipe>) -> Arc<Com
         input: Inlet::new(input),
         terminal: None.into(),
         exited: CancellationToken::new(),
+        cgroup: None,
+        input_inode: None,
+        timeout: None,
+        killed: CancellationToken::new(),
     });
     commands.known.lock().push_back(command.clone());
     command

@@ -18,7 +18,8 @@ use crate::protocol::filesystem::{Batch, Contents, Item, Paths};
 use crate::protocol::{Blob, Code, Empty, RpcError};
 use crate::tuning::FEW_NAMES;
 
-/// Makes each item, durably. A file that is there already changes only once its new contents are on the disk.
+/// Makes each item, durably. A file that is there already keeps its owner, and changes only once its new contents
+/// are on the disk.
 pub fn write(user: &User, Batch { items }: Batch) -> Result<Empty, RpcError> {
     check_count(items.len())?;
     let (mut disks, mut replacements, mut last_parent) = (BTreeMap::new(), Vec::new(), None);
@@ -59,7 +60,8 @@ pub fn write(user: &User, Batch { items }: Batch) -> Result<Empty, RpcError> {
         sync()?;
     }
     for (staged, path, mode) in replacements {
-        let describe = |file: &File| describe(file, user, Some(mode), &Pairs::new());
+        let owner = staged.is_new().then_some(user);
+        let describe = |file: &File| describe(file, owner, Some(mode), &Pairs::new());
         staged.commit_between_syncs(describe).map_err(at(&path))?;
     }
     sync().map(|()| Empty {})
@@ -73,7 +75,8 @@ fn check_count(count: usize) -> Result<(), RpcError> {
 
 fn create(user: &User, path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(mode & 0o777).open(path)?;
-    let written = set_owner_and_mode(&file, user, Some(mode)).and_then(|()| file.write_all(bytes));
+    let written =
+        set_owner_and_mode(&file, Some(user), Some(mode)).and_then(|()| file.write_all(bytes));
     written.inspect_err(|_| drop(fs::remove_file(path)))
 }
 

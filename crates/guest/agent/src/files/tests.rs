@@ -66,7 +66,7 @@ impl Home {
         upload(
             &self.user(),
             path.map(AsRef::as_ref),
-            None,
+            Default::default(),
             &headers,
             stream::iter([Ok(body)]),
             Window::default(),
@@ -114,9 +114,16 @@ fn uploads_that_wait_for_their_bodies_leave_the_threads_to_other_calls() {
                 .await
                 .unwrap();
         let pieces = pieces.map_err(|error| panic!("{error}")).boxed();
-        upload(&user, Some(name.as_ref()), None, &HeaderMap::new(), pieces, Window::default())
-            .await
-            .unwrap();
+        upload(
+            &user,
+            Some(name.as_ref()),
+            Default::default(),
+            &HeaderMap::new(),
+            pieces,
+            Window::default(),
+        )
+        .await
+        .unwrap();
         assert!(home.read(&name) == contents);
     };
     let copies = futures::future::join_all((0..2 * MAX_FILE_THREADS).map(copy));
@@ -134,9 +141,16 @@ async fn a_compressed_upload_may_come_in_any_pieces() {
     encoder.write_all(contents.as_bytes()).unwrap();
     let pieces = stream::iter(encoder.finish().unwrap()).map(|byte| Ok(vec![byte].into()));
     let headers = HeaderMap::from_iter([(CONTENT_ENCODING, "gzip".parse().unwrap())]);
-    upload(&home.user(), Some("file".as_ref()), None, &headers, pieces, Window::default())
-        .await
-        .unwrap();
+    upload(
+        &home.user(),
+        Some("file".as_ref()),
+        Default::default(),
+        &headers,
+        pieces,
+        Window::default(),
+    )
+    .await
+    .unwrap();
     assert!(home.read("file") == contents);
 }
 

@@ -119,12 +119,19 @@ pub async fn download(
     Ok((length, first.into_pieces(offset, window).chain(rest)))
 }
 
+/// Who may use a file that is uploaded. The fields are those of the query.
+#[derive(Clone, Copy, Default)]
+pub struct Access {
+    pub mode: Option<u32>,
+    pub keep_owner: bool,
+}
+
 /// Writes the one file that `body` is, or each file of the form that it is. A file changes only once
 /// all of it has arrived.
 pub async fn upload(
     user: &User,
     path: Option<&Path>,
-    mode: Option<u32>,
+    access: Access,
     headers: &HeaderMap,
     body: impl Stream<Item = hyper::Result<Bytes>> + Send + Unpin + 'static,
     window: Window,
@@ -141,7 +148,7 @@ pub async fn upload(
         Some(b"gzip") => true,
         Some(_) => return Err(bad("an upload may be compressed only with gzip")),
     };
-    let upload = Upload { user: user.clone(), metadata, mode, is_gzip, window };
+    let upload = Upload { user: user.clone(), metadata, access, is_gzip, window };
     let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let Ok(boundary) = multer::parse_boundary(content_type.unwrap_or_default()) else {
         let path = path.ok_or_else(|| bad("the query has no path"))?;
@@ -170,7 +177,7 @@ pub async fn upload(
 struct Upload {
     user: User,
     metadata: Pairs,
-    mode: Option<u32>,
+    access: Access,
     is_gzip: bool,
     window: Window,
 }
@@ -197,10 +204,16 @@ impl Upload {
     }
 }
 
-pub(super) fn set_owner_and_mode(file: &File, user: &User, mode: Option<u32>) -> io::Result<()> {
+pub(super) fn set_owner_and_mode(
+    file: &File,
+    owner: Option<&User>,
+    mode: Option<u32>,
+) -> io::Result<()> {
     // Even a change to the same owner would clear the set-id bits.
-    let (old, User { uid, gid, .. }) = (file.metadata()?, user);
-    if (old.uid(), old.gid()) != (*uid, *gid) {
+    let old = file.metadata()?;
+    if let Some(User { uid, gid, .. }) = owner
+        && (old.uid(), old.gid()) != (*uid, *gid)
+    {
         std::os::unix::fs::fchown(file, Some(*uid), Some(*gid))?;
     }
     let mode = mode.map(|mode| mode & 0o777).filter(|mode| *mode != old.mode() & 0o7777);
@@ -209,11 +222,11 @@ pub(super) fn set_owner_and_mode(file: &File, user: &User, mode: Option<u32>) ->
 
 pub(super) fn describe(
     file: &File,
-    user: &User,
+    owner: Option<&User>,
     mode: Option<u32>,
     metadata: &Pairs,
 ) -> io::Result<()> {
-    set_owner_and_mode(file, user, mode)?;
+    set_owner_and_mode(file, owner, mode)?;
     // A file has one block for its attributes, and the kernel says that a full one is a full disk.
     set_metadata(file, metadata).map_err(|error| match Errno::from_io_error(&error) {
         Some(Errno::NOSPC) if has_free_space(file) => too_much_metadata(),
@@ -299,7 +312,9 @@ pub(super) fn stage(user: &User, path: &Path) -> Result<Staged, RpcError> {
     if let Some((directory, name)) = target.parent().zip(target.file_name()) {
         target = reach(directory).join(name);
     }
-    Staged::new(&target, old).map_err(at(path))
+    let mut staged = Staged::new(&target, old).map_err(at(path))?;
+    staged.has_init = crate::is_in_guest();
+    Ok(staged)
 }
 
 impl Draft {
@@ -326,12 +341,18 @@ impl Draft {
                 _ => at(&path)(error),
             })?;
         }
+        let Access { mode, keep_owner } = upload.access;
+        let owner = (!keep_owner || staged.is_new()).then_some(&upload.user);
         // On a volume this is what makes an answered upload an acknowledged write.
-        staged
-            .commit(|file| describe(file, &upload.user, upload.mode, &upload.metadata))
-            .map_err(at(&path))?;
+        staged.commit(|file| describe(file, owner, mode, &upload.metadata)).map_err(at(&path))?;
         let (name, metadata) = (name_of(&path), upload.metadata);
-        Ok(Written { name, kind: "file", path: path.display().to_string(), metadata })
+        Ok(Written {
+            name,
+            kind: "file",
+            path: path.display().to_string(),
+            metadata,
+            kept_owner: keep_owner,
+        })
     }
 }
 

@@ -185,6 +185,9 @@ pub struct Transfer {
     pub username: Option<String>,
     /// Roost's own: the permission bits of what is uploaded.
     pub mode: Option<u32>,
+    /// Roost's own: whether a file that is replaced keeps its owner and group. E2B gives it to the call's user.
+    #[serde(default)]
+    pub keep_owner: bool,
 }
 
 /// A file that was uploaded.
@@ -199,6 +202,9 @@ pub struct Written {
     pub path: String,
     /// What it was uploaded with.
     pub metadata: Pairs,
+    /// Roost's own: whether the query's `keep_owner` was heeded. An older agent takes no notice of it.
+    #[serde(rename = "keptOwner", skip_serializing_if = "std::ops::Not::not")]
+    pub kept_owner: bool,
 }
 
 /// `WatchDir` and `CreateWatcher`.

@@ -1,5 +1,7 @@
 //! The messages of the service `process.Process`.
 
+use std::ops::Not;
+
 use roost_types::Pairs;
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +57,7 @@ pub struct Size {
 }
 
 /// `Start`: runs a command, and answers with a stream of [`EventMessage`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Start {
     /// What to run.
     pub process: Program,
@@ -70,6 +72,8 @@ pub struct Start {
     pub reading: Reading,
     /// Roost's own: the number that a client which acknowledges has chosen, as in its [`Place`].
     pub client: Option<u64>,
+    /// Roost's own: after how long it is killed, with all that it has started, unless it has ended.
+    pub timeout_ms: Option<u64>,
 }
 
 /// How a client takes a command's output.
@@ -142,7 +146,8 @@ pub struct Acknowledge {
     pub client: Option<u64>,
 }
 
-/// `CloseStdin`, and the beginning of `StreamInput`.
+/// `CloseStdin`, the beginning of `StreamInput`, and Roost's own `Kill`, which kills a command with all
+/// that it has started.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Select {
     /// The command.
@@ -241,6 +246,9 @@ pub enum Event {
         /// Roost's own: how many of them are no longer kept, though no client is known to have them.
         #[serde(default)]
         dropped: u64,
+        /// Roost's own: whether the agent keeps a timeout for it. An older one takes no notice of that.
+        #[serde(default, skip_serializing_if = "Not::not")]
+        has_timeout: bool,
     },
     /// It wrote something.
     Data(Output),
@@ -263,7 +271,7 @@ pub enum Output {
 }
 
 /// How a command ended.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct End {
     /// Its exit code, or -1 if it has none.
@@ -278,6 +286,22 @@ pub struct End {
     /// The same again, unless it succeeded.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+    /// Roost's own: whether its timeout came first.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub timed_out: bool,
+    /// Roost's own: whether something that it left running still holds its output. What that writes is dropped.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub is_output_held: bool,
+}
+
+impl End {
+    /// What its client should be told besides.
+    pub fn warning(&self) -> Option<&'static str> {
+        self.is_output_held.then_some(
+            "the command has left a process running, whose further output is dropped; \
+             redirect that to a file to keep it",
+        )
+    }
 }
 
 /// The answer to `List`.

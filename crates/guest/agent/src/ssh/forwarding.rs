@@ -82,6 +82,8 @@ async fn join(channel: Channel<Msg>, mut socket: impl Socket, closed: Cancellati
     let (from_client, to_client) = channel.split();
     if carry(from_client, &to_client, &mut socket, closed).await.is_ok() {
         let _ = set_socket_linger(&socket, None);
+    } else {
+        super::unix_reset::prepare(socket.as_fd());
     }
     drop(socket);
     let _ = to_client.close().await;

@@ -13,6 +13,7 @@ mod input;
 mod output;
 mod session;
 mod sftp;
+mod unix_reset;
 
 use std::ffi::OsStr;
 use std::io;

@@ -22,7 +22,7 @@ use super::channels::Channels;
 use super::input::feed;
 use super::output::Output;
 use crate::commands::{Pipe, spawn_as};
-use crate::protocol::process::{Program, Reading, Size, Start, Terminal};
+use crate::protocol::process::{Program, Size, Start, Terminal};
 
 const SIGNALS: [(Sig, Signal); 12] = [
     (Sig::ABRT, Signal::ABORT),
@@ -83,8 +83,8 @@ impl Session {
             // Tools take a relative path to start at home, whatever the image's WORKDIR is.
             cwd: user.home.is_dir().then(|| "~".into()),
         };
-        let (pty, reading) = (self.terminal, Reading::default());
-        let start = Start { process, pty, tag: None, stdin: None, reading, client: None };
+        let pty = self.terminal;
+        let start = Start { process, pty, ..Start::default() };
         let (child, mut pipes) = spawn_as(command, &start, user, environment)?;
         let (group, terminal) =
             (child.id().and_then(|id| Pid::from_raw(id as i32)), pipes.terminal.clone());

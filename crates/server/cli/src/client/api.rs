@@ -64,6 +64,13 @@ impl Api {
         Ok((self.host(self.current.get())?, &self.token))
     }
 
+    /// Has the next request go to another host, unless some other request has left `host` already.
+    pub fn leave(&self, host: &Entrance) {
+        if self.host(self.current.get()).is_ok_and(|it| std::ptr::eq(it, host)) {
+            self.current.update(|index| (index + 1) % self.hosts.len());
+        }
+    }
+
     /// Every address of the fleet.
     pub fn hosts(&self) -> &[Entrance] {
         &self.hosts
@@ -339,9 +346,10 @@ async fn exchange(host: &Entrance, request: Request<Body>) -> anyhow::Result<Res
 }
 
 /// Whether Roost itself refused with 502 or 503. A closed port has been waited for already, and is more
-/// likely the wrong one.
+/// likely the wrong one. Damage lasts until an operator has repaired it.
 pub fn is_retryable<B>(answer: &Response<B>) -> bool {
-    answer.headers().get("roost-error").is_some_and(|code| code != Code::PortClosed.as_str())
+    let lasting = [Code::PortClosed, Code::Damaged].map(Code::as_str);
+    answer.headers().get("roost-error").is_some_and(|code| lasting.iter().all(|it| code != it))
         && matches!(answer.status().as_u16(), 502 | 503)
 }
 

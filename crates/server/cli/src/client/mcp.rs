@@ -7,18 +7,23 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use http::{Request, Response};
 use hyper::body::Incoming;
-use roost_mcp::{Client, Transport};
+use roost_mcp::{Client, InDoubt, Transport};
 
-use super::api::Api;
+use super::api::{Api, is_retryable};
 use super::entrance::{Entrance, full, is_unsent};
 
 pub async fn serve(api: &Api) -> anyhow::Result<()> {
     let transport = Box::new(Hosts { all: api.hosts().to_vec(), current: AtomicUsize::new(0) });
     let (token, retry_timeout) = (api.entrance()?.1.into(), api.retry_timeout());
-    roost_mcp::serve_stdio(Client { transport, token, retry_timeout }).await
+    let outcome = roost_mcp::serve_stdio(Client { transport, token, retry_timeout }).await;
+    if let Err(error) = &outcome {
+        eprintln!("error: {error:#}");
+    }
+    // The runtime would wait for its thread that reads standard input.
+    std::process::exit(outcome.is_err().into())
 }
 
-/// Requests stay with one host for as long as it can be reached.
+/// Requests stay with one host for as long as it serves them.
 struct Hosts {
     all: Vec<Entrance>,
     current: AtomicUsize,
@@ -33,14 +38,19 @@ impl Transport for Hosts {
             let mut sent =
                 host.request(request.method(), &path).body(full(request.body().clone()))?;
             *sent.headers_mut() = request.headers().clone();
-            self.current.store(index, Relaxed);
-            match host.send(sent).await {
+            let answer = host.send(sent).await;
+            // This host may be cut off from the others. Another request may have left it already.
+            if answer.as_ref().map_or(true, is_retryable) {
+                let next = (index + 1) % self.all.len();
+                let _ = self.current.compare_exchange(index, next, Relaxed, Relaxed);
+            }
+            match answer {
                 Ok(answer) => return Ok(answer),
                 Err(error) if is_unsent(&error) => {
                     failure = error.context(format!("cannot reach {}", host.address))
                 }
                 Err(error) => {
-                    return Err(error.context("there was no answer, so it may have had effect"));
+                    return Err(error.context("there was no answer").context(InDoubt));
                 }
             }
         }

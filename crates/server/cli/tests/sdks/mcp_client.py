@@ -123,4 +123,5 @@ async def main():
     await tokens_keep_their_scope()
 
 
-asyncio.run(main())
+if __name__ == "__main__":
+    asyncio.run(main())

@@ -9,11 +9,13 @@ use axum::extract::{Request, State};
 use axum::response::IntoResponse;
 use axum::routing::post;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http::header::HOST;
 use http::{HeaderMap, HeaderName, Response};
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use roost_mcp::{Client, MAX_MESSAGE_BYTES, Transport};
+use roost_mcp::{Cancels, Client, MAX_MESSAGE_BYTES, Transport};
+use roost_node::Node;
 use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE};
 use roost_types::{Code, Env};
 
@@ -33,6 +35,7 @@ async fn serve(
     _: AnyToken,
     call: Request,
 ) -> Reply<impl IntoResponse> {
+    let fleet = Fleet(api.node.get().ok_or_else(starting)?);
     let kept = [HOST, HeaderName::from_static("x-forwarded-proto")].into_iter();
     let transport = Box::new(OnBehalf {
         own_host: api.own_host.get().ok_or_else(starting)?.clone(),
@@ -43,8 +46,25 @@ async fn serve(
     });
     let token = String::from_utf8_lossy(bearer(call.headers()).unwrap_or_default()).into();
     let (head, body) = call.into_parts();
-    let call = http::Request::from_parts(head, Full::new(read_message(&api.env, body).await?));
-    Ok(roost_mcp::respond(Client { transport, token, retry_timeout: PROMISED_WAIT }, call).await)
+    let call = http::Request::from_parts(head, read_message(&api.env, body).await?);
+    let client = Client { transport, token, retry_timeout: PROMISED_WAIT };
+    Ok(roost_mcp::respond(client, call, &fleet).await)
+}
+
+struct Fleet<'a>(&'a Node);
+
+impl Cancels for Fleet<'_> {
+    fn announce(&self, call: &str) -> BoxFuture<'_, ()> {
+        Box::pin(self.0.announce_cancel(hash_of(call)))
+    }
+
+    fn heard(&self, call: &str, is_unique: bool) -> BoxFuture<'static, ()> {
+        Box::pin(self.0.until_cancelled(hash_of(call), is_unique))
+    }
+}
+
+fn hash_of(call: &str) -> [u8; 16] {
+    *blake3::hash(call.as_bytes()).as_bytes().first_chunk().expect("a hash is longer")
 }
 
 /// A message may hold a file, and so may take longer than other bodies for as long as it keeps coming.

@@ -45,6 +45,7 @@ pub use self::extract::ArrivedAt;
 use self::gone_hosts::LastSeen;
 use self::limit::CallLimit;
 pub use self::limit::CallRoom;
+pub use self::mcp::PATH as MCP_PATH;
 use self::webhooks::SigningCourier;
 use crate::auth::Tokens;
 use crate::error::{error_response, error_response_as};

@@ -25,7 +25,7 @@ use self::contained_body::ContainedBody;
 pub use self::own_host::OwnHost;
 pub use self::request_log::RequestLog;
 use self::request_log::Subject;
-use crate::api::{ArrivedAt, CallRoom};
+use crate::api::{ArrivedAt, CallRoom, MCP_PATH};
 use crate::auth::{Caller, is_public};
 use crate::body::{Body, boxed, is_open_ended, keep_until_end, whole};
 use crate::error::{Reason, error_response, spread_retries, starting};
@@ -73,9 +73,12 @@ impl Handler for Dispatcher {
         let is_grpc = grpc::is_call(request.version(), request.headers());
         // hyper leaves out the body only in HTTP/1.
         let is_http2_head = request.version() == Version::HTTP_2 && request.method() == "HEAD";
+        // The head of a tool's answer may go before its length is known, but the answer does end.
+        let is_tool =
+            request.uri().path() == MCP_PATH && machine_addressed(&request, &self.domain).is_none();
         let counted = self.finite_requests.token();
         let mut response = self.dispatch(request, self.entrance.client_at(from), arrived).await;
-        if !is_open_ended(&response) {
+        if is_tool || !is_open_ended(&response) {
             response = keep_until_end(response, counted);
         }
         if response.extensions().get::<Reason>().is_some() {

@@ -76,7 +76,7 @@ impl Shell {
                 tag: Some(tag.clone()),
                 stdin: Some(true),
                 reading,
-                client: None,
+                ..Start::default()
             },
             Which::Tag(tag),
         )

@@ -91,6 +91,10 @@ impl<'a> Agent<'a> {
             let may_retry = started.elapsed() < self.api.retry_timeout();
             let answer = entrance.send(request.body(body()?)?).await;
             self.epochs.borrow_mut().extend(answer.as_ref().ok().and_then(epoch_of));
+            // This host may be cut off from the others.
+            if answer.as_ref().map_or(true, is_retryable) {
+                self.api.leave(entrance);
+            }
             match answer {
                 Ok(answer) if answer.status().is_success() => {
                     self.place.update(|it| it.map(|it| Place { offset: it.offset + 1, ..it }));

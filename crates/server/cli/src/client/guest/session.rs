@@ -101,6 +101,11 @@ impl<'a> Session<'a> {
         let _raw = self.on_terminal.then(Raw::enter).transpose()?;
         let all = async {
             let end = self.follow(stream, heard).await;
+            if let Some(warning) = end.as_ref().ok().and_then(End::warning)
+                && !self.on_terminal
+            {
+                self.writer.push(stderr(), format!("roost: {warning}\n").into());
+            }
             self.writer.until(|it| it.written == it.queued).await;
             end
         };
@@ -186,7 +191,7 @@ impl<'a> Session<'a> {
                 Event::Data(Output::Stdout(bytes) | Output::Pty(bytes)) => (stdout(), bytes),
                 Event::Data(Output::Stderr(bytes)) => (stderr(), bytes),
                 Event::End(end) => return Ok(Some(end)),
-                Event::Start { pid, offset, checksum, dropped } if heard.pid.is_none() => {
+                Event::Start { pid, offset, checksum, dropped, .. } if heard.pid.is_none() => {
                     *heard = Heard { pid: Some(pid), offset: Some(offset), checksum };
                     if dropped > 0 {
                         eprintln!("roost: {dropped} bytes of earlier output are no longer kept");

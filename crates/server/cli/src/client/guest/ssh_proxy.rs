@@ -65,14 +65,8 @@ async fn run_as_command(agent: Agent<'_>) -> anyhow::Result<()> {
         found => drop(found?),
     }
     let (process, reading) = (Program { cmd, ..Program::default() }, Reading::Acknowledged);
-    let start = Start {
-        process,
-        pty: None,
-        tag: Some(tag.clone()),
-        stdin: Some(true),
-        reading,
-        client: None,
-    };
+    let start =
+        Start { process, tag: Some(tag.clone()), stdin: Some(true), reading, ..Start::default() };
     // OpenSSH sends this signal as it exits, when its goodbye has yet to be passed on.
     let mut hang_ups = signal(SignalKind::hangup())?;
     let session = Session::new(agent, Which::Tag(tag.clone()), false);

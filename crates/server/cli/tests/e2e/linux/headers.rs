@@ -183,7 +183,7 @@ async fn a_sandboxs_environment_is_encrypted_and_a_fleet_without_its_key_loses_o
 
     succeeds(&mut on_bucket(&other, &format!("import {file}"))).await;
     other.add_host(HostSpec::default()).await.unwrap();
-    let refusal = fails(&mut other.cli(&format!("exec {name} -- true"))).await;
+    let refusal = fails(&mut other.cli(&format!("exec --retry-s 9999 {name} -- true"))).await;
     assert!(refusal.contains("KEY cannot be decrypted"), "{refusal}");
     for environment in [&[("ROOST_CLUSTER_KEY_ALSO", &*lab.spec().cluster_key)][..], &[]] {
         other.terminate(0, TEST_TIMEOUT).await.unwrap();

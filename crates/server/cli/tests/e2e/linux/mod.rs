@@ -3,6 +3,7 @@
 mod any_image;
 mod builds;
 mod careless_servers;
+pub mod commands;
 mod console;
 mod copies;
 mod dashboard;

@@ -83,11 +83,31 @@ upload 1 -W 127.0.0.1:9001 vole.roost
 upload 2 vole.roost 'nohup sleep 777 >/dev/null 2>&1 & cat >new2 && touch installed'
 upload 3 vole.roost 'timeout 999 sh -c "cat >new3 && touch installed"; true'
 upload 4 vole.roost 'nohup sh -c "tee new4 >/dev/null && touch installed"'
-await '[ -e busy9001 -a -s new2 -a -s new3 -a -s new4 ] && pgrep -fx "sleep 777"'
+# Unix sockets are forwarded both ways, to a program that only reads.
+cat >sender.py <<'END'
+import socket
+(far := socket.socket(socket.AF_UNIX)).bind("far"), far.listen()
+(near := socket.socket(socket.AF_UNIX)).connect("near-unix"), near.send(b"half")
+(back := far.accept()[0]).send(b"half"), back.recv(1)
+END
+"$ROOST" exec vole --detach -- python3 -c 'import socket
+(listener := socket.socket(socket.AF_UNIX)).bind("/tmp/in"), listener.listen(), open("listening-unix", "w")
+ends = listener.accept()[0], socket.socket(socket.AF_UNIX)
+ends[1].connect("/tmp/out"), [it.recv(9) for it in ends], open("busy-unix", "w")
+def outcome(end):
+    try: return end.recv(9)
+    except ConnectionResetError: return "error"
+print(*map(outcome, ends), file=open("outcome-unix", "w"))'
+await '[ -e listening-unix ]'
+ssh -S shared -O forward -L ./near-unix:/tmp/in -R "/tmp/out:./far" vole.roost
+python3 sender.py >/dev/null 2>&1 &
+await '[ -e busy-unix -a -e busy9001 -a -s new2 -a -s new3 -a -s new4 ] && pgrep -fx "sleep 777"'
 trap - EXIT
 kill -9 "$(ssh -S shared -O check vole.roost 2>&1 | tr -dc 0-9)"
 await '[ -s outcome ] && ! pgrep -x cat'
 same "$(inside 'cat outcome; pgrep -cfx "sleep 777"; pkill -x tee; test ! -e installed || echo installed')" $'error\n1'
+await '[ -s outcome-unix ]'
+same "$(inside 'cat outcome-unix')" 'error error'
 
 # Only the spare server is left, and it has none of the machine's variables.
 await '[ $(pgrep -cx guest-ssh) = 1 ]'

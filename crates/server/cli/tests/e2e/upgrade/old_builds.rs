@@ -174,6 +174,14 @@ async fn a_fleet_of_format_5_is_upgraded_under_load_and_keeps_its_tokens_and_key
 }
 
 #[tokio::test]
+async fn the_linux_data_of_format_6_has_an_agent_whose_commands_mcp_can_kill_whole() {
+    let (old, lab) = (old_build(6).await, Lab::start(3).await);
+    run_with(&old, &lab.image_command("build base")).await;
+    lab.create_linux("vole", "").await;
+    crate::linux::commands::run_mcp_script(&lab, "mcp_endings.py").await;
+}
+
+#[tokio::test]
 async fn the_linux_data_of_format_5_opens_whole() {
     linux_data_opens_whole(5).await;
 }

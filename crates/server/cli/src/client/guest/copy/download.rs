@@ -18,7 +18,7 @@ use roost_agent::{Staged, replace_with_link};
 use rustix::fs::OFlags;
 
 use super::super::{Body, printable};
-use super::{BYTES_TYPE, Copying, destination};
+use super::{BYTES_TYPE, Copying, destination, is_descriptor};
 
 /// A machine may not make a file here set-user-id, or open to others' writes.
 const ALLOWED_MODE: u32 = 0o755;
@@ -242,6 +242,8 @@ impl Copying<'_> {
             self.progress.inc(piece.len() as u64);
         }
         self.count_file();
+        let own = wanted.to.metadata().ok().filter(|_| is_descriptor(&wanted.to));
+        let mode = own.map_or(mode, |it| it.permissions().mode());
         sink.finish(mode).with_context(wanted.cannot_write())
     }
 }

@@ -72,6 +72,17 @@ fn destination(source: &Path, given: &Path, is_directory: bool) -> PathBuf {
     name.map_or_else(|| given.into(), |name| given.join(name))
 }
 
+/// Whether `path` names an open descriptor, as `/dev/stdin` does. That is a stream, even if a shell has
+/// redirected it to a file, so no mode is copied from it or to it.
+fn is_descriptor(path: &Path) -> bool {
+    let is_in_proc = |path: &Path| {
+        let directory = path.parent().and_then(|it| it.canonicalize().ok());
+        directory.is_some_and(|it| it.starts_with("/proc") && it.ends_with("fd"))
+    };
+    is_in_proc(path)
+        || path.read_link().is_ok_and(|target| is_in_proc(&path.with_file_name(target)))
+}
+
 /// A copy that is under way.
 struct Copying<'a> {
     agent: Agent<'a>,
@@ -162,7 +173,8 @@ impl Agent<'_> {
 
     pub(super) fn file_url(&self, path: &Path, mode: Option<u32>) -> anyhow::Result<String> {
         let (path, raw) = spell(path);
-        let query = Transfer { path: Some(path), raw, username: self.user.clone(), mode };
+        let query =
+            Transfer { path: Some(path), raw, username: self.user.clone(), mode, keep_owner: true };
         Ok(format!("/files?{}", serde_urlencoded::to_string(query)?))
     }
 }

@@ -16,7 +16,7 @@ use roost_agent::protocol::{Blob, Code, Empty};
 use tokio_util::io::ReaderStream;
 
 use super::super::{is_fault, whole};
-use super::{BYTES_TYPE, Copying, destination};
+use super::{BYTES_TYPE, Copying, destination, is_descriptor};
 use crate::tuning::READ_BYTES;
 
 /// Something here, and where it is to go.
@@ -81,19 +81,19 @@ impl Copying<'_> {
             old = self.agent.entry_unless_link(&to).await?;
         }
         let spool = spool(from, &metadata)?;
-        let top = match &spool {
+        let is_stream = spool.is_some() || metadata.is_file() && is_descriptor(from);
+        let mut top = match &spool {
             Some(spool) => {
                 let (from, own) =
                     (format!("/proc/self/fd/{}", spool.as_raw_fd()), spool.metadata()?);
-                // A pipe's mode says nothing of its data, so a file that is there keeps its own.
-                let mode = match &old {
-                    Some(old) => self.agent.mode_behind(old).await?,
-                    None => metadata.mode() & own.mode(),
-                };
-                Source { mode, ..Source::new(from.into(), to, own) }
+                Source { mode: metadata.mode() & own.mode(), ..Source::new(from.into(), to, own) }
             }
             None => Source::new(from.into(), to, metadata),
         };
+        // A stream's mode says nothing of its data, so a file that is there keeps its own.
+        if let Some(old) = old.filter(|_| is_stream) {
+            top.mode = self.agent.mode_behind(&old).await?;
+        }
         let mut all = self.walk(top)?;
         let (top, rest) = all.split_first_mut().context("there is nothing to copy")?;
         if top.metadata.is_dir() {

@@ -1,0 +1,166 @@
+//! How long a command's output is read after its own process has exited.
+//!
+//! Two kinds of process may still hold it. A *filter*, as in `exec > >(tee log)`, has yet to pass on the
+//! command's last lines, and will then end. A server in the background may write for ever.
+
+use std::fs;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags};
+use tokio::time::{Instant, timeout};
+
+use crate::tuning::{
+    DRAIN_SILENCE, DRAIN_TIMEOUT, FILTER_TIMEOUT, MAX_FILTER_CANDIDATES, MAX_FILTERED_BYTES,
+    MAX_OUTPUT_BYTES,
+};
+
+/// One pipe of a command that has exited.
+pub struct Drain<F> {
+    /// See [`unread_by_filters`].
+    look: F,
+    unread_bytes: Option<u64>,
+    /// The least that it has been. Only a new low is progress, since that cannot go on for ever.
+    least_unread_bytes: u64,
+    /// Only waits for the pipe count, so a slow client costs no output.
+    waited: Duration,
+    bytes: usize,
+    /// How many of them had come when a filter was last seen.
+    filtered_bytes: usize,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Late {
+    Output(Vec<u8>),
+    End,
+    /// The pipe is still open, and is waited for no longer.
+    Held,
+}
+
+impl<F: Fn() -> Option<u64>> Drain<F> {
+    pub fn new(look: F) -> Self {
+        Self {
+            look,
+            unread_bytes: None,
+            least_unread_bytes: u64::MAX,
+            waited: Duration::ZERO,
+            bytes: 0,
+            filtered_bytes: 0,
+        }
+    }
+
+    /// `read` gives nothing at the pipe's end.
+    pub async fn next<R: Future<Output = Vec<u8>>>(&mut self, read: impl Fn() -> R) -> Late {
+        let mut is_silent = false;
+        while self.goes_on(is_silent) {
+            let began = Instant::now();
+            let outcome = timeout(DRAIN_SILENCE, read()).await;
+            // After a longer wait the whole guest has stood still.
+            self.waited += began.elapsed().min(DRAIN_SILENCE);
+            match outcome {
+                Ok(bytes) if bytes.is_empty() => return Late::End,
+                Ok(bytes) => {
+                    self.bytes += bytes.len();
+                    return Late::Output(bytes);
+                }
+                Err(_) => is_silent = true,
+            }
+        }
+        Late::Held
+    }
+
+    fn goes_on(&mut self, is_silent: bool) -> bool {
+        let is_first = self.bytes == 0 && !is_silent;
+        let has_room = self.bytes - self.filtered_bytes < MAX_OUTPUT_BYTES;
+        if is_first {
+            self.unread_bytes = (self.look)();
+            self.least_unread_bytes = self.unread_bytes.unwrap_or(u64::MAX);
+        }
+        if !is_silent && has_room && self.waited < DRAIN_TIMEOUT {
+            return true;
+        }
+        let before = std::mem::replace(&mut self.unread_bytes, (self.look)());
+        self.filtered_bytes = self.bytes;
+        if let Some(least) = self.unread_bytes.filter(|it| *it < self.least_unread_bytes) {
+            (self.least_unread_bytes, self.waited) = (least, Duration::ZERO);
+        }
+        // The last lines of a filter that has just ended may still be in the pipe.
+        before.or(self.unread_bytes).is_some()
+            && self.waited < FILTER_TIMEOUT
+            && self.bytes < MAX_FILTERED_BYTES
+    }
+}
+
+/// How much input the filters among `processes` have yet to read, if there are any. The command's own input
+/// makes no filter of whatever has inherited it.
+pub fn unread_by_filters(processes: &[u32], input_inode: Option<u64>) -> Option<u64> {
+    let candidates = processes.iter().take(MAX_FILTER_CANDIDATES);
+    candidates.filter_map(|pid| unread_by_filter(*pid, input_inode)).reduce(|a, b| a + b)
+}
+
+/// A filter reads a pipe that has no writer left, and is no job in the background.
+fn unread_by_filter(pid: u32, input_inode: Option<u64>) -> Option<u64> {
+    let input = format!("/proc/{pid}/fd/0");
+    let name = fs::read_link(&input).ok()?;
+    let inode = name.to_str()?.strip_prefix("pipe:[")?.strip_suffix(']')?.parse().ok();
+    let status = fs::read(format!("/proc/{pid}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"))?;
+    // A shell has what it starts with `&` ignore this signal.
+    let is_job = u64::from_str_radix(ignored.trim(), 16).ok()? & 1 << (libc::SIGINT - 1) != 0;
+    if is_job || inode == input_inode {
+        return None;
+    }
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let pipe = rustix::fs::open(input, flags, Mode::empty()).ok()?;
+    let mut polled = [PollFd::new(&pipe, PollFlags::IN)];
+    poll(&mut polled, Some(&Timespec::default())).ok()?;
+    polled[0].revents().contains(PollFlags::HUP).then(|| rustix::io::ioctl_fionread(&pipe).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// How many of `count` pieces of 32 KiB, which come `gap_ms` apart, are passed on, and what follows them.
+    /// `look` is told how many are still to come.
+    async fn passed(count: u64, gap_ms: u64, look: fn(u64) -> Option<u64>) -> (u64, Late) {
+        let (began, sent) = (Instant::now(), Cell::new(0));
+        let read = || async {
+            if sent.get() == count {
+                return Vec::new();
+            }
+            tokio::time::sleep_until(began + Duration::from_millis((sent.get() + 1) * gap_ms))
+                .await;
+            sent.update(|it| it + 1);
+            vec![0; 32 << 10]
+        };
+        let mut drain = Drain::new(|| look(count - sent.get()));
+        loop {
+            match drain.next(read).await {
+                Late::Output(_) => {}
+                last => return (sent.get(), last),
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_filter_is_heard_out_and_nothing_is_waited_for_without_end() {
+        assert_eq!(passed(100, 3000, Some).await, (100, Late::End), "a slow filter");
+        assert_eq!(passed(1, 9000, |_| Some(0)).await, (1, Late::End), "one that sorts");
+        assert_eq!(passed(1000, 0, |_| Some(0)).await, (1000, Late::End), "much");
+        assert_eq!(passed(10, 100, |_| None).await, (10, Late::End), "a job's last lines");
+        assert_eq!(passed(1, 300, |_| None).await, (0, Late::Held), "a silent server");
+        assert_eq!(passed(999, 100, |_| None).await, (20, Late::Held), "one that logs");
+        assert_eq!(passed(999, 0, |_| None).await, (32, Late::Held), "one that floods");
+        assert_eq!(passed(999, 100, |_| Some(0)).await, (100, Late::Held), "one like a filter");
+        assert_eq!(passed(99_999, 0, |_| Some(0)).await.1, Late::Held, "which floods");
+        assert_eq!(
+            passed(999, 100, |it| Some(it % 3)).await.1,
+            Late::Held,
+            "or keeps starting them"
+        );
+    }
+}

@@ -1,0 +1,40 @@
+# How a command ends
+
+MCP's timeouts and cancels left processes running ([W809](../bugs/W809-mcp-cancelled-command-runs-on.md), [W810](../bugs/W810-mcp-timed-out-command-runs-on.md)), and a command's last lines were dropped
+([W815](../bugs/W815-exec-drops-a-scripts-last-lines.md)). Nothing here was timed.
+
+## Who keeps a timeout
+
+| Option | Outcome |
+| --- | --- |
+| The process that serves the call | It may be killed, or lose its host. It still keeps a second timer, since a guest's clock stands still in a move. |
+| `timeout` around the command | It signals one group, cannot kill what runs as root, and is not in every image. |
+| The agent, which kills the cgroup | Chosen. |
+| A second command, as root | Chosen for older agents. It doubles the commands, and a machine that is full may not start it. |
+
+E2B's `kill` still signals one group, since programs may count on a daemon's outliving it.
+
+## How a legacy cancel finds its call
+
+It names only the call's id, which every client counts from 1, and may come to any host.
+
+| Option | Outcome |
+| --- | --- |
+| A table in each host | Behind a load balancer most cancels would miss. |
+| A mark in the bucket | Every running call would poll for it. |
+| A call to every host | Chosen. Older hosts refuse it without harm, so the format stays. A host that cannot be reached misses it, and the timeout still holds. |
+
+A token and an id alone would let one assistant kill another's command. So `initialize` gives a random session id, which no host keeps.
+Clients that send none count as one session for each token.
+
+## Events or JSON
+
+The first plan was JSON for every answer, with blank lines as keepalives. By its source, the official client fails one call if a stream of events breaks, but its whole
+session if a JSON body does. It also takes no event of over 1 MiB. So `run`, which is long and small, has events, and the other tools have JSON.
+
+## Output after the exit
+
+OpenSSH waits until the pipe is closed, so `server &` hangs. Roost has promised that it does not. A longer fixed wait would slow every such command, and still cut a slow filter.
+
+So the agent looks at what is left. A process whose input is a pipe with no writer is about to end. That alone would take `python3 - <<END &` for a filter, but bash
+has a job in the background ignore SIGINT, and not a process substitution. It remains a guess, so the wait is bounded, and a pipe that is still held is reported.
