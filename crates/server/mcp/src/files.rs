@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use http::Method;
 use http::header::CONTENT_TYPE;
-use roost_agent::protocol::filesystem::{Entry, Found, Transfer};
+use roost_agent::protocol::filesystem::{Entry, Found, Transfer, names_directory};
 use roost_agent::protocol::process::Program;
 use roost_agent::protocol::{Code, RpcError, parse};
 use roost_types::Name;
@@ -29,8 +29,8 @@ impl Files<'_> {
 
     /// A file that is there keeps its owner, its group and its mode.
     pub async fn write(&self, path: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
-        let is_directory = matches!(path.rsplit('/').next(), Some("" | "." | ".."));
-        ensure!(!is_directory, "path must name a file, and not a directory");
+        // An older agent would make a file of that name.
+        ensure!(!names_directory(path.as_ref()), "path must name a file, and not a directory");
         let old = self.behind(path).await?;
         let written = self.post(&self.url_of(path)?, "application/octet-stream", bytes).await?;
         let is_kept = parse::<Value>(&written)?[0]["keptOwner"] == true;

@@ -17,7 +17,7 @@ pub mod watch;
 
 use std::ffi::OsStr;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::{fs, io};
 
@@ -27,7 +27,7 @@ use tokio::sync::Semaphore;
 use self::entry::describe;
 use self::links::follow;
 use self::packed::Packed;
-use crate::protocol::filesystem::{At, Entry, Found, Kind, Move, exactly};
+use crate::protocol::filesystem::{At, Entry, Found, Kind, Move, exactly, names_directory};
 use crate::protocol::{Code, Empty, RpcError};
 use crate::spool::Room;
 use crate::tuning::{FEW_NAMES, MAX_FILE_THREADS, MAX_LISTED};
@@ -97,9 +97,22 @@ fn make_directories(user: &User, path: &Path) -> Result<(), RpcError> {
     Ok(())
 }
 
+/// Resolves `path`, unless it is spelt as only a directory can be. A second file that was put "into" it would
+/// replace the first.
+fn place_for_file(user: &User, path: &Path) -> Result<PathBuf, RpcError> {
+    if names_directory(path) {
+        let why = format!("{} must name a file, and not a directory", path.display());
+        return Err(Code::InvalidArgument.because(why));
+    }
+    Ok(user.resolve(path))
+}
+
 pub fn rename(user: &User, Move { source, destination }: Move) -> Result<Found, RpcError> {
-    let (source, destination) = (user.resolve(&source), user.resolve(&destination));
-    source.symlink_metadata().map_err(at(&source))?;
+    let source = user.resolve(&source);
+    let destination = match source.symlink_metadata().map_err(at(&source))?.is_dir() {
+        true => user.resolve(&destination),
+        false => place_for_file(user, destination.as_ref())?,
+    };
     make_directories(user, destination.parent().unwrap_or(&destination))?;
     fs::rename(&source, &destination).map_err(at(&destination))?;
     found(user, &destination)

@@ -17,7 +17,7 @@ use tempfile::TempDir;
 
 use super::staging::Staged;
 use super::transfer::{download, upload};
-use crate::protocol::filesystem::{At, Listing};
+use crate::protocol::filesystem::{At, Listing, Move};
 use crate::protocol::{Code, RpcError};
 use crate::spool::Room;
 use crate::tuning::{MAX_FILE_THREADS, PAGE_BYTES, SMALL_FILE_BYTES, WIDE_PIECE_BYTES};
@@ -400,4 +400,20 @@ async fn a_form_from_javascript_keeps_every_backslash() {
         home.send(None, HeaderMap::from_iter([(CONTENT_TYPE, kind)]), form.into()).await.unwrap();
         assert_eq!(home.names(), [name, "file"]);
     }
+}
+
+#[tokio::test]
+async fn no_file_is_moved_or_uploaded_to_a_path_that_is_spelt_as_a_directory() {
+    let home = Home::new();
+    let rename = |source: &str, destination: &str| {
+        super::rename(&home.user(), Move { source: source.into(), destination: destination.into() })
+    };
+    for path in ["out/", "out/.", "deep/out//"] {
+        assert_eq!(rename("file", path).unwrap_err().code, Code::InvalidArgument);
+        assert_eq!(home.write(path).await.unwrap_err().code, Code::InvalidArgument);
+    }
+    assert_eq!(home.names(), ["file"]);
+    fs::create_dir(home.path("directory")).unwrap();
+    rename("directory/", "out/").unwrap();
+    assert_eq!(home.names(), ["file", "out"]);
 }

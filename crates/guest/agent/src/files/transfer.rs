@@ -20,7 +20,7 @@ use super::entry::{name_of, set_metadata};
 use super::links::follow;
 use super::overwrites::Overwrites;
 use super::staging::{Staged, follow_links};
-use super::{at, form, in_thread_pool, make_directories};
+use super::{at, form, in_thread_pool, make_directories, place_for_file};
 use crate::messages::cannot_keep;
 use crate::protocol::filesystem::Written;
 use crate::protocol::{Code, RpcError};
@@ -152,7 +152,7 @@ pub async fn upload(
     let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let Ok(boundary) = multer::parse_boundary(content_type.unwrap_or_default()) else {
         let path = path.ok_or_else(|| bad("the query has no path"))?;
-        return Ok(vec![upload.save(user.resolve(path), body.map_err(bad)).await?]);
+        return Ok(vec![upload.save(path.into(), body.map_err(bad)).await?]);
     };
     let (mut parts, mut written) = (multer::Multipart::new(body, &boundary), Vec::new());
     while let Some(field) = parts.next_field().await.map_err(bad)? {
@@ -166,8 +166,7 @@ pub async fn upload(
             }
             let path =
                 path.or(name.as_deref().map(Path::new)).ok_or_else(|| bad("a file has no name"))?;
-            let path = user.resolve(path);
-            written.push(upload.clone().save(path, field.map_err(bad)).await?);
+            written.push(upload.clone().save(path.into(), field.map_err(bad)).await?);
         }
     }
     Ok(written)
@@ -319,6 +318,7 @@ pub(super) fn stage(user: &User, path: &Path) -> Result<Staged, RpcError> {
 
 impl Draft {
     fn open(upload: Upload, path: PathBuf) -> Result<Self, RpcError> {
+        let path = place_for_file(&upload.user, &path)?;
         let staged = stage(&upload.user, &path)?;
         let compressed = upload.is_gzip.then(|| staged.another_file());
         let compressed = compressed.transpose().map_err(at(&path))?;

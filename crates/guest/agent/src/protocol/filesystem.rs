@@ -174,6 +174,12 @@ pub struct Listing {
     pub entries: Vec<Entry>,
 }
 
+/// Whether `path` is spelt as only a directory can be, as with a slash at its end.
+pub fn names_directory(path: &Path) -> bool {
+    let last = path.as_os_str().as_encoded_bytes().rsplit(|byte| *byte == b'/').next();
+    matches!(last, Some(b"" | b"." | b".."))
+}
+
 /// The query of `/files`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Transfer {

@@ -9,6 +9,7 @@ mod closed_output;
 mod connection;
 mod forwarding;
 mod hand_over;
+mod hang_up;
 mod input;
 mod output;
 mod session;

@@ -76,13 +76,17 @@ await '[ -s outcome ]'
 same "$(inside 'cat outcome')" error
 
 # The connection breaks under uploads. None of them sees an end, and a job under nohup goes on.
-mkfifo input{1..4}
+mkfifo input{1..7}
 upload() { { echo half >&0; ssh -S shared "${@:2}"; } <>"input$1" >/dev/null 2>&1 & }
 serve 9001 'client.recv(9)'
 upload 1 -W 127.0.0.1:9001 vole.roost
 upload 2 vole.roost 'nohup sleep 777 >/dev/null 2>&1 & cat >new2 && touch installed'
 upload 3 vole.roost 'timeout 999 sh -c "cat >new3 && touch installed"; true'
 upload 4 vole.roost 'nohup sh -c "tee new4 >/dev/null && touch installed"'
+upload 5 vole.roost 'cat | sudo su user -c "cat >new5 && touch installed"'
+upload 6 vole.roost 'cat | nohup sh -c "tee new6 >/dev/null && touch installed"'
+upload 7 vole.roost 'nohup sh -c "(touch new7; until [ -e go ]; do sleep 0.2; done) | wc >/dev/null; touch whole"; true'
+await '[ -s new5 -a -s new6 -a -e new7 ]'
 # Unix sockets are forwarded both ways, to a program that only reads.
 cat >sender.py <<'END'
 import socket
@@ -106,7 +110,8 @@ trap - EXIT
 kill -9 "$(ssh -S shared -O check vole.roost 2>&1 | tr -dc 0-9)"
 await '[ -s outcome ] && ! pgrep -x cat'
 same "$(inside 'cat outcome; pgrep -cfx "sleep 777"; pkill -x tee; test ! -e installed || echo installed')" $'error\n1'
-await '[ -s outcome-unix ]'
+inside 'touch go'
+await '[ -e whole -a -s outcome-unix ]'
 same "$(inside 'cat outcome-unix')" 'error error'
 
 # Only the spare server is left, and it has none of the machine's variables.
