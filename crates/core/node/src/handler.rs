@@ -126,11 +126,7 @@ pub(crate) async fn execute(
             let usage = local.machines.usage(&name, life).filter(|_| local.lease.is_live());
             usage.map(Answer::Usage).ok_or(RouteError::Moved(None))
         }
-        Call::Drain(draining) => {
-            local.machines.set_draining(draining);
-            local.machines.advertise();
-            Ok(Answer::Done)
-        }
+        Call::Drain(draining) => Ok(drain(local, draining)),
         Call::SecretChanged(hash) => {
             local.host.note_secret_change(hash);
             Ok(Answer::Done)
@@ -164,6 +160,12 @@ pub(crate) async fn execute(
         }
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
     }
+}
+
+fn drain(local: &LocalIncarnation, draining: bool) -> Answer {
+    local.machines.set_draining(draining);
+    local.machines.advertise();
+    Answer::Done
 }
 
 fn status(local: &LocalIncarnation, name: &Name) -> Result<Answer, RouteError> {
