@@ -188,7 +188,7 @@ async fn visit(
         done = answered => done,
         () = pass.expired(|| false) => None,
     };
-    let done = done.ok_or(RouteError::Unanswered)?;
+    let done = done.ok_or_else(|| pass.unanswered())?;
     if let Some(pool) = &pool {
         pool.connections.put(&host.env, (), connection, pass.guest().idle_connection_limit());
     }

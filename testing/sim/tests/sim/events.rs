@@ -164,3 +164,25 @@ async fn missing_from_list(host: &Host) -> Vec<HostName> {
     let list = list.await.expect("the host lives").expect("all is well");
     list.unreachable
 }
+
+#[test]
+fn a_checkpoint_that_is_repeated_while_it_is_uploaded_is_told_once() {
+    scenario(hosts(1), async |world| {
+        let (vole, host) = (&populate(world, "vole", 1, 0).await[0], world.hosts().remove(0));
+        let heard = follow(&host, 0);
+        let checkpoint = async |after_ms| {
+            world.pass_ms(after_ms).await;
+            count(world, vole).await.expect("all is well");
+            let call = roost_sim::Call { key: Some("once".into()), ..Ask::Checkpoint.of(vole) };
+            world.call(call).await.expect("all is well");
+        };
+        let outage = world.break_bucket(bucket(None, Symptom::Refused));
+        let mend = async {
+            world.pass_ms(1000).await;
+            drop(outage);
+        };
+        futures::join!(checkpoint(0), checkpoint(300), mend);
+        world.pass_ms(5000).await;
+        assert_eq!(heard.lock().of(vole), [Created, Woke, Checkpointed]);
+    });
+}

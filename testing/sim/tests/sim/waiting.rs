@@ -118,3 +118,19 @@ fn a_waiting_guest_is_ended_for_no_other_paused_one_but_only_when_its_computer_i
         assert!(world.until(seconds(10), || !guest.is_alive()).await);
     });
 }
+
+#[test]
+fn every_answer_that_shows_the_machine_says_that_it_sleeps_while_it_waits() {
+    scenario_times(2, hosts(2), async |world| {
+        let name = connected_machine(world).await;
+        let (node, target) = (world.hosts()[0].node().expect("it has started"), (&name).into());
+        let answers = [
+            node.wake(target).await,
+            node.flush(target).await,
+            node.update(target, Update::default()).await,
+            node.suspend(target).await,
+            node.machine(target).await,
+        ];
+        assert_eq!(answers.map(|it| it.expect("all is well").sleeps_while_waiting), [true; 5]);
+    });
+}

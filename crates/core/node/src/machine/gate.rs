@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::disks::Spaces;
 use super::ownership::{Claim, Ownership};
+use super::suspension::Suspension;
 use crate::admission::{Access, ExpiringPermit};
 use crate::calls::RouteError;
 use crate::tuning::admission::QUIET_AFTER;
@@ -74,6 +75,7 @@ pub(super) struct RequestGate {
     pub opened: Instant,
     /// Locked while the guest is being paused, captured or resumed.
     pub pauses: Arc<tokio::sync::Mutex<()>>,
+    pub suspension: Suspension,
     ownership: Arc<Ownership>,
     spaces: Spaces,
     start: Start,
@@ -138,6 +140,7 @@ impl RequestGate {
             guest,
             opened,
             pauses: Arc::default(),
+            suspension: Suspension::default(),
             ownership,
             spaces,
             start,
@@ -285,6 +288,7 @@ impl RequestGate {
 
     /// Lets requests in again, after a flush, or a sleep or a last sync that was abandoned.
     pub fn reopen(&self) {
+        self.suspension.set(false);
         self.are_answers_held.store(false, SeqCst);
         self.reopened.notify_waiters();
         let mut activity = self.activity.lock();
@@ -380,6 +384,16 @@ impl Permit {
     pub fn attachment<T: Any + Default + Send + Sync>(&self) -> Arc<T> {
         let attachment = self.gate.attachment.get_or_init(|| Arc::new(T::default()));
         attachment.clone().downcast().expect("a guest has one type of attachment")
+    }
+
+    /// What tells whether the request may be tried again, even once this has been dropped.
+    pub fn suspension(&self) -> Suspension {
+        self.gate.suspension.clone()
+    }
+
+    /// The outcome of a request that may have reached the guest, and was cut off.
+    pub fn unanswered(&self) -> RouteError {
+        self.gate.suspension.check_retry(Code::Interrupted).err().unwrap_or(RouteError::Unanswered)
     }
 
     /// The epoch that answers.

@@ -124,6 +124,13 @@ pub(super) enum Next {
     Nothing,
 }
 
+impl SaveFor {
+    /// Whether a client wants the machine asleep.
+    pub fn is_clients_suspend(self) -> bool {
+        matches!(self, Self::Suspend | Self::Pause)
+    }
+}
+
 impl End {
     pub fn of(command: &Command) -> Option<Self> {
         match command {

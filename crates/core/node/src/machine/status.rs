@@ -140,7 +140,12 @@ impl Status {
         (self.phase.is_stopping() || is_suspending).then_some(Transition::Stopping)
     }
 
+    /// An answer that has no `detail` of its own gets the profile, since no row has all of that.
     pub fn report(&self, name: &Name, record: &Record, detail: Detail) -> Report {
+        let detail = match (detail, record.machine()) {
+            (Detail::None, Some(machine)) => Detail::Profile(machine.profile.clone()),
+            (detail, _) => detail,
+        };
         Report {
             row: record.row(&LogName::machine(name)),
             epoch: record.epoch,

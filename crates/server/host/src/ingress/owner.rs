@@ -70,8 +70,10 @@ pub async fn call_guest(
         }
         first_wake = first_wake.or(Some(permit.wake()).filter(|wake| *wake != Wake::None));
         // The guest may have crashed, and then the next permit is for its successor.
+        let suspension = permit.suspension();
         drop(permit);
         env.sleep(pause).await;
+        suspension.check_retry(Code::Unavailable)?;
         pause = MAX_CONNECT_BACKOFF.min(2 * pause);
         permit = node.admit(&request.machine, access).await?;
         wake_time += permit.wake_time();
@@ -244,7 +246,7 @@ async fn send_request(
                 let may_repeat = !is_new && request.is_safe() && body.is_intact();
                 return if may_repeat { Ok(Err(Setback::Crossed)) } else { Err(hung_up()) };
             }
-            Err(Failure::HungUp | Failure::Unanswered) => return Err(RouteError::Unanswered),
+            Err(Failure::HungUp | Failure::Unanswered) => return Err(permit.unanswered()),
             Err(Failure::InvalidResponse(why)) => return Err(interrupted(why)),
         }
     }

@@ -79,15 +79,20 @@ impl Edit {
         self.ends_run() || matches!(self, Self::Reclaim(_))
     }
 
-    /// What the machine's project is told once it is durable.
-    pub(super) fn event(&self) -> Option<EventKind> {
+    /// What the machine's project is told once it is durable. A repeat changes nothing, though its entry
+    /// may save pages.
+    pub(super) fn event(&self, before: &Machine, after: &Machine) -> Option<EventKind> {
+        let is_updated = || before.settings != after.settings || before.profile != after.profile;
         match self {
-            Self::Checkpoint(_) => Some(EventKind::Checkpointed),
-            Self::Timeout(_) | Self::Update(_) | Self::Service(_) => Some(EventKind::Updated),
+            Self::Checkpoint(id) if checkpoint(before, id).is_err() => {
+                Some(EventKind::Checkpointed)
+            }
+            Self::Timeout(_) | Self::Update(_) | Self::Service(_) if is_updated() => {
+                Some(EventKind::Updated)
+            }
             Self::RollBack(Some(_)) => Some(EventKind::Restored),
             Self::RollBack(None) | Self::SetMemoryAside => Some(EventKind::WentBack),
             Self::ForgetMemory => Some(EventKind::Rebooted),
-            Self::Delete => Some(EventKind::Deleted),
             _ => None,
         }
     }
@@ -156,10 +161,7 @@ impl Edit {
             Self::AcceptGoingBack(_) => {}
             Self::None | Self::StayAsleep { .. } | Self::Release | Self::Delete => {}
         }
-        // No row has these, and the answer to an update shows them.
-        let has_more = machine.profile.egress.is_some() || machine.profile.sleep_while_waiting;
-        let shows_more = matches!(self, Self::Update(_)) && has_more;
-        Ok(if shows_more { Detail::Profile(machine.profile.clone()) } else { Detail::None })
+        Ok(Detail::None)
     }
 
     fn went_back_after(&self, before: Option<WentBack>, now_unix_ms: u64) -> Option<WentBack> {

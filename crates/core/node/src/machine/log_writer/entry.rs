@@ -230,13 +230,14 @@ impl WriterTask {
             machine.awaits_first_call &= schedule::is_held(self.machine());
             let epoch = if is_new_epoch { last.epoch.next() } else { last.epoch };
             let bytes = packed.body.iter().map(bytes::Bytes::len).sum();
+            let event = edit.event(self.machine(), &machine);
             let state = State::Machine(machine.into());
             let dropped = self.writer.append(packed.body, epoch, state, class).await?;
             packed.staged.into_iter().for_each(roost_chunks::Staged::committed);
             upload.landed(bytes);
             let last = self.writer.last();
             self.services.host.delete_queue.discard_dropped(dropped, last, &self.tenure);
-            if let Some(kind) = edit.event() {
+            if let Some(kind) = event {
                 self.services.host.events.record(kind, &self.name, last);
             }
             self.publish(last, is_new_epoch);

@@ -19,7 +19,7 @@ use roost_fence::lease::Lease;
 use roost_fence::log::{PackedWriter, Writer};
 use roost_fence::record::{Machine, Record, State};
 use roost_store::Class;
-use roost_types::{Code, Env, Error, Name, Task};
+use roost_types::{Code, Env, Error, EventKind, Name, Task};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -365,8 +365,8 @@ impl WriterTask {
             self.writer.resign(state, Class::Waiting).await.map_err(|_| RouteError::Unanswered)?;
         let report = self.status.get().report(&self.name, &record, Detail::None);
         self.services.host.gossip.publish(report.row.clone());
-        if let (Some(kind), Some(last)) = (edit.event(), last) {
-            self.services.host.events.record(kind, &self.name, &last);
+        if let (Edit::Delete, Some(last)) = (edit, last) {
+            self.services.host.events.record(EventKind::Deleted, &self.name, &last);
         }
         Ok(report)
     }

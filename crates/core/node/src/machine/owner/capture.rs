@@ -83,7 +83,7 @@ impl Owner<'_> {
         let (mut capture, _pause) = captured.inspect_err(|_| save.gate.reopen())?;
         save.gate.close(NETWORK_DELAY).await;
         (capture.is_sleep, capture.drops_timeout) = (true, save.purpose == SaveFor::Pause);
-        capture.is_asked_for = matches!(save.purpose, SaveFor::Suspend | SaveFor::Pause);
+        capture.is_asked_for = save.purpose.is_clients_suspend();
         capture.resume.is_unsynced = save.is_hung;
         // A hung guest must not be left asleep, since its disks may lack some of its files.
         capture.keeps_running |= save.is_hung;
@@ -107,6 +107,7 @@ impl Owner<'_> {
         let (held, gate) = (self.finish_requests(save).await?, save.gate.clone());
         // The guest is left at least as long to pause as its requests had to finish.
         let grace = IDLE_PAUSE_TIMEOUT.min(save.by - self.env.now()) / 2;
+        gate.suspension.set(save.purpose.is_clients_suspend());
         let closing = gate.close(grace.saturating_sub(held));
         self.step(Phase::Saving(save.purpose, SaveStep::ClosingGate), closing).await?;
         // This is asked only now, since the last request may have started a job.
