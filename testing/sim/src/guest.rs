@@ -727,6 +727,10 @@ impl Guest for SimGuest {
     }
 
     /// Its requests need no connection, so none is cut off.
+    fn runs_any_server(&self) -> bool {
+        self.flushes_memory()
+    }
+
     async fn is_busy(&self) -> bool {
         *self.has_job.lock()
     }

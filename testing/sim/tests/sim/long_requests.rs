@@ -275,3 +275,20 @@ fn a_host_that_is_signalled_again_waits_45_s_for_the_bucket_and_no_longer() {
         assert!(world.now() - began >= seconds(55), "it gave up early");
     });
 }
+
+#[test]
+fn a_request_that_is_cut_off_may_be_sent_again_after_a_move_but_not_after_a_suspend() {
+    for is_suspended in [true, false] {
+        scenario_times(2, hosts(2), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let owner = owner_and_others(world, name).0;
+            let permit = enter(&owner, name).await.expect("it runs");
+            match is_suspended {
+                true => drop(world.call(Ask::Suspend.of(name)).await.expect("all is well")),
+                false => drop(vacate(world, &owner, name, false).await),
+            }
+            permit.closed().await;
+            assert_eq!(permit.unanswered() != roost_node::RouteError::Unanswered, is_suspended);
+        });
+    }
+}

@@ -33,6 +33,7 @@ mod placement;
 mod platforms;
 mod project_lives;
 mod projects;
+mod reasons;
 mod refusals;
 mod regressions;
 mod relaying;

@@ -333,6 +333,25 @@ fn a_guest_that_sleeps_while_it_waits_cannot_pass_that_cap_through_its_own_conne
 }
 
 #[test]
+fn a_guest_cannot_pass_that_cap_by_crashing() {
+    scenario_times(2, hosts(1), async |world| {
+        let (host, vole) = (world.hosts().remove(0), name("vole"));
+        make_project(&host, "alpha", Quotas { keep_awake_s: Some(60), ..Quotas::default() }).await;
+        ask_as(world, &host, "alpha", create(1000).of(&vole)).await.unwrap();
+        count(world, &vole).await.expect("all is well");
+        let (_crashes, mut runs) = (world.trouble(roost_sim::Trouble::Guest), 0);
+        while runs < 9 && world.until(seconds(100), || !world.guests().is_empty()).await {
+            let guest = world.guests().remove(0);
+            guest.start_job();
+            world.pass_ms(25_000).await;
+            world.guests().iter().for_each(|it| it.crash());
+            runs += 1;
+        }
+        assert_eq!(runs, 3);
+    });
+}
+
+#[test]
 fn a_dead_hosts_machines_count_once_while_only_some_have_been_taken() {
     scenario_times(4, roost_sim::Setup { slots: 8, ..hosts(2) }, async |world| {
         let all = world.hosts();

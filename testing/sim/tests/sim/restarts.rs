@@ -85,7 +85,7 @@ fn the_first_host_of_a_fleet_to_come_back_leaves_the_others_their_machines() {
     });
 }
 
-async fn promise_to_restart(host: &Host) {
+pub async fn promise_to_restart(host: &Host) {
     let node = host.node().expect("it runs");
     host.process.run(async move { node.promise_to_restart().await }).await;
 }

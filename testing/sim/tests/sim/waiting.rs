@@ -1,6 +1,6 @@
 //! A machine with `sleep_while_waiting`: when it pauses, and what wakes it.
 
-use roost_driver::{Guest, HostMemory};
+use roost_driver::{Guest, HostMemory, LastingConnections};
 use roost_node::MachineState::{self, Asleep, Paused, Running};
 use roost_sim::{Ask, Setup, Symptom, World, name};
 use roost_types::{Name, Settings, Update};
@@ -133,4 +133,54 @@ fn every_answer_that_shows_the_machine_says_that_it_sleeps_while_it_waits() {
         ];
         assert_eq!(answers.map(|it| it.expect("all is well").sleeps_while_waiting), [true; 5]);
     });
+}
+
+/// So many machines whose guests each have a quiet connection, and have had time to be paused.
+async fn waiting_machines(world: &World, count: usize) -> Vec<Name> {
+    let names = populate(world, "m", count, 600_000).await;
+    world.guests().iter().for_each(|it| it.connection.set_open(true));
+    let node = world.hosts()[0].node().expect("it has started");
+    for name in &names {
+        let (idle_timeout_ms, pause, sleep_while_waiting) = (Some(1000), Some(true), Some(true));
+        let update = Update { idle_timeout_ms, pause, sleep_while_waiting, ..Update::default() };
+        node.update(name.into(), update).await.expect("all is well");
+    }
+    world.pass_ms(10_000).await;
+    names
+}
+
+#[test]
+fn the_balancer_is_as_slow_to_move_a_waiting_machine_as_a_running_one() {
+    scenario_times(3, Setup { paused_guests: 100, ..hosts(1) }, async |world| {
+        waiting_machines(world, 16).await;
+        let guests = world.guests();
+        world.add_host();
+        world.pass_ms(50_000).await;
+        assert!(guests.len() == 16 && guests.iter().all(|it| it.is_alive()));
+        assert!(world.until(seconds(60), || !guests.iter().all(|it| it.is_alive())).await);
+    });
+}
+
+#[test]
+fn a_waiting_guest_that_has_no_room_runs_until_there_is_some_or_its_connection_ends() {
+    for finds_room in [true, false] {
+        scenario_times(3, Setup { paused_guests: 1, ..hosts(1) }, async |world| {
+            let mut names = waiting_machines(world, 2).await;
+            world.pass_ms(100_000).await;
+            assert_eq!(world.oracle().counted("thaws"), 1);
+            if state(world, &names[0]).await == Running {
+                names.reverse();
+            }
+            if finds_room {
+                world.call(Ask::Suspend.of(&names[0])).await.expect("all is well");
+            } else {
+                let guest = world.guests().into_iter().find(|it| !it.connection.are_held());
+                let connection = &guest.as_ref().expect("one runs").connection;
+                connection.send();
+                connection.set_open(false);
+            }
+            world.pass_ms(10_000).await;
+            assert_eq!(state(world, &names[1]).await, if finds_room { Paused } else { Asleep });
+        });
+    }
 }

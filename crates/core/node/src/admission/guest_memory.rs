@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_driver::{Guest, HostMemory};
 use roost_types::{Code, Drivers, Env, Result, Settings};
-use tokio_util::sync::CancellationToken;
+use tokio::sync::SetOnce;
 
 use super::WakeHistory;
 use crate::tuning::admission::{
@@ -39,7 +39,8 @@ struct State {
 struct Kept {
     guest: Arc<dyn Guest>,
     history: WakeHistory,
-    crowded_out: CancellationToken,
+    /// Set to its size, once there is no room for that.
+    crowded_out: Arc<SetOnce<u64>>,
 }
 
 /// Whether a paused guest has connections, which would end with it.
@@ -47,12 +48,17 @@ pub(crate) fn holds_connections(guest: &dyn Guest) -> bool {
     guest.lasting_connections().is_some_and(|it| it.are_held())
 }
 
+/// What a paused guest keeps once it has shrunk.
+fn least_bytes(guest: &dyn Guest) -> u64 {
+    guest.frozen_bytes().saturating_sub(guest.spare_bytes())
+}
+
 /// An owner's hold on its paused guest. Dropping it gives the guest's place up.
 pub(crate) struct PausedGuest {
     pub guest: Arc<dyn Guest>,
     memory: GuestMemory,
     key: u64,
-    crowded_out: CancellationToken,
+    crowded_out: Arc<SetOnce<u64>>,
 }
 
 impl GuestMemory {
@@ -65,12 +71,20 @@ impl GuestMemory {
         self.budget_bytes > 0
     }
 
+    /// Whether a guest of so many `bytes` would fit beside the others that hold connections.
+    pub fn can_hold(&self, bytes: u64) -> bool {
+        let state = self.state.lock();
+        let holding =
+            state.paused.values().map(|it| &*it.guest).filter(|it| holds_connections(*it));
+        holding.map(least_bytes).sum::<u64>() + bytes <= self.budget_bytes
+    }
+
     /// Keeps a frozen guest, for as long as it is worth its room. That may be no time at all.
     pub fn keep(&self, guest: Arc<dyn Guest>, history: WakeHistory) -> PausedGuest {
         let mut state = self.state.lock();
         state.last_key += 1;
         let key = state.last_key;
-        let crowded_out = CancellationToken::new();
+        let crowded_out = Arc::new(SetOnce::new());
         state
             .paused
             .insert(key, Kept { guest: guest.clone(), history, crowded_out: crowded_out.clone() });
@@ -136,7 +150,8 @@ impl GuestMemory {
         // A guest loses its connections only if the computer is short. Past the budget it runs again.
         evicted.extend(self.choose(state, &mut total, room, bytes_if(true)));
         for key in self.choose(state, &mut { total }, limit, bytes_if(true)) {
-            state.paused[&key].crowded_out.cancel();
+            let Kept { guest, crowded_out, .. } = &state.paused[&key];
+            let _ = crowded_out.set(least_bytes(&**guest));
         }
         for key in evicted {
             let why = if limit == self.budget_bytes { "budget" } else { "shortage" };
@@ -194,7 +209,12 @@ fn reserve(host: &HostMemory) -> u64 {
 impl PausedGuest {
     /// Completes if it is to be thawed, because it holds connections and there is no room for it.
     pub async fn crowded_out(&self) {
-        self.crowded_out.cancelled().await;
+        self.crowded_out.wait().await;
+    }
+
+    /// The room that it needed, if that has happened.
+    pub fn lacked_bytes(&self) -> Option<u64> {
+        self.crowded_out.get().copied()
     }
 
     /// Puts the guest beyond eviction, so that it can be thawed. False if that is too late.

@@ -116,11 +116,11 @@ impl Balancer {
         // A machine that has made no commit since it came has nothing in the cache to lose. Those
         // that were kept for their requests take turns at the end, or they might fill every round.
         let (mut owned, own) = (local.machines.owned(), local.machines.summary());
-        owned.sort_by_cached_key(|(name, position, is_awake)| {
-            (*is_awake, local.machines.put_off_until(name), position.index)
+        owned.sort_by_cached_key(|(name, position, is_in_use)| {
+            (*is_in_use, local.machines.put_off_until(name), position.index)
         });
         let (mut moves, mut is_fruitless) = (Vec::new(), true);
-        for (name, _, is_awake) in owned {
+        for (name, _, is_in_use) in owned {
             let Some(first) = local.ranking().eligible(&name).next() else { continue };
             let Some(taker) = needy.get_mut(&first.incarnation.id) else { continue };
             let has = f64::from(taker.summary.machines);
@@ -128,7 +128,8 @@ impl Balancer {
             is_fruitless = false;
             let (settings, platform) = local.ranking().describe(&name);
             let fit = |host| Fit::of(settings.memory_mib, platform, host);
-            if fit(&taker.summary) <= fit(&own) && has < share(taker) && (!is_awake || is_starved) {
+            if fit(&taker.summary) <= fit(&own) && has < share(taker) && (!is_in_use || is_starved)
+            {
                 taker.summary.machines += 1;
                 moves.push(Move { name, taker: first, even_if_awake: is_starved });
             }

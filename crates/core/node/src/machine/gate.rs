@@ -214,7 +214,18 @@ impl RequestGate {
     /// Whether no client has had a request or a connection here for so long.
     pub fn is_unwanted_for(&self, time: Duration) -> bool {
         let activity = self.activity.lock();
-        activity.long_lived == 0 && self.ownership.env.now() >= activity.last_wanted + time
+        activity.permits.is_empty() && self.ownership.env.now() >= activity.last_wanted + time
+    }
+
+    /// When a client last had a request or a connection here.
+    pub fn last_wanted(&self) -> Instant {
+        let activity = self.activity.lock();
+        if activity.permits.is_empty() { activity.last_wanted } else { self.ownership.env.now() }
+    }
+
+    /// Takes that time over from the guest whose run this one carries on.
+    pub fn set_last_wanted(&self, at: Instant) {
+        self.activity.lock().last_wanted = at;
     }
 
     /// Says whether the guest may be idle while long-lived requests are inside.

@@ -180,11 +180,11 @@ impl Machines {
     }
 
     /// Each machine that this host owns or has yet to claim again: its name, the position of its last
-    /// commit, and whether it is awake. This grows with the sleepers, so no periodic task calls it.
+    /// commit, and whether it is in use. This grows with the sleepers, so no periodic task calls it.
     pub fn owned(&self) -> Vec<(Name, Position, bool)> {
         let inner = self.inner.lock();
         let active = inner.active().filter_map(|(name, status)| {
-            Some((name.clone(), status.record.as_ref()?.position, status.is_awake()))
+            Some((name.clone(), status.record.as_ref()?.position, status.is_in_use()))
         });
         let dormant =
             inner.dormant.iter().map(|(name, (it, _))| (name.clone(), it.position, false));

@@ -36,23 +36,9 @@ pub(super) fn set(machine: &mut Machine, period_s: u32, now_unix_ms: u64) {
     machine.awaits_first_call = false;
 }
 
-/// An alarm whose stay was cut short, as by a move, is still owed. The margin is for clocks' rates.
-pub(super) fn note_sleep(machine: &mut Machine, name: &Name, now_unix_ms: u64) {
-    if let Some(schedule) = of(machine, name) {
-        let most_of_a_stay_ms = schedule.stay().as_millis() as u64 * 19 / 20;
-        note_kept(machine, schedule, now_unix_ms.saturating_sub(most_of_a_stay_ms));
-    }
-}
-
-/// A client's suspend holds until the next alarm.
-pub(super) fn note_suspend(machine: &mut Machine, name: &Name, now_unix_ms: u64) {
-    if let Some(schedule) = of(machine, name) {
-        note_kept(machine, schedule, now_unix_ms);
-    }
-}
-
-fn note_kept(machine: &mut Machine, schedule: Schedule, until_unix_ms: u64) {
-    if schedule.alarm_after(kept_until(machine)) <= until_unix_ms {
+/// Notes that no alarm up to that date is owed any more.
+pub(super) fn note_kept(machine: &mut Machine, name: &Name, until_unix_ms: u64) {
+    if of(machine, name).is_some_and(|it| it.alarm_after(kept_until(machine)) <= until_unix_ms) {
         machine.on_schedule_unix_ms = until_unix_ms;
     }
 }

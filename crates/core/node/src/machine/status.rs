@@ -32,6 +32,8 @@ pub(super) struct Status {
     pub volume: Weak<Volume>,
     /// Whether a frozen guest is kept. The machine is paused once that guest's state is saved.
     pub is_frozen: bool,
+    /// Whether that guest has connections, which would end with it.
+    pub holds_connections: bool,
     /// Whether a sleep is on its way to the bucket, or was when the bucket refused a commit.
     pub has_unsaved_sleep: bool,
     /// Whether the epoch has ended on this host, and the bucket has yet to hear of that.
@@ -121,6 +123,11 @@ impl Status {
     /// Whether the machine has state that is not in the bucket.
     pub fn is_awake(&self) -> bool {
         self.gate.is_some() || self.has_unsaved_sleep || self.is_epoch_ending
+    }
+
+    /// Whether a move would disturb it: it is awake, or is paused with its connections.
+    pub fn is_in_use(&self) -> bool {
+        self.is_awake() || self.holds_connections
     }
 
     /// Whether the machine is asleep or paused.

@@ -40,6 +40,10 @@ pub const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// then, and if its guest failed to start.
 pub const UNASKED_WAKE_INTERVAL: Duration = Duration::from_secs(1);
 pub const FAILED_WAKE_RETRY_AFTER: Duration = Duration::from_secs(15);
+/// How soon it is woken after its guest has crashed: the first time, and at the latest.
+pub const RESTART_AFTER: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
+/// That pause doubles if the next guest lasts for less than this.
+pub const CRASH_LOOP_WITHIN: Duration = Duration::from_secs(120);
 /// An owner that waits for an alarm reads the bucket's clock this often, since its own may drift.
 pub const ALARM_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// For how long wakes are refused after a guest has ended on a damaged pack. Only another guest can

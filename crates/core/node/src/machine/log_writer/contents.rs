@@ -40,6 +40,8 @@ pub struct Capture {
     pub is_sleep: bool,
     /// Whether it is a sleep that only the host wanted, of a guest that has to stay awake.
     pub keeps_running: bool,
+    /// For a sleep, the date up to which alarms have had all their time. A later one is still owed.
+    pub kept_alarms_unix_ms: u64,
     /// Whether the timeout goes in the same entry. A machine that is shown as paused must not be
     /// destroyed, and one that keeps running must not sleep at a timeout that came before its run.
     pub drops_timeout: bool,
@@ -70,6 +72,7 @@ impl Capture {
             is_first,
             is_sleep: false,
             keeps_running: false,
+            kept_alarms_unix_ms: 0,
             drops_timeout: false,
             is_asked_for: false,
         })

@@ -31,6 +31,8 @@ pub enum Edit {
     KeepRunning {
         drops_timeout: bool,
     },
+    /// Take that back.
+    Unmark,
     /// Let the machine sleep until it is asked for.
     StayAsleep {
         drops_timeout: bool,
@@ -110,11 +112,15 @@ impl Edit {
         writer: &Writer,
         now_unix_ms: u64,
     ) -> Result<Detail, Error> {
-        if self.ends_run() || matches!(self, Self::StayAsleep { .. }) {
+        // A machine that goes back unasked has lost its guest, and not its reason to run.
+        if matches!(
+            self,
+            Self::StayAsleep { .. } | Self::Unmark | Self::RollBack(Some(_)) | Self::ForgetMemory
+        ) {
             machine.keeps_running = false;
         }
         if matches!(self, Self::StayAsleep { .. }) {
-            schedule::note_suspend(machine, &writer.log().name().name, now_unix_ms);
+            schedule::note_kept(machine, &writer.log().name().name, now_unix_ms);
         }
         machine.went_back = self.went_back_after(machine.went_back, now_unix_ms);
         match self {
@@ -158,7 +164,7 @@ impl Edit {
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
             Self::SetMemoryAside => set_aside::memory(machine, writer.last().epoch, now_unix_ms),
             Self::Reclaim(owner) => machine.owner = Some(owner.clone()),
-            Self::AcceptGoingBack(_) => {}
+            Self::AcceptGoingBack(_) | Self::Unmark => {}
             Self::None | Self::StayAsleep { .. } | Self::Release | Self::Delete => {}
         }
         Ok(Detail::None)

@@ -146,8 +146,7 @@ impl WriterTask {
         }
         if capture.is_sleep {
             entry.machine.keeps_running = capture.keeps_running;
-            let now_unix_ms = self.services.host.parts.bucket.unix_time_ms();
-            schedule::note_sleep(&mut entry.machine, &self.writer.log().name().name, now_unix_ms);
+            schedule::note_kept(&mut entry.machine, &self.name, capture.kept_alarms_unix_ms);
             if capture.drops_timeout {
                 Arc::make_mut(&mut entry.machine.profile).timeout_unix_ms = None;
             }

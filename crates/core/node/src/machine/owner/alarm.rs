@@ -20,8 +20,15 @@ pub(super) struct Alarms {
     has_begun: bool,
     /// When to try again, after a wake has failed.
     retry_at: Instant,
-    /// The guest is not idle before this.
-    pub stay_until: Instant,
+    /// When the last one rang, and its stay.
+    last: Option<(Instant, Duration)>,
+}
+
+impl Alarms {
+    /// Until when the last one keeps a guest with this `idle_timeout` awake.
+    pub fn awake_until(&self, idle_timeout: Duration) -> Option<Instant> {
+        self.last.map(|(rang_at, stay)| rang_at + stay.max(idle_timeout))
+    }
 }
 
 impl Owner<'_> {
@@ -64,12 +71,19 @@ impl Owner<'_> {
         let may_wake = self.context.lease.is_live() && self.check_may_wake().is_ok();
         if may_wake && let Ok(gate) = self.wake(WakeFor::Client).await {
             self.alarms.handled_unix_ms = self.date_unix_ms();
-            self.alarms.stay_until = self.env.now() + schedule.stay();
+            self.alarms.last = Some((self.env.now(), schedule.stay()));
             gate.touch();
             metrics::counter!("roost_alarms_total").increment(1);
         } else {
             self.alarms.retry_at = self.next_try_to_wake();
         }
+    }
+
+    /// The date up to which a sleep would now leave no alarm owed. One that it cuts short rings again on the
+    /// next owner, which then has the same reason to keep the machine running.
+    pub(super) fn kept_alarms_unix_ms(&self) -> u64 {
+        let until = self.alarms.awake_until(self.idle_timeout().unwrap_or_default());
+        if until > Some(self.env.now()) { 0 } else { self.alarms.handled_unix_ms }
     }
 
     /// Forgets the alarms that have come so far, because a client wants the machine asleep.

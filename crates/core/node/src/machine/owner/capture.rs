@@ -13,6 +13,7 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Instant};
 use tokio::sync::OwnedMutexGuard;
 
+use super::reasons::Found;
 use super::roll_back::Loss;
 use super::{Guest, Owner, Step};
 use crate::calls::{Command, Report, RouteError};
@@ -65,14 +66,13 @@ impl Owner<'_> {
         Some(Save { gate, purpose, by, sync_began: Instant::default(), is_hung: false })
     }
 
-    /// Ends the guest, if there is one and it pauses `by` then, and queues its state. Returns
-    /// whether it was too hung to sync, which a client's suspend never allows.
-    pub(super) async fn sleep(&mut self, why: SaveFor, by: Instant) -> Result<bool, Uncaptured> {
+    /// Ends the guest, if there is one and it pauses `by` then, and queues its state.
+    pub(super) async fn sleep(&mut self, why: SaveFor, by: Instant) -> Result<(), Uncaptured> {
         self.drop_paused_guest().await;
-        let Some(mut save) = self.new_save(why, by) else { return Ok(false) };
+        let Some(mut save) = self.new_save(why, by) else { return Ok(()) };
         self.make_room(&mut save).await?;
         self.sync(&mut save, SaveStep::Syncing).await?;
-        self.stop_running(&mut save).await.map(|()| save.is_hung)
+        self.stop_running(&mut save).await
     }
 
     /// Captures a running guest that has synced, and queues its state. The guest then ends, unless it
@@ -85,8 +85,7 @@ impl Owner<'_> {
         (capture.is_sleep, capture.drops_timeout) = (true, save.purpose == SaveFor::Pause);
         capture.is_asked_for = save.purpose.is_clients_suspend();
         capture.resume.is_unsynced = save.is_hung;
-        // A hung guest must not be left asleep, since its disks may lack some of its files.
-        capture.keeps_running |= save.is_hung;
+        capture.kept_alarms_unix_ms = self.kept_alarms_unix_ms();
         capture.drops_timeout |= capture.keeps_running && self.timer.is_unset();
         self.wake_at = capture.keeps_running.then(|| self.env.now());
         self.history.note_sleep(self.env.now());
@@ -112,7 +111,10 @@ impl Owner<'_> {
         self.step(Phase::Saving(save.purpose, SaveStep::ClosingGate), closing).await?;
         // This is asked only now, since the last request may have started a job.
         let is_hosts_wish = matches!(save.purpose, SaveFor::Move | SaveFor::Departure);
-        let must_run = is_hosts_wish && !save.is_hung && self.must_stay_awake(&gate).await;
+        let must_ask =
+            is_hosts_wish && !save.is_hung && self.reason_to_run(Found::Nothing).is_none();
+        let found = if must_ask { Found::by_asking(&gate).await } else { Found::Nothing };
+        let reason = self.reason_to_run(found);
         // Only a resume undoes a hang-up, and only the holder of the pause makes one.
         let pause = self.begin_pause(save).await?;
         let held = self.connections_to_hold(&gate).filter(|_| save.purpose == SaveFor::Idleness);
@@ -133,7 +135,13 @@ impl Owner<'_> {
             return Err(after_hang_up(why));
         }
         let (mut capture, pause) = self.capture(save, pause).await.map_err(after_hang_up)?;
-        capture.keeps_running = must_run || is_holding == Some(true);
+        // The second sync too may have found it hung.
+        let reason = if save.is_hung {
+            self.reason_to_run(Found::Hung)
+        } else {
+            reason.filter(|_| is_hosts_wish)
+        };
+        capture.keeps_running = reason.is_some() || is_holding == Some(true);
         Ok((capture, pause))
     }
 

@@ -6,6 +6,7 @@ use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Code, Instant, LogName};
 
 use super::capture::Uncaptured;
+use super::reasons::Found;
 use super::roll_back::Loss;
 use super::{Guest, Owner, Step, machine_of};
 use crate::calls::{Command, Detail, Force, ForkCleanup, Priority, Report, RouteError, Timeout};
@@ -65,8 +66,8 @@ impl Owner<'_> {
             Command::Suspend | Command::Pause => {
                 match self.sleep(suspend_for(&command, call), by).await {
                     // No client wanted that, and the host may yet keep the machine.
-                    Ok(_) if call.is_none() => Edit::None,
-                    Ok(_) => self.stay_asleep(matches!(command, Command::Pause)),
+                    Ok(()) if call.is_none() => Edit::None,
+                    Ok(()) => self.stay_asleep(matches!(command, Command::Pause)),
                     Err(why) => return self.fail_to_save(why, reply).await,
                 }
             }
@@ -101,7 +102,11 @@ impl Owner<'_> {
         Continue(())
     }
 
-    fn edit_for(&self, update: Box<roost_types::Update>) -> Edit {
+    fn edit_for(&mut self, update: Box<roost_types::Update>) -> Edit {
+        // The mark goes first, so that a crash after the answer finds it.
+        if update.idle_timeout_ms == Some(0) {
+            self.mark();
+        }
         let has_guest = !matches!(self.guest, super::Guest::Gone(None));
         let guest_mib = if has_guest { self.spaces.shape.memory_mib } else { 0 };
         Edit::Update(log_writer::Updating { update, guest_mib }.into())
@@ -159,8 +164,10 @@ impl Owner<'_> {
             return refuse(Code::Overloaded, format!("machine {name} has too much to commit"));
         }
         match command {
-            Command::Release { even_if_awake: false } if self.report().is_awake => {
-                refuse(Code::Unavailable, format!("machine {name} is awake"))
+            Command::Release { even_if_awake: false }
+                if !self.status().is_asleep() || self.status().is_in_use() =>
+            {
+                refuse(Code::Unavailable, format!("machine {name} is in use"))
             }
             Command::Restore { id } if !envelope.is_checked && self.keeps_checkpoint(id) => {
                 Err(UNCHECKED)
@@ -270,14 +277,12 @@ impl Owner<'_> {
     }
 
     pub(super) async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
-        let mut stays_awake = self.gate().is_some() && self.settings().idle_timeout().is_none();
         match self.sleep(SaveFor::Move, by).await {
-            // It must not be left asleep, since its disks may lack some of its files.
-            Ok(is_hung) => stays_awake |= is_hung,
+            Ok(()) => {}
             Err(Uncaptured::Refused(refusal)) => return answer(reply, Err(refusal)),
             Err(Uncaptured::Crashed) => self.recover(Loss::Crashed).await?,
         }
-        stays_awake |= self.wake_at.is_some();
+        let stays_awake = self.reason_to_run(Found::Nothing).is_some();
         let detail = if stays_awake { Detail::WakeIt } else { Detail::None };
         // Answers that the guest has already given get out while its state is uploaded.
         self.settle();

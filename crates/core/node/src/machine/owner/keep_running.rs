@@ -1,21 +1,23 @@
-//! Keeping a machine running, although its host moves it, exits, resigns or crashes.
+//! Keeping a machine running, although its guest crashes, or its host moves it, exits, resigns or crashes.
 //!
 //! The machine's record has a mark for this, and whichever host owns it next wakes it unasked. That
 //! may be the same host. A host that saves such a guest sets the mark in the same entry. One that
 //! crashes cannot, so the mark is also written ahead, once in each run of a guest that has to stay
-//! awake. It stays until the machine next sleeps or goes back. A call that wakes the machine or
-//! gives it a timeout is answered after the mark. A request that wakes it is not, since a warm wake
-//! must not wait for the bucket.
+//! awake. It stays until the machine next sleeps, or is rebooted or restored. Whoever wakes the machine
+//! or gives it a timeout is answered after the mark. Only a request that wakes a probe is not, since a
+//! probe does nothing between requests.
 //!
 //! The entry that sets the mark also removes a timeout that came before the run. So the timeout of
 //! a marked machine is always that of the run which the next owner carries on.
 
 use std::ops::ControlFlow::Continue;
+use std::time::Duration;
 
 use roost_types::Instant;
 use tokio::sync::oneshot;
 
 use super::execute::answer;
+use super::reasons::Found;
 use super::{Guest, Owner, Run, Step, machine_of};
 use crate::calls::Report;
 use crate::machine::gate::RequestGate;
@@ -23,22 +25,43 @@ use crate::machine::log_writer::{Contents, Edit, Reply};
 use crate::machine::phase::WakeFor;
 use crate::machine::sealed::is_sealed;
 use crate::tuning::machine::{
-    ASK_BUSY_TIMEOUT, FAILED_WAKE_RETRY_AFTER, MARK_AT_LATEST_AFTER, MARK_TIMEOUT,
-    MARK_WHEN_QUIET_FOR, UNASKED_WAKE_INTERVAL,
+    ASK_BUSY_TIMEOUT, CRASH_LOOP_WITHIN, FAILED_WAKE_RETRY_AFTER, MARK_AT_LATEST_AFTER,
+    MARK_TIMEOUT, MARK_WHEN_QUIET_FOR, RESTART_AFTER, UNASKED_WAKE_INTERVAL,
 };
 
+/// The last loss of a guest on this owner.
+pub(super) struct Crash {
+    at: Instant,
+    /// How long after it the machine is woken. This doubles while crashes follow each other.
+    pause: Duration,
+    /// When a client last used that guest, until the next one starts. A guest must not get past its
+    /// project's cap by crashing.
+    pub last_wanted: Option<Instant>,
+}
+
 impl Owner<'_> {
-    /// Whether the running guest would stay awake, or wake by itself, however long nobody called it.
-    pub(super) async fn must_stay_awake(&self, gate: &RequestGate) -> bool {
-        self.is_never_idle()
-            || self.connections_to_hold(gate).is_some()
-            || gate.guest.is_busy().await
+    /// Notes that the guest is lost, and says whether the machine must run again. The guest can no longer
+    /// be asked for a job, so the mark answers for it.
+    pub(super) fn note_crash(&mut self) -> bool {
+        let at = self.env.now();
+        let recent = self.last_crash.take().filter(|it| at < it.at + it.pause + CRASH_LOOP_WITHIN);
+        let pause = recent.map_or(RESTART_AFTER.start, |it| RESTART_AFTER.end.min(2 * it.pause));
+        let last_wanted = self.gate().map(|gate| gate.last_wanted());
+        self.last_crash = Some(Box::new(Crash { at, pause, last_wanted }));
+        let is_marked = machine_of(&self.record()).keeps_running
+            || matches!(self.guest, Guest::Running(Run { is_marked: true, .. }));
+        self.reason_to_run(if is_marked { Found::Busy } else { Found::Nothing }).is_some()
     }
 
-    /// Whether the machine's settings or its timeout keep it awake just now.
-    pub(super) fn is_never_idle(&self) -> bool {
-        let (usual, now) = (self.settings().idle_timeout(), self.env.now());
-        self.timer.idle_timeout(usual, now).is_none()
+    /// Acts on that answer, once the machine has gone back to saved state.
+    pub(super) fn carry_on_after_crash(&mut self, must_run: bool) {
+        self.wake_at = self.last_crash.as_ref().filter(|_| must_run).map(|it| it.at + it.pause);
+        if must_run != machine_of(&self.record()).keeps_running {
+            self.timer.begin_run(self.env.now());
+            let drops_timeout = self.timer.is_unset();
+            let edit = if must_run { Edit::KeepRunning { drops_timeout } } else { Edit::Unmark };
+            self.log_writer.submit(Contents::None, edit, None);
+        }
     }
 
     /// The running guest's gate, unless this run has been marked.
@@ -71,11 +94,10 @@ impl Owner<'_> {
         if now >= due { self.mark() } else { self.run().tick_by(due) }
     }
 
-    /// Marks a guest that has just booted and is never idle, before its caller is told that it runs.
-    /// A boot does not depend on the bucket, so this gives up waiting soon.
-    pub(super) async fn mark_boot(&mut self) {
-        let Some(opened) = self.unmarked_gate().map(|gate| gate.opened) else { return };
-        if self.timer.idle_timeout(self.settings().idle_timeout(), opened).is_none() {
+    /// Marks a guest that has just begun to run and is never idle, before its caller is told that it runs.
+    /// A wake does not depend on the bucket, so this gives up waiting soon.
+    pub(super) async fn mark_before_answering(&mut self) {
+        if self.unmarked_gate().is_some() && self.is_never_idle() {
             self.mark();
             let marked = self.log_writer.commit(Edit::None);
             let _ = self.env.timeout(MARK_TIMEOUT, marked).await;
@@ -106,7 +128,8 @@ impl Owner<'_> {
     /// otherwise go back to memory that has the job, and leave it asleep.
     pub(super) async fn mark_if_busy(&mut self) {
         let Some(gate) = self.unmarked_gate() else { return };
-        if self.env.timeout(ASK_BUSY_TIMEOUT, gate.guest.is_busy()).await == Ok(true) {
+        let found = self.env.timeout(ASK_BUSY_TIMEOUT, Found::by_asking(gate)).await;
+        if found == Ok(Found::Busy) && self.reason_to_run(Found::Busy).is_some() {
             self.mark();
         }
     }

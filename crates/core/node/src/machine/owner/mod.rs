@@ -20,6 +20,7 @@ mod last_sync;
 mod make_room;
 mod offer;
 mod pause;
+mod reasons;
 mod reclaim;
 mod roll_back;
 mod sync;
@@ -95,6 +96,8 @@ pub(super) struct Owner<'a> {
     guest: Guest,
     /// When to wake a machine that is to keep running, if it has no running guest.
     wake_at: Option<Instant>,
+    /// This is boxed to keep a sleeping machine's task small.
+    last_crash: Option<Box<keep_running::Crash>>,
     alarms: Alarms,
     history: WakeHistory,
     /// When the guest was last saved because the lease was at risk.
@@ -124,6 +127,8 @@ struct Run {
     flushes: FlushSchedule,
     /// What it had done by the last tick, if it sleeps while it waits.
     work: Option<Box<waiting::Work>>,
+    /// Set if it was thawed only because its host had no room to keep it paused.
+    crowded_out: Option<Box<waiting::CrowdedOut>>,
     /// See [`Owner::sync_backlogs`].
     _backlog_syncs: Option<Task>,
 }
@@ -178,6 +183,7 @@ impl<'a> Owner<'a> {
             offer: None,
             timeout_dropped_at: None,
             volume_task: None,
+            last_crash: None,
             alarms: Alarms::default(),
             history: WakeHistory::default(),
             saved_ahead_at: Instant::default(),
@@ -357,6 +363,7 @@ fn transition(context: &ActorContext, next: Phase, guest: &Guest) {
         }
         status.suspended_in.take_if(|_| next == Phase::Running);
         (status.phase, status.gate, status.is_frozen) = (next, gate.cloned(), is_frozen);
+        status.holds_connections = matches!(guest, Guest::Paused { holding: Some(_), .. });
         was_running
     });
     if was_running != gate.is_some() {

@@ -67,11 +67,16 @@ impl Owner<'_> {
         }
         let console = &self.context.status.console;
         console.note(format_args!("the guest was lost ({why}); going back to saved state"));
+        let must_run = self.note_crash();
         let has_recovered = keeps_disk && self.keep_disk_and(Edit::RollBack(None)).await.is_ok()
             || self.roll_back(Contents::None, Edit::RollBack(None)).await.is_ok();
         let until = self.env.now() + DAMAGE_RETRY_AFTER;
         self.damage = damage.map(|error| Box::new(Damage { error, is_in_memory, until }));
-        if has_recovered { Continue(()) } else { Break(()) }
+        if !has_recovered {
+            return Break(());
+        }
+        self.carry_on_after_crash(must_run);
+        Continue(())
     }
 
     /// Begins a new epoch with every write that the guest has made to its root disk. If there are
@@ -95,8 +100,9 @@ impl Owner<'_> {
         self.settle();
         let report = report?;
         self.log_writer.clear_failures();
-        (self.has_unstarted_writes, self.wake_at, self.damage) = (false, None, None);
+        (self.has_unstarted_writes, self.damage) = (false, None);
         let record = self.record();
+        self.wake_at = machine_of(&record).keeps_running.then(|| self.env.now());
         let saved = &machine_of(&record).saved;
         let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());
         self.spaces = Spaces {

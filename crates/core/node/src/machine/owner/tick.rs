@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use roost_types::{Drivers, Instant};
 
-use super::{Guest, Owner, Run, Step, machine_of};
+use super::reasons::{Found, Reason};
+use super::{Guest, Owner, Step, machine_of};
 use crate::admission::ExpiringPermit;
 use crate::machine::gate::RequestGate;
 use crate::machine::phase::{SaveFor, SaveStep};
-use crate::machine::table::Machines;
 use crate::tuning::admission::SLEEP_PERMIT_TIME;
 use crate::tuning::machine::{
     BUSY_GUEST_INTERVAL, IDLE_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
@@ -19,40 +19,54 @@ impl Owner<'_> {
     /// Puts a running machine to sleep if it is idle, and flushes it if that is due.
     pub(super) async fn tick(&mut self, was_uploading: bool) -> Step {
         self.note_work();
-        let machines = &self.context.machines;
-        let (idle_timeout, needs) = (self.settings().idle_timeout(), self.settings().needs());
-        let Guest::Running(Run { gate, tick_at, .. }) = &mut self.guest else {
-            return Continue(());
+        let (Some(gate), now) = (self.gate().cloned(), self.env.now()) else { return Continue(()) };
+        self.run().tick_at = self.timer.next_tick(now, MAX_TICK_INTERVAL);
+        match self.admit_sleep(&gate).await {
+            Ok((timeout, _permit)) => self.sleep_for_idleness(timeout).await?,
+            Err(Wakeful::Until(at) | Wakeful::For(Reason::Alarm { until: at })) => {
+                self.run().tick_by(at.max(now + MIN_TICK_INTERVAL));
+            }
+            Err(Wakeful::For(Reason::NeverIdle)) => self.mark_if_due(),
+            Err(Wakeful::For(_)) => {
+                let next = self.env.now() + BUSY_GUEST_INTERVAL;
+                self.run().tick_by(next);
+                self.mark();
+            }
+        }
+        drop(gate);
+        self.flush_if_due(was_uploading).await
+    }
+
+    /// Lets a guest sleep, and gives the timeout for which it has been idle, or else says why it may not. A
+    /// microVM's capture costs more than its thaw, so it first waits for a permit, and answers requests meanwhile.
+    async fn admit_sleep(
+        &self,
+        gate: &RequestGate,
+    ) -> Result<(Duration, Option<ExpiringPermit>), Wakeful> {
+        let (env, needs, mut permit) = (&self.env, self.settings().needs(), None);
+        let check_reasons = |found| match self.reason_to_run(found) {
+            Some(reason) if reason.prevents_idle_sleep() => Err(Wakeful::For(reason)),
+            _ => Ok(()),
         };
-        let now = machines.env.now();
-        *tick_at = self.timer.next_tick(now, MAX_TICK_INTERVAL);
+        check_reasons(Found::Nothing)?;
         // A guest that is waiting for its volume cannot pause, and requests that do not need the
         // bucket would wait while it tried.
         let can_sleep = self.context.lease.is_live()
-            && self.context.status.commits.admits_idle_sleep(now)
+            && self.context.status.commits.admits_idle_sleep(env.now())
             && !self.spaces.is_volume_stalled();
-        let project = self.ownership.profile.project.as_ref();
-        let cap = || machines.awake_caps.get(&machines.env, &machines.fence, project?);
-        match self.timer.idle_timeout(idle_timeout, now) {
-            Some(_) if now < self.alarms.stay_until => {
-                *tick_at = self.alarms.stay_until.min(*tick_at)
-            }
-            Some(timeout) if can_sleep => {
-                match admit_sleep(machines, gate, timeout, needs, cap).await {
-                    Ok(_permit) => self.sleep_for_idleness(timeout).await?,
-                    Err(Wakeful::Until(idle_at)) => {
-                        *tick_at = idle_at.clamp(now + MIN_TICK_INTERVAL, *tick_at);
-                    }
-                    Err(Wakeful::Busy) => {
-                        *tick_at = (machines.env.now() + BUSY_GUEST_INTERVAL).min(*tick_at);
-                        self.mark();
-                    }
-                }
-            }
-            Some(_) => *tick_at = now + MAX_TICK_INTERVAL / 16,
-            None => self.mark_if_due(),
+        let timeout =
+            self.idle_timeout().filter(|_| can_sleep).ok_or(env.now() + MAX_TICK_INTERVAL / 16)?;
+        if needs != Drivers::NONE {
+            gate.check_idle(timeout)?;
+            let waiting = self.context.machines.wake_queue.wait(env, needs);
+            let waited = env.timeout(SLEEP_PERMIT_TIME, waiting).await;
+            permit =
+                Some(waited.ok().flatten().ok_or(env.now())?.expiring_after(SLEEP_PERMIT_TIME));
         }
-        self.flush_if_due(was_uploading).await
+        gate.check_idle(timeout)?;
+        check_reasons(Found::by_asking(gate).await)?;
+        gate.check_idle(timeout)?;
+        Ok((timeout, permit))
     }
 
     /// Acts on a new `pause`, idle timeout or service. The rest is read where it is used.
@@ -97,36 +111,11 @@ impl Owner<'_> {
 enum Wakeful {
     /// It may then.
     Until(Instant),
-    /// A job keeps it awake.
-    Busy,
+    For(Reason),
 }
 
 impl From<Instant> for Wakeful {
     fn from(idle_at: Instant) -> Self {
         Self::Until(idle_at)
     }
-}
-
-/// Lets a guest that has been idle for `timeout` sleep, or else says why it may not. A microVM's
-/// capture costs more than its thaw, so it first waits for a permit, and answers requests meanwhile.
-async fn admit_sleep(
-    machines: &Machines,
-    gate: &RequestGate,
-    timeout: Duration,
-    needs: Drivers,
-    awake_cap: impl FnOnce() -> Option<Duration>,
-) -> Result<Option<ExpiringPermit>, Wakeful> {
-    let (env, mut permit) = (&machines.env, None);
-    if needs != Drivers::NONE {
-        gate.check_idle(timeout)?;
-        let waited = env.timeout(SLEEP_PERMIT_TIME, machines.wake_queue.wait(env, needs)).await;
-        permit = Some(waited.ok().flatten().ok_or(env.now())?.expiring_after(SLEEP_PERMIT_TIME));
-    }
-    gate.check_idle(timeout)?;
-    let is_within = |cap| gate.check_idle(cap).is_err() && !gate.is_unwanted_for(cap);
-    if gate.guest.is_busy().await && awake_cap().is_none_or(is_within) {
-        return Err(Wakeful::Busy);
-    }
-    gate.check_idle(timeout)?;
-    Ok(permit)
 }

@@ -35,6 +35,21 @@ impl Work {
     }
 }
 
+/// A paused guest that had to be thawed for want of room.
+pub(super) struct CrowdedOut {
+    /// The least that it keeps while it is frozen.
+    bytes: u64,
+    traffic: u64,
+}
+
+impl CrowdedOut {
+    pub fn of(guest: &Guest) -> Option<Box<Self>> {
+        let Guest::Paused { paused, .. } = guest else { return None };
+        let bytes = paused.lacked_bytes()?;
+        Some(Box::new(Self { bytes, traffic: paused.guest.lasting_connections()?.traffic() }))
+    }
+}
+
 impl Owner<'_> {
     /// The connections that an idle pause would hold, if it would hold any that there are.
     pub(super) fn connections_to_hold<'a>(
@@ -45,10 +60,15 @@ impl Owner<'_> {
         gate.guest.lasting_connections().filter(|_| waits && !self.is_past_awake_cap(gate))
     }
 
-    fn is_past_awake_cap(&self, gate: &RequestGate) -> bool {
-        let (machines, project) = (&self.context.machines, self.ownership.profile.project.as_ref());
-        let cap = project.and_then(|it| machines.awake_caps.get(&self.env, &machines.fence, it));
-        cap.is_some_and(|cap| gate.is_unwanted_for(cap))
+    /// Whether another pause would only be crowded out again. After any traffic it is tried anyway, since
+    /// the connections may have ended.
+    pub(super) fn lacks_room(
+        &self,
+        last: &CrowdedOut,
+        connections: &dyn LastingConnections,
+    ) -> bool {
+        connections.traffic() == last.traffic
+            && !self.context.machines.guest_memory.can_hold(last.bytes)
     }
 
     /// Restarts the idle timeout if the guest has done more than wait since the last tick. No request

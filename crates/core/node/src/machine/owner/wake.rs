@@ -12,6 +12,7 @@ use roost_types::{Code, Drivers, Error, Instant};
 
 use super::flush_schedule::FlushSchedule;
 use super::roll_back::Loss;
+use super::waiting::CrowdedOut;
 use super::{Guest, Owner, Run};
 use crate::admission::{Access, ExpiringPermit, WakeQueue, until_start_is_idle};
 use crate::calls::RouteError;
@@ -44,7 +45,12 @@ impl Owner<'_> {
         if !access.wakes && self.gate().is_none() {
             return Err(RouteError::Failed(Code::Unavailable.because("the machine is asleep")));
         }
+        let is_woken = self.gate().is_none();
         let gate = self.wake(WakeFor::Client).await?;
+        // A probe loses no work by a late mark, so its wake does not wait for one.
+        if is_woken && gate.guest.runs_any_server() {
+            self.mark_before_answering().await;
+        }
         let waited = (arrived <= gate.opened).then(|| gate.opened - arrived);
         // A host that has shut down closes the gate, perhaps before it has stopped this task.
         gate.enter(access, waited).unwrap_or(Err(RouteError::Moved(None)))
@@ -145,7 +151,7 @@ impl Owner<'_> {
             Err(unresumed) => return Box::pin(self.boot_instead(unresumed, why)).await,
         };
         if resume.is_none() {
-            self.mark_boot().await;
+            self.mark_before_answering().await;
         }
         Ok(gate)
     }
@@ -212,6 +218,8 @@ impl Owner<'_> {
         if why != WakeFor::CarryingOn {
             self.timer.begin_run(gate.opened);
         }
+        let last_wanted = self.last_crash.as_mut().and_then(|it| it.last_wanted.take());
+        last_wanted.filter(|_| why == WakeFor::CarryingOn).inspect(|&at| gate.set_last_wanted(at));
         let first_tick =
             self.settings().idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
         let (tick_at, has_new_memory) =
@@ -225,6 +233,7 @@ impl Owner<'_> {
             is_marked: false,
             flushes,
             work: None,
+            crowded_out: CrowdedOut::of(&self.guest),
             _backlog_syncs: self.sync_backlogs(&gate),
         });
         self.settle();
