@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use roost_store::{Class, ETag, StoreError};
-use roost_types::{EventKind, Name};
+use roost_types::{EventKind, IncarnationId, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::record::RequestId;
@@ -34,6 +34,25 @@ pub struct Webhook {
     pub since_unix_ms: u64,
     /// What its maker has chosen.
     pub settings: WebhookSettings,
+    /// How many of its events are known never to have been taken.
+    #[serde(default)]
+    pub given_up: u64,
+    /// What the processes that have lately had trouble with it say, by the first incarnation of each.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tallies: BTreeMap<IncarnationId, Tally>,
+}
+
+/// How many events one process has not delivered to one webhook. This outlasts a crash of that process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Its incarnation when it said so.
+    pub holder: IncarnationId,
+    /// When that was.
+    pub unix_ms: u64,
+    /// Those that only it has, and is still trying.
+    pub waiting: u64,
+    /// Those that it has added to [`Webhook::given_up`], so that a repeated write adds none twice.
+    pub given_up: u64,
 }
 
 /// What can be chosen for a webhook.

@@ -17,14 +17,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_fence::Fence;
 use roost_fence::tuning::KNOCK_TIMEOUT;
 use roost_gossip::Gossip;
-use roost_store::Class;
+use roost_store::{Bucket, Class};
 use roost_types::{Env, Incarnation, IncarnationId, Instant, Network};
+use serde::{Deserialize, Serialize};
 
 use crate::host::Parts;
 use crate::tuning::events::KEPT_FOR;
@@ -49,6 +51,7 @@ pub(crate) struct Absences {
     network: Arc<dyn Network>,
     gossip: Gossip,
     fence: Fence,
+    bucket: Bucket,
     /// These outlast gossip's members, since a host keeps its events for longer.
     known: Mutex<BTreeMap<IncarnationId, Absence>>,
 }
@@ -56,17 +59,27 @@ pub(crate) struct Absences {
 struct Absence {
     holder: Incarnation,
     since: Instant,
+    /// When its lease was first heard to have ended, which may have been by a peer.
+    unix_ms: u64,
     has_exited: bool,
     /// Whether an incarnation with a lease has been seen at its address since.
     has_successor: bool,
     knock_at: Instant,
 }
 
+/// A lease that ended so lately that its host's events would still be kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct KnownAbsence {
+    pub holder: Incarnation,
+    pub unix_ms: u64,
+    is_accounted_for: bool,
+}
+
 impl Absences {
     /// What the host at `address` knows, which is nothing yet.
     pub fn new(address: SocketAddr, parts: &Parts, gossip: Gossip, fence: Fence) -> Self {
         let (env, network, known) = (parts.env.clone(), parts.network.clone(), Mutex::default());
-        Self { env, address, network, gossip, fence, known }
+        Self { env, address, network, gossip, fence, bucket: parts.bucket.clone(), known }
     }
 
     /// Until when the host of `id` may return, once its lease has ended. A host that has just started
@@ -115,9 +128,37 @@ impl Absences {
     /// The same, without those that have exited a moment ago.
     pub async fn look_for_all(&self) -> Vec<Incarnation> {
         let mut recent = self.unaccounted_for();
-        recent.retain(|holder| self.presence(holder.id) != Presence::Gone);
+        recent
+            .retain(|it| matches!(self.presence(it.id), Presence::MayReturn | Presence::Resigned));
         join_all(recent.iter().map(|holder| self.knock(holder))).await;
         self.unaccounted_for()
+    }
+
+    /// All that this host knows of, whatever has become of their hosts.
+    pub fn all(&self) -> Vec<KnownAbsence> {
+        self.review();
+        Vec::from_iter(self.known.lock().values().map(|it| KnownAbsence {
+            holder: it.holder.clone(),
+            unix_ms: it.unix_ms,
+            is_accounted_for: !self.is_unaccounted_for(it),
+        }))
+    }
+
+    /// Takes in those of a peer's whose hosts have had their time to return. Gossip tells of the others.
+    pub fn learn(&self, absences: Vec<KnownAbsence>) {
+        let (mut known, since) = (self.known.lock(), self.env.now());
+        for KnownAbsence { holder, unix_ms, is_accounted_for: has_exited } in absences {
+            if self.age(unix_ms) > RESCUE_DELAY {
+                let (id, has_successor) = (holder.id, false);
+                let absence =
+                    Absence { holder, since, unix_ms, has_exited, has_successor, knock_at: since };
+                known.entry(id).or_insert(absence);
+            }
+        }
+    }
+
+    fn age(&self, unix_ms: u64) -> Duration {
+        Duration::from_millis(self.bucket.unix_time_ms().saturating_sub(unix_ms))
     }
 
     /// A host that has resigned reaches the bucket, so its next lease is soon found if it takes one.
@@ -142,7 +183,12 @@ impl Absences {
         let since = self.gossip.ended_at(holder.id).filter(|&at| self.env.now() - at < KEPT_FOR);
         if let Some(since) = since {
             let (id, has_exited, has_successor) = (holder.id, false, false);
-            let absence = Absence { holder, since, has_exited, has_successor, knock_at: since };
+            let unix_ms = self
+                .bucket
+                .unix_time_ms()
+                .saturating_sub((self.env.now() - since).as_millis() as u64);
+            let absence =
+                Absence { holder, since, unix_ms, has_exited, has_successor, knock_at: since };
             self.known.lock().entry(id).or_insert(absence);
         }
     }
@@ -151,7 +197,7 @@ impl Absences {
     fn review(&self) {
         self.gossip.ended_members().into_iter().for_each(|holder| self.note(holder));
         let mut known = self.known.lock();
-        known.retain(|_, it| self.env.now() - it.since < KEPT_FOR);
+        known.retain(|_, it| self.age(it.unix_ms) < KEPT_FOR);
         if known.values().any(|it| self.is_unaccounted_for(it)) {
             let leased = self.leased_addresses(None);
             known

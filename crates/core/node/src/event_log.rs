@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_fence::record::Record;
 use roost_store::Bucket;
-use roost_types::{Env, Event, EventKind, Incarnation, Name, PackedLabels, Purpose};
+use roost_types::{Env, Event, EventKind, Incarnation, IncarnationId, Name, PackedLabels, Purpose};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -151,6 +151,11 @@ impl EventLog {
     /// What is notified of each event of `project`.
     pub fn has_grown(&self, project: Option<&Name>) -> Arc<Notify> {
         self.state.lock().feed(project).has_grown.clone()
+    }
+
+    /// The [`Event::source`] of all its events.
+    pub fn source(&self) -> IncarnationId {
+        self.first.id
     }
 
     pub fn now_unix_ms(&self) -> u64 {

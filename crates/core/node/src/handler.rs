@@ -158,6 +158,7 @@ pub(crate) async fn execute(
             let read = Box::pin(local.replica.read_tokens_of(&project, deadline)).await;
             read.map(|()| Answer::Done).map_err(RouteError::Failed)
         }
+        Call::Absences => Ok(Answer::Absences(local.host.absences.all())),
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
     }
 }

@@ -186,3 +186,88 @@ fn a_checkpoint_that_is_repeated_while_it_is_uploaded_is_told_once() {
         assert_eq!(heard.lock().of(vole), [Created, Woke, Checkpointed]);
     });
 }
+
+/// What a list at `host` has of `machine`, and the hosts that it says it lacks.
+async fn list(host: &Host, machine: &Name) -> (Vec<EventKind>, Vec<HostName>) {
+    let node = host.node().expect("it has started");
+    let list = host.process.run(async move { node.events(EventFilter::default(), 99, true).await });
+    let list = list.await.expect("the host lives").expect("all is well");
+    (Heard { events: list.events, ..Heard::default() }.of(machine), list.unreachable)
+}
+
+#[test]
+fn a_list_or_a_resumed_stream_misses_nothing_silently_wherever_it_is_asked_for_during_a_cut() {
+    let cuts = [(false, 25_000), (false, 300_000), (true, 25_000), (true, 300_000)];
+    for reader in ["a peer", "a newcomer", "the host that is cut off"] {
+        for (loses_bucket, cut_ms) in cuts {
+            scenario_times(2, hosts(3), async |world| {
+                let case = format!("{reader}, {loses_bucket}, {cut_ms}");
+                let vole = &populate(world, "vole", 1, 0).await[0];
+                let (owner, others) = owner_and_others(world, vole);
+                let (heard, mut entry) = (follow(&others[0], 0), others[0].clone());
+                world.pass_ms(20_000).await;
+                let (alone, rest) = match reader {
+                    "the host that is cut off" => {
+                        (entry.clone(), vec![owner.clone(), others[1].clone()])
+                    }
+                    _ => (owner.clone(), others.clone()),
+                };
+                let mut faults = vec![split(world, std::slice::from_ref(&alone), &rest)];
+                world.call_at(&owner, Ask::Delete.of(vole)).await.expect("it has the bucket");
+                faults.extend(
+                    loses_bucket
+                        .then(|| world.break_bucket(bucket(Some(&alone), Symptom::Swallowed))),
+                );
+                world.pass_ms(cut_ms).await;
+                if reader == "a newcomer" {
+                    entry = world.add_host();
+                    faults.push(split(world, &[alone], std::slice::from_ref(&entry)));
+                    assert!(world.until(seconds(20), || entry.node().is_some()).await);
+                    let receiver = crate::webhooks::Receiver::default();
+                    entry.env.spawn(entry.node().expect("it has started").deliver_events(receiver));
+                    world.pass_ms(3000).await;
+                }
+                let (listed, missing) = list(&entry, vole).await;
+                assert!(listed.contains(&Deleted) || missing.contains(&owner.name), "{case}");
+                let resumed = follow(&entry, heard.lock().resume_unix_ms);
+                world.pass_ms(30_000).await;
+                let resume_unix_ms = resumed.lock().resume_unix_ms;
+                drop(faults);
+                world.pass_ms(30_000).await;
+                let resumed_again = follow(&others[1], resume_unix_ms);
+                world.pass_ms(10_000).await;
+                for stream in [resumed, resumed_again] {
+                    assert!(stream.lock().of(vole).contains(&Deleted), "{case}");
+                }
+                assert_eq!(
+                    list(&entry, vole).await,
+                    (vec![Created, Woke, Deleted], vec![]),
+                    "{case}"
+                );
+            });
+        }
+    }
+}
+
+#[test]
+fn a_resumed_stream_is_told_once_of_a_host_that_went_while_nobody_followed() {
+    for crashes in [true, false] {
+        scenario_times(2, hosts(2), async |world| {
+            let (hosts, heard) = (world.hosts(), follow(&world.hosts()[0], 0));
+            world.pass_ms(20_000).await;
+            let left_off_unix_ms = heard.lock().resume_unix_ms;
+            assert!(if crashes { world.kill(&hosts[1]) } else { world.terminate(&hosts[1]).await });
+            world.pass_ms(300_000).await;
+            let newcomer = crate::webhooks::add_host(world, &Default::default()).await;
+            world.pass_ms(3000).await;
+            for entry in [&hosts[0], &newcomer] {
+                let resumed = follow(entry, left_off_unix_ms);
+                world.pass_ms(20_000).await;
+                assert_eq!(resumed.lock().gaps, std::slice::from_ref(&hosts[1].name));
+                let resumed_again = follow(entry, resumed.lock().resume_unix_ms);
+                world.pass_ms(20_000).await;
+                assert_eq!(resumed_again.lock().gaps, []);
+            }
+        });
+    }
+}

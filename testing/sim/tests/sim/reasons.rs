@@ -58,7 +58,8 @@ async fn machine_with(world: &World, reason: Reason) -> Name {
         }
         Job => {
             world.guests()[0].start_job();
-            ask(Ask::Flush).await;
+            // A crash leaves a job only if memory has been saved with it.
+            ask(Ask::Checkpoint).await;
         }
         Alarm => {
             ask(Ask::Suspend).await;
@@ -124,7 +125,6 @@ fn check(reasons: &[Reason], must_run: bool) {
         [Drain, Exit, RestartInPlace, FleetRestart, Resignation, LostLease, HostCrash, GuestCrash];
     for (&reason, upset) in reasons.iter().flat_map(|it| upsets.map(|upset| (it, upset))) {
         scenario_times(2, Setup { flushes_memory: true, ..hosts(3) }, async |world| {
-            println!("{reason:?}, {upset:?}");
             let name = machine_with(world, reason).await;
             let keeps_its_guest = matches!((reason, upset), (Reason::None, LostLease));
             for round in 1..=2 {

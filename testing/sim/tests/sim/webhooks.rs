@@ -14,7 +14,7 @@ use crate::script::*;
 
 /// Takes every event but those of the machines whose names are in the webhook's URL.
 #[derive(Clone, Default)]
-struct Receiver {
+pub struct Receiver {
     heard: Arc<Mutex<Heard>>,
     refusals: Arc<AtomicUsize>,
 }
@@ -137,7 +137,7 @@ fn events_that_await_a_retry_outlive_the_planned_exits_of_some_hosts_or_of_all()
 }
 
 /// Adds a host that delivers to `receiver`.
-async fn add_host(world: &World, receiver: &Receiver) -> Arc<Host> {
+pub async fn add_host(world: &World, receiver: &Receiver) -> Arc<Host> {
     let host = world.add_host();
     assert!(world.until(seconds(10), || host.node().is_some()).await);
     host.env.spawn(host.node().expect("it has started").deliver_events(receiver.clone()));
@@ -195,4 +195,71 @@ fn a_host_that_restarts_leaves_events_for_a_webhook_that_it_was_not_told_of() {
         world.pass_ms(20_000).await;
         assert!(receiver.heard.lock().of(vole).contains(&Deleted));
     });
+}
+
+async fn pending_and_given_up(host: &Host) -> (u64, u64) {
+    let backlog = call(host, async |node, name| node.webhook_backlog(&name).await).await;
+    (backlog.pending, backlog.given_up)
+}
+
+#[test]
+fn refused_events_with_large_labels_hold_up_no_others_and_each_is_counted() {
+    // The last has more than the host keeps.
+    for (machines, updates) in [(1, 40), (40, 1), (1, 800)] {
+        scenario_times(1, hosts(1), async |world| {
+            let (receiver, host) = (receive(world), world.hosts().remove(0));
+            let names = populate(world, "vole", machines, 0).await;
+            world.pass_ms(5000).await;
+            make(&host, &Vec::from_iter(names.iter().map(Name::as_str)).join(" ")).await;
+            let node = host.node().expect("it has started");
+            for (name, round) in names.iter().flat_map(|it| (0..updates).map(move |n| (it, n))) {
+                let labels = (0..56).map(|key| (format!("key-{key}"), format!("{round:0250}")));
+                let update =
+                    roost_types::Update { labels: Some(labels.collect()), ..Default::default() };
+                node.update(name.into(), update).await.expect("all is well");
+            }
+            world.call(create(2000).of(&name("mole"))).await.expect("all is well");
+            world.pass_ms(5000).await;
+            assert_eq!(receiver.heard.lock().of(&name("mole")), [Created]);
+            let (pending, given_up) = pending_and_given_up(&host).await;
+            assert_eq!(
+                (pending + given_up, given_up > 0),
+                (machines as u64 * updates, updates == 800)
+            );
+        });
+    }
+}
+
+#[test]
+fn events_that_are_given_up_or_lost_in_a_crash_stay_counted_and_no_others_are() {
+    for (how, expected) in [("old", (0, 3)), ("crash", (0, 3)), ("exit", (3, 0)), ("cut", (3, 0))] {
+        scenario_times(3, hosts(3), async |world| {
+            let receiver = receive(world);
+            make(&world.hosts()[0], "not for vole0").await;
+            let vole = &populate(world, "vole", 1, 0).await[0];
+            let (owner, others) = owner_and_others(world, vole);
+            world.call(Ask::Delete.of(vole)).await.expect("all is well");
+            world.pass_ms(6000).await;
+            match how {
+                "old" => world.pass_ms(3_700_000).await,
+                "crash" => assert!(world.kill(&owner)),
+                "exit" => exit(world, &owner).await,
+                _ => {
+                    let _cut = split(world, std::slice::from_ref(&owner), &others);
+                    let _lost =
+                        world.break_bucket(bucket(Some(&owner), roost_sim::Symptom::Swallowed));
+                    world.pass_ms(30_000).await;
+                    assert_eq!(pending_and_given_up(&others[0]).await, expected, "during the cut");
+                }
+            }
+            world.pass_ms(30_000).await;
+            assert_eq!(pending_and_given_up(&others[0]).await, expected, "{how}");
+            for host in world.hosts() {
+                exit(world, &host).await;
+            }
+            let next = add_host(world, &receiver).await;
+            world.pass_ms(20_000).await;
+            assert_eq!(pending_and_given_up(&next).await, expected, "{how}, after a restart");
+        });
+    }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Force, ImageEntry, Report};
 use super::route::RouteError;
+use crate::absences::KnownAbsence;
 use crate::deliveries::Backlog;
 use crate::event_log::{Batch, EventFilter, Span};
 use crate::recent::Recent;
@@ -83,6 +84,8 @@ pub(crate) enum Call {
     /// Tells a host that a client has cancelled the call with this hash. A host that cannot read this refuses it,
     /// and could not act on it either, so it needs no new format.
     Cancelled([u8; 16]),
+    /// Asks which hosts have lately lost their leases. An earlier build of format 6 refuses this.
+    Absences,
 }
 
 /// The slots that one host has to give, or that several have.
@@ -207,6 +210,7 @@ pub(crate) enum Answer {
     Events(Batch),
     Backlog(Backlog),
     FreeSlots(FreeSlots),
+    Absences(Vec<KnownAbsence>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -39,9 +39,10 @@ impl From<Undelivered> for Inherited {
 }
 
 impl Deliveries {
-    /// Stops delivering, and leaves the rest for another host.
-    pub(super) async fn hand_over(&self) {
+    /// Stops delivering, and leaves the rest for another host. Returns whether that has worked.
+    pub(super) async fn hand_over(&self) -> bool {
         self.has_handed_over.store(true, SeqCst);
+        self.count_undelivered();
         let left = self.take_undelivered();
         let leaving = async {
             while self.fence.leave_undelivered(self.env.random(), &left).await.is_err() {
@@ -52,13 +53,12 @@ impl Deliveries {
             (left.events.len(), left.events.iter().map(|it| it.bytes()).sum::<usize>());
         let by = self.env.now() + LEAVE_EVENTS_FOR + LEAVE_EACH_MIB_FOR * (bytes >> 20) as u32;
         if events > 0 && self.env.timeout_at(by, leaving).await.is_err() {
-            return tracing::warn!(
-                events,
-                "the bucket is away, so events that await webhooks are lost"
-            );
+            tracing::warn!(events, "the bucket is away, so events that await webhooks are lost");
+            return false;
         }
         // What it had inherited and not delivered is among what it has just left.
         let _ = self.env.timeout_at(by, self.delete_inherited(|_| true)).await;
+        true
     }
 
     /// Deletes the objects with all of whose events this host is done.

@@ -5,6 +5,7 @@
 
 mod hand_over;
 mod sender;
+mod tallies;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -17,7 +18,7 @@ use roost_fence::Fence;
 use roost_fence::webhooks::{WebhookSettings, Webhooks};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Env, Event, Instant, Name, Task};
+use roost_types::{Env, Event, IncarnationId, Instant, Name, Task};
 use serde::{Deserialize, Serialize};
 
 use self::sender::Sender;
@@ -43,9 +44,9 @@ pub trait Courier: Send + Sync + 'static {
 /// What has yet to reach a webhook.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backlog {
-    /// How many events are being delivered. More may wait behind those.
+    /// How many events are waiting, or are being posted.
     pub pending: u64,
-    /// How many have been given up since their hosts started, at least.
+    /// How many have been given up, or lost with a host. Only a host of an earlier build answers with any.
     pub given_up: u64,
     /// When and why a host's latest post failed, if one's did.
     pub failure: Option<(u64, String)>,
@@ -71,6 +72,9 @@ pub(crate) struct Deliveries {
     /// By key in the bucket.
     inherited: Mutex<BTreeMap<String, hand_over::Inherited>>,
     has_handed_over: AtomicBool,
+    /// By project.
+    counts: Mutex<BTreeMap<Option<Name>, tallies::Counts>>,
+    writing_tallies: tokio::sync::Mutex<()>,
 }
 
 /// Another host's events, by the webhook that they are for.
@@ -95,6 +99,8 @@ impl Deliveries {
             subscribers,
             inherited,
             has_handed_over,
+            counts: Mutex::default(),
+            writing_tallies: tokio::sync::Mutex::default(),
         })
     }
 
@@ -114,8 +120,7 @@ impl Deliveries {
         {
             let mut subscribers = self.subscribers.lock();
             subscribers.retain(|project, it| {
-                projects.contains(project)
-                    || it.senders.values().any(|it| it.0.backlog().pending > 0)
+                projects.contains(project) || it.senders.values().any(|it| !it.0.is_done())
             });
             projects.extend(subscribers.keys().cloned());
             let is_due = |it: &_| subscribers.get(it).is_none_or(|it| it.read_again_at <= now);
@@ -170,7 +175,7 @@ impl Deliveries {
 
     /// Leaves the events that webhooks have yet to get for another host. If it `may_wait`, it first gives
     /// those that are not failing a little time.
-    pub async fn finish(self: &Arc<Self>, may_wait: bool) {
+    pub async fn finish(self: &Arc<Self>, me: IncarnationId, may_wait: bool) {
         // The host may not have been told of a new webhook.
         self.subscribers.lock().values_mut().for_each(|it| it.read_again_at = Instant::default());
         let _ = self.env.timeout(LAST_READ_FOR, self.review()).await;
@@ -185,6 +190,7 @@ impl Deliveries {
         {
             self.env.sleep(SHORT_PAUSE).await;
         }
-        self.hand_over().await;
+        let has_left = self.hand_over().await;
+        self.write_last_tallies(me, has_left).await;
     }
 }

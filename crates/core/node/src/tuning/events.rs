@@ -34,6 +34,10 @@ pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 pub const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A stream that is resumed goes back this much further, for a host that it had not yet heard of.
 pub const RESUME_OVERLAP_MS: u64 = 10_000;
+/// How many answers a new host wants about the hosts that went before it started.
+pub const ABSENCE_SOURCES: usize = 3;
+/// How often it asks for those at most. The pause between two rounds doubles.
+pub const ABSENCE_ROUNDS: u32 = 12;
 
 /// How many webhooks a project may have.
 pub const MAX_WEBHOOKS: usize = 16;
@@ -45,11 +49,11 @@ pub const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 pub const TELL_HOSTS_FOR: Duration = Duration::from_secs(1);
 /// A new webhook is sent the events of this long before, since hosts' dates may differ by as much.
 pub const CLOCK_SKEW_MS: u64 = 2_000;
-/// How much it takes from its log for one webhook, beyond what has been delivered.
-pub const PENDING_BYTES: usize = 256 << 10;
-/// How many posts it has under way for one webhook.
+/// How many posts a host has under way for one webhook.
 pub const POSTS_PER_WEBHOOK: usize = 16;
-/// And for all, by project.
+/// How many of those may follow a failure.
+pub const RETRIES_PER_WEBHOOK: usize = 12;
+/// How many posts it has under way for all webhooks, by project.
 pub const POSTS: Quota = Quota { total: 512, each: 64, each_when_crowded: 2 };
 /// How long a post may take.
 pub const POST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,3 +72,11 @@ pub const LEAVE_EACH_MIB_FOR: Duration = Duration::from_secs(1);
 pub const HOSTS_THAT_LOOK: u64 = 3;
 /// A host takes no more of them while it has so much waiting.
 pub const INHERITED_BYTES: usize = 4 * KEPT_BYTES;
+/// How often a host counts the events that webhooks have not taken.
+pub const TALLY_INTERVAL: Duration = Duration::from_secs(1);
+/// For how many projects it then records that, at most.
+pub const TALLIES_AT_ONCE: usize = 8;
+/// All hosts write to a project's one record. So each waits this long between writes, for each host there is.
+pub const TALLY_INTERVAL_PER_HOST: Duration = Duration::from_millis(500);
+/// For how long a host that is exiting tries to record its last counts.
+pub const LAST_TALLY_FOR: Duration = Duration::from_secs(2);

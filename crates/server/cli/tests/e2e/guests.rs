@@ -228,3 +228,18 @@ async fn children_that_are_killed_in_the_middle_of_a_wake_cost_no_saved_state() 
     retried(async || client.wake("vole").await).await;
     client.check_mark("vole", 1).await;
 }
+
+#[tokio::test]
+async fn a_request_that_waits_for_a_port_does_not_undo_a_later_suspend() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    client.create(&sleepless("vole")).await.unwrap();
+    // A probe listens on no numbered port, so this is tried until its deadline.
+    let request = Request::machine("81-vole", Method::GET, "/");
+    let (answer, ()) = tokio::join!(client.send(&request), async {
+        lab.await_keeps_running("vole").await;
+        client.suspend("vole").await.unwrap();
+    });
+    assert_eq!(error_status(&answer.unwrap()), 503);
+    assert_eq!(client.machine("vole").await.unwrap().state, "asleep");
+}

@@ -1,6 +1,6 @@
 //! Following events as they happen, by keeping one question open at every host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use futures::{Stream, StreamExt};
 use roost_types::{Event, HostName, Incarnation, IncarnationId, Instant, Name, Result};
 
 use super::Node;
+use crate::absences::KnownAbsence;
 use crate::calls::{Answer, Call};
 use crate::event_log::{EventFilter, Span};
 use crate::fair_limit::Portion;
@@ -19,7 +20,7 @@ use crate::tuning::events::{
 /// What a follower is told next. It may be nothing but the time.
 #[derive(Debug, Default)]
 pub struct News {
-    /// A host of which some events may be missing here: it has crashed, or the follower was too slow.
+    /// A host of which some events may be missing here: it went before they were read, or the follower was too slow.
     pub gap: Option<HostName>,
     /// One host's next events, in order.
     pub events: Vec<Arc<Event>>,
@@ -36,6 +37,8 @@ struct Follower {
     resume_unix_ms: u64,
     /// For each incarnation that is followed, the time before which all its events have been given.
     given: BTreeMap<IncarnationId, u64>,
+    /// The incarnations that have been followed, or of whose gap the follower has been told.
+    met: BTreeSet<IncarnationId>,
     /// How far each host has been read. A host keeps its events from one lease to the next.
     cursors: BTreeMap<SocketAddr, Cursor>,
     sources: SelectAll<BoxStream<'static, (Incarnation, News)>>,
@@ -72,10 +75,19 @@ impl Node {
         filter: EventFilter,
     ) -> Result<impl Stream<Item = News> + use<>> {
         let (filter, _place) = self.admit_reader(filter).await?;
-        let (given, cursors, sources, review_at) = Default::default();
+        let (given, met, cursors, sources, review_at) = Default::default();
         let (node, resume_unix_ms) = (self.clone(), filter.since_unix_ms);
-        let follower =
-            Follower { node, filter, resume_unix_ms, given, cursors, sources, review_at, _place };
+        let follower = Follower {
+            node,
+            filter,
+            resume_unix_ms,
+            given,
+            met,
+            cursors,
+            sources,
+            review_at,
+            _place,
+        };
         Ok(stream::unfold(follower, async |mut it| Some((it.next().await, it))))
     }
 }
@@ -109,12 +121,29 @@ impl Follower {
                 self.follow(host);
             }
         }
+        self.tell_of_missed_hosts();
         let absent = self.node.host.absences.unaccounted_for();
         let unread = absent.iter().map(|host| self.read_until(host));
         let behind = self.given.values().copied().chain(unread).min().unwrap_or(0);
         self.resume_unix_ms = self.resume_unix_ms.max(behind.saturating_sub(RESUME_OVERLAP_MS));
         let oldest_unix_ms = self.node.host.events.oldest_unix_ms();
         self.cursors.retain(|_, cursor| cursor.unix_ms >= oldest_unix_ms);
+    }
+
+    /// Gives a gap for each host that has gone since the time that the stream was asked for, and was never read.
+    fn tell_of_missed_hosts(&mut self) {
+        for KnownAbsence { holder, unix_ms, .. } in self.node.host.absences.all() {
+            if self.met.insert(holder.id) && unix_ms > self.filter.since_unix_ms {
+                // The time from which to resume stays where it is until the gap has been given.
+                self.given.insert(holder.id, self.filter.since_unix_ms);
+                let news = News {
+                    gap: Some(holder.host.clone()),
+                    resume_unix_ms: ENDED,
+                    ..News::default()
+                };
+                self.sources.push(stream::iter([(holder, news)]).boxed());
+            }
+        }
     }
 
     fn read_until(&self, host: &Incarnation) -> u64 {
@@ -127,6 +156,7 @@ impl Follower {
         let since_unix_ms =
             self.read_until(&host).saturating_sub(CLOCK_SKEW_MS).max(self.filter.since_unix_ms);
         self.given.insert(host.id, since_unix_ms);
+        self.met.insert(host.id);
         let source = Source {
             node: self.node.clone(),
             host,

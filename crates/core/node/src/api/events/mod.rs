@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use roost_gossip::{Member, Status};
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Event, HostName, Incarnation, Name, Result};
 
 pub use self::follow::News;
@@ -20,7 +21,9 @@ use crate::event_log::{EventFilter, Span};
 use crate::fair_limit::{FairLimit, Portion};
 use crate::handler::execute;
 use crate::rate_limit::RateLimit;
-use crate::tuning::events::{ANSWER_TIMEOUT, HOSTS_ASKED_AT_ONCE, QUESTIONS, READERS};
+use crate::tuning::events::{
+    ABSENCE_ROUNDS, ABSENCE_SOURCES, ANSWER_TIMEOUT, HOSTS_ASKED_AT_ONCE, QUESTIONS, READERS,
+};
 
 /// The limits on the streams and lists that a host serves.
 pub(crate) struct Readers {
@@ -63,7 +66,7 @@ impl Node {
         let absent = self.host.absences.look_for_all().await;
         while let Some((host, answer)) = answers.next().await {
             let Some(Answer::Events(batch)) = answer else {
-                list.unreachable.push(host);
+                list.unreachable.push(host.host);
                 continue;
             };
             cuts.extend(batch.events.last().filter(|_| batch.is_cut_short).map(rank));
@@ -90,17 +93,48 @@ impl Node {
             (self.incarnation_id(), alive.map(|it| it.incarnation.id).collect())
         };
         let deliveries = &self.host.deliveries;
-        futures::join!(deliveries.clone().run(Box::new(courier)), deliveries.take_over(fleet));
+        futures::join!(
+            deliveries.clone().run(Box::new(courier)),
+            deliveries.take_over(fleet),
+            deliveries.keep_tallies(|| (self.incarnation_id(), self.host.gossip.member_count())),
+            self.learn_of_absences(),
+        );
+    }
+
+    /// Asks a few peers which hosts went before this one started. Gossip and the bucket forget those long
+    /// before they lose their events.
+    async fn learn_of_absences(&self) {
+        let (env, mut answers) = (self.env(), 0);
+        for round in 0..ABSENCE_ROUNDS {
+            let mut peers = self.hosts_with_events();
+            peers.retain(|it| {
+                it.status == Status::Alive && it.incarnation.id != self.incarnation_id()
+            });
+            peers.sort_by_cached_key(|_| env.random());
+            peers.truncate(if env.formats().has_v6() { ABSENCE_SOURCES } else { 0 });
+            for peer in peers {
+                if let Some(Answer::Absences(known)) =
+                    self.ask(&peer.incarnation, Call::Absences, Duration::ZERO).await
+                {
+                    self.host.absences.learn(known);
+                    answers += 1;
+                }
+            }
+            if answers >= ABSENCE_SOURCES {
+                return;
+            }
+            env.sleep(SHORT_PAUSE * (1 << round)).await;
+        }
     }
 
     /// Gives that a few seconds to catch up, before the host exits. Another host delivers the rest.
     pub async fn finish_deliveries(&self) {
-        self.host.deliveries.finish(true).await;
+        self.host.deliveries.finish(self.incarnation_id(), true).await;
     }
 
     /// The same with no wait, for a host whose machines are waiting for its next binary.
     pub async fn hand_deliveries_over(&self) {
-        self.host.deliveries.finish(false).await;
+        self.host.deliveries.finish(self.incarnation_id(), false).await;
     }
 
     /// Confines `filter` to what the caller may see, and gives the caller a place.
@@ -145,7 +179,7 @@ impl Node {
     }
 
     /// Makes `call` on every host, and gives each one's answer, if that comes before the deadline.
-    fn ask_all(&self, call: Call) -> impl Stream<Item = (HostName, Option<Answer>)> {
+    fn ask_all(&self, call: Call) -> impl Stream<Item = (Incarnation, Option<Answer>)> {
         let (mut hosts, deadline) = (self.hosts_with_events(), self.deadline());
         hosts.sort_by_key(|it| it.status != Status::Alive);
         let ask = move |Member { incarnation, .. }| {
@@ -155,7 +189,7 @@ impl Node {
                     .env()
                     .timeout_at(deadline, self.ask(&incarnation, call, Duration::ZERO))
                     .await;
-                (incarnation.host, answer.ok().flatten())
+                (incarnation, answer.ok().flatten())
             }
         };
         stream::iter(hosts).map(ask).buffer_unordered(HOSTS_ASKED_AT_ONCE)

@@ -33,17 +33,29 @@ impl Node {
         self.webhooks().await?.remove(name).ok_or_else(|| no_webhook(name))
     }
 
-    /// What the hosts that answer have yet to deliver to one of them.
+    /// What has not reached one of them. A host that does not answer is counted by its last tally.
     pub async fn webhook_backlog(&self, name: &Name) -> Result<Backlog> {
         let _place = self.take_readers_place()?;
-        let add = async |sum, (_, answer)| match answer {
-            Some(Answer::Backlog(more)) => sum + more,
-            _ => sum,
-        };
-        Ok(self
-            .ask_all(Call::WebhookBacklog(self.project.clone(), name.clone()))
-            .fold(Backlog::default(), add)
-            .await)
+        let asking = self.ask_all(Call::WebhookBacklog(self.project.clone(), name.clone()));
+        let (webhook, answers, absent) = futures::join!(
+            self.webhook(name),
+            asking.collect::<Vec<_>>(),
+            self.host.absences.look_for_all()
+        );
+        let Webhook { given_up, tallies, .. } = webhook?;
+        let mut waiting = BTreeMap::from_iter(tallies.values().map(|it| (it.holder, it.waiting)));
+        let mut sum = Backlog::default();
+        for (host, answer) in answers.into_iter().chain(absent.into_iter().map(|it| (it, None))) {
+            let pending = waiting.remove(&host.id).unwrap_or(0);
+            sum = sum
+                + match answer {
+                    Some(Answer::Backlog(backlog)) => backlog,
+                    _ => Backlog { pending, ..Backlog::default() },
+                };
+        }
+        // The other tallies are of hosts that have crashed.
+        sum.given_up += given_up + waiting.values().sum::<u64>();
+        Ok(sum)
     }
 
     /// Makes a webhook. A repeat gets the first one, with the secret that that was given.
@@ -58,7 +70,14 @@ impl Node {
             self.request_id(idempotency_key, &("webhook", name, &settings.url, &settings.kinds));
         let (created_unix_ms, since_unix_ms) =
             (self.unix_time_ms(), self.start_of_new_events().await?);
-        let new = Webhook { request, created_unix_ms, since_unix_ms, settings };
+        let new = Webhook {
+            request,
+            created_unix_ms,
+            since_unix_ms,
+            settings,
+            given_up: 0,
+            tallies: BTreeMap::new(),
+        };
         self.change_webhooks(None, |all, _| {
             match all.entry(name.clone()).or_insert_with(|| new.clone()).clone() {
                 other if other.request != request => {

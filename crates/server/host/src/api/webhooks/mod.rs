@@ -64,12 +64,12 @@ pub struct Webhook {
     delivery: Option<Delivery>,
 }
 
-/// How the posts to a webhook are going, on the hosts that answer.
+/// How the posts to a webhook are going.
 #[derive(Serialize, ToSchema)]
 pub struct Delivery {
-    /// How many events are being delivered. More may wait behind those.
+    /// How many events are waiting, or are being posted.
     pending: u64,
-    /// At least so many have been given up since their hosts started.
+    /// How many have been given up, or were waiting on a host that has crashed.
     given_up: u64,
     /// Why a host's latest post failed, if one's did.
     #[schema(required)]
