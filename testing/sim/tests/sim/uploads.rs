@@ -426,3 +426,12 @@ fn a_guest_that_rewrites_its_memory_faster_than_the_link_carries_it_puts_no_exit
         assert!(world.now() - began < seconds(75), "it took {:?}", world.now() - began);
     });
 }
+
+/// P957.
+#[test]
+fn the_last_step_of_a_save_does_not_pass_a_root_disk_that_is_due() {
+    scenario_times(12, Setup { flushes_memory: true, ..one_host() }, async |world| {
+        let saves = [Ask::Suspend, Ask::Checkpoint, Ask::Flush];
+        fill_the_link_at_random(world, Queue::LargeInOrder, &saves).await;
+    });
+}

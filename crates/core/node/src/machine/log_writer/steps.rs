@@ -87,7 +87,10 @@ impl WriterTask {
             let volume = job.contents.awaited_volume()?;
             let need = self.need_of(job);
             let own = volume.is_none().then(|| own_place.pages_for(&need, self)).flatten();
-            if let Some(pages) = own.filter(|&pages| job.contents.fits(pages, self.can_hold)) {
+            let may_finish = need.pages <= FREE_PAGES || !self.would_hold_up_a_disk(job);
+            if let Some(pages) =
+                own.filter(|&pages| may_finish && job.contents.fits(pages, self.can_hold))
+            {
                 drop(errands_place);
                 return Box::pin(self.finish(job, own_place.grant(&need, pages))).await;
             }
@@ -122,6 +125,15 @@ impl WriterTask {
                 }
             }
         }
+    }
+
+    /// Whether a root disk is due, which the last entry of `job` would not save. That entry may take as long
+    /// as any other step.
+    fn would_hold_up_a_disk(&self, job: &Job) -> bool {
+        let now = self.services.env.now();
+        job.contents.disk().is_none_or(FrozenDisk::is_durable)
+            && self.run.as_ref().is_some_and(|run| run.disk.needs_flush_at_once(now))
+            && self.jobs.disk_to_go_ahead(Some(job), self.can_hold).is_some()
     }
 
     /// Runs errands until a job has been queued.
