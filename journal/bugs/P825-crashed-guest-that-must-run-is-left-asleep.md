@@ -1,14 +1,28 @@
-# P825. A machine that must keep running can be left asleep after a crash
+# P825. A machine that had to keep running could be left asleep after a crash
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of stated limits.
 
 **Reproduction:** promised/crashed-guest-that-must-run-is-left-asleep
 
-[Its test](../../testing/blackbox/known-bugs/P825-crashed-guest-that-must-run-is-left-asleep.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+A machine with no idle timeout stayed asleep after its QEMU was killed. So did one whose host was killed just after a request had woken it.
 
-A machine that must keep running can be left asleep after a crash.
-`testing/blackbox/known-bugs/run P825` shows it.
+## Cause
+
+Going back to saved state cleared the mark. After a request's wake, the mark was written 1 to 4 s later.
+
+## Fix
+
+A lost guest's machine is woken if it has [a reason to run](../decisions/reasons-to-run.md). A request that wakes a Linux guest which is
+never idle waits for the mark.
+
+## Test
+
+`testing/sim/tests/sim/reasons.rs` and `a_guest_cannot_pass_that_cap_by_crashing`
+
+## Cost
+
+That request waits for a write to the bucket, or for two if they are its owner's first, and for 2 s at most. A probe's mark is still late.

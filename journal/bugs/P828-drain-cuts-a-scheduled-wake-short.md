@@ -1,14 +1,27 @@
-# P828. A drain cuts a scheduled wake short
+# P828. A drain cut a scheduled wake short
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of ownership.
 
 **Reproduction:** promised/drain-cuts-a-scheduled-wake-short
 
-[Its test](../../testing/blackbox/known-bugs/P828-drain-cuts-a-scheduled-wake-short.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+A machine was drained 11 s into a scheduled wake of 30 s, and slept until its next period.
 
-A drain cuts a scheduled wake short.
-`testing/blackbox/known-bugs/run P828` shows it.
+## Cause
+
+A sleep's entry guessed from the date whether the alarm had had its time, and left the idle timeout out.
+
+## Fix
+
+An alarm is [a reason to run](../decisions/reasons-to-run.md), and the owner tells the entry which alarms have been kept.
+
+## Test
+
+`a_scheduled_wake_lasts_through_every_move_restart_and_crash`
+
+## Cost
+
+The next owner begins the wake's time afresh.

@@ -1,14 +1,27 @@
-# W811. A repeated checkpoint gives two events
+# W811. A repeated checkpoint gave two events
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the record of requests.
 
 **Reproduction:** wrong/repeated-checkpoint-is-told-twice
 
-[Its test](../../testing/blackbox/known-bugs/W811-repeated-checkpoint-is-told-twice.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+A checkpoint was repeated with its `Idempotency-Key` while it was being uploaded. One was made, and two were told of.
 
-A repeated checkpoint gives two events.
-`testing/blackbox/known-bugs/run W811` shows it.
+## Cause
+
+The event followed from the request, and the repeat's entry was written because it had pages.
+
+## Fix
+
+`Edit::event` compares the record before and after. It does so for updates too.
+
+## Test
+
+`a_checkpoint_that_is_repeated_while_it_is_uploaded_is_told_once`
+
+## Cost
+
+None.

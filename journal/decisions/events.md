@@ -32,6 +32,17 @@ These were argued, and only the last was built.
   At first only the lowest id looked, after it had seen a host go. That spared a steady fleet the calls, but missed objects in three ways. The object was first deleted once its events were queued, and
   [its heir's crash lost them](../bugs/L659-left-events-are-lost.md). Now it names its heir, and stays until they have been delivered.
 
+## Counting what a webhook never gets
+
+A host whose webhook is behind writes a *tally* into that webhook's record: how many events wait there, and how many it has given up. A reader
+takes the tally of a host that has gone for lost events. A webhook that keeps up costs no write. These options were argued:
+
+| option | why not |
+| --- | --- |
+| store the waiting events themselves | one object would be megabytes at each change, and many small ones are all read by each host that looks |
+| one object for each host and webhook | nothing would contend, but something would have to add up and delete those of past processes |
+| **tallies in the webhook's record** | chosen. One write replaces a tally and closes old ones, and a delete takes all with it. Hosts contend, so each waits half a second between writes for each host there is |
+
 ## What it costs a wake
 
 `scripts/wakes 64-mib` ran three times for 40 s, with `ce1565ae` and its parent side by side on eight cores each. Events were recorded, and
@@ -45,4 +56,4 @@ nobody followed them. A run has some 6,000 wakes of probes.
 ## What it cannot do
 
 A crash between a commit and the handing on of its event loses that event. For a create or a sleep, the next owner's `failed_over`
-follows. For a delete nothing does, and only an open stream's `gap` says so.
+follows. For a delete nothing does, and only a stream's `gap` says so. No count can have an event that came after its host's last write.
