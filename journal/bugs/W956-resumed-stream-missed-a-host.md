@@ -24,4 +24,5 @@ A stream brings a `gap` for each lease that has ended since the time it was aske
 
 ## Cost
 
-An id is only a time. So a stream that is resumed just after a host's exit brings a `gap` even if it has missed nothing.
+An id is only a time. So a stream that is resumed just after another host's exit brings a `gap` even if it has missed nothing. The last three
+digits of a stream's last id spare it that for its own host. Any other host has one chance in 999 of being taken for that one.

@@ -68,6 +68,14 @@ impl Cursor {
 /// The time that is given for an incarnation from which nothing more will come.
 const ENDED: u64 = u64::MAX;
 
+/// A time from which to resume is a multiple of this. Only a stream's last one has a remainder, which stands
+/// for the host that has just given all its events. Clients and earlier builds take nothing but a number.
+const RESUME_STEP_MS: u64 = 1000;
+
+fn remainder_for(host: IncarnationId) -> u64 {
+    1 + host.0 % (RESUME_STEP_MS - 1)
+}
+
 impl Node {
     /// The events that hosts still keep, and then each as it happens. There is news at least once a second.
     pub async fn follow_events(
@@ -109,7 +117,17 @@ impl Follower {
             env.sleep_until(self.review_at).await;
             self.review();
         }
-        News { resume_unix_ms: self.resume_unix_ms, ..news }
+        let resume_unix_ms =
+            if news.is_last { self.last_resume_time() } else { self.resume_unix_ms };
+        News { resume_unix_ms, ..news }
+    }
+
+    /// A time that has moved on has an overlap to spare. The one that was asked for has none.
+    fn last_resume_time(&self) -> u64 {
+        let (time, own) = (self.resume_unix_ms, remainder_for(self.node.incarnation_id()));
+        let last = time - time % RESUME_STEP_MS + own;
+        let is_too_late = last > time && time == self.filter.since_unix_ms;
+        last.checked_sub(RESUME_STEP_MS).filter(|_| is_too_late).unwrap_or(last)
     }
 
     /// Begins to follow the hosts that are new, and moves on the time from which to resume.
@@ -125,7 +143,8 @@ impl Follower {
         let absent = self.node.host.absences.unaccounted_for();
         let unread = absent.iter().map(|host| self.read_until(host));
         let behind = self.given.values().copied().chain(unread).min().unwrap_or(0);
-        self.resume_unix_ms = self.resume_unix_ms.max(behind.saturating_sub(RESUME_OVERLAP_MS));
+        let safe = behind.saturating_sub(RESUME_OVERLAP_MS);
+        self.resume_unix_ms = self.resume_unix_ms.max(safe - safe % RESUME_STEP_MS);
         let oldest_unix_ms = self.node.host.events.oldest_unix_ms();
         self.cursors.retain(|_, cursor| cursor.unix_ms >= oldest_unix_ms);
     }
@@ -133,7 +152,8 @@ impl Follower {
     /// Gives a gap for each host that has gone since the time that the stream was asked for, and was never read.
     fn tell_of_missed_hosts(&mut self) {
         for KnownAbsence { holder, unix_ms, .. } in self.node.host.absences.all() {
-            if self.met.insert(holder.id) && unix_ms > self.filter.since_unix_ms {
+            let was_read = self.filter.since_unix_ms % RESUME_STEP_MS == remainder_for(holder.id);
+            if self.met.insert(holder.id) && !was_read && unix_ms > self.filter.since_unix_ms {
                 // The time from which to resume stays where it is until the gap has been given.
                 self.given.insert(holder.id, self.filter.since_unix_ms);
                 let news = News {
