@@ -292,3 +292,26 @@ fn a_request_that_is_cut_off_may_be_sent_again_after_a_move_but_not_after_a_susp
         });
     }
 }
+
+#[test]
+fn a_checkpoint_or_a_fork_lets_a_short_request_finish_first_and_waits_for_no_long_one() {
+    let fork = Ask::Fork { child: roost_sim::name("child"), checkpoint: None };
+    for (save, length_ms) in [Ask::Checkpoint, fork].iter().flat_map(|it| [(it, 1000), (it, 9000)])
+    {
+        scenario_times(2, hosts(1), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let permit = enter(&world.hosts()[0], name).await.expect("it runs");
+            let request = async {
+                assert!(finishes(world, permit, Duration::from_millis(length_ms)).await);
+                world.now()
+            };
+            let saving = async {
+                world.call(save.clone().of(name)).await.expect("all is well");
+                world.now()
+            };
+            let (answered, saved) = join(request, saving).await;
+            assert_eq!(answered < saved, length_ms == 1000);
+            count(world, name).await.expect("its gate is open again");
+        });
+    }
+}

@@ -211,6 +211,8 @@ pub const OUTRUN_REST: Duration = PROMISED_DISK_AGE;
 pub const VOLUME_QUIET_FOR: Duration = Duration::from_secs(2);
 /// A flush lets each request that is in the guest finish, unless it has been there for this long.
 pub const FLUSH_GRACE: Duration = Duration::from_millis(250);
+/// The same for a checkpoint or a fork, whose memory is meant to be resumed.
+pub const SNAPSHOT_GRACE: Duration = Duration::from_secs(2);
 /// How long a guest has to pause for a flush. New requests wait meanwhile.
 pub const FLUSH_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 4);
 

@@ -20,7 +20,7 @@ use crate::calls::{Command, Report, RouteError};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Capture, Contents, Edit, Reply};
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
-use crate::tuning::machine::IDLE_PAUSE_TIMEOUT;
+use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, SNAPSHOT_GRACE};
 use crate::tuning::routing::NETWORK_DELAY;
 
 /// A save of a running guest, as it passes from step to step.
@@ -163,8 +163,13 @@ impl Owner<'_> {
             self.make_room(&mut save).await?;
             self.sync_for_call(&mut save, call).await?;
             self.mark_if_busy().await;
-            let pause = self.begin_pause(&save).await?;
-            self.capture(&save, pause).await
+            let closing = save.gate.close_until_all_are(SNAPSHOT_GRACE);
+            // The guest is left at least as long to pause as its requests had to finish.
+            let closing = self.env.timeout((save.by - self.env.now()) / 2, closing);
+            let closed =
+                self.step(Phase::Saving(save.purpose, SaveStep::ClosingGate), closing).await;
+            let _ = closed.inspect_err(|_| save.gate.reopen())?;
+            self.capture_and_reopen(&save).await
         };
         let captured = match captured.await {
             Ok(captured) => captured,
@@ -184,6 +189,17 @@ impl Owner<'_> {
             self.log_writer.submit(contents.take().unwrap_or(Contents::None), edit, Some(reply));
         }
         Continue(())
+    }
+
+    /// Captures a guest that is to run on. Its gate has been closed, since a request that is part of the
+    /// memory would be served again wherever that is resumed.
+    pub(super) async fn capture_and_reopen(&mut self, save: &Save) -> Result<Captured, Uncaptured> {
+        let captured = match self.begin_pause(save).await {
+            Ok(pause) => self.capture(save, pause).await,
+            Err(why) => Err(why),
+        };
+        save.gate.reopen();
+        captured
     }
 
     /// The edit by which `command` keeps this moment, in which no guest runs, and whom to answer.

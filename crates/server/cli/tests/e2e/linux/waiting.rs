@@ -83,6 +83,9 @@ async fn a_host_with_no_room_for_a_waiting_guest_lets_it_run_and_keeps_its_conne
     lab.create_linux("vole", WAITING).await;
     let mut ssh = logged_in(&mut lab.cli("ssh vole")).await;
     let sleeps = async || lab.client(0).metrics().await.unwrap().sum("roost_sleeps_total", "");
+    until("it has been paused", async || sleeps().await >= Some(1.0)).await;
+    // It is paused again only after some traffic.
+    check_echo(&mut ssh, 6).await;
     until("it has been paused twice", async || sleeps().await >= Some(2.0)).await;
     check_echo(&mut ssh, 7).await;
 }
