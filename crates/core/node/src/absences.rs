@@ -26,8 +26,8 @@ use roost_fence::tuning::KNOCK_TIMEOUT;
 use roost_gossip::Gossip;
 use roost_store::{Bucket, Class};
 use roost_types::{Env, Incarnation, IncarnationId, Instant, Network};
-use serde::{Deserialize, Serialize};
 
+use crate::calls::KnownAbsence;
 use crate::host::Parts;
 use crate::tuning::events::KEPT_FOR;
 use crate::tuning::reconcile::{ENDED_LEASE_RETENTION, LEASE_READ_TIMEOUT, RESCUE_DELAY};
@@ -65,14 +65,6 @@ struct Absence {
     /// Whether an incarnation with a lease has been seen at its address since.
     has_successor: bool,
     knock_at: Instant,
-}
-
-/// A lease that ended so lately that its host's events would still be kept.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct KnownAbsence {
-    pub holder: Incarnation,
-    pub unix_ms: u64,
-    is_accounted_for: bool,
 }
 
 impl Absences {

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Force, ImageEntry, Report};
 use super::route::RouteError;
-use crate::absences::KnownAbsence;
 use crate::deliveries::Backlog;
 use crate::event_log::{Batch, EventFilter, Span};
 use crate::recent::Recent;
@@ -106,6 +105,16 @@ pub struct Usage {
     pub memory_bytes: u64,
     /// The data on its root disk, as that was last saved.
     pub disk_bytes: u64,
+}
+
+/// A lease that ended so lately that its host's events would still be kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct KnownAbsence {
+    pub holder: roost_types::Incarnation,
+    /// When that was first heard of.
+    pub unix_ms: u64,
+    /// Whether its host is known to have exited, or to be back.
+    pub is_accounted_for: bool,
 }
 
 /// A zone that has live hosts, and what its loss would leave.

@@ -14,7 +14,7 @@ pub(crate) use self::command::{
     Command, Create, Detail, ForkCleanup, Forked, ImageEntry, Offer, Priority, Report,
 };
 pub(crate) use self::message::{
-    Answer, AttemptId, Call, FreeSlots, LatestAttempts, Request, Response,
+    Answer, AttemptId, Call, FreeSlots, KnownAbsence, LatestAttempts, Request, Response,
 };
 pub use self::message::{Usage, ZoneRoom};
 pub use self::route::{Route, RouteError};

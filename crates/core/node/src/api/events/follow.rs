@@ -9,8 +9,7 @@ use futures::{Stream, StreamExt};
 use roost_types::{Event, HostName, Incarnation, IncarnationId, Instant, Name, Result};
 
 use super::Node;
-use crate::absences::KnownAbsence;
-use crate::calls::{Answer, Call};
+use crate::calls::{Answer, Call, KnownAbsence};
 use crate::event_log::{EventFilter, Span};
 use crate::fair_limit::Portion;
 use crate::tuning::events::{
