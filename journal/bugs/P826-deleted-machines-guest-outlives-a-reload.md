@@ -1,14 +1,27 @@
-# P826. A guest whose machine moves during a restart in place lives on for a minute
+# P826. A guest whose machine moved during a restart in place lived on for a minute
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of ownership.
 
 **Reproduction:** promised/deleted-machines-guest-outlives-a-reload
 
-[Its test](../../testing/blackbox/known-bugs/P826-deleted-machines-guest-outlives-a-reload.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+Its QEMU kept all of the guest's memory, even after the machine had been deleted.
 
-A guest whose machine moves during a restart in place lives on for a minute.
-`testing/blackbox/known-bugs/run P826` shows it.
+## Cause
+
+A guest that is kept for the next binary has no owner, and only a timer ended it.
+
+## Fix
+
+Every second, both binaries end the kept guests whose machines are deleted or owned elsewhere.
+
+## Test
+
+`a_kept_guest_does_not_outlive_the_move_or_the_delete_of_its_machine`
+
+## Cost
+
+None.

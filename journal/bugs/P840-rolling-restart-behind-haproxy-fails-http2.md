@@ -1,14 +1,27 @@
-# P840. Python's `httpx` in HTTP/2 can fail a request when its host restarts
+# P840. Python's `httpx` in HTTP/2 failed a request when its host restarted
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fixes.
 
 **Reproduction:** promised/rolling-restart-behind-haproxy-fails-http2
 
-[Its test](../../testing/blackbox/known-bugs/P840-rolling-restart-behind-haproxy-fails-http2.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+In a rolling restart behind HAProxy, each of its connections failed one request.
 
-Python's `httpx` in HTTP/2 can fail a request when its host restarts.
-`testing/blackbox/known-bugs/run P840` shows it.
+## Cause
+
+hyper ends a connection with a GOAWAY, a PING and another GOAWAY, and httpx reads nothing after the first.
+
+## Fix
+
+httpx is known by its first `WINDOW_UPDATE`. It gets one GOAWAY, when no stream is open, which names the last stream that was read. It sends any later one again.
+
+## Test
+
+`a_client_that_reads_nothing_after_a_goaway_gets_one_that_follows_all_its_responses`
+
+## Cost
+
+Its new requests may wait for up to 2 s, once, for the open ones to end. If they do not, it is served until none is open.

@@ -1,14 +1,28 @@
-# P844. A host that is cut off stays unhealthy for up to 12 s after the others have died
+# P844. A host that was cut off stayed unhealthy for up to 12 s after the others had died
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fixes.
 
 **Reproduction:** promised/every-host-leaves-the-balancer
 
-[Its test](../../testing/blackbox/known-bugs/P844-every-host-leaves-the-balancer.py) says how it shows, and what causes it. No fix has been tried yet.
+## How it showed
 
-## Known issue
+A balancer had no host for some 9 s.
 
-A host that is cut off stays unhealthy for up to 12 s after the others have died.
-`testing/blackbox/known-bugs/run P844` shows it.
+## Cause
+
+As in [P843](P843-cut-off-host-returns-to-the-balancer.md), `/healthz` went by the decision to resign, which is slow to be taken back on purpose.
+
+## Fix
+
+The host reads the lease of the larger group's caller in every round, and is healthy once a write of that is 1.5 s late.
+
+## Test
+
+`a_minority_takes_clients_again_as_soon_as_the_larger_group_has_died`,
+`a_minority_goes_on_sending_its_clients_away_when_one_of_a_much_larger_group_dies`
+
+## Cost
+
+A host that is cut off makes two more reads of the bucket a second.

@@ -35,3 +35,14 @@ The guide first had HAProxy read HTTP, which [broke five promises](../bugs/L654-
 
 A client's connection now ends at one host, so the balancer can no longer move it. A host that closed it on exit could cross with
 a POST. So a leaving host says `Connection: close` in each response, and busy clients have gone elsewhere before it stops. HTTP/2 has GOAWAY for that.
+
+## A host that is lost
+
+A balancer of TCP [kept clients with a host that had lost power](../bugs/H996-client-stays-with-a-vanished-host.md).
+
+| Option | Outcome |
+| --- | --- |
+| Keepalives towards the hosts | TCP sends none while a request is unacknowledged, so a busy client would still wait for 15 minutes. Not built. |
+| The same, with `tcp-ut` | Linux also counts the time in which the receiver has no room, so it would cut an upload that a guest is slow to read. It misses a frozen host. Not built. |
+| `on-marked-down shutdown-sessions` alone | It cures the hang, but cuts the requests of every host that gives 503, such as one that is leaving. |
+| **The same, with a 503 as `L7OKC`** | Only a host that does not answer is marked down. HAProxy cannot tell a refused check from a silent one, so a lingering host now keeps its port open while it waits for its clients. |

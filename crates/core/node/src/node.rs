@@ -144,6 +144,23 @@ impl Node {
         self.host.roll_caller.standing() == Standing::CutOff
     }
 
+    /// Whether a larger group of hosts cannot reach it, and is alive at this moment. Clients are then
+    /// better served there, whether or not that group has room for this host's machines.
+    pub fn is_in_minority(&self) -> bool {
+        self.host.roll_caller.is_in_minority()
+    }
+
+    /// Whether the replica says that a machine is deleted, or that a host at another address owns it.
+    pub fn is_deleted_or_elsewhere(&self, name: &Name) -> bool {
+        let gossip = &self.host.gossip;
+        let (is_caught_up, row) = (gossip.is_caught_up(), gossip.get(&LogName::machine(name)));
+        let Some(machine) = row.as_ref().and_then(Row::machine) else {
+            return is_caught_up && row.is_some();
+        };
+        let owner = machine.owner.and_then(|owner| gossip.member(owner));
+        is_caught_up && owner.is_some_and(|it| it.incarnation.address != self.host.config.address)
+    }
+
     /// How many of its machines have slept for so long that they have no task.
     pub fn dormant_machines(&self) -> usize {
         self.local().machines.count_dormant()

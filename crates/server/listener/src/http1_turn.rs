@@ -40,9 +40,9 @@ impl Http1Turn {
         (request, Self { socket, owed, stage, remainder, is_last, is_unframed })
     }
 
-    pub async fn answer(self, mut response: Response<Body>, is_leaving: bool) -> Response<Body> {
+    pub async fn answer(self, mut response: Response<Body>, must_close: bool) -> Response<Body> {
         let Self { socket, owed, stage, remainder, mut is_last, is_unframed } = self;
-        if is_leaving && !response.status().is_informational() {
+        if must_close && !response.status().is_informational() {
             response.headers_mut().insert(CONNECTION, http::HeaderValue::from_static("close"));
             is_last = true;
         }

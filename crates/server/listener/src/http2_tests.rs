@@ -14,7 +14,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::idle::{ClientState, fails_streams_at_goaway};
+use super::idle::ClientState;
 use super::meter::Meter;
 use super::{ClientBody, protocols};
 use crate::body::{Body, boxed, whole};
@@ -28,12 +28,13 @@ const LONG: Duration = IDLE_TIMEOUT.saturating_mul(5);
 const STRANGER: ClientState = ClientState { is_anonymous: true, is_receiving: false };
 const KEPT: Duration = Duration::from_secs(1);
 
-/// `/late` reads its body after a long time and `/never` not at all. The answer is the body's
+/// `/soon` reads its body after a while, `/late` after a long time and `/never` not at all. The answer is the body's
 /// length, and that of `/quiet` takes a long time from its head to its end. `/early` is answered
 /// at once, and its body is kept unread for a while. That of `/kept` is kept for long, unless it is cut.
 async fn answer(request: Request<ClientBody>) -> Body {
     match request.uri().path() {
         "/late" => sleep(LONG).await,
+        "/soon" => sleep(2 * KEPT).await,
         "/never" => pending().await,
         "/quiet" => return in_pieces(stream::once(sleep(LONG)).map(|()| "0".into())),
         "/early" => {
@@ -281,9 +282,7 @@ async fn a_client_that_fails_its_streams_at_a_goaway_gets_none_until_they_have_e
         let activity = meter.activity();
         tokio::spawn(async move {
             let respond = |request: Request<hyper::body::Incoming>| {
-                if fails_streams_at_goaway(request.headers()) {
-                    activity.hold_goaway_back();
-                }
+                activity.note_http2_request(request.headers());
                 let request = ClientBody::wrap(request, None);
                 async {
                     Ok(SEND_BUFFERS.open_account().track(Response::new(answer(request).await)))
@@ -305,5 +304,34 @@ async fn a_client_that_fails_its_streams_at_a_goaway_gets_none_until_they_have_e
         assert!(late.await.is_ok());
         sleep(KEPT).await;
         assert!(client.0.is_closed(), "it was never told to go away");
+    }
+}
+
+/// The first request begins before the connection is told to close, and the second after that.
+#[tokio::test(start_paused = true)]
+async fn a_client_that_reads_nothing_after_a_goaway_gets_one_that_follows_all_its_responses() {
+    let get = |stream, path: &str| {
+        let path = [&[4, path.len() as u8], path.as_bytes()].concat();
+        frame(1, 5, stream, &[b"\x82\x86", &path[..], b"\x01\x01x"].concat())
+    };
+    for (first, last_answered) in [("/", 1_u32), ("/soon", 1), ("/late", 3)] {
+        let (mut client, server) = duplex(64 << 10);
+        let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), SEND_BUFFERS.open_account());
+        let respond = |request| async {
+            let body = answer(ClientBody::wrap(request, None)).await;
+            Ok(SEND_BUFFERS.open_account().track(Response::new(body)))
+        };
+        tokio::spawn(protocols::serve(server, meter, ClientState::default, respond, sleep(KEPT)));
+        let window = frame(8, 0, 0, &(1_u32 << 24).to_be_bytes());
+        client.write_all(&[PREFACE, &window, &get(1, first)].concat()).await.unwrap();
+        sleep(KEPT * 3 / 2).await;
+        drop(client.write_all(&get(3, "/soon")).await);
+        let mut output = Vec::new();
+        client.read_to_end(&mut output).await.unwrap();
+        let goaway = frame(7, 0, 0, &[last_answered.to_be_bytes(), [0; 4]].concat());
+        let before = output.strip_suffix(&goaway[..]).expect("the last frame names the stream");
+        let has = |bytes: &[u8]| before.windows(bytes.len()).any(|it| it == bytes);
+        assert!(!has(&goaway[..9]) && has(&frame(0, 1, 1, b"0")));
+        assert_eq!(has(&frame(0, 1, 3, b"0")), last_answered == 3);
     }
 }

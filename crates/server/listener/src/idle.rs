@@ -7,6 +7,7 @@ use std::time::Duration;
 use http::HeaderMap;
 use tokio::time::{Instant, sleep};
 
+use super::goaway::HTTPX_WINDOW_INCREMENT;
 use super::pings::Pings;
 use crate::tuning::{
     IDLE_TIMEOUT, OPENING_TIMEOUT, QUIET_BEFORE_GOAWAY, STRANGER_CHECK_INTERVAL,
@@ -35,11 +36,13 @@ pub struct Activity {
     has_progress: AtomicBool,
     /// Whether the client would fail its open streams at a GOAWAY.
     is_goaway_held_back: AtomicBool,
+    reads_nothing_after_goaway: AtomicBool,
+    has_http2_request: AtomicBool,
 }
 
 /// Whether a request comes from E2B's JavaScript SDK on undici 7, which takes a graceful GOAWAY for
 /// a failure. Its calls to an agent name no runtime, but undici 8 is the first to accept `zstd`.
-pub fn fails_streams_at_goaway(headers: &HeaderMap) -> bool {
+fn fails_streams_at_goaway(headers: &HeaderMap) -> bool {
     let text = |name| headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let is_sdk = text("lang") == "js" || text("user-agent").starts_with("e2b-js-sdk/");
     is_sdk && !text("accept-encoding").contains("zstd")
@@ -60,6 +63,10 @@ impl Activity {
         self.had_streams.fetch_or(are_open, Relaxed);
     }
 
+    pub fn has_streams(&self) -> bool {
+        self.has_streams.load(Relaxed)
+    }
+
     /// Completes when the first request is late, or the connection has been unused for a period.
     ///
     /// HTTP/2 lets open streams finish after a GOAWAY, but some clients fail them at once.
@@ -73,8 +80,23 @@ impl Activity {
         }
     }
 
-    pub fn hold_goaway_back(&self) {
-        self.is_goaway_held_back.store(true, Relaxed);
+    pub fn note_http2_request(&self, headers: &HeaderMap) {
+        self.has_http2_request.store(true, Relaxed);
+        self.is_goaway_held_back.fetch_or(fails_streams_at_goaway(headers), Relaxed);
+    }
+
+    /// Whether a request in HTTP/2 has ever come.
+    pub fn has_http2_request(&self) -> bool {
+        self.has_http2_request.load(Relaxed)
+    }
+
+    /// The client has widened the connection's window by so much, before its first request.
+    pub fn note_first_window(&self, increment: usize) {
+        self.reads_nothing_after_goaway.store(increment == HTTPX_WINDOW_INCREMENT, Relaxed);
+    }
+
+    pub fn reads_nothing_after_goaway(&self) -> bool {
+        self.reads_nothing_after_goaway.load(Relaxed)
     }
 
     /// Completes when a GOAWAY would fail no stream. The client is served as ever until then, even

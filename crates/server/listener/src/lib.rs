@@ -5,11 +5,13 @@
 //! to its [`Connection`].
 //!
 //! This crate leans on behaviour that hyper does not document. `protocols` finds the end of a request
-//! with a false timer, `pings` writes between hyper's frames, and `meter` and `header_table` estimate
+//! with a false timer, `pings` and `goaway` write frames that are not hyper's, and `meter` and `header_table` estimate
 //! hyper's memory. So hyper and h2 are pinned. Add no more of this, and none in any other crate.
 
 pub mod body;
+mod closing;
 mod connection;
+mod goaway;
 mod half_close;
 mod header_table;
 mod http1_turn;
@@ -32,25 +34,27 @@ use std::future::poll_fn;
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use http::{Request, Response, Version};
 use roost_peer::STREAM_ACK_TIMEOUT_MS;
 use roost_types::{Instant, TraceId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::{CancellationToken, DropGuard};
-use tokio_util::task::TaskTracker;
+use tokio_util::sync::CancellationToken;
 
+pub use self::closing::Closing;
+use self::closing::{Generation, Notices, dismiss_while_unhealthy};
 pub use self::connection::{
     Connection, Identity, PollClock, SEND_BUFFERS, guessing, request_bytes,
 };
 pub use self::half_close::ClientBody;
 use self::half_close::{Exchange, HalfClosable};
 use self::http1_turn::Http1Turn;
-use self::idle::{ClientState, fails_streams_at_goaway};
+use self::idle::ClientState;
 use self::meter::Meter;
 pub use self::pings::Pings;
 use self::records::RecordByRecord;
@@ -74,9 +78,10 @@ pub trait Handler: Send + Sync + 'static {
 
     /// Whether it will soon stop. Each connection in HTTP/1 then ends with its next response, since to
     /// close one between two requests could cross with the second.
-    fn is_leaving(&self) -> bool {
-        false
-    }
+    fn is_leaving(&self) -> bool;
+
+    /// Whether a balancer should send it requests. If not, its clients are soon made to connect again.
+    fn is_healthy(&self) -> bool;
 
     /// Responds to a request that reached this computer `from` that address, at `arrived`.
     fn respond(
@@ -87,39 +92,88 @@ pub trait Handler: Send + Sync + 'static {
     ) -> impl Future<Output = Response<Body>> + Send;
 }
 
-/// Serves clients until `stop`, and then until their requests are answered.
+/// Serves clients until its port is closed, and then until their requests are answered.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     handler: Arc<impl Handler>,
     max_connections: usize,
-    stop: CancellationToken,
+    Closing { earlier, later }: Closing,
 ) {
-    let (tasks, mut shutdown_queue) = (TaskTracker::new(), ShutdownQueue::default());
-    let mut connections = Connections::new(max_connections);
-    let unaccepted = SocketAge::of_listener(handler.poll_clock());
-    while let Some((stream, age)) = stop.run_until_cancelled(unaccepted.accept(&listener)).await {
-        // A connection that finishes when it is asked to loses no response, so that is tried first.
-        if connections.count() >= max_connections / 8 * 7 {
-            shutdown_queue.shut_down_oldest();
+    let dismissals = watch::Sender::new(());
+    let mut port = Port {
+        listener,
+        tls,
+        unaccepted: SocketAge::of_listener(handler.poll_clock()),
+        handler: handler.clone(),
+        max_connections,
+        connections: Connections::new(max_connections),
+        dismissals: dismissals.clone(),
+        closed: later.stop.clone(),
+    };
+    let accepting = async {
+        port.accept(&earlier).await;
+        if port.closed.is_cancelled() {
+            return &earlier;
         }
-        // A socket that has no peer has been reset already.
-        let Ok(from) = stream.peer_addr().map(|it| it.ip().to_canonical()) else { continue };
-        let socket = connections.admit(stream);
-        let account = SEND_BUFFERS.open_account_of(Arc::downgrade(&socket));
-        let received = RECEIVE_BUFFERS.open_account_of(Arc::downgrade(&socket));
-        let stream = ClientStream::new(socket.clone(), age.clone(), &received);
-        let shutdown = shutdown_queue.register(&socket, &stop, tasks.len());
-        let handler = handler.clone();
-        let accepted = Accepted { socket, from, account, received, age, shutdown, handler };
-        match &tls {
-            None => tasks.spawn(serve_http(stream, accepted)),
-            Some(tls) => tasks.spawn(serve_https(tls.clone(), stream, accepted)),
-        };
+        let told = port.connections.list();
+        port.accept(&later).await;
+        if !earlier.tasks.is_empty() {
+            told.iter().filter_map(Weak::upgrade).for_each(|connection| connection.close());
+        }
+        &later
+    };
+    let last = tokio::select! {
+        last = accepting => last,
+        never = dismiss_while_unhealthy(|| handler.is_healthy(), &dismissals) => match never {},
+    };
+    drop(port);
+    last.finish().await;
+}
+
+/// The listening socket, and what its connections share.
+struct Port<H> {
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    unaccepted: Arc<SocketAge>,
+    handler: Arc<H>,
+    max_connections: usize,
+    connections: Connections,
+    dismissals: watch::Sender<()>,
+    closed: CancellationToken,
+}
+
+impl<H: Handler> Port<H> {
+    /// Accepts the connections of one generation, until that is told to stop.
+    async fn accept(&mut self, Generation { stop, tasks }: &Generation) {
+        // The generation must not seem finished while it can still grow.
+        let (_growing, mut shutdown_queue) = (tasks.token(), ShutdownQueue::default());
+        while let Some((stream, age)) =
+            stop.run_until_cancelled(self.unaccepted.accept(&self.listener)).await
+        {
+            // A connection that finishes when it is asked to loses no response, so that is tried first.
+            if self.connections.count() >= self.max_connections / 8 * 7 {
+                shutdown_queue.shut_down_oldest();
+            }
+            // A socket that has no peer has been reset already.
+            let Ok(from) = stream.peer_addr().map(|it| it.ip().to_canonical()) else { continue };
+            let socket = self.connections.admit(stream);
+            let account = SEND_BUFFERS.open_account_of(Arc::downgrade(&socket));
+            let received = RECEIVE_BUFFERS.open_account_of(Arc::downgrade(&socket));
+            let stream = ClientStream::new(socket.clone(), age.clone(), &received);
+            let notices = Notices {
+                shutdown: shutdown_queue.register(&socket, stop, tasks.len()),
+                dismissals: self.dismissals.subscribe(),
+                port_closed: self.closed.clone(),
+            };
+            let handler = self.handler.clone();
+            let accepted = Accepted { socket, from, account, received, age, notices, handler };
+            match &self.tls {
+                None => tasks.spawn(serve_http(stream, accepted)),
+                Some(tls) => tasks.spawn(serve_https(tls.clone(), stream, accepted)),
+            };
+        }
     }
-    drop(listener);
-    tasks.close();
-    tasks.wait().await;
 }
 
 /// What the task that serves one connection needs, beside its byte stream.
@@ -131,8 +185,7 @@ struct Accepted<H> {
     /// The connection itself, and what the client has sent.
     received: Arc<BufferAccount>,
     age: Arc<SocketAge>,
-    /// Its token is cancelled when the connection should finish its responses and close.
-    shutdown: DropGuard,
+    notices: Notices,
     handler: Arc<H>,
 }
 
@@ -140,7 +193,7 @@ async fn serve_https(tls: TlsAcceptor, mut stream: ClientStream, accepted: Accep
     stream.mark_decrypted();
     let handshake = Box::pin(tokio::time::timeout(OPENING_TIMEOUT, tls.accept(stream)));
     let handshake = accepted.received.unless_cut(handshake);
-    match accepted.shutdown.token().run_until_cancelled(handshake).await.flatten() {
+    match accepted.notices.shutdown.token().run_until_cancelled(handshake).await.flatten() {
         Some(Ok(Ok(stream))) => serve_http(RecordByRecord(stream), accepted).await,
         _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
     }
@@ -150,8 +203,8 @@ async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     accepted: Accepted<impl Handler>,
 ) {
-    let Accepted { socket, from, account, received, age, shutdown, handler } = accepted;
-    let stop = shutdown.token();
+    let Accepted { socket, from, account, received, age, notices, handler } = accepted;
+    let stop = notices.shutdown.token();
     let meter = Meter::new(&received, account.clone());
     let (activity, kept_bodies) = (meter.activity(), meter.kept_bodies());
     let exchange = Arc::new(Exchange::default());
@@ -173,21 +226,22 @@ async fn serve_http(
         let arrived = age.arrived_at();
         let charge = received.charge(request_bytes(&request));
         let (request, turn) = if request.version() == Version::HTTP_2 {
-            if fails_streams_at_goaway(request.headers()) {
-                activity.hold_goaway_back();
-            }
+            activity.note_http2_request(request.headers());
             let mut request = ClientBody::wrap(request, None);
             request.body_mut().count_in(&kept_bodies);
             (request, None)
         } else {
             let (request, turn) = Http1Turn::begin(request, &exchange, socket.clone());
-            (request, Some(turn))
+            (request, Some((turn, notices.dismissals.clone())))
         };
         // In a box, this is freed once the response begins, however long that then waits.
         Box::pin(async move {
             let mut response = handler.respond(request, from, arrived).await;
             match turn {
-                Some(turn) => response = turn.answer(response, handler.is_leaving()).await,
+                Some((turn, dismissals)) => {
+                    let is_last = handler.is_leaving() || dismissals.has_changed().unwrap_or(true);
+                    response = turn.answer(response, is_last).await;
+                }
                 None => account.track_headers(response.headers_mut()),
             }
             drop(charge);
@@ -201,7 +255,7 @@ async fn serve_http(
         is_receiving: socket.is_delivering(),
     };
     let closing = async {
-        stop.run_until_cancelled(activity.idle()).await;
+        notices.time_to_finish(&activity).await;
         activity.ready_for_goaway(&client).await;
         exchange.until_bodies_are_taken().await;
     };
@@ -215,6 +269,7 @@ async fn serve_http(
     received.unless_cut(account.unless_cut(kept_bodies.outlast(serving))).await;
     // A WebSocket outlives this task, which alone could cut it. It counts as a request in flight.
     received.close();
+    notices.await_goaway_read(&activity, &socket).await;
 }
 
 /// Runs `serving`, and keeps the connection of a client that only pauses, then and afterwards.

@@ -106,6 +106,9 @@ impl Meter {
             if !matches!(frame.kind, HEADERS | CONTINUATION) {
                 self.activity.note_progress();
             }
+            if frame.kind == WINDOW_UPDATE && http2.last_stream == 0 {
+                self.activity.note_first_window(frame.increment);
+            }
             http2.received(frame);
         }
         self.activity.note_streams(!http2.streams.is_empty());
@@ -115,6 +118,19 @@ impl Meter {
     /// The connection's PINGs, if it is in HTTP/2.
     pub fn pings(&self) -> Option<&Arc<Pings>> {
         self.http2.as_ref().map(|http2| &http2.pings)
+    }
+
+    /// The latest stream that hyper has been given.
+    pub fn last_stream(&self) -> u32 {
+        self.http2.as_ref().map_or(0, |http2| http2.last_stream)
+    }
+
+    /// Whether the open streams need no more input.
+    pub fn has_whole_requests(&self) -> bool {
+        self.http2.as_ref().is_some_and(|http2| {
+            let is_between_frames = http2.input.skip == 0 && !http2.is_in_header_block;
+            is_between_frames && http2.streams.values().all(|it| it.has_request_ended)
+        })
     }
 
     /// hyper asks for more input, and so has acted on every whole frame that it was given.

@@ -8,7 +8,7 @@
 //! there and nowhere else, so it is given a timer that expires at once.
 
 use std::convert::Infallible;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
@@ -30,7 +30,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::idle::ClientState;
 use super::meter::Meter;
-use super::pings;
+use super::{goaway, pings};
 use crate::connection::AccountedBody;
 use crate::tuning::{
     CONNECTION_WINDOW_BYTES, HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES,
@@ -85,27 +85,52 @@ pub async fn serve<I, F>(
             return;
         }
     }
+    // In a box, this costs a connection in HTTP/1 nothing.
+    Box::pin(serve_http2(stream, client, |request| service.call(request), closing)).await;
+}
+
+async fn serve_http2<F>(
+    mut stream: Stream<impl AsyncRead + AsyncWrite + Unpin>,
+    client: impl Fn() -> ClientState,
+    respond: impl Fn(Request<Incoming>) -> F,
+    closing: impl Future<Output = ()>,
+) where
+    F: Future<Output = Result<Response<AccountedBody>, Infallible>> + Send + 'static,
+{
     stream.meter.begin_http2();
-    let activity = stream.meter.activity();
+    let (activity, progress) = (stream.meter.activity(), stream.progress.clone());
     let pings = stream.meter.pings().cloned().expect("HTTP/2 has begun");
     let service = service_fn(|mut request: Request<Incoming>| {
         // Only where no length is stated can a body that is cut short pass for a whole one.
         if request.method() != Method::GET && !request.headers().contains_key(CONTENT_LENGTH) {
             request.extensions_mut().insert(pings.clone());
         }
-        service.call(request)
+        respond(request)
     });
-    let mut connection =
-        Box::new(http2_settings().serve_connection(TokioIo::new(stream), &service));
+    let mut connection = http2_settings().serve_connection(TokioIo::new(&mut stream), &service);
     let closing = closing.shared();
-    let (also_closing, finish) = (pin!(closing.clone()), http2::Connection::graceful_shutdown);
+    let closing_if = async |reads_nothing_after_goaway| {
+        closing.clone().await;
+        if activity.reads_nothing_after_goaway() != reads_nothing_after_goaway {
+            pending().await
+        }
+    };
+    let is_quiet = || !activity.has_streams() && !progress.is_unflushed.load(Relaxed);
+    let quiet = async {
+        closing_if(true).await;
+        goaway::until_quiet(is_quiet, &progress.holds_new_streams).await;
+    };
+    let (by_hyper, finish) = (pin!(closing_if(false)), http2::Connection::graceful_shutdown);
     tokio::select! {
         biased;
-        _ = progress.drive(&mut *connection, also_closing, finish) => {}
+        _ = progress.drive(&mut connection, by_hyper, finish) => return,
+        () = quiet => {}
         // After a GOAWAY hyper waits for the answer to a PING, which may never come.
-        () = closing.then(|()| activity.without_streams(IDLE_TIMEOUT, &client)) => {}
-        () = activity.silent_stranger(&pings, &client) => {}
+        () = closing.clone().then(|()| activity.without_streams(IDLE_TIMEOUT, &client)) => return,
+        () = activity.silent_stranger(&pings, &client) => return,
     }
+    drop(connection);
+    goaway::send(&mut stream.io, stream.meter.last_stream(), &client).await;
 }
 
 fn http2_settings() -> http2::Builder<TokioExecutor> {
@@ -129,6 +154,8 @@ struct Progress {
     is_unflushed: AtomicBool,
     /// Whether the timer has stopped it.
     is_between_requests: AtomicBool,
+    /// Whether it is given no more input than its open streams need.
+    holds_new_streams: AtomicBool,
 }
 
 impl Progress {
@@ -222,6 +249,9 @@ impl<I: AsyncRead + Unpin> AsyncRead for Stream<I> {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         self.meter.will_read();
+        if self.progress.holds_new_streams.load(Relaxed) && self.meter.has_whole_requests() {
+            return Poll::Pending;
+        }
         let before = buffer.filled().len();
         if self.unread.is_empty() {
             ready!(Pin::new(&mut self.io).poll_read(context, buffer))?;
@@ -288,8 +318,6 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-
     use futures::future::join;
     use http_body_util::BodyExt;
     use tokio::io::{AsyncReadExt, DuplexStream, duplex};

@@ -30,6 +30,17 @@ pub const STALL_THRESHOLD: Duration = Duration::from_millis(700);
 const _: () = assert!(is_shorter(REQUEST_DEADLINE.saturating_add(STALL_THRESHOLD), PROMISED_WAIT));
 const _: () = assert!(is_shorter(TICK, STALL_THRESHOLD));
 
+// Sending clients to other hosts.
+
+/// A host dismisses its connections once it has been unhealthy at so many checks in a row. By then a
+/// balancer has noticed, and a short lapse of the lease is over.
+pub const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+pub const UNHEALTHY_CHECKS: u32 = 5;
+/// A client that connected just before the port closed has this long to send its request.
+pub const FIRST_REQUEST_GRACE: Duration = Duration::from_millis(100);
+/// How long new streams are left unread, so that the open ones can end before a final GOAWAY.
+pub const HOLD_NEW_STREAMS_FOR: Duration = Duration::from_secs(2);
+
 // Clients' connections.
 
 /// Ranking connections for eviction takes a pass over all of them, so it is done only this often

@@ -124,6 +124,12 @@ impl QemuDriver {
             shared.inherited.lock().clear();
         });
     }
+
+    /// Ends the guests that are kept for the next binary, or from the last, if their machines have gone.
+    pub fn end_kept_guests(&self, has_gone: impl Fn(&Name) -> bool) {
+        self.0.inherited.lock().retain(|machine, _| !has_gone(machine));
+        crate::vm::end_kept_guests(has_gone);
+    }
 }
 
 struct Kept(Inherited, Arc<Policy>);

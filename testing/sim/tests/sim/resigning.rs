@@ -205,3 +205,71 @@ fn only_a_minority_finds_itself_cut_off_and_only_until_the_healing() {
         });
     }
 }
+
+fn in_minority(hosts: &[Arc<Host>]) -> usize {
+    hosts.iter().filter_map(|it| it.node()).filter(|it| it.is_in_minority()).count()
+}
+
+#[test]
+fn exactly_a_minority_sends_its_clients_away_whatever_room_the_others_have() {
+    for (count, apart, expected) in [(3, 1, 1), (5, 2, 2), (4, 2, 0), (2, 1, 0)] {
+        for free in [0, 1, 2 * count] {
+            scenario_times(
+                2,
+                Setup { slots: 2, is_crowded: true, ..hosts(count) },
+                async |world| {
+                    let hosts = world.hosts();
+                    for index in free..2 * count {
+                        populate(world, &format!("m{index}"), 1, 0).await;
+                    }
+                    world.pass_ms(3000).await;
+                    let cut = split(world, &hosts[..apart], &hosts[apart..]);
+                    world.pass_ms(8000).await;
+                    for _ in 0..160 {
+                        assert_eq!(in_minority(&hosts), expected);
+                        world.pass_ms(250).await;
+                    }
+                    drop(cut);
+                    assert!(world.until(seconds(8), || in_minority(&hosts) == 0).await);
+                },
+            );
+        }
+    }
+}
+
+#[test]
+fn a_minority_takes_clients_again_as_soon_as_the_larger_group_has_died() {
+    for cut_ms in [10_000, 41_000] {
+        scenario(hosts(3), async |world| {
+            let hosts = world.hosts();
+            world.pass_ms(3000).await;
+            let _cut = split(world, &hosts[..1], &hosts[1..]);
+            world.pass_ms(cut_ms).await;
+            assert_eq!(in_minority(&hosts), 1);
+            hosts[1..].iter().for_each(|host| assert!(world.kill(host)));
+            assert!(world.until(seconds(5), || in_minority(&hosts) == 0).await);
+            for _ in 0..40 {
+                world.pass_ms(500).await;
+                assert_eq!(in_minority(&hosts), 0);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_minority_goes_on_sending_its_clients_away_when_one_of_a_much_larger_group_dies() {
+    for victim in 1..5 {
+        scenario_times(2, hosts(5), async |world| {
+            let hosts = world.hosts();
+            world.pass_ms(3000).await;
+            let _cut = split(world, &hosts[..1], &hosts[1..]);
+            world.pass_ms(30_000).await;
+            assert!(world.kill(&hosts[victim]));
+            world.pass_ms(6000).await;
+            for _ in 0..60 {
+                assert_eq!(in_minority(&hosts), 1);
+                world.pass_ms(500).await;
+            }
+        });
+    }
+}

@@ -56,6 +56,9 @@ pub struct LeaseRecord {
     /// The hosts that its holder reaches, if it calls the roll and some do not answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<Group>,
+    /// The same, if they have no free slot. An earlier build would resign in favour of any `group`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub full_group: Option<Group>,
     /// Whether its holder can be kept from a core, or may learn late that this version has landed.
     /// Its witnesses then wait longer for it, so long as its kernel answers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -99,6 +102,10 @@ pub struct Slots {
 }
 
 impl Group {
+    pub(crate) fn is_full(&self) -> bool {
+        self.free.is_some_and(|free| free.all == 0)
+    }
+
     /// Whether its hosts may have the slots that are `needed`.
     pub fn may_have(&self, needed: Slots) -> bool {
         self.free.is_none_or(|free| needed.all <= free.all && needed.linux <= free.linux)
@@ -119,6 +126,7 @@ impl LeaseRecord {
             witnesses,
             ride_out_ms,
             group,
+            full_group: None,
             may_starve: false,
             is_relayed: false,
             is_handed_over: false,
@@ -129,6 +137,11 @@ impl LeaseRecord {
 
     pub(crate) fn with_witnesses(self, witnesses: Vec<IncarnationId>, ride_out: Duration) -> Self {
         Self { witnesses, ride_out_ms: ride_out.as_millis() as u32, ..self }
+    }
+
+    /// How soon a holder that is well writes the next version.
+    pub fn renewal_interval(&self) -> Duration {
+        crate::tuning::renewal_interval(self.ride_out())
     }
 
     /// For how long this version must stand before a host that is no witness may end it.

@@ -22,6 +22,7 @@ use tokio::sync::{Notify, watch};
 
 use super::Standing;
 use super::cut_off::CutOff;
+use super::minority::Minority;
 use super::pace::{Load, Pace, Slowness};
 use super::roll_call::{Message, Roll, RollCall, Turn};
 use super::slots;
@@ -38,6 +39,7 @@ pub(crate) struct RollCaller {
     standing: watch::Sender<Standing>,
     /// A `watch` wakes several waiters in a random order, which the simulator could not replay.
     became_cut_off: Notify,
+    is_in_minority: AtomicBool,
     must_shed: AtomicBool,
     may_be_replaced: AtomicBool,
     /// The peers that are resigning for being slow. The liveness thread writes only a change.
@@ -55,6 +57,7 @@ pub(crate) struct Observation {
 struct State {
     roll_call: RollCall,
     cut_off: CutOff,
+    minority: Minority,
     slowness: Slowness,
     lease: Lease,
     load: Load,
@@ -66,8 +69,9 @@ struct State {
     observing_since: Option<Instant>,
     /// How long the last one waited to run.
     delay: Duration,
-    /// How many reads of leases are under way.
-    reads: usize,
+    /// How many reads of leases are under way for `cut_off`, and which for `minority` alone.
+    searches: usize,
+    watching: BTreeSet<IncarnationId>,
 }
 
 impl RollCaller {
@@ -75,6 +79,7 @@ impl RollCaller {
         let state = State {
             roll_call: RollCall::new(lease.incarnation().address, lease.incarnation().id),
             cut_off: CutOff::default(),
+            minority: Minority::default(),
             slowness: Slowness::default(),
             lease,
             load: Load::default(),
@@ -82,7 +87,8 @@ impl RollCaller {
             needed: Slots::default(),
             observing_since: None,
             delay: Duration::ZERO,
-            reads: 0,
+            searches: 0,
+            watching: BTreeSet::new(),
         };
         Arc::new(Self {
             env: parts.env.clone(),
@@ -92,6 +98,7 @@ impl RollCaller {
             state: Mutex::new(state),
             standing: watch::Sender::default(),
             became_cut_off: Notify::new(),
+            is_in_minority: AtomicBool::new(false),
             must_shed: AtomicBool::new(false),
             may_be_replaced: AtomicBool::new(false),
             resigning_peers: RwLock::default(),
@@ -101,6 +108,11 @@ impl RollCaller {
 
     pub fn standing(&self) -> Standing {
         *self.standing.borrow()
+    }
+
+    /// Whether a larger group that is alive cannot reach this host.
+    pub fn is_in_minority(&self) -> bool {
+        self.is_in_minority.load(Relaxed)
     }
 
     /// Whether this host is so slow that it should refuse requests.
@@ -229,21 +241,15 @@ impl RollCaller {
         state.cut_off.on_round(now, &state.roll_call);
         let (room, fleet) = (state.roll_call.room(pace), state.roll_call.fleet());
         state.slowness.on_round(now, state.load, room, fleet);
+        let is_searching = state.searches == 0 && matches!(turn, Turn::Call { .. });
+        self.read_leases(now, state, is_searching);
         self.conclude(state);
         match turn {
             Turn::Follow => state.lease.publish(None),
             Turn::Wait => {}
             Turn::Call { calls, group, is_news } => {
                 if is_news {
-                    // A host that resigned in favour of a full group would leave its machines with none.
-                    let group = group.filter(|_| state.free.all > 0);
                     state.lease.publish(group.map(|it| Group { free: Some(state.free), ..it }));
-                }
-                if state.reads == 0 {
-                    for holder in state.cut_off.leases_to_read(&state.roll_call) {
-                        state.reads += 1;
-                        self.env.spawn(self.clone().read_lease(holder));
-                    }
                 }
                 drop(guard);
                 metrics::counter!("roost_roll_calls_total").increment(1);
@@ -288,23 +294,46 @@ impl RollCaller {
         (state.lease, state.load, state.delay, state.observing_since) = (lease, load, delay, None);
     }
 
-    async fn read_lease(self: Arc<Self>, holder: IncarnationId) {
+    /// Begins the reads of this round. The search for a group with room goes by its own reads alone.
+    fn read_leases(self: &Arc<Self>, now: Instant, state: &mut State, is_searching: bool) {
+        let mut searched = Vec::new();
+        if is_searching {
+            searched = state.cut_off.leases_to_read(&state.roll_call);
+        }
+        let mut watched = state.minority.on_round(now, &state.roll_call, is_searching);
+        watched.retain(|holder| !searched.contains(holder) && state.watching.insert(*holder));
+        state.searches += searched.len();
+        for &holder in searched.iter().chain(&watched) {
+            self.env.spawn(self.clone().read_lease(holder, searched.contains(&holder)));
+        }
+    }
+
+    async fn read_lease(self: Arc<Self>, holder: IncarnationId, is_search: bool) {
+        let began = self.env.now();
         let read = self.fence.read_lease(holder, Class::Waiting).await;
         let read = read.map(|found| found.filter(|it| it.record.state != LeaseState::Ended));
         if let Ok(None) = read {
             self.gossip.announce_ended(holder);
         }
         let state = &mut *self.state.lock();
-        state.reads -= 1;
-        if let Ok(found) = read {
-            let group = found.and_then(|found| found.record.group);
-            let group = group.filter(|group| group.may_have(state.needed));
-            state.cut_off.on_lease(self.env.now(), &state.roll_call, holder, group);
-            self.conclude(state);
+        if is_search {
+            state.searches -= 1;
+        } else {
+            state.watching.remove(&holder);
         }
+        let Ok(found) = read else { return };
+        let (now, lease) = (self.env.now(), found.map(|found| found.record));
+        state.minority.on_lease(began, now, &state.roll_call, holder, lease.as_ref());
+        if is_search {
+            // A host that resigned in favour of a group without room would leave its machines with none.
+            let group = lease.and_then(|it| it.group).filter(|it| it.may_have(state.needed));
+            state.cut_off.on_lease(now, &state.roll_call, holder, group);
+        }
+        self.conclude(state);
     }
 
     fn conclude(&self, state: &State) {
+        self.is_in_minority.store(state.minority.holds(), Relaxed);
         let standing = match state.cut_off.standing() {
             Standing::Good => state.slowness.standing(),
             standing => standing,

@@ -5,6 +5,7 @@
 //! | --- | --- |
 //! | `roll_call` | the datagrams by which a host learns how large a group it is in |
 //! | `cut_off` | the decision that a strictly larger group lives, and cannot reach this host |
+//! | `minority` | the decision that clients should go to such a group, which `/healthz` shows |
 //! | `pace` | the decision that this host is much slower than peers that have room |
 //! | `slots` | what a group has room for, and what a host that is cut off needs of it |
 //! | `driver` | the task that runs those, none of which does any I/O |
@@ -13,6 +14,7 @@
 
 mod cut_off;
 mod driver;
+mod minority;
 mod pace;
 mod roll_call;
 mod slots;

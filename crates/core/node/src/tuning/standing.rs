@@ -34,6 +34,10 @@ pub const OUTNUMBERED_FOR: RangeInclusive<Duration> =
     fraction(ROUND, 3, 2)..=Duration::from_secs(15);
 /// A larger group whose lease has shown no new call for this long is taken to be gone.
 pub const FORGET_GROUP_AFTER: Duration = fraction(ROUND, 3 * MAX_ROUNDS_BETWEEN_CALLS as u64, 1);
+/// A caller writes its lease at least this often, however seldom it has to renew it.
+pub const GROUP_IS_SHOWN_EVERY: Duration = fraction(ROUND, SHOW_WHOLE_GROUP_EVERY as u64, 1);
+/// Once such a write is this late, a host that is cut off from that group takes clients again.
+pub const WRITE_MAY_BE_LATE_BY: Duration = fraction(ROUND, 3, 1);
 
 // A host that is slow.
 

@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use roost_client::Tls;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
+use tokio::time::timeout;
 
 use crate::harness::*;
 
@@ -113,6 +116,77 @@ async fn haproxy_with_the_guides_settings_gives_hosts_each_clients_own_connectio
         ids.push(u64::from_str_radix(answer.header("roost-request-id").unwrap(), 16).unwrap());
     }
     assert_eq!(ids, Vec::from_iter((0..4).map(|turn| ids[0].wrapping_add(turn))));
+}
+
+async fn answering_host(client: &Client) -> Result<String, CallError> {
+    let hosts: Value = client.call_json(&get("/v1/hosts")).await?;
+    Ok(hosts["self"].as_str().unwrap().to_owned())
+}
+
+/// Its kernel still answers, so this is harder to notice than a loss of power.
+#[tokio::test]
+async fn haproxy_with_the_guides_settings_ends_the_connections_to_a_host_that_falls_silent() {
+    let site = Site::start().await;
+    site.await_all_up().await;
+    let patient = site.front.with_timeout(2 * TEST_TIMEOUT);
+    let first = answering_host(&patient).await.unwrap();
+    site.fleet.signal(site.fleet.index_of(&first).unwrap(), Signal::STOP);
+    timeout(TEST_TIMEOUT, answering_host(&patient)).await.expect("the call hung").unwrap_err();
+    assert_ne!(retried(async || answering_host(&patient).await).await, first);
+}
+
+#[tokio::test]
+async fn haproxy_with_the_guides_settings_lets_a_leaving_host_finish_a_long_request() {
+    let site = Site::start().await;
+    let Site { fleet, front, .. } = &site;
+    site.await_all_up().await;
+    let socket = TcpStream::connect(front.addr()).await.unwrap();
+    let mut socket = front.tls().unwrap().connect(socket).await.unwrap();
+    let token = &fleet.spec().token;
+    let call = format!("GET /v1/hosts HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+    socket.write_all(call.as_bytes()).await.unwrap();
+    let mut text = String::new();
+    let host = loop {
+        text.push(socket.read_u8().await.unwrap().into());
+        let is_named = |host: &usize| text.contains(&format!(r#""self":"{}""#, fleet.name(*host)));
+        if let Some(host) = (0..3).find(is_named) {
+            break host;
+        }
+    };
+    // The machine must be elsewhere, since its owner would wait for the request before it began to close.
+    fleet.client(host).call(&post(format!("/v1/hosts/{}/drain", fleet.name(host)))).await.unwrap();
+    front.make("vole").await;
+    let head = format!(
+        "POST /work HTTP/1.1\r\nHost: vole.{DOMAIN}\r\nRoost-Token: {token}\r\n\
+         Content-Length: 16\r\n\r\n"
+    );
+    socket.write_all(head.as_bytes()).await.unwrap();
+    fleet.signal(host, Signal::TERM);
+    for byte in b"{              }" {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        socket.write_all(&[*byte]).await.unwrap();
+    }
+    drop(socket.read_to_string(&mut text).await);
+    assert_eq!(text.matches("HTTP/1.1 200").count(), 2, "{text}");
+    assert!(fleet.wait_exit(host, TEST_TIMEOUT).await.unwrap().success());
+}
+
+#[tokio::test]
+async fn an_unhealthy_host_has_its_clients_connect_again() {
+    use crate::harness::frames::*;
+
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    let fields = [(":path", "/healthz"), (":authority", "localhost")];
+    let mut socket = send_post(&client, &fields, frame(DATA, END_STREAM, 1, b"")).await;
+    kinds_until(&mut socket, HEADERS).await;
+    lab.tap.set(Mode::Away);
+    let told = timeout(Duration::from_secs(60), kinds_until(&mut socket, GOAWAY));
+    told.await.expect("a client of HTTP/2 was kept");
+    until("a client of HTTP/1 is sent away", async || {
+        client.send(&get("/healthz")).await.unwrap().header("connection") == Some("close")
+    })
+    .await;
 }
 
 #[tokio::test]

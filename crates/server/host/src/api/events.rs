@@ -187,6 +187,9 @@ async fn feed(
 ) {
     let (env, mut news) = (&api.env, std::pin::pin!(news));
     let (mut checked_at, mut write_by) = (env.now(), Instant::default());
+    // The first news always goes out, since it tells the client where to resume.
+    let first = futures::stream::iter(news.next().await);
+    let mut news = std::pin::pin!(first.chain(news.take_until(api.end_of_following.cancelled())));
     while let Some(News { gap, events, resume_unix_ms, is_last }) = news.next().await {
         if env.now() >= checked_at + ACCESS_RECHECK_INTERVAL {
             let caller =

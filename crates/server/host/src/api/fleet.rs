@@ -168,25 +168,31 @@ pub async fn replica(call: Call) -> Json<Replica> {
         (status = 200, description = "It holds a lease, and has caught up", body = String),
         (status = 503, description = "It is starting, stopping, stalled, or cut off from the bucket or from most of the fleet", body = ErrorBody)))]
 pub async fn health(State(api): State<Arc<Api>>, _: WithinDeadline) -> Reply<&'static str> {
-    check_health(&api)?;
+    api.check_health()?;
     Ok("ok\n")
 }
 
+impl Api {
+    fn check_health(&self) -> roost_types::Result<()> {
+        check_health(self.node.get(), self.is_leaving.load(Relaxed))
+    }
+}
+
 /// Says why a load balancer should send this host nothing, if that is so.
-fn check_health(api: &Api) -> Reply<()> {
-    let node = api.node.get().ok_or_else(starting)?;
-    let why_not = if api.is_leaving.load(Relaxed) {
+pub fn check_health(node: Option<&Node>, is_leaving: bool) -> roost_types::Result<()> {
+    let node = node.ok_or_else(starting)?;
+    let why_not = if is_leaving {
         "this host is stopping"
     } else if !node.is_ready() && !node.is_bucket_answering() {
         "the bucket is not answering this host in time"
     } else if !node.is_ready() {
         "this host has no live lease, or has not yet caught up"
-    } else if node.is_cut_off() {
+    } else if node.is_in_minority() {
         "this host is cut off from most of the fleet"
     } else {
         return Ok(());
     };
-    Err(Code::Unavailable.because(why_not).into())
+    Err(Code::Unavailable.because(why_not))
 }
 
 /// This host's metrics
@@ -198,6 +204,6 @@ pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
     let zones = api.node.get().into_iter().flat_map(Node::zones);
     let spare_slots = zones.map(|zone| zone.spare_slots).min().unwrap_or(0);
     metrics::gauge!("roost_zone_spare_slots").set(spare_slots as f64);
-    metrics::gauge!("roost_ready").set(u8::from(check_health(&api).is_ok()));
+    metrics::gauge!("roost_ready").set(u8::from(api.check_health().is_ok()));
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], api.metrics.render())
 }

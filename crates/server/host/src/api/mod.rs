@@ -39,9 +39,11 @@ use roost_image::Builds;
 use roost_mcp::Transport;
 use roost_node::Node;
 use roost_types::{Code, Env};
+use tokio_util::sync::CancellationToken;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub use self::extract::ArrivedAt;
+pub use self::fleet::check_health;
 use self::gone_hosts::LastSeen;
 use self::limit::CallLimit;
 pub use self::limit::CallRoom;
@@ -65,6 +67,8 @@ pub struct Api {
     own_host: OnceLock<Arc<dyn Transport>>,
     has_tls: bool,
     pub is_leaving: Arc<AtomicBool>,
+    /// Ends the streams of events, which would otherwise hold up a restart in place.
+    pub end_of_following: CancellationToken,
     calls: CallLimit,
     hosts_seen: Arc<LastSeen>,
 }
@@ -84,6 +88,7 @@ impl Api {
             own_host: OnceLock::new(),
             has_tls: false,
             is_leaving: Arc::default(),
+            end_of_following: CancellationToken::new(),
             calls: CallLimit::new(),
             hosts_seen: Arc::default(),
         }

@@ -25,7 +25,7 @@ use self::contained_body::ContainedBody;
 pub use self::own_host::OwnHost;
 pub use self::request_log::RequestLog;
 use self::request_log::Subject;
-use crate::api::{ArrivedAt, CallRoom, MCP_PATH};
+use crate::api::{ArrivedAt, CallRoom, MCP_PATH, check_health};
 use crate::auth::{Caller, is_public};
 use crate::body::{Body, boxed, is_open_ended, keep_until_end, whole};
 use crate::error::{Reason, error_response, spread_retries, starting};
@@ -58,6 +58,10 @@ impl Handler for Dispatcher {
 
     fn is_leaving(&self) -> bool {
         self.is_leaving.load(Relaxed)
+    }
+
+    fn is_healthy(&self) -> bool {
+        check_health(self.ingress.get().map(|it| it.node()), self.is_leaving()).is_ok()
     }
 
     async fn respond(

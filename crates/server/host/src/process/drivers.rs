@@ -39,6 +39,13 @@ impl HostDrivers {
             linux.inherit(inheritance);
         }
     }
+
+    /// A guest that is kept over a restart in place has no owner to end it when its machine goes.
+    pub fn end_kept_guests(&self, has_gone: impl Fn(&Name) -> bool) {
+        if let Some(linux) = &self.linux {
+            linux.end_kept_guests(has_gone);
+        }
+    }
 }
 
 #[async_trait]

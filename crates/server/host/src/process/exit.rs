@@ -3,23 +3,25 @@
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
+use roost_listener::Closing;
 use roost_node::{FINISH_REQUESTS_FOR, Node, SAME_SIGNAL_WITHIN, Unsaved};
 use roost_types::Instant;
-use tokio_util::sync::CancellationToken;
 
 use super::in_place::Binary;
 use super::signals::Signals;
+use crate::api::Api;
 use crate::dispatch::Dispatcher;
 use crate::tuning::{EXIT_GRACE, RESTART_GRACE};
 
 /// A host whose `/healthz` has just turned 503.
 pub struct Exit<'a> {
     pub node: &'a Node,
+    pub api: &'a Api,
     pub dispatcher: &'a Dispatcher,
     pub signals: Signals,
     pub linger: Duration,
     /// Has the listener take no more requests.
-    pub stop: CancellationToken,
+    pub closing: Closing,
     /// Completes once it has answered those that it had.
     pub serving: Shared<BoxFuture<'static, ()>>,
 }
@@ -33,7 +35,8 @@ impl<'a> Exit<'a> {
         tokio::join!(self.node.write_last_usage(), env.sleep(EXIT_GRACE));
         let signalled = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN);
         let _ = env.timeout_at(began + self.linger, signalled).await;
-        self.stop_serving(env.now().min(began + self.linger)).await;
+        let port = if self.linger.is_zero() { Port::ClosesFirst } else { Port::ClosesLast };
+        self.stop_serving(env.now().min(began + self.linger), port).await;
         self.node.end_lease().await;
         // Peers send calls here until they hear of that.
         env.sleep(EXIT_GRACE).await;
@@ -46,9 +49,12 @@ impl<'a> Exit<'a> {
     /// binary back, unless the host has been told to stop meanwhile.
     pub async fn prepare_for(mut self, binary: Binary) -> Result<Option<Binary>, Unsaved> {
         tracing::info!("restarting in place");
-        let (env, node) = (&self.dispatcher.env, self.node);
-        let clients_gone = self.stop_serving(env.now() + self.linger);
+        let (env, node, api) = (&self.dispatcher.env, self.node, self.api);
+        let due = env.now() + self.linger;
+        let clients_gone = self.stop_serving(due, Port::ClosesLast);
         let ready = async {
+            env.sleep_until(due).await;
+            api.end_of_following.cancel();
             clients_gone.await;
             node.write_last_usage().await;
             node.promise_to_restart().await;
@@ -79,22 +85,40 @@ impl<'a> Exit<'a> {
     }
 
     /// Takes no more requests from clients once it is `due`, and lets the others finish.
-    fn stop_serving(&self, due: Instant) -> impl Future<Output = ()> + use<'a> {
-        let (dispatcher, stop, serving) =
-            (self.dispatcher, self.stop.clone(), self.serving.clone());
+    fn stop_serving(&self, mut due: Instant, port: Port) -> impl Future<Output = ()> + use<'a> {
+        let (dispatcher, closing, serving) =
+            (self.dispatcher, self.closing.clone(), self.serving.clone());
         async move {
-            dispatcher.env.sleep_until(due).await;
-            stop.cancel();
-            let finished = async {
-                serving.await;
-                dispatcher.until_uploads_are_taken().await;
-            };
-            tokio::select! {
-                () = finished => {}
-                () = dispatcher.time_to_exit(due + FINISH_REQUESTS_FOR) => {
-                    tracing::warn!("cutting off unfinished responses");
-                }
+            if port == Port::ClosesLast {
+                let_finish(dispatcher, closing.finish_connections(), due).await;
+                due = dispatcher.env.now();
             }
+            closing.close_port();
+            let_finish(dispatcher, serving, due).await;
+        }
+    }
+}
+
+/// When the port closes, beside the wait for the clients that the host has.
+#[derive(Clone, Copy, PartialEq)]
+enum Port {
+    /// Where no balancer checks the host, a refused connection is what sends a client to another.
+    ClosesFirst,
+    /// A balancer would take a closed port for a lost host, and cut those clients' requests. And a host
+    /// that restarts in place still has its machines, to which it may be the only way.
+    ClosesLast,
+}
+
+/// Waits for `connections` that were told to finish at `since`, for as long as their requests may take.
+async fn let_finish(dispatcher: &Dispatcher, connections: impl Future, since: Instant) {
+    let finished = async {
+        connections.await;
+        dispatcher.until_uploads_are_taken().await;
+    };
+    tokio::select! {
+        () = finished => {}
+        () = dispatcher.time_to_exit(since + FINISH_REQUESTS_FOR) => {
+            tracing::warn!("cutting off unfinished responses");
         }
     }
 }

@@ -63,6 +63,7 @@ impl Binary {
         let mut guests = File::from(memfd_create("roost-guests", MemfdFlags::CLOEXEC)?);
         guests.write_all(&roost_qemu::pass_on_kept_guests())?;
         guests.rewind()?;
+        super::signals::ignore_strays();
         let error = self.command().env("ROOST_RESTART_STEP", "inherit").stdin(guests).exec();
         Err(error).with_context(|| format!("cannot run {}", self.0.display()))
     }

@@ -28,14 +28,13 @@ use futures::FutureExt;
 use metrics_exporter_prometheus::PrometheusHandle;
 use roost_chunks::Chunks;
 use roost_driver::Driver;
-use roost_listener::{PollClock, tls};
+use roost_listener::{Closing, PollClock, tls};
 use roost_node::{Config, Node, Parts};
 use roost_peer::{Handler, Message, PeerClient, PeerSockets, Receipt};
 use roost_qemu::{Inheritance, Policy};
 use roost_store::Bucket;
 use roost_types::{Env, Instant, Service, SystemRuntime};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::args::{Args, Secrets, check_advertised};
@@ -129,8 +128,8 @@ async fn serve(
     let poll_clock = PollClock::start(&env)?;
     let (clients, sockets) = listen(&args)?;
     let policy = Arc::new(outbound_policy(&args)?);
-    let (bucket, chunks, driver) = assemble(&args, &env, policy.clone()).await?;
-    driver.inherit(inheritance);
+    let (bucket, chunks, drivers) = assemble(&args, &env, policy.clone()).await?;
+    drivers.inherit(inheritance);
     tracing::info!(host = %args.name, listen = %clients.local_addr()?, peers = %sockets.address(), "starting");
 
     let tokens = Arc::new(secrets.tokens);
@@ -138,8 +137,8 @@ async fn serve(
     let api = Arc::new(api.with_tls(tls.is_some()));
     let dispatcher = dispatcher(&args, &env, poll_clock, &api);
     api.set_own_host(OwnHost(Arc::downgrade(&dispatcher)));
-    let stop = CancellationToken::new();
-    let serving = roost_listener::serve(clients, tls, dispatcher.clone(), limit, stop.clone());
+    let closing = Closing::default();
+    let serving = roost_listener::serve(clients, tls, dispatcher.clone(), limit, closing.clone());
     let serving = tokio::spawn(serving).map(drop).boxed().shared();
 
     let unusable = || format!("cannot use {}", args.bucket);
@@ -151,7 +150,7 @@ async fn serve(
     tokens.join_fleet(fleet.fleet_id(), &prefix);
     let keys = keys.for_fleet(fleet.fleet_id(), &prefix);
     let port = sockets.with_keys(env.clone(), &keys)?;
-    let network = port.peer_client();
+    let (network, driver) = (port.peer_client(), drivers.clone());
     let parts = Parts { env: env.clone(), bucket, fleet: fleet.clone(), network, chunks, driver };
     let (vault, keys_read) = vault::prepare(&parts, &secrets.key);
     let builds = builds::prepare(&args, &parts, policy.clone());
@@ -171,7 +170,14 @@ async fn serve(
         vault.keyring.clone(),
         dispatcher.uploads.clone(),
     ));
-    env.spawn(maintain(env.clone(), peer_client, ingress.clone(), policy.clone(), metrics));
+    env.spawn(maintain(
+        env.clone(),
+        peer_client,
+        ingress.clone(),
+        drivers,
+        policy.clone(),
+        metrics,
+    ));
     env.spawn(port.serve(Arc::new(Peers { node: node.clone(), ingress: ingress.clone() })));
     dispatcher.ingress.get_or_init(|| ingress);
     keys_read.await;
@@ -189,7 +195,8 @@ async fn serve(
     supervisor::extend_stop_timeout(&env);
     api.leave();
     let linger = Duration::from_secs(args.linger_s);
-    let exit = Exit { node: &node, dispatcher: &dispatcher, signals, linger, stop, serving };
+    let (node, api, dispatcher) = (&node, &*api, &*dispatcher);
+    let exit = Exit { node, api, dispatcher, signals, linger, closing, serving };
     let Some(binary) = upgrade else { return Ok(exit.leave().await.map(|()| None)?) };
     Ok(exit.prepare_for(binary).await?)
 }
@@ -256,6 +263,7 @@ async fn maintain(
     env: Env,
     peer_client: Arc<PeerClient>,
     ingress: Arc<Ingress>,
+    drivers: Arc<HostDrivers>,
     policy: Arc<Policy>,
     metrics: PrometheusHandle,
 ) {
@@ -264,6 +272,7 @@ async fn maintain(
         let peers = ingress.node().peers();
         peer_client.maintain(&peers);
         policy.set_peers(&peers);
+        drivers.end_kept_guests(|machine| ingress.node().is_deleted_or_elsewhere(machine));
         held.set(ingress.in_flight() as f64);
         // Without this, samples would pile up for as long as nobody reads `/metrics`.
         metrics.run_upkeep();

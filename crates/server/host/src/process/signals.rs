@@ -52,3 +52,13 @@ impl Signals {
         }
     }
 }
+
+/// Call this just before `exec`. That gives a caught signal its default action, which would end the
+/// process, but leaves an ignored one ignored until the next binary catches it.
+#[allow(unsafe_code)]
+pub fn ignore_strays() {
+    for number in [libc::SIGHUP, libc::SIGUSR1, libc::SIGUSR2] {
+        // SAFETY: an ignored signal runs none of this process's code.
+        unsafe { libc::signal(number, libc::SIG_IGN) };
+    }
+}

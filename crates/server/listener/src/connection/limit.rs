@@ -62,6 +62,11 @@ impl Connections {
         self.limit - self.room.available_permits()
     }
 
+    /// The open connections, among some that have closed.
+    pub fn list(&self) -> Vec<Weak<Connection>> {
+        self.all.clone()
+    }
+
     /// Takes a new socket in, and evicts another if there is no room.
     pub fn admit(&mut self, stream: TcpStream) -> Arc<Connection> {
         // Every admission uses up a victim, even if there is room, so that no ranking grows stale.
@@ -194,7 +199,7 @@ impl Connection {
     }
 
     /// Frees its descriptor now.
-    pub(super) fn close(&self) {
+    pub(crate) fn close(&self) {
         drop(self.socket.lock().take());
         self.reader.wake();
         self.writer.wake();

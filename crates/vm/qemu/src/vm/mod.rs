@@ -27,7 +27,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::device_state::{DeviceState, Hardware, ImageId, as_image};
 use self::parking::Mailbox;
-pub use self::passing_on::{Inheritance, Inherited, keep_captured_guests, pass_on_kept_guests};
+pub use self::passing_on::{
+    Inheritance, Inherited, end_kept_guests, keep_captured_guests, pass_on_kept_guests,
+};
 use self::refreshing::Refresher;
 use self::service::Declaration;
 use self::trimming::Frozen;

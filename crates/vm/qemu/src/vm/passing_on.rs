@@ -64,6 +64,15 @@ pub fn keep_captured_guests() {
     KEPT.lock().get_or_insert_default();
 }
 
+/// Ends those of them whose machines have gone.
+pub fn end_kept_guests(has_gone: impl Fn(&Name) -> bool) {
+    let mut kept = KEPT.lock();
+    let Some(kept) = kept.as_mut() else { return };
+    for Kept { qemu, .. } in kept.extract_if(.., |it| has_gone(&it.capture.machine)) {
+        qemu.lifecycle.stop.cancel();
+    }
+}
+
 /// Describes those guests for the next binary, and leaves their descriptors open.
 pub fn pass_on_kept_guests() -> Vec<u8> {
     let (mut guests, mut descriptors) = (Guests::default(), Vec::new());

@@ -201,7 +201,8 @@ impl<'a> Renewal<'a> {
         let record = LeaseRecord {
             number: write.number,
             state: if is_resigning { LeaseState::Ended } else { LeaseState::Held },
-            group,
+            group: group.filter(|it| !it.is_full()),
+            full_group: group.filter(|it| it.is_full()),
             may_starve: may_starve || may_land_unheard,
             is_relayed: may_land_unheard && self.was_relayed,
             is_handed_over: is_resigning && self.lease.0.is_handing_over.load(SeqCst),

@@ -97,3 +97,50 @@ async fn a_restart_in_place_is_refused_if_the_new_binary_would_not_emulate_the_g
     until("it refuses", async || lab.log_tail(0, 50).contains("only with `--accel auto`")).await;
     assert_eq!(lab.sh("vole", "cat /dev/shm/note").await, "kept");
 }
+
+#[tokio::test]
+async fn a_kept_guest_does_not_outlive_the_move_or_the_delete_of_its_machine() {
+    let lab = Lab::with_linux(1).await;
+    lab.make_upgradable().await;
+    for name in ["vole", "mole"] {
+        lab.create_linux(name, "").await;
+        lab.sh(name, "true").await;
+    }
+    let other = lab.add_host(HostSpec::default()).await.unwrap();
+    let (earlier, waits) = (qemus(&lab, 0), lab.dir().join("waits"));
+    let hold = format!("touch {waits:?}; while [[ -e {waits:?} ]]; do sleep 0.1; done");
+    lab.install(&format!(r#"[[ $* == *=check ]] || {{ {hold}; }}; exec '{ROOST}' "$@""#));
+    lab.signal(0, Signal::USR2);
+    until("it is between two binaries", async || waits.exists()).await;
+    retried(async || lab.client(other).wake("vole").await).await;
+    retried(async || lab.client(other).delete("mole").await).await;
+    std::fs::remove_file(&waits).unwrap();
+    until("it is back", async || lab.client(0).is_healthy().await).await;
+    // Guests that nobody has taken are ended anyway after twice this time.
+    let are_gone = async || !earlier.iter().any(|&pid| processes::exists(pid));
+    until_within(std::time::Duration::from_secs(30), "they are gone", are_gone).await;
+}
+
+#[tokio::test]
+async fn an_attached_command_does_not_shut_a_host_that_restarts_in_place_and_is_followed_through_it()
+ {
+    use tokio::io::AsyncReadExt;
+
+    let lab = Lab::with_linux(1).await;
+    lab.make_upgradable().await;
+    lab.create_linux("vole", "").await;
+    let mut exec = lab.cli("exec vole -- sh -c");
+    exec.arg("echo; until [ -e go-on ]; do sleep 0.2; done; echo done");
+    let mut exec = exec.stdout(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    exec.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    let watch = until("it has waited long enough for the command", async || {
+        let answer = lab.client(0).machine("vole").await;
+        let has_waited = lab.times_logged(0, "cutting off unfinished responses") > 0;
+        assert!(has_waited || answer.is_ok(), "it was shut while it waited: {answer:?}");
+        has_waited
+    });
+    tokio::join!(lab.restart_in_place(0), watch);
+    lab.sh("vole", "touch go-on").await;
+    let output = exec.wait_with_output().await.unwrap();
+    assert!(output.status.success() && output.stdout == b"done\n", "{output:?}");
+}

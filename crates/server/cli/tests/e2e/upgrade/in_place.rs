@@ -1,5 +1,8 @@
 //! Restarts in place that do not go as planned.
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
 use crate::harness::*;
 
 async fn with_a_running_machine(flags: &[&str]) -> Lab {
@@ -52,4 +55,38 @@ async fn sigterm_during_a_restart_in_place_saves_the_machines_and_stops_the_host
 
     lab.restart(0).await.unwrap();
     lab.client(0).check_mark("vole", 2).await;
+}
+
+#[tokio::test]
+async fn a_follower_of_events_holds_up_neither_a_restart_in_place_nor_an_exit() {
+    let lab = with_a_running_machine(&[]).await;
+    for is_in_place in [true, false] {
+        let mut socket = TcpStream::connect(lab.client(0).addr()).await.unwrap();
+        let request = format!(
+            "GET /v1/events HTTP/1.1\r\nAccept: text/event-stream\r\nAuthorization: Bearer {}\r\n\r\n",
+            lab.spec().token
+        );
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.read_u8().await.unwrap();
+        if is_in_place {
+            lab.restart_in_place(0).await;
+        } else {
+            assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
+        }
+        let mut text = String::new();
+        socket.read_to_string(&mut text).await.unwrap();
+        assert!(text.contains("id: ") && text.ends_with("\r\n0\r\n\r\n"), "it was cut: {text}");
+    }
+}
+
+#[tokio::test]
+async fn no_stray_signal_kills_a_host_between_two_binaries() {
+    let lab = with_a_running_machine(&[]).await;
+    let strays = "[[ $* == *=check ]] || for name in HUP USR1 USR2; do kill -$name $$; done";
+    lab.install(&format!(r#"{strays}; exec -a "$0" '{ROOST}' "$@""#));
+    // The second shows that SIGUSR2 is not ignored for good.
+    for _ in 0..2 {
+        lab.restart_in_place(0).await;
+    }
+    lab.client(0).check_mark("vole", 1).await;
 }
