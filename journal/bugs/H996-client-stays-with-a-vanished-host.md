@@ -28,4 +28,4 @@ A lingering host keeps its port open until its clients have finished, so that it
 
 ## Cost
 
-A host that misses three checks in a row loses its connections. So does one that leaves with no `--linger-s`, 3 s after it has closed its port.
+A host that misses four checks in a row, which takes about 8 s, loses its connections. So does one that leaves with no `--linger-s`, 4 s after it has closed its port.
