@@ -17,6 +17,7 @@ The host closed its port, and then waited for answers that had no end.
 ## Fix
 
 It ends its streams of events, and waits for its other clients with the port open. An exit takes the same steps, in `Exit::stop_serving`.
+The command line waits for a host that has answered before and now refuses connections, so an exec carries on.
 
 ## Test
 

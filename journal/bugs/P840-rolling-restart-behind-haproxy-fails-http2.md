@@ -18,6 +18,9 @@ hyper ends a connection with a GOAWAY, a PING and another GOAWAY, and httpx read
 
 httpx is known by its first `WINDOW_UPDATE`. It gets one GOAWAY, when no stream is open, which names the last stream that was read. It sends any later one again.
 
+That alone still failed every upload that was larger than a stream's window, and requests that overlapped, since httpx repeats only a request that it has
+written whole. So the GOAWAY goes with the end of a response if the client makes one request at a time, and otherwise once it has fallen silent.
+
 ## Test
 
 `a_client_that_reads_nothing_after_a_goaway_gets_one_that_follows_all_its_responses`
@@ -25,3 +28,4 @@ httpx is known by its first `WINDOW_UPDATE`. It gets one GOAWAY, when no stream 
 ## Cost
 
 Its new requests may wait for up to 2 s, once, for the open ones to end. If they do not, it is served until none is open.
+Requests that overlap may wait 2 s more.

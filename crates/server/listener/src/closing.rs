@@ -6,15 +6,16 @@
 
 use std::convert::Infallible;
 
-use roost_types::tuning::TICK;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
-use crate::connection::Connection;
+use crate::goaway;
 use crate::idle::Activity;
-use crate::tuning::{FIRST_REQUEST_GRACE, HEALTH_CHECK_INTERVAL, LINGER_TIMEOUT, UNHEALTHY_CHECKS};
+use crate::tuning::{
+    FIRST_REQUEST_GRACE, HEALTH_CHECK_INTERVAL, HTTPX_KEEPS_IDLE_FOR, UNHEALTHY_CHECKS,
+};
 
 /// Tells [`serve`](crate::serve) to stop.
 #[derive(Clone)]
@@ -70,7 +71,8 @@ pub(super) struct Notices {
 
 impl Notices {
     /// Completes when the connection should finish its responses and close. One in HTTP/1 that is
-    /// dismissed ends with its next response instead, since a close could cross with a request.
+    /// dismissed ends with its next response instead, since a close could cross with a request. So does
+    /// one of httpx, if that comes in time.
     pub async fn time_to_finish(&self, activity: &Activity) {
         let (opened, mut dismissals) = (Instant::now(), self.dismissals.clone());
         let dismissed =
@@ -83,18 +85,16 @@ impl Notices {
         if self.port_closed.is_cancelled() {
             tokio::time::sleep_until(opened + FIRST_REQUEST_GRACE).await;
         }
-    }
-
-    /// httpx finds a GOAWAY only once it has written its next request, which fails if this process has
-    /// gone by then. So its connection counts as open while it lingers, unless that keeps the port shut.
-    pub async fn await_goaway_read(&self, activity: &Activity, socket: &Connection) {
-        let until = Instant::now() + LINGER_TIMEOUT;
-        while activity.reads_nothing_after_goaway()
-            && !socket.is_reset()
-            && !self.port_closed.is_cancelled()
-            && Instant::now() < until
-        {
-            tokio::time::sleep(TICK).await;
+        if activity.reads_nothing_after_goaway() {
+            let next_stream = goaway::until(|| activity.has_streams());
+            let port_closed = async {
+                self.port_closed.cancelled().await;
+                tokio::time::sleep(FIRST_REQUEST_GRACE).await;
+            };
+            tokio::select! {
+                _ = tokio::time::timeout(HTTPX_KEEPS_IDLE_FOR, next_stream) => {}
+                () = port_closed => {}
+            }
         }
     }
 }

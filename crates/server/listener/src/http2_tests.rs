@@ -327,7 +327,11 @@ async fn a_client_that_reads_nothing_after_a_goaway_gets_one_that_follows_all_it
         sleep(KEPT * 3 / 2).await;
         drop(client.write_all(&get(3, "/soon")).await);
         let mut output = Vec::new();
-        client.read_to_end(&mut output).await.unwrap();
+        while client.read_buf(&mut output).await.unwrap() > 0 {
+            let is_answered = output.ends_with(&frame(0, 1, 1, b"0"));
+            assert!(first != "/soon" || !is_answered, "the GOAWAY did not go with the response");
+            output.reserve(1 << 10);
+        }
         let goaway = frame(7, 0, 0, &[last_answered.to_be_bytes(), [0; 4]].concat());
         let before = output.strip_suffix(&goaway[..]).expect("the last frame names the stream");
         let has = |bytes: &[u8]| before.windows(bytes.len()).any(|it| it == bytes);

@@ -269,7 +269,6 @@ async fn serve_http(
     received.unless_cut(account.unless_cut(kept_bodies.outlast(serving))).await;
     // A WebSocket outlives this task, which alone could cut it. It counts as a request in flight.
     received.close();
-    notices.await_goaway_read(&activity, &socket).await;
 }
 
 /// Runs `serving`, and keeps the connection of a client that only pauses, then and afterwards.

@@ -125,6 +125,20 @@ impl Meter {
         self.http2.as_ref().map_or(0, |http2| http2.last_stream)
     }
 
+    /// Whether two streams have ever been open at once.
+    pub fn has_multiplexed(&self) -> bool {
+        self.http2.as_ref().is_some_and(|http2| http2.has_multiplexed)
+    }
+
+    pub fn has_streams(&self) -> bool {
+        self.activity.has_streams()
+    }
+
+    /// Whether the open streams need no more output.
+    pub fn has_whole_responses(&self) -> bool {
+        self.http2.iter().flat_map(|http2| http2.streams.values()).all(|it| it.has_response_ended)
+    }
+
     /// Whether the open streams need no more input.
     pub fn has_whole_requests(&self) -> bool {
         self.http2.as_ref().is_some_and(|http2| {
@@ -172,6 +186,7 @@ struct Http2 {
     /// How many bytes of frames have been received.
     position: usize,
     last_stream: u32,
+    has_multiplexed: bool,
     streams: HashMap<u32, Stream>,
     /// The sums over `streams` of their bytes, and of their frames of data.
     stream_bytes: usize,
@@ -255,6 +270,7 @@ impl Http2 {
                 self.streams.insert(id, Stream { bytes, position, ..Stream::default() });
                 self.stream_bytes += STREAM_BYTES;
                 self.last_stream = id;
+                self.has_multiplexed |= self.streams.len() > 1;
             }
             // These are trailers.
             (HEADERS, Some(stream)) => {

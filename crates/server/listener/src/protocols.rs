@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use futures::FutureExt;
 use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response};
@@ -56,8 +56,14 @@ pub async fn serve<I, F>(
     });
     let mut settings = http1::Builder::new();
     settings.max_buf_size(MAX_HEAD_BYTES).timer(BetweenRequests(progress.clone()));
-    let mut stream =
-        Stream { io, meter, unread: Bytes::new(), ping: &[], progress: progress.clone() };
+    let mut stream = Stream {
+        io,
+        meter,
+        unread: Bytes::new(),
+        ping: &[],
+        kept_back: BytesMut::new(),
+        progress: progress.clone(),
+    };
     let (mut closing, mut is_new) = (pin!(closing), true);
     loop {
         tokio::select! {
@@ -118,7 +124,7 @@ async fn serve_http2<F>(
     let is_quiet = || !activity.has_streams() && !progress.is_unflushed.load(Relaxed);
     let quiet = async {
         closing_if(true).await;
-        goaway::until_quiet(is_quiet, &progress.holds_new_streams).await;
+        progress.ending.until_quiet(is_quiet).await;
     };
     let (by_hyper, finish) = (pin!(closing_if(false)), http2::Connection::graceful_shutdown);
     tokio::select! {
@@ -130,7 +136,7 @@ async fn serve_http2<F>(
         () = activity.silent_stranger(&pings, &client) => return,
     }
     drop(connection);
-    goaway::send(&mut stream.io, stream.meter.last_stream(), &client).await;
+    goaway::send(&mut stream.io, &stream.kept_back, stream.meter.last_stream(), &client).await;
 }
 
 fn http2_settings() -> http2::Builder<TokioExecutor> {
@@ -154,8 +160,7 @@ struct Progress {
     is_unflushed: AtomicBool,
     /// Whether the timer has stopped it.
     is_between_requests: AtomicBool,
-    /// Whether it is given no more input than its open streams need.
-    holds_new_streams: AtomicBool,
+    ending: goaway::Ending,
 }
 
 impl Progress {
@@ -217,6 +222,8 @@ struct Stream<I> {
     unread: Bytes,
     /// What is left to write of a PING that is not hyper's.
     ping: &'static [u8],
+    /// hyper's latest bytes, while they may be those which a GOAWAY is to go with.
+    kept_back: BytesMut,
     progress: Arc<Progress>,
 }
 
@@ -249,7 +256,7 @@ impl<I: AsyncRead + Unpin> AsyncRead for Stream<I> {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         self.meter.will_read();
-        if self.progress.holds_new_streams.load(Relaxed) && self.meter.has_whole_requests() {
+        if self.progress.ending.holds_new_streams.load(Relaxed) && self.meter.has_whole_requests() {
             return Poll::Pending;
         }
         let before = buffer.filled().len();
@@ -265,12 +272,27 @@ impl<I: AsyncRead + Unpin> AsyncRead for Stream<I> {
 }
 
 impl<I: AsyncWrite + Unpin> Stream<I> {
-    fn poll_finish_ping(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_catch_up_unless_ending(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        // A response can come just ahead of the empty frame that ends its request.
+        let may_wait = self.progress.ending.holds_new_streams.load(Relaxed);
+        let is_ending = !self.kept_back.is_empty()
+            && (!self.meter.has_streams() || may_wait && self.meter.has_whole_responses());
+        if is_ending { Poll::Ready(Ok(())) } else { self.poll_catch_up(context) }
+    }
+
+    /// Writes whatever must go ahead of hyper's next bytes.
+    fn poll_catch_up(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let mut write =
+            |bytes: &[u8]| match ready!(Pin::new(&mut self.io).poll_write(context, bytes)) {
+                Ok(0) => Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => Poll::Ready(written),
+            };
+        while !self.kept_back.is_empty() {
+            let count = ready!(write(&self.kept_back))?;
+            self.kept_back.advance(count);
+        }
         while !self.ping.is_empty() {
-            let count = ready!(Pin::new(&mut self.io).poll_write(context, self.ping))?;
-            if count == 0 {
-                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
-            }
+            let count = ready!(write(self.ping))?;
             self.meter.wrote(&[IoSlice::new(self.ping)], count);
             self.ping = &self.ping[count..];
         }
@@ -289,8 +311,14 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         self.progress.is_unflushed.store(true, Relaxed);
-        ready!(self.poll_finish_ping(context))?;
-        let count = ready!(Pin::new(&mut self.io).poll_write_vectored(context, slices))?;
+        ready!(self.poll_catch_up_unless_ending(context))?;
+        let count = if self.progress.ending.has_begun.load(Relaxed) && !self.meter.has_multiplexed()
+        {
+            slices.iter().for_each(|slice| self.kept_back.extend_from_slice(slice));
+            slices.iter().map(|slice| slice.len()).sum()
+        } else {
+            ready!(Pin::new(&mut self.io).poll_write_vectored(context, slices))?
+        };
         self.meter.wrote(slices, count);
         Poll::Ready(Ok(count))
     }
@@ -300,11 +328,11 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        ready!(self.poll_finish_ping(context))?;
+        ready!(self.poll_catch_up_unless_ending(context))?;
         // hyper flushes whenever it is polled, once it has written whole frames and header blocks.
         if self.meter.pings().is_some_and(|pings| pings.take_wanted(context.waker())) {
             self.ping = pings::FRAME;
-            ready!(self.poll_finish_ping(context))?;
+            ready!(self.poll_catch_up(context))?;
         }
         ready!(Pin::new(&mut self.io).poll_flush(context))?;
         self.progress.is_unflushed.store(false, Relaxed);
@@ -312,6 +340,7 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_catch_up(context))?;
         Pin::new(&mut self.io).poll_shutdown(context)
     }
 }

@@ -40,6 +40,11 @@ pub const UNHEALTHY_CHECKS: u32 = 5;
 pub const FIRST_REQUEST_GRACE: Duration = Duration::from_millis(100);
 /// How long new streams are left unread, so that the open ones can end before a final GOAWAY.
 pub const HOLD_NEW_STREAMS_FOR: Duration = Duration::from_secs(2);
+/// A client that multiplexes gets that GOAWAY once it has been silent through so many nudges.
+pub const NUDGE_INTERVAL: Duration = Duration::from_millis(10);
+pub const SILENT_NUDGES: u32 = 30;
+/// By default, httpx sends no request on a connection that has been idle for longer.
+pub const HTTPX_KEEPS_IDLE_FOR: Duration = Duration::from_secs(5);
 
 // Clients' connections.
 

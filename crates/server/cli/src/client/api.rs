@@ -22,6 +22,8 @@ pub struct Api {
     hosts: Vec<Entrance>,
     /// Calls stay with one host while it answers, because a host always shows its own writes.
     current: Cell<usize>,
+    /// Whether any host has, so that the URL is known to be right.
+    has_answered: Cell<bool>,
     token: String,
     retry_timeout: Duration,
 }
@@ -54,6 +56,7 @@ impl Api {
         Ok(Self {
             hosts,
             current: Cell::new(0),
+            has_answered: Cell::new(false),
             token,
             retry_timeout: Duration::from_secs(retry_s.into()),
         })
@@ -263,13 +266,14 @@ impl Api {
         request: impl Fn(&Entrance, bool) -> http::Result<Request<Body>>,
     ) -> anyhow::Result<(Response<Bytes>, bool)> {
         let started = Instant::now();
-        let (mut reached, mut maybe_done, mut attempts) = (false, false, 0);
+        let (mut reached, mut maybe_done, mut attempts) = (self.has_answered.get(), false, 0);
         // Other calls move `current` too, so this one keeps its own place, and tries every host.
         let (mut was_sent, mut index) = (false, self.current.get());
         loop {
             let (host, mut pause) = (self.host(index)?, MIN_RETRY_PAUSE);
             let outcome = exchange(host, request(host, was_sent)?).await;
             was_sent |= !outcome.as_ref().is_err_and(is_unsent);
+            self.has_answered.update(|it| it || outcome.is_ok());
             let problem = match outcome {
                 Ok(answer) if !is_retryable(&answer) => return Ok((answer, maybe_done)),
                 Ok(answer) => {
@@ -426,7 +430,8 @@ mod tests {
             }
         });
         let (current, token, retry_timeout) = Default::default();
-        let api = Api { hosts: hosts.into(), current, token, retry_timeout };
+        let api =
+            Api { hosts: hosts.into(), current, has_answered: false.into(), token, retry_timeout };
         let call = || api.call(Method::GET, "/", None);
         tokio::try_join!(call(), call()).unwrap();
         assert_eq!(api.current.get(), 1);

@@ -161,23 +161,16 @@ async fn serve(
         () = signals.next() => return Ok(None),
     };
     let vault = vault(&node, &policy);
-    let peer_client = port.peer_client();
+    let peers = port.peer_client();
     let ingress = Arc::new(Ingress::new(
         env.clone(),
         node.clone(),
-        peer_client.clone(),
+        peers.clone(),
         tokens,
         vault.keyring.clone(),
         dispatcher.uploads.clone(),
     ));
-    env.spawn(maintain(
-        env.clone(),
-        peer_client,
-        ingress.clone(),
-        drivers,
-        policy.clone(),
-        metrics,
-    ));
+    env.spawn(maintain(env.clone(), peers, ingress.clone(), drivers, policy.clone(), metrics));
     env.spawn(port.serve(Arc::new(Peers { node: node.clone(), ingress: ingress.clone() })));
     dispatcher.ingress.get_or_init(|| ingress);
     keys_read.await;
@@ -194,9 +187,8 @@ async fn serve(
     };
     supervisor::extend_stop_timeout(&env);
     api.leave();
-    let linger = Duration::from_secs(args.linger_s);
-    let (node, api, dispatcher) = (&node, &*api, &*dispatcher);
-    let exit = Exit { node, api, dispatcher, signals, linger, closing, serving };
+    let (linger, dispatcher) = (Duration::from_secs(args.linger_s), &*dispatcher);
+    let exit = Exit { node: &node, api: &api, dispatcher, signals, linger, closing, serving };
     let Some(binary) = upgrade else { return Ok(exit.leave().await.map(|()| None)?) };
     Ok(exit.prepare_for(binary).await?)
 }
