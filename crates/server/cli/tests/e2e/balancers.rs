@@ -131,7 +131,9 @@ async fn haproxy_with_the_guides_settings_ends_the_connections_to_a_host_that_fa
     let patient = site.front.with_timeout(2 * TEST_TIMEOUT);
     let first = answering_host(&patient).await.unwrap();
     site.fleet.signal(site.fleet.index_of(&first).unwrap(), Signal::STOP);
-    timeout(TEST_TIMEOUT, answering_host(&patient)).await.expect("the call hung").unwrap_err();
+    // The signal takes a moment to stop every thread.
+    let until_cut = async { while answering_host(&patient).await.is_ok_and(|it| it == first) {} };
+    timeout(TEST_TIMEOUT, until_cut).await.expect("a call hung");
     assert_ne!(retried(async || answering_host(&patient).await).await, first);
 }
 
