@@ -220,6 +220,8 @@ pub const CERTIFICATE_SLACK: Duration = Duration::from_secs(20 * 24 * 3600);
 pub const MAX_INTERCEPTED_HEAD_BYTES: usize = 128 << 10;
 /// How many unfinished requests such a connection may have.
 pub const MAX_INTERCEPTED_REQUESTS: usize = 10_000;
+/// How many of its guest's `SETTINGS` frames its server may have yet to acknowledge.
+pub const MAX_UNACKNOWLEDGED_SETTINGS: usize = 1000;
 /// How much of a guest's HTTP/2 window the bodies of the host's refusals may use before it is widened.
 /// Clients widen it long before so little is left. Past this, a refusal has only its head.
 pub const MAX_REFUSAL_DEBT_BYTES: u32 = 8 << 10;

@@ -9,8 +9,16 @@ use rustls::server::Acceptor;
 
 use crate::tuning::MAX_CLAIM_BYTES;
 
-/// The first byte of a TLS handshake.
+/// The first bytes of TLS's records.
+const RECORD_KINDS: std::ops::RangeInclusive<u8> = 0x14..=0x18;
+const ALERT: u8 = 0x15;
 const HANDSHAKE: u8 = 0x16;
+/// The first byte of a hello, within its records.
+const CLIENT_HELLO: u8 = 1;
+/// No hello is shorter than its version and its random bytes.
+const MIN_HELLO_BYTES: u8 = 34;
+/// Records that have shown nothing else after this many bytes are taken for TLS.
+const MAX_OPENING_BYTES: usize = 64;
 const MALFORMED: &str = "its HTTP request is malformed, or is HTTP/2 without TLS";
 
 /// What a connection has said of where it is going.
@@ -48,6 +56,8 @@ pub struct ClaimReader {
 enum State {
     #[default]
     Unused,
+    /// It has begun as TLS would, and so may a message that begins with its length.
+    Opening,
     Hello(Box<Acceptor>),
     RequestLine,
     Headers,
@@ -83,7 +93,10 @@ impl ClaimReader {
 
     /// Whether all that has been read, if anything, is the start of a TLS hello.
     pub fn may_be_in_hello(&self) -> bool {
-        matches!(self.state, State::Unused | State::Hello(_))
+        match self.state {
+            State::Opening => matches!(self.line[..], [HANDSHAKE] | [HANDSHAKE, 3, ..]),
+            _ => matches!(self.state, State::Unused | State::Hello(_)),
+        }
     }
 
     fn settle(&mut self, claim: Claim) {
@@ -103,8 +116,9 @@ impl ClaimReader {
         let begins_line = self.line.is_empty();
         match &mut self.state {
             State::Settled => *bytes = &[],
-            State::Unused if bytes[0] == HANDSHAKE => self.state = State::Hello(Box::default()),
+            State::Unused if matches!(bytes[0], ALERT | HANDSHAKE) => self.state = State::Opening,
             State::Unused => self.state = State::RequestLine,
+            State::Opening => self.extend_opening(bytes)?,
             State::Hello(acceptor) => {
                 let malformed = "its TLS hello is malformed, or older than TLS 1.2";
                 acceptor.read_tls(bytes).ok().filter(|count| *count > 0).ok_or(malformed)?;
@@ -142,6 +156,19 @@ impl ClaimReader {
             _ => self.extend_line(bytes)?,
         }
         Ok(())
+    }
+
+    fn extend_opening(&mut self, bytes: &mut &[u8]) -> Read {
+        self.line.extend(bytes.split_off_first());
+        match may_be_hello(&self.line) {
+            None if self.line.len() < MAX_OPENING_BYTES => Ok(()),
+            Some(false) => self.meet_other_protocol(),
+            _ => {
+                self.state = State::Hello(Box::default());
+                let opening = std::mem::take(&mut self.line);
+                self.step(&mut &opening[..])
+            }
+        }
     }
 
     fn meet_other_protocol(&mut self) -> Read {
@@ -250,6 +277,29 @@ fn header_in(alone: &[u8]) -> Read<httparse::Header<'_>> {
     let mut room = [httparse::EMPTY_HEADER];
     httparse::parse_headers(alone, &mut room).map_err(|_| MALFORMED)?;
     Ok(room[0])
+}
+
+/// Whether a lenient server might take `records` for the start of a TLS hello, once they show that.
+/// Some servers ignore a record's version, and skip warnings and empty records.
+fn may_be_hello(mut records: &[u8]) -> Option<bool> {
+    let (mut message, mut is_first) = (Vec::new(), true);
+    while RECORD_KINDS.contains(records.first()?) {
+        let (&[kind, _, _, high, low], rest) = records.split_first_chunk()?;
+        let length = usize::from(u16::from_be_bytes([high, low]));
+        let (content, rest) = rest.split_at(length.min(rest.len()));
+        match kind {
+            HANDSHAKE => message.extend_from_slice(content),
+            ALERT if length == 2 => {}
+            _ => return Some(!is_first),
+        }
+        match message[..] {
+            [CLIENT_HELLO, 0, 0, ..MIN_HELLO_BYTES, ..] => break,
+            [CLIENT_HELLO, _, _, _, ..] => return Some(true),
+            [] | [CLIENT_HELLO, ..] => (records, is_first) = (rest, false),
+            _ => break,
+        }
+    }
+    Some(false)
 }
 
 /// Whether a lenient server might skip `byte` before a request.
@@ -373,6 +423,33 @@ mod tests {
     fn other_protocols_name_nothing() {
         for start in ["SSH-2.0-OpenSSH_9.2\r\n", "\0\0\0\x08", "GET key\n", &"x".repeat(1 << 17)] {
             assert_eq!(claim_of(start), Claim::Nameless);
+        }
+    }
+
+    #[test]
+    fn a_message_that_begins_with_its_length_is_not_taken_for_tls() {
+        for length in (0..8).flat_map(|high| [ALERT, HANDSHAKE].map(|low| [low, high, 0, 0])) {
+            for id in 0..1000u32 {
+                let head = [length, id.to_le_bytes(), [0; 4], 2013u32.to_le_bytes()];
+                assert_eq!(claim_of(head.as_flattened()), Claim::Nameless, "{head:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_hello_that_a_lenient_server_would_read_passes_for_another_protocol() {
+        let (whole, evil) = (hello("evil.test"), Claim::Tls("evil.test".parse().unwrap()));
+        for (major, size) in [0, 1, 3, 4, 0xff].into_iter().flat_map(|it| [(it, 1), (it, 255)]) {
+            let record = |kind, it: &[u8]| [&[kind, major, 1, 0, it.len() as u8], it].concat();
+            let records =
+                Vec::from_iter(whole[5..].chunks(size).flat_map(|it| record(HANDSHAKE, it)));
+            for skipped in [record(HANDSHAKE, &[]), record(ALERT, &[1, 90])] {
+                for count in [0, 1, 20] {
+                    let claim = claim_of([skipped.repeat(count), records.clone()].concat());
+                    let is_judged = claim == evil || matches!(claim, Claim::Unclear(_));
+                    assert!(is_judged, "{claim:?} after {count} of {skipped:?}");
+                }
+            }
         }
     }
 

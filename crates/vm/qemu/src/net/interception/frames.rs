@@ -91,12 +91,29 @@ pub struct Block {
     pub fields: Vec<Field>,
 }
 
+/// The host's copy of the table by which a guest compresses its headers.
+pub struct Table {
+    decoder: Decoder<'static>,
+    /// Whether the guest has given it a size since the last block that the server got.
+    is_resized: bool,
+}
+
+impl Table {
+    pub fn new(max_bytes: u32) -> Self {
+        let mut decoder = Decoder::default();
+        decoder.set_max_dynamic_size(max_bytes);
+        Self { decoder, is_resized: false }
+    }
+
+    /// The size to give the server, which may be waiting for one. The host puts nothing in the
+    /// server's table, and 0 is within any limit.
+    pub fn take_new_size(&mut self) -> Option<u32> {
+        std::mem::take(&mut self.is_resized).then_some(0)
+    }
+}
+
 impl Block {
-    pub async fn take(
-        first: Frame,
-        flow: &mut Flow<'_>,
-        table: &mut Decoder<'_>,
-    ) -> io::Result<Self> {
+    pub async fn take(first: Frame, flow: &mut Flow<'_>, table: &mut Table) -> io::Result<Self> {
         let payload = first.take(flow).await?;
         let unpadded = match payload.split_first().filter(|_| first.has(PADDED)) {
             Some((&padding, rest)) => {
@@ -125,12 +142,15 @@ impl Block {
         })
     }
 
-    /// Nothing is compressed. So the receiver's table stays as it is, and a guest's guesses are never
+    /// Nothing is compressed. So nothing enters the receiver's table, and a guest's guesses are never
     /// compressed against a secret.
-    pub fn written(self) -> io::Result<Vec<u8>> {
+    pub fn written(self, new_table_bytes: Option<u32>) -> io::Result<Vec<u8>> {
         let mut flags = if self.priority.is_empty() { 0 } else { PRIORITY };
         flags |= if self.ends_stream { END_STREAM } else { 0 };
         let (mut encoder, mut block) = (Encoder::default(), self.priority);
+        if let Some(bytes) = new_table_bytes {
+            encoder.update_max_dynamic_size(bytes, &mut block).map_err(io::Error::other)?;
+        }
         for (name, value) in self.fields {
             let field = (name.to_ascii_lowercase(), value, Encoder::NEVER_INDEXED);
             encoder.encode(field, &mut block).map_err(io::Error::other)?;
@@ -146,11 +166,13 @@ impl Block {
 }
 
 /// One header is decoded at a time, since a byte may stand for a long one.
-fn decode(table: &mut Decoder<'_>, mut block: Vec<u8>) -> io::Result<Vec<Field>> {
+fn decode(table: &mut Table, mut block: Vec<u8>) -> io::Result<Vec<Field>> {
     let (mut fields, mut bytes) = (Vec::new(), 0);
     while !block.is_empty() {
         let mut next = Vec::with_capacity(1);
-        table.decode_exact(&mut block, &mut next).map_err(|_| bad_frame())?;
+        table.decoder.decode_exact(&mut block, &mut next).map_err(|_| bad_frame())?;
+        // Only a new size yields no header.
+        table.is_resized |= next.is_empty();
         bytes +=
             FIELD_OVERHEAD_BYTES + next.iter().map(|it| it.0.len() + it.1.len()).sum::<usize>();
         check_size(bytes)?;

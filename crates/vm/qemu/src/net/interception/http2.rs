@@ -1,4 +1,5 @@
-//! HTTP/2. The guest's header blocks are checked and written anew, and other frames pass as they are.
+//! HTTP/2. The guest's header blocks are checked and written anew, a few [settings](super::settings) are
+//! narrowed, and other frames pass as they are.
 //!
 //! So streams, windows, pings, resets and `GOAWAY` are between the guest and the server. The server
 //! never learns of a stream that is refused: the host answers it, and drops what else comes for it.
@@ -7,7 +8,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 
-use httlib_hpack::Decoder;
 use parking_lot::Mutex;
 use roost_types::Error;
 use tokio::sync::mpsc;
@@ -16,10 +16,8 @@ use super::Interception;
 use super::flow::{Flow, malformed};
 use super::frames::*;
 use super::request::{self, content_length, unclear, values};
-use crate::tuning::{MAX_INTERCEPTED_HEAD_BYTES, MAX_INTERCEPTED_REQUESTS, MAX_REFUSAL_DEBT_BYTES};
-
-/// A server's promise of a push may repeat the request's headers, so no guest may allow one.
-const NO_PUSH: [u8; 6] = [0, 2, 0, 0, 0, 0];
+use super::settings::{GuestSettings, MAX_TABLE_BYTES, narrow_servers};
+use crate::tuning::{MAX_INTERCEPTED_REQUESTS, MAX_REFUSAL_DEBT_BYTES};
 
 /// With a stream's number, this makes the ping that follows the host's own reset of it. The guest is
 /// told when the ping comes back, since no frame of that stream may reach it afterwards.
@@ -33,6 +31,13 @@ enum Upload {
     Passed(Option<u64>),
     /// The host has answered the request.
     Refused,
+}
+
+/// What the host itself sends to the guest.
+enum Own {
+    /// How this is written depends on which of the server's frames have gone before it.
+    Head(Block),
+    Frames(Vec<u8>),
 }
 
 /// What becomes of a piece of a body.
@@ -50,14 +55,14 @@ enum Fate {
 /// Carries both directions to their ends.
 pub async fn serve(own: &Interception, out: Flow<'_>, mut back: Flow<'_>) -> io::Result<()> {
     let ((to_guest, own_frames), uploads) = (mpsc::channel(16), &Uploads::default());
-    let mut table = Decoder::default();
-    table.set_max_dynamic_size(MAX_INTERCEPTED_HEAD_BYTES as u32);
+    let settings = &Mutex::default();
     let mut requests = Requests {
         own,
         out,
         to_guest,
         uploads,
-        table,
+        settings,
+        table: Table::new(MAX_TABLE_BYTES),
         last_begun: 0,
         last_passed: 0,
         debt_bytes: 0,
@@ -71,7 +76,7 @@ pub async fn serve(own: &Interception, out: Flow<'_>, mut back: Flow<'_>) -> io:
         requests.out.end().await
     };
     let inward = async {
-        unless_ended(pass_answers(&mut back, own_frames, uploads).await)?;
+        unless_ended(pass_answers(&mut back, own_frames, uploads, settings).await)?;
         back.pass_rest().await
     };
     tokio::try_join!(outward, inward).map(drop)
@@ -80,21 +85,35 @@ pub async fn serve(own: &Interception, out: Flow<'_>, mut back: Flow<'_>) -> io:
 /// Passes the server's frames, and puts the host's own between them.
 async fn pass_answers(
     back: &mut Flow<'_>,
-    mut own_frames: mpsc::Receiver<Vec<u8>>,
+    mut own_frames: mpsc::Receiver<Own>,
     uploads: &Uploads,
+    settings: &Mutex<GuestSettings>,
 ) -> io::Result<Infallible> {
     // Nothing may come before the server's settings, or within a header block.
     let mut may_insert = false;
     loop {
         let next = tokio::select! {
             biased;
-            Some(frames) = own_frames.recv(), if may_insert => {
+            Some(own) = own_frames.recv(), if may_insert => {
+                let frames = match own {
+                    Own::Head(head) => head.written(settings.lock().unconfirmed_table_bytes.take())?,
+                    Own::Frames(frames) => frames,
+                };
                 back.send(&frames).await;
                 continue;
             }
             next = Frame::peek(back) => next?,
         };
+        may_insert = !matches!(next.kind, HEADERS | CONTINUATION) || next.has(END_HEADERS);
         match next.kind {
+            HEADERS => settings.lock().unconfirmed_table_bytes = None,
+            SETTINGS if next.has(ACK) => settings.lock().note_acknowledgement(),
+            SETTINGS => {
+                let mut payload = next.take(back).await?;
+                narrow_servers(&mut payload);
+                back.send(&frame(SETTINGS, next.flags, next.stream, &payload)).await;
+                continue;
+            }
             PUSH_PROMISE => return Err(malformed("its server pushes, though it was told not to")),
             RST_STREAM => _ = uploads.lock().remove(&next.stream),
             PING if next.has(ACK) && next.length == 8 => {
@@ -108,7 +127,6 @@ async fn pass_answers(
             }
             _ => {}
         }
-        may_insert = !matches!(next.kind, HEADERS | CONTINUATION) || next.has(END_HEADERS);
         back.pass(next.whole_bytes()).await?;
     }
 }
@@ -117,9 +135,10 @@ async fn pass_answers(
 struct Requests<'a> {
     own: &'a Interception,
     out: Flow<'a>,
-    to_guest: mpsc::Sender<Vec<u8>>,
+    to_guest: mpsc::Sender<Own>,
     uploads: &'a Uploads,
-    table: Decoder<'static>,
+    settings: &'a Mutex<GuestSettings>,
+    table: Table,
     last_begun: u32,
     last_passed: u32,
     /// How much of the guest's window the host's own answers have used, unknown to the server.
@@ -156,9 +175,7 @@ impl Requests<'_> {
 
     async fn pass_settings(&mut self, next: Frame) -> io::Result<()> {
         let given = next.take(&mut self.out).await?;
-        let (settings, []) = given.as_chunks() else { return Err(bad_frame()) };
-        let others = settings.iter().filter(|it| it[..2] != NO_PUSH[..2]);
-        let payload = Vec::from_iter(others.chain([&NO_PUSH]).flatten().copied());
+        let payload = self.settings.lock().note(&given)?;
         self.out.send(&frame(SETTINGS, next.flags, next.stream, &payload)).await;
         Ok(())
     }
@@ -218,7 +235,7 @@ impl Requests<'_> {
             let goes_on = fate == Fate::Drain && !next.has(END_STREAM);
             let windows = goes_on.then_some(next.stream).into_iter().chain([0]);
             let refund = |it| frame(WINDOW_UPDATE, 0, it, &(next.length as u32).to_be_bytes());
-            let _ = self.to_guest.send(windows.flat_map(refund).collect()).await;
+            let _ = self.to_guest.send(Own::Frames(windows.flat_map(refund).collect())).await;
         }
         self.out.skip(next.whole_bytes()).await
     }
@@ -250,7 +267,8 @@ impl Requests<'_> {
             }
             self.last_passed = block.stream;
         }
-        self.out.send(&block.written()?).await;
+        let frames = block.written(self.table.take_new_size())?;
+        self.out.send(&frames).await;
         Ok(())
     }
 
@@ -260,14 +278,14 @@ impl Requests<'_> {
         fields.insert(0, (":status".into(), refused.code.status().to_string().into()));
         let debt_bytes = self.debt_bytes + body.len() as u32;
         let has_body = debt_bytes <= MAX_REFUSAL_DEBT_BYTES
+            && self.settings.lock().has_window_for(&body)
             && values(&asked.fields, ":method").all(|it| it != b"HEAD");
-        let mut frames =
-            Block { stream, ends_stream: !has_body, priority: Vec::new(), fields }.written()?;
+        let head = Block { stream, ends_stream: !has_body, priority: Vec::new(), fields };
+        let _ = self.to_guest.send(Own::Head(head)).await;
         if has_body {
             self.debt_bytes = debt_bytes;
-            frames.extend(frame(DATA, END_STREAM, stream, &body));
+            let _ = self.to_guest.send(Own::Frames(frame(DATA, END_STREAM, stream, &body))).await;
         }
-        let _ = self.to_guest.send(frames).await;
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ mod frames;
 mod http1;
 mod http2;
 mod request;
+mod settings;
 
 use std::io;
 use std::sync::Arc;

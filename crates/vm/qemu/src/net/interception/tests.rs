@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::frames::*;
+use super::settings::*;
 use super::*;
 use crate::net::ethernet::NAME_SERVER;
 use crate::net::outlet::Outlet;
@@ -212,7 +213,7 @@ fn head(authority: &str, more: &[(&str, &str)]) -> Vec<Field> {
 }
 
 fn headers(stream: u32, fields: Vec<Field>) -> Vec<u8> {
-    Block { stream, ends_stream: false, priority: Vec::new(), fields }.written().unwrap()
+    Block { stream, ends_stream: false, priority: Vec::new(), fields }.written(None).unwrap()
 }
 
 fn opening() -> Vec<u8> {
@@ -231,7 +232,7 @@ async fn in_http_2_both_sides_see_the_same_frames_and_ends_but_for_the_header() 
     };
     let rest = [
         frame(DATA, PADDED, 1, &[2, b'h', b'i', 0, 0]),
-        trailers.written().unwrap(),
+        trailers.written(None).unwrap(),
         frame(WINDOW_UPDATE, 0, 1, &[0, 0, 1, 0]),
         frame(RST_STREAM, 0, 1, &[0, 0, 0, 7]),
         ping,
@@ -289,7 +290,7 @@ async fn in_http_2_a_refused_upload_gets_both_windows_back_until_it_ends() {
 async fn in_http_2_a_wrong_length_ends_only_its_own_stream() {
     let fields = || head(NAME, &[("x-key", "telltale"), ("content-length", "3")]);
     let last = |fields| {
-        Block { stream: 1, ends_stream: true, priority: Vec::new(), fields }.written().unwrap()
+        Block { stream: 1, ends_stream: true, priority: Vec::new(), fields }.written(None).unwrap()
     };
     let (settings, next) = (frame(SETTINGS, 0, 0, &[]), headers(3, fields()));
     let ping = |flags| frame(PING, flags, 0, b"\xffrst\0\0\0\x01");
@@ -354,5 +355,63 @@ async fn a_real_clients_compressed_headers_reach_a_real_server_as_they_were() {
         let answer = client.send_request(request.body(String::new()).unwrap()).await.unwrap();
         assert_eq!(answer.headers()["a"].as_bytes(), value);
         assert_eq!(answer.headers()["x-key"], "telltale");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_servers_settings_pass_unless_they_invite_heads_that_the_host_cannot_check() {
+    let others = Vec::from_iter((2..300).flat_map(|id| setting(id, 1 << 20)));
+    let settings = |table_bytes, is_binary| {
+        let own =
+            [setting(HEADER_TABLE_SIZE, table_bytes), setting(TRUE_BINARY_METADATA, is_binary)];
+        frame(SETTINGS, 0, 0, &[own.as_flattened(), &others].concat())
+    };
+    let answered = [settings(1 << 20, 1), settings(1024, 1)].concat();
+    let (guest, _) = exchange(true, &opening(), &answered, true).await;
+    assert_eq!(guest, ([settings(MAX_TABLE_BYTES, 0), settings(1024, 0)].concat(), true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_server_is_given_a_size_of_table_when_the_guest_gives_one_even_in_a_refused_request() {
+    let request = |stream, name, table_bytes| {
+        let fields = head(name, &[("x-key", "telltale")]);
+        let block = Block { stream, ends_stream: true, priority: vec![0; 5], fields };
+        block.written(table_bytes).unwrap()
+    };
+    for bytes in [0, 1024, MAX_TABLE_BYTES] {
+        for first in [
+            request(3, NAME, Some(bytes)),
+            [request(1, "evil.test", Some(bytes)), request(3, NAME, None)].concat(),
+        ] {
+            let around = |first| [opening(), first, request(5, NAME, None)].concat();
+            let (_, server) =
+                exchange(true, &around(first), &frame(SETTINGS, 0, 0, &[]), true).await;
+            assert_eq!(server, (around(request(3, NAME, Some(0))), true));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_hosts_own_answer_keeps_to_the_guests_table_and_window() {
+    const SIZE_0: u8 = 0x20;
+    let small = [setting(HEADER_TABLE_SIZE, 0), setting(INITIAL_WINDOW_SIZE, 9)];
+    let asked = [PREFACE, &frame(SETTINGS, 0, 0, small.as_flattened())].concat();
+    let frames = [
+        frame(SETTINGS, 0, 0, &[]),
+        frame(SETTINGS, ACK, 0, &[]),
+        frame(HEADERS, END_HEADERS, 1, &[SIZE_0, 0x88]),
+    ];
+    for (count, gives_size) in [(1, false), (2, true), (3, false)] {
+        let (mut guest, mut server) = connect(true, HTTP_2).await;
+        let mut answered = frames[..count].concat();
+        guest.write_all(&asked).await.unwrap();
+        server.read_exact(&mut asked.clone()).await.unwrap();
+        server.write_all(&answered).await.unwrap();
+        guest.read_exact(&mut answered).await.unwrap();
+        let refused = headers(3, head("evil.test", &[]));
+        let ((got, _), _) =
+            tokio::join!(talk(guest, 0, &refused, true), talk(server, 1, b"", true));
+        assert_eq!(got[3..5], [HEADERS, END_HEADERS | END_STREAM]);
+        assert_eq!(got[HEAD_BYTES] == SIZE_0, gives_size, "after {count} frames");
     }
 }
