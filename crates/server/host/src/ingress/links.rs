@@ -5,10 +5,11 @@
 //! another machine asks for. So the cookie counts only if the browser does not say that.
 
 use http::header::{
-    CACHE_CONTROL, COOKIE, LOCATION, ORIGIN, REFERER, SET_COOKIE, UPGRADE_INSECURE_REQUESTS,
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, COOKIE, LOCATION, ORIGIN, REFERER, SET_COOKIE,
+    UPGRADE_INSECURE_REQUESTS,
 };
 use http::request::Parts;
-use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
+use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use roost_types::{Code, Instant, Name, Result};
 
 use super::headers::authority_of;
@@ -33,7 +34,11 @@ pub fn secret_in(uri: &Uri) -> Option<&str> {
 
 /// Whether a request shows something that may be a link, which a starting host cannot check.
 pub fn may_have_link<B>(request: &Request<B>) -> bool {
-    secret_in(request.uri()).is_some() || !secrets_in(request.headers()).is_empty()
+    secret_in(request.uri()).is_some() || has_cookie(request.headers())
+}
+
+pub fn has_cookie(headers: &HeaderMap) -> bool {
+    !secrets_in(headers).is_empty()
 }
 
 impl Ingress {
@@ -117,7 +122,9 @@ fn is_from_another_origin(request: &Parts) -> bool {
     let is_get = request.method == Method::GET;
     if let Some(site) = header("sec-fetch-site") {
         let is_visit = is_get && header("sec-fetch-dest") == Some(b"document");
-        return !is_visit && !matches!(site, b"same-origin" | b"none");
+        return !is_visit
+            && !may_be_visit_or_frame(request)
+            && !matches!(site, b"same-origin" | b"none");
     }
     // Browsers say less over plain HTTP, and of WebSockets.
     let is_foreign = |url: &[u8]| {
@@ -127,6 +134,21 @@ fn is_from_another_origin(request: &Parts) -> bool {
     let is_visit = is_get && request.headers.contains_key(UPGRADE_INSECURE_REQUESTS);
     let referer = header(REFERER.as_str()).filter(|_| !is_visit);
     header(ORIGIN.as_str()).or(referer).is_some_and(is_foreign)
+}
+
+/// Whether another origin's page has opened this address, by way of the address's own service worker.
+/// A browser then no longer says whether that was in a frame, so the answer has to forbid one.
+pub fn may_be_visit_or_frame(request: &Parts) -> bool {
+    let header = |name: &str| request.headers.get(name).map(|it| it.as_bytes());
+    request.method == Method::GET
+        && header("sec-fetch-mode") == Some(b"navigate")
+        && header("sec-fetch-dest") == Some(b"empty")
+        && matches!(header("sec-fetch-site"), Some(b"same-site" | b"cross-site"))
+}
+
+/// A browser holds a page to every one of its policies, so the guest's own cannot lift this.
+pub fn forbid_frames(headers: &mut HeaderMap) {
+    headers.append(CONTENT_SECURITY_POLICY, HeaderValue::from_static("frame-ancestors 'self'"));
 }
 
 /// Where a link leads. A path that began with two slashes would name another server.
@@ -168,6 +190,10 @@ mod tests {
             ("GET", "sec-fetch-site=same-site sec-fetch-dest=iframe", true),
             ("GET", "sec-fetch-site=cross-site sec-fetch-dest=document", false),
             ("POST", "sec-fetch-site=same-site sec-fetch-dest=document", true),
+            ("GET", "sec-fetch-site=same-site sec-fetch-dest=empty sec-fetch-mode=navigate", false),
+            ("POST", "sec-fetch-site=same-site sec-fetch-dest=empty sec-fetch-mode=navigate", true),
+            ("GET", "sec-fetch-site=same-site sec-fetch-dest=empty sec-fetch-mode=no-cors", true),
+            ("GET", "sec-fetch-site=same-site sec-fetch-dest=iframe sec-fetch-mode=navigate", true),
         ] {
             let headers = lines.split(' ').filter_map(|line| line.split_once('='));
             let request = Request::builder().method(method).header("host", "a.run:7");

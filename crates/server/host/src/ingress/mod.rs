@@ -139,6 +139,9 @@ impl Ingress {
             (deadline_of_request(&self.env, arrived), request.into_parts());
         let (project, credential, grant) =
             self.authorize(machine, port, &request, deadline).await?;
+        let forbids_frames = credential != Credential::None
+            && links::may_be_visit_or_frame(&request)
+            && links::has_cookie(&request.headers);
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
         self.node.check_pace()?;
@@ -200,7 +203,9 @@ impl Ingress {
         let mut response = outcome?;
         response.content = limit(agent::end_after(&self.env, timeout, response.content));
         let waited = self.note_answer(machine, &response.head, arrived);
-        to_client(response, waited, guard, upgrade, upload)
+        let mut response = to_client(response, waited, guard, upgrade, upload)?;
+        forbids_frames.then(|| links::forbid_frames(response.headers_mut()));
+        Ok(response)
     }
 
     /// Records that a request has its answer, and returns how long it has waited.
