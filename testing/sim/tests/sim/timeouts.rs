@@ -185,3 +185,31 @@ fn a_timeout_that_nobody_waits_for_does_not_land_after_a_pause() {
         assert!(!has_timeout(world, name), "the paused machine is going to be deleted");
     });
 }
+
+/// L1027. The call comes while the pause is under way, after it, or after a move too.
+#[test]
+fn a_paused_machine_gets_no_timeout_that_kills_until_it_is_woken() {
+    for (after_ms, moves) in [(1, false), (20, false), (300, false), (5000, false), (5000, true)] {
+        scenario_times(3, Setup { timeout_s: Some(100), ..hosts(2) }, async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, others) = owner_and_others(world, name);
+            let [near, far] = [&owner, &others[0]].map(|it| it.node().expect("it has started"));
+            let slow = world.break_bucket(bucket(None, Symptom::Delayed(200, 200)));
+            let set = async {
+                world.pass_ms(after_ms).await;
+                if moves {
+                    world.drain(&owner, true).await;
+                    assert!(world.until(seconds(30), || is_on(world, name, &others[0])).await);
+                }
+                far.set_timeout(name.into(), Timeout::In(5)).await.map_err(|error| error.code)
+            };
+            let answers = join(near.pause(name.into()), set).await;
+            assert_eq!(answers, (Ok(()), Err(Code::Unprocessable)), "after {after_ms} ms");
+            drop(slow);
+            world.pass_ms(120_000).await;
+            assert_eq!(code(&count(world, name).await), None, "its timeout has deleted it");
+            far.set_timeout(name.into(), Timeout::In(600)).await.expect("it is awake");
+            assert!(has_timeout(world, name));
+        });
+    }
+}

@@ -34,7 +34,8 @@ pub struct Extras {
     pub public: Option<bool>,
     /// Replaces [`Settings::outbound`].
     pub outbound: Option<bool>,
-    /// Replaces a parent's rules, unless it is empty. The caller tells a repeat by the rules that it was sent.
+    /// Replaces a parent's rules, unless it is empty. Headers alone replace only its headers.
+    /// The caller tells a repeat by the rules that it was sent.
     #[serde(skip)]
     pub egress: Egress,
     /// For a fork, the name of a new volume that is to be a copy of its parent's.
@@ -74,9 +75,12 @@ impl Extras {
             timeout_unix_ms: self.timeout_s.and_then(|s| Timeout::In(s).apply(None, now_unix_ms)),
             on_timeout: self.on_timeout.or(inherited).unwrap_or_default(),
             service: self.service.clone().or_else(|| parent.service.clone()),
-            egress: match self.egress.is_empty() {
-                true => parent.egress.clone(),
-                false => Some(self.egress.clone().into()),
+            egress: match (&self.egress, &parent.egress) {
+                (own, inherited) if own.is_empty() => inherited.clone(),
+                (Egress { allow: None, deny, headers }, Some(inherited)) if deny.is_empty() => {
+                    Some(Egress { headers: headers.clone(), ..Egress::clone(inherited) }.into())
+                }
+                (own, _) => Some(own.clone().into()),
             },
             sleep_while_waiting: self.sleep_while_waiting.unwrap_or(parent.sleep_while_waiting),
             wake_every_s: self.wake_every_s.unwrap_or(parent.wake_every_s),

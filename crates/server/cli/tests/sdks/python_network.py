@@ -28,6 +28,31 @@ class Rules(unittest.TestCase):
             sandbox.update_network(network)
             self.assertEqual(reached(sandbox), expected, network)
 
+    def test_nothing_widens_what_a_sandbox_reaches_unless_it_is_told_to(self):
+        headers = {"rules": {"api.test": [{"transform": {"headers": {"A": "b"}}}]}}
+
+        def check(sandbox, expected, *case):
+            self.assertEqual(reached(sandbox), expected, case)
+            sandbox.kill()
+
+        for shut, expected in [
+            ({"allow_internet_access": False}, []),
+            ({"network": {"deny_out": [ALL_TRAFFIC]}}, []),
+            ({"network": {"allow_out": ["good.test"]}}, ["good"]),
+        ]:
+            sandbox = Sandbox.create(**shut)
+            snapshot = sandbox.create_snapshot().snapshot_id
+            for network in [None, headers] + ([] if expected else [{"deny_out": ["203.0.113.99"]}]):
+                check(Sandbox.create(snapshot, network=network), expected, shut, network)
+            check(Sandbox.create(snapshot, network={"allow_out": ["evil.test"]}), ["evil"], shut)
+            sandbox.update_network(headers)
+            self.assertEqual(sandbox.get_info().network["rules"], headers["rules"])
+            check(sandbox.fork()[0], expected, shut, "a fork")
+            sandbox.update_network({"rules": {}})
+            self.assertFalse(sandbox.get_info().network.get("rules"))
+            sandbox.pause()
+            check(sandbox.connect(), expected, shut, "a resume")
+
 
 class Secrets(unittest.TestCase):
     """The test that runs this checks what the server has heard."""

@@ -169,6 +169,11 @@ impl Owner<'_> {
             {
                 refuse(Code::Unavailable, format!("machine {name} is in use"))
             }
+            // An extension is let through, since it comes with a wake.
+            Command::SetTimeout(Timeout::In(_)) if self.is_kept_until_killed() => {
+                let why = "is paused, and a timeout would destroy it; connect to it first";
+                refuse(Code::Unprocessable, format!("sandbox {name} {why}"))
+            }
             Command::Restore { id } if !envelope.is_checked && self.keeps_checkpoint(id) => {
                 Err(UNCHECKED)
             }
@@ -177,6 +182,13 @@ impl Owner<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether it is a paused sandbox that only the lack of a timeout keeps from being deleted.
+    fn is_kept_until_killed(&self) -> bool {
+        // Its status says that it is awake until the pause has been committed.
+        let is_running = matches!(self.guest, Guest::Running(_));
+        self.timer.is_disarmed() && !is_running && self.wake_at.is_none()
     }
 
     /// Marks a valid command as begun, unless its caller has been told that it had no effect.

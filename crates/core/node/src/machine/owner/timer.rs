@@ -93,6 +93,11 @@ impl Timer {
         self.at().is_none()
     }
 
+    /// Whether a timeout would delete the machine, and a pause has removed the one that it had.
+    pub fn is_disarmed(&self) -> bool {
+        self.is_unset() && self.action == OnTimeout::Delete
+    }
+
     /// Whether it is set, and will delete the machine.
     pub fn deletes(&self) -> bool {
         self.at().is_some() && self.action == OnTimeout::Delete

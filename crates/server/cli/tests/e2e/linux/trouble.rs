@@ -435,3 +435,25 @@ async fn a_host_that_is_killed_while_it_waits_for_its_own_guests_page_exits() {
     until("they have ended", async || has_ended(pid) && guests.iter().copied().all(has_ended))
         .await;
 }
+
+#[tokio::test]
+async fn a_connect_that_cannot_wake_a_paused_sandbox_gives_it_no_timeout_that_kills() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
+    let new = post("/v2/sandboxes").json(&json!({"templateID": "base", "autoPause": false}));
+    let made: Value = client.call_json(&new).await.unwrap();
+    let path = format!("/sandboxes/{}", made["sandboxID"].as_str().unwrap());
+    let pause = post(format!("{path}/pause")).json(&json!({}));
+    until("it is paused", async || client.send(&pause).await.unwrap().status == 409).await;
+    lab.terminate(0, TEST_TIMEOUT).await.unwrap();
+
+    // Its next owner has an empty cache, and can read nothing of its image.
+    let _hold = lab.tap.hold_reads("images/");
+    let client = lab.client(add_host(&lab, |_| {}).await).with_timeout(TEST_TIMEOUT);
+    let connect = post(format!("{path}/connect")).json(&json!({"timeout": u32::MAX}));
+    let hasty = client.clone().with_timeout(std::time::Duration::from_secs(3));
+    assert!(hasty.call(&connect).await.is_err());
+    let show = get(&path);
+    let shown: Value = retried(async || client.call_json(&show).await).await;
+    assert!(shown["endAt"].as_str().unwrap() < "2100", "{shown}");
+}

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use http::StatusCode;
+use roost_types::egress::Egress;
 use roost_types::{Code, Pairs, Result, Update};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::refuse_any;
+use super::{profile_of, refuse_any};
 use crate::api::Api;
 use crate::api::egress::{EgressRules, as_json};
 use crate::api::extract::{Input, MachineCall, Reply};
@@ -62,6 +63,9 @@ fn headers_of(rules: &[Rule]) -> Pairs {
 pub struct Access {
     #[serde(skip)]
     pub outbound: bool,
+    /// Whether it allows anything in so many words, and not just by default.
+    #[serde(skip)]
+    is_allowance: bool,
     #[serde(skip_serializing_if = "Option::is_none", serialize_with = "as_json")]
     needed: Option<EgressRules>,
     /// Rules that allow everything or nothing. They are kept only to be shown again.
@@ -86,20 +90,33 @@ impl Network {
         let [allow, deny] =
             [&self.allow_out, &self.deny_out].map(|it| it.clone().filter(|it| !it.is_empty()));
         let has_all = |list: &Option<Vec<String>>| list.iter().flatten().any(|it| it == EVERYWHERE);
+        let has_internet = has_internet.or(self.has_internet);
+        let is_allowance = allow.is_some() || has_internet == Some(true);
         let outbound = allow.is_some() || has_internet != Some(false) && !has_all(&deny);
         let is_partial = outbound && !has_all(&allow) && (allow.is_some() || deny.is_some());
         let headers =
             self.rules.iter().flatten().map(|(domain, it)| (domain.clone(), headers_of(it)));
         let headers = Some(BTreeMap::from_iter(headers)).filter(|it| !it.is_empty());
         let rules = EgressRules { allow, deny, headers };
-        Ok(match is_partial || rules.headers.is_some() {
-            true => Access { outbound, needed: Some(rules), redundant: EgressRules::default() },
-            false => Access { outbound, needed: None, redundant: rules },
-        })
+        let (needed, redundant) = match is_partial || rules.headers.is_some() {
+            true => (Some(rules), EgressRules::default()),
+            false => (None, rules),
+        };
+        Ok(Access { outbound, is_allowance, needed, redundant })
+    }
+
+    fn has_only_headers(&self) -> bool {
+        let has_lists = self.allow_out.is_some() || self.deny_out.is_some();
+        self.rules.is_some() && !has_lists && self.has_internet.is_none()
     }
 }
 
 impl Access {
+    /// What replaces a snapshot's `outbound`, if anything. Neither a default nor a denial turns it on.
+    pub fn outbound_over_a_snapshot(&self) -> Option<bool> {
+        (self.is_allowance || !self.outbound).then_some(self.outbound)
+    }
+
     pub fn rules(&self, api: &Api) -> EgressRules {
         let redundant = api.env.formats().has_v6().then_some(&self.redundant);
         self.needed.as_ref().or(redundant).cloned().unwrap_or_default()
@@ -117,7 +134,8 @@ pub fn describe(EgressRules { allow, deny, headers }: EgressRules, network: &mut
     }
 }
 
-/// Replaces all of a sandbox's rules, and so clears what the call leaves out.
+/// Replaces all of a sandbox's rules, and so clears what the call leaves out. But headers allow nothing,
+/// so a call that has only those leaves alone what the sandbox reaches.
 pub async fn update(
     State(api): State<Arc<Api>>,
     call: MachineCall,
@@ -127,11 +145,18 @@ pub async fn update(
         return Err(Code::Forbidden.because("a machine's token may not change its network").into());
     }
     refuse_any([(network.allow_public_traffic.is_some(), "changing allowPublicTraffic here")])?;
-    let access = network.access(network.has_internet)?;
-    super::sandboxes::find(&call.node, call.target()).await?;
-    let (outbound, egress) =
-        (Some(access.outbound), Some(api.store_rules_for(&access.rules(&api), &call).await?));
-    call.node.update(call.target(), Update { outbound, egress, ..Update::default() }).await?;
+    let access = network.access(None)?;
+    let machine = super::sandboxes::find(&call.node, call.target()).await?;
+    let mut outbound = Some(access.outbound);
+    let mut egress = api.store_rules_for(&access.rules(&api), &call).await?;
+    if network.has_only_headers() {
+        let present = profile_of(&machine)?.egress.as_deref().cloned().unwrap_or_default();
+        egress = Egress { headers: egress.headers, ..present };
+        // A closed machine takes rules only from a call that says whether it is to stay closed.
+        outbound = (!machine.settings.outbound).then_some(false);
+    }
+    let update = Update { outbound, egress: Some(egress), ..Update::default() };
+    call.node.update(call.target(), update).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

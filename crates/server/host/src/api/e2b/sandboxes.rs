@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::network::{self, Network};
+use super::network::{self, Access, Network};
 use super::templates::{date, name_meant};
 use super::{profile_of, refuse_any, snapshots, unsupported};
 use crate::api::Api;
@@ -132,7 +132,7 @@ impl NewSandbox {
                 extras.encrypted_environment =
                     api.vault()?.keyring.encrypt_environment(&extras.environment).await?;
             }
-            self.make_from(&template, node, &naming, extras).await
+            self.make_from(&template, node, &naming, extras, &access).await
         };
         let made = node.with_image(Some(&template), make);
         node.or_first_answer(&naming, made.await).await
@@ -145,6 +145,7 @@ impl NewSandbox {
         node: &Node,
         naming: &Naming,
         extras: Extras,
+        access: &Access,
     ) -> Result<MachineInfo> {
         let usual = node.default_settings(template).await;
         let snapshot = match &usual {
@@ -166,6 +167,7 @@ impl NewSandbox {
             (self.memory_mib.is_some_and(|mib| mib != snapshot.settings.memory_mib), "resizing"),
             (self.cpu_count.is_some_and(|cpus| cpus != snapshot.settings.cpus), "resizing"),
         ])?;
+        let extras = Extras { outbound: access.outbound_over_a_snapshot(), ..extras };
         Ok(node.fork_named(naming, template.into(), None, &extras).await?.0)
     }
 }
@@ -343,7 +345,12 @@ pub async fn connect(
         (connect.cpu_count.is_some_and(|cpus| cpus != machine.settings.cpus), "resizing"),
     ])?;
     // A machine that came through Roost's own API keeps to its idle timeout, unless told otherwise.
-    let usual = profile_of(&machine)?.purpose.is_sandbox().then_some(DEFAULT_TIMEOUT_S);
+    let profile = profile_of(&machine)?;
+    let usual = profile.purpose.is_sandbox().then_some(DEFAULT_TIMEOUT_S);
+    // A paused sandbox that cannot be woken must not be left with a timeout that destroys it.
+    if profile.on_timeout == OnTimeout::Delete && profile.timeout_unix_ms.is_none() {
+        call.node.wake(call.target()).await?;
+    }
     let extending = async {
         let seconds = connect.timeout.or(usual)?;
         Some(call.node.set_timeout(call.target(), Timeout::InAtLeast(seconds)).await)

@@ -1,0 +1,25 @@
+# S1026. `update_network` with only `rules` opened a closed sandbox
+
+**State:** fixed
+
+**Found by:** a separate test of the clients.
+
+## How it showed
+
+A call that was meant to add a key gave the sandbox the whole internet.
+
+## Cause
+
+As in E2B, the call reset every field that it left out.
+
+## Fix
+
+A call that has only `rules` keeps `outbound` and both lists, as `roost egress set --header` does. An empty call still clears everything.
+
+## Test
+
+`test_nothing_widens_what_a_sandbox_reaches_unless_it_is_told_to`
+
+## Cost
+
+This differs from E2B. The lists are read and then written, so a change of them that races with such a call may be undone.
