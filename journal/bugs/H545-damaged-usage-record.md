@@ -1,18 +1,28 @@
-# H545. One damaged usage record keeps every project from reading its usage
+# H545. One damaged usage record kept every project from reading its usage
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of projects.
 
 **Reproduction:** stuck/damaged-usage-record-stops-every-projects-creates
 
-## Known issue
+## How it showed
 
-While any host's record under `usage/` is damaged, `GET /v1/usage` gets 503 for every project. Put back the object that the error
-names, or delete it and lose the times that it held.
-`testing/blackbox/known-bugs/run H545` shows it.
+While any host's record under `usage/` was damaged, `GET /v1/usage` got 503 for every project.
 
-## What has been tried
+## Cause
 
-It also stopped the creates of every project with `max_stored_mib`. Quotas now do without such a record. A reading cannot, since nothing
-else says whose times the record held, and a bill would then be too low with no sign of it.
+Nothing else said whose times the record held, and a bill without them would have been too low with no sign of it.
+
+## Fix
+
+A host writes a copy with each write of its record. A damaged record is read from its copy, and its host's next write mends it. One host copies the
+records of the last release every 15 s. A reading is refused only if a damaged record has no sound copy.
+
+## Test
+
+`damaged_records_change_no_figure_and_a_living_host_mends_its_own`
+
+## Cost
+
+One more write for each write of a record.

@@ -17,11 +17,11 @@ A host with too many machines to list gives a sum too.
 
 ## Fix
 
-A reader prefers the present owner's sum, as soon as the sums cover enough machines to include this one.
+[A reader reads the log](../decisions/usage.md) of such a machine. A first fix preferred the present owner's sum, which caused W1010.
 
 ## Test
 
-`a_machine_that_has_moved_to_a_host_which_gives_only_a_sum_counts_by_that_sum`
+`a_machine_counts_in_full_on_a_host_which_gives_only_a_sum_and_on_its_way_there_and_back`
 
 ## Cost
 

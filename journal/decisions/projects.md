@@ -67,9 +67,7 @@ Each host adds to one object under its own name every 15 s, so hosts do not cont
 changed. An object for each project would have been written by every host. Sampling once a second puts nothing on a wake's path, and is right on
 average. It misses the processor time of a guest's last second before a sleep.
 
-A record first had one sum for each project, which could not follow a machine that moved. It now lists machines, and the replica says which of
-them live. To list all of 2.4 million would have each reader fetch some 250 MB, so a host lists its 512 largest, and the rest count for their
-average. An object for each project and host would have been exact, at a write for each of them every 15 s. Shared packs are keyed by
+What machines store is [counted by name](usage.md). Shared packs are keyed by
 their commits and not by the share that a fork came from, since two shares of one parent have most of their packs in common.
 
 ## Measured

@@ -38,12 +38,26 @@ impl Fence {
         what: &'static str,
         class: Class,
     ) -> Result<Option<(T, ETag)>, FenceError> {
+        let read = self.fetch_document(key, what, class).await?;
+        read.map(|(value, etag)| Ok((value?, etag))).transpose()
+    }
+
+    /// The same, but it gives the version of a damaged one too.
+    pub(crate) async fn fetch_document<T: DeserializeOwned>(
+        &self,
+        key: String,
+        what: &'static str,
+        class: Class,
+    ) -> Result<Option<(Result<T, FenceError>, ETag)>, FenceError> {
         let object = match self.bucket.get(&key, Part::Whole, class).await {
             Err(StoreError::NotFound) => return Ok(None),
             object => object?,
         };
         let Some(Versioned::V1(value)) = json::decode(&object.bytes) else {
-            return Err(self.unreadable(key, DecodeError::Malformed(what)));
+            return Ok(Some((
+                Err(self.unreadable(key, DecodeError::Malformed(what))),
+                object.etag,
+            )));
         };
         if json::matches_checksum(&object.bytes).is_none() {
             let mut unmarked = self.unmarked.lock();
@@ -52,7 +66,7 @@ impl Fence {
             }
             unmarked.insert(key);
         }
-        Ok(Some((value, object.etag)))
+        Ok(Some((Ok(value), object.etag)))
     }
 
     /// Replaces the version that was `read`, or else creates the object. After any error, even a

@@ -12,7 +12,8 @@
 //! | `forks/<parent>/<share>/<child>…` | a fork needs its parent's packs | [`fork`] |
 //! | `projects/<name>` | a project's quotas, and what counts against them | [`project`] |
 //! | `secrets/keys`, `secrets/of/<project>/<name>` | the fleet's data keys, and a project's secret | [`data_keys`], [`secret`] |
-//! | `usage/<host>` | what each project's machines have used on the hosts of one name | [`usage`] |
+//! | `usage/<host>`, `usage-copies/<host>` | what each project's machines have used on the hosts of one name | [`usage`] |
+//! | `holdings/<incarnation>` | what each of projects' machines amounts to | [`holdings`] |
 //! | `webhooks/<project>` | where a project's events are sent | [`webhooks`] |
 //! | `undelivered/<id>` | the events that an exiting host had yet to send | [`undelivered`] |
 //! | `written/<key>` | the mark that a document which is never removed has been written | [`document`] |
@@ -31,6 +32,7 @@ pub mod fleet;
 pub mod fork;
 pub mod gc;
 mod held_up;
+pub mod holdings;
 pub mod image;
 pub mod index;
 mod inheritance;

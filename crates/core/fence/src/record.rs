@@ -552,7 +552,7 @@ impl Machine {
         if self.profile.project.is_some() && kept_mib > self.settings.memory_mib {
             row.kept_memory_mib = kept_mib;
         }
-        if self.profile.purpose.is_sandbox() {
+        if self.profile.purpose.is_sandbox() || self.profile.project.is_some() {
             row.earlier_epochs = self.receipt.epoch.0.saturating_sub(1);
         }
         if self.settings.needs() != Drivers::NONE {

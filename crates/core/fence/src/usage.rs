@@ -1,16 +1,20 @@
 //! What projects' machines have used. Each host adds to the record of its name, so use outlives hosts.
+//!
+//! The times are nowhere else, so each record has a copy, which is read if the record is damaged.
 
 use std::collections::BTreeMap;
 
 use roost_chunks::PackId;
-use roost_store::{Class, ETag, StoreError};
-use roost_types::{Epoch, HostName, IncarnationId, Kind, Name};
+use roost_store::{Class, Condition, ETag, StoreError};
+use roost_types::{HostName, IncarnationId, Kind, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fence, FenceError};
+use crate::{Fence, FenceError, document};
 
 /// What the keys of usage records begin with.
 pub const PREFIX: &str = "usage/";
+/// What the keys of their copies begin with.
+pub const COPIES: &str = "usage-copies/";
 /// A host may be named `..`, which some stores would take for a step in a path.
 const SUFFIX: &str = ".json";
 
@@ -23,39 +27,21 @@ pub struct HostUsage {
     pub spent: BTreeMap<Name, Spent>,
     /// The incarnation that wrote it last.
     pub holder: Option<IncarnationId>,
-    /// The machines that it owns, by project.
+    /// The machines that it owns, by project. Hosts of an earlier release say no more than this of them.
     pub held: BTreeMap<Name, Held>,
-    /// The machines that hosts of this name have, or had last.
-    #[serde(default)]
-    pub machines: BTreeMap<Name, ListedMachine>,
-    /// What they may share with other machines. Forks of one moment have the same item here.
-    #[serde(default)]
-    pub shared: Vec<SharedPacks>,
-    /// The part of `held` that is not in `machines`. None if that is all of it.
-    #[serde(default)]
-    pub unlisted: Option<BTreeMap<Name, Held>>,
+}
+
+impl HostUsage {
+    fn has_all_times_of(&self, other: &Self) -> bool {
+        other.spent.iter().all(|(project, theirs)| {
+            let ours = self.spent.get(project).copied().unwrap_or_default();
+            ours.awake_ms >= theirs.awake_ms && ours.cpu_ms >= theirs.cpu_ms
+        })
+    }
 }
 
 /// The bytes of each commit's packs, by a hash of its log and its position.
 pub type SharedPacks = BTreeMap<u64, u64>;
-
-/// What one machine stores.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ListedMachine {
-    /// Whose it is.
-    pub project: Name,
-    /// The owner that measured it.
-    pub holder: IncarnationId,
-    /// Its epoch then. Of several entries for one name, that of the highest counts.
-    pub epoch: Epoch,
-    /// What no other machine keeps.
-    pub own_bytes: u64,
-    /// Its index in [`HostUsage::shared`].
-    pub shared: usize,
-    /// Since when it has been seen to have another owner.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub moved_unix_ms: Option<u64>,
-}
 
 /// Amounts that only rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,35 +97,89 @@ pub fn counts_for_machine(pack: &PackId) -> bool {
     pack.log.kind != Kind::Image && !is_uncounted_copy(pack)
 }
 
-/// The host whose record has this key.
-pub fn host_of(key: &str) -> Option<HostName> {
-    key.strip_prefix(PREFIX)?.strip_suffix(SUFFIX)?.parse().ok()
+/// The host whose record, or whose copy, has this key under `prefix`.
+pub fn host_of(prefix: &str, key: &str) -> Option<HostName> {
+    key.strip_prefix(prefix)?.strip_suffix(SUFFIX)?.parse().ok()
+}
+
+fn key(prefix: &str, host: &HostName) -> String {
+    format!("{prefix}{host}{SUFFIX}")
 }
 
 impl Fence {
-    /// The record of `host`, if it has one.
+    /// The record of `host` or its copy, whichever `prefix` says.
+    pub async fn read_usage_under(
+        &self,
+        prefix: &str,
+        host: &HostName,
+        class: Class,
+    ) -> Result<Option<(HostUsage, ETag)>, FenceError> {
+        self.read_document(key(prefix, host), "a usage record", class).await
+    }
+
+    /// The record of `host`, if it has one. A damaged one gives its copy's contents with its own version, so
+    /// that the next write mends it.
     pub async fn read_usage(
         &self,
         host: &HostName,
         class: Class,
     ) -> Result<Option<(HostUsage, ETag)>, FenceError> {
-        self.read_document(format!("{PREFIX}{host}{SUFFIX}"), "a usage record", class).await
+        let read = self.fetch_document(key(PREFIX, host), "a usage record", class).await?;
+        match read {
+            None => Ok(None),
+            Some((Ok(record), etag)) => Ok(Some((record, etag))),
+            Some((Err(damage), etag)) => match self.read_usage_under(COPIES, host, class).await {
+                Ok(Some((copy, _))) => Ok(Some((copy, etag))),
+                Err(error) if !error.is_damage() => Err(error),
+                _ => Err(damage),
+            },
+        }
     }
 
-    /// Replaces the record of `host` that was `read`. After any error it may have landed.
+    /// Replaces the record of `host` that was `read`, and its copy. After any error either may have landed.
+    ///
+    /// Both are sent at once, since an exiting host has little time.
     pub async fn write_usage(
         &self,
         host: &HostName,
         usage: &HostUsage,
         read: Option<ETag>,
     ) -> Result<ETag, StoreError> {
-        self.write_document(format!("{PREFIX}{host}{SUFFIX}"), usage, read, Class::Flush).await
+        let record = self.write_document(key(PREFIX, host), usage, read, Class::Flush);
+        let (record, copy) =
+            futures::join!(record, self.write_usage_copy(host, usage, Condition::None));
+        copy.and(record)
+    }
+
+    /// Brings the copy up to a `record` that was read, since hosts of an earlier release keep none.
+    pub async fn copy_usage(&self, host: &HostName, record: &HostUsage) -> Result<(), FenceError> {
+        let (key, class) = (key(COPIES, host), Class::Background);
+        let condition = match self.fetch_document::<HostUsage>(key, "a usage record", class).await?
+        {
+            Some((Ok(copy), _)) if copy.has_all_times_of(record) => return Ok(()),
+            Some((_, etag)) => Condition::Matches(etag),
+            None => Condition::Absent,
+        };
+        Ok(self.write_usage_copy(host, record, condition).await?)
+    }
+
+    async fn write_usage_copy(
+        &self,
+        host: &HostName,
+        usage: &HostUsage,
+        condition: Condition,
+    ) -> Result<(), StoreError> {
+        let body = vec![document::encode(usage).into()];
+        self.bucket.put(&key(COPIES, host), body, condition, Class::Flush).await.map(drop)
     }
 
     /// Every host that has a record, with that record's version if the store tells it.
-    pub async fn usage_versions(&self) -> Result<Vec<(HostName, Option<ETag>)>, FenceError> {
-        let objects = self.bucket.list_all(PREFIX, Class::Waiting).await?;
-        Ok(objects.into_iter().filter_map(|it| Some((host_of(&it.key)?, it.etag))).collect())
+    pub async fn usage_versions(
+        &self,
+        class: Class,
+    ) -> Result<BTreeMap<HostName, Option<ETag>>, FenceError> {
+        let objects = self.bucket.list_all(PREFIX, class).await?.into_iter();
+        Ok(objects.filter_map(|it| Some((host_of(PREFIX, &it.key)?, it.etag))).collect())
     }
 }
 

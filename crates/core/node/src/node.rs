@@ -11,7 +11,7 @@ use roost_fence::gc::DeleteQueue;
 use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
+use roost_types::{Code, HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
 
 use crate::absences::Absences;
 use crate::admission::Access;
@@ -136,6 +136,18 @@ impl Node {
     /// Whether it holds a lease, and has caught up with its peers' rows or else the bucket's.
     pub fn is_ready(&self) -> bool {
         self.local().lease.is_live() && self.host.gossip.is_caught_up()
+    }
+
+    /// Waits until it has caught up. Until then it may lack any row and any member.
+    pub async fn until_caught_up(&self, deadline: Instant) -> Result<()> {
+        while !self.host.gossip.is_caught_up() {
+            if self.env().now() >= deadline {
+                let why = "this host has not caught up with the fleet";
+                return Err(Code::Unavailable.because(why));
+            }
+            self.env().sleep(SHORT_PAUSE).await;
+        }
+        Ok(())
     }
 
     /// Whether a larger group of hosts cannot reach it, so that it gives its machines up to them and

@@ -68,7 +68,7 @@ tagged! {
         /// For a project's machine whose guest or checkpoints have more memory than its settings, the most
         /// that any has. Otherwise 0.
         ignorable kept_memory_mib: u32,
-        /// For a sandbox that an import has brought back, the epochs that its name had used up. Otherwise 0.
+        /// For a sandbox or a project's machine, the epochs that its name had used up before it. Otherwise 0.
         ignorable earlier_epochs: u64,
     }
 }

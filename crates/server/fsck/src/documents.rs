@@ -8,7 +8,8 @@ use roost_fence::document::MARKS;
 use roost_fence::fork::parse_pin;
 use roost_fence::shard_snapshot::ShardSnapshot;
 use roost_fence::{
-    Fence, FenceError, data_keys, json, lease, project, secret, undelivered, usage, webhooks,
+    Fence, FenceError, data_keys, holdings, json, lease, project, secret, undelivered, usage,
+    webhooks,
 };
 use roost_store::{Bucket, Class, Part, StoreError};
 use roost_types::Position;
@@ -71,6 +72,8 @@ pub async fn findings(
         "secrets/",
         project::PREFIX,
         usage::PREFIX,
+        usage::COPIES,
+        holdings::PREFIX,
         webhooks::PREFIX,
         undelivered::PREFIX,
         BUILDS,
@@ -205,9 +208,17 @@ async fn read_document(
         let read = read.map(|it| needed.note(&key, it.and_then(|it| data_keys::id_in(&it.value))));
         return Some((read, "Delete it, and create the secret again."));
     }
-    if let Some(host) = usage::host_of(key) {
-        let advice = "Put back a copy, or delete it, and projects' usage falls by what it held.";
-        return Some((fence.read_usage(&host, class).await.map(drop), advice));
+    let of_record = "Put its copy from usage-copies/ in its place. If there is no sound one, delete \
+        it, and projects' usage falls by what it held.";
+    let of_copy = "Put its original from usage/ in its place.";
+    for (prefix, advice) in [(usage::PREFIX, of_record), (usage::COPIES, of_copy)] {
+        if let Some(host) = usage::host_of(prefix, key) {
+            return Some((fence.read_usage_under(prefix, &host, class).await.map(drop), advice));
+        }
+    }
+    if let Some(holder) = holdings::holder_at(key) {
+        let advice = "Nothing is lost, since hosts read its machines' logs instead. Delete it.";
+        return Some((fence.read_holdings(holder, class).await.map(drop), advice));
     }
     let read = fence.read_webhooks(webhooks::project_of(key)?.as_ref(), class).await.map(|read| {
         let all = read.iter().flat_map(|(webhooks, _)| webhooks.by_name.values());

@@ -54,6 +54,7 @@ mod timeouts;
 mod tokens;
 mod unreadable;
 mod uploads;
+mod usage;
 mod volume_forks;
 mod waiting;
 mod warm_moves;

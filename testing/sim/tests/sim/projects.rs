@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures::future::join_all;
 use roost_node::{Access, Credential, NewForks, Node, ProjectUsage, Quotas, RouteError};
 use roost_sim::{Ask, Call, Host, World, name};
-use roost_store::{Backend, Condition};
 use roost_types::{Code, Kind, Name, ProjectId, Result, Update};
 
 use crate::script::*;
@@ -559,30 +558,4 @@ fn machines_count_on_hosts_of_one_name_and_on_a_host_that_cannot_list_them_all()
             assert_eq!((held.machines, held.stored_bytes), (20 * rounds, bytes));
         });
     }
-}
-
-#[test]
-fn a_machine_that_has_moved_to_a_host_which_gives_only_a_sum_counts_by_that_sum() {
-    scenario_times(3, hosts(2), async |world| {
-        let (first, vole) = (world.hosts().remove(0), name("vole"));
-        make_project(&first, "alpha", Quotas::default()).await;
-        make(world, &first, "alpha", vole.clone()).await.unwrap();
-        world.call(Ask::Request(roost_sim::Work::FillDisk(2)).of(&vole)).await.unwrap();
-        world.call(Ask::Suspend.of(&vole)).await.unwrap();
-        let (owner, others) = owner_and_others(world, &vole);
-        owner.env.spawn(owner.node().unwrap().meter_usage());
-        world.pass_ms(20_000).await;
-        assert!(world.terminate(&owner).await);
-        world.pass_ms(20_000).await;
-        assert_eq!(usage(&others[0]).await.held.stored_bytes >> 20, 2);
-
-        let holder = others[0].node().unwrap().incarnation_id().0;
-        let held = r#"{"alpha": {"machines": 1, "memory_mib": 8, "stored_bytes": 9000000}}"#;
-        let sum = format!(
-            r#"{{"v1": {{"additions": [], "spent": {{}}, "holder": {holder}, "held": {held}}}}}"#
-        );
-        let key = format!("usage/{}.json", others[0].name);
-        world.store.put(&key, vec![sum.into()], Condition::None).await.unwrap();
-        assert_eq!(usage(&others[0]).await.held.stored_bytes, 9_000_000);
-    });
 }

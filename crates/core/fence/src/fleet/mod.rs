@@ -202,7 +202,7 @@ impl Fence {
 
     /// Only Roost's own folders count, because other fleets' prefixes may lie under this one.
     async fn holds_data(&self) -> Result<bool, StoreError> {
-        let prefixes: Vec<_> = folders().map(|folder| format!("{folder}/")).collect();
+        let prefixes: Vec<_> = folders_of_originals().map(|folder| format!("{folder}/")).collect();
         let pages = prefixes.iter().map(|prefix| self.bucket.list(prefix, None, Class::Waiting));
         let pages = futures::future::try_join_all(pages).await?;
         Ok(pages.iter().any(|page| !page.objects.is_empty()))
@@ -256,6 +256,11 @@ impl Fence {
 
 /// The folders under its prefix in which a fleet keeps its data.
 pub fn folders() -> impl Iterator<Item = String> {
+    folders_of_originals().chain(["usage-copies", "holdings"].map(String::from))
+}
+
+/// The others only repeat what is in these, so by themselves they are no sign of a fleet's data.
+fn folders_of_originals() -> impl Iterator<Item = String> {
     let logs = Kind::ALL.map(|kind| format!("{}s", kind.as_str()));
     logs.into_iter().chain(
         [

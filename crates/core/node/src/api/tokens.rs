@@ -184,12 +184,7 @@ impl Node {
         let (env, gossip, log) = (self.env(), &self.host.gossip, LogName::token(id));
         // Until it has caught up, the replica may have a token's birth from one host, and lack its
         // end.
-        while !gossip.is_caught_up() {
-            if env.now() >= deadline {
-                return Err(Code::Unavailable.because("this host has not caught up with the fleet"));
-            }
-            env.sleep(SHORT_PAUSE).await;
-        }
+        self.until_caught_up(deadline).await?;
         match self.known_to_be_valid(&log) {
             None if seems_ours || gossip.get(&log).is_some() => {
                 let is_out_of_touch = self.state.token_lookups.trusted.lock().end <= env.now();

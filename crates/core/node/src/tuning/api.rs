@@ -109,12 +109,20 @@ pub const USAGE_SAMPLED_EVERY: Duration = Duration::from_secs(1);
 pub const USAGE_WRITTEN_EVERY: Duration = Duration::from_secs(15);
 /// For how long an exiting host tries to add the rest.
 pub const LAST_USAGE_WRITTEN_WITHIN: Duration = Duration::from_secs(4);
-/// How many of its machines a host lists one by one there. This bounds what a reader fetches for each host.
-pub const MAX_MACHINES_LISTED: usize = 512;
-/// For how long it goes on listing one that has moved, so that the new owner has time to.
-pub const MOVED_MACHINE_LISTED_FOR: Duration = Duration::from_secs(300);
-/// In a large fleet a host keeps the records longer, by a millisecond for so many machines, up to the most.
-pub const LISTED_MACHINES_READ_PER_MS: usize = 10;
+/// For how long a list keeps a machine that has moved, so that the new owner has time to list it.
+pub const MOVED_MACHINE_LISTED_FOR: Duration = Duration::from_secs(20);
+/// How many logs are read each time that a list is tidied.
+pub const LOGS_READ_TO_TIDY: usize = 64;
+/// How many logs a call reads at once, of the machines for which no list speaks.
+pub const UNLISTED_READ_AT_ONCE: usize = 64;
+/// For how long what such a log said counts, if its machine may be running.
+pub const UNLISTED_KNOWN_FOR: Duration = Duration::from_secs(30);
+/// With more logs than this to read, a quota goes by the sums that hosts of an earlier release give.
+pub const MAX_LOGS_READ_FOR_QUOTA: usize = 2048;
+/// For how long after a host has been missing the replica may lack what it did meanwhile.
+pub const DOUBTED_AFTER_ABSENCE: Duration = Duration::from_secs(60);
+/// In a large fleet a host keeps the lists longer, by a millisecond for so many bytes, up to the most.
+pub const LISTED_BYTES_READ_PER_MS: usize = 1000;
 pub const USAGE_KNOWN_AT_MOST: Duration = Duration::from_secs(30);
 /// For how long a host checks quotas by the usage records that it has read.
 pub const USAGE_KNOWN_FOR: Duration = Duration::from_secs(5);

@@ -43,6 +43,8 @@ const IN_A_FLEET: &[Kind] = &[
     ("builds/parts/", NamesItsKey, Harmless),
     ("undelivered/", NamesItsKey, Harmless),
     // These hold nothing that is not elsewhere.
+    ("usage-copies/", NamesItsKey, Harmless),
+    ("holdings/", NamesItsKey, Harmless),
     ("registers/", NamesItsKey, Harmless),
     ("notices/", Harmless, Harmless),
     ("written/", Harmless, Harmless),
@@ -121,6 +123,8 @@ async fn add_rare_kinds(lab: &Lab) {
         .unwrap();
     fence.leave_undelivered(1, &Default::default()).await.unwrap();
     fence.write_usage(&"gone".parse().unwrap(), &Default::default(), None).await.unwrap();
+    let holder = roost_types::IncarnationId(1);
+    fence.write_holdings(holder, &Default::default(), Condition::None).await.unwrap();
     fence.save_shard_snapshot(roost_fence::index::Shard(0), Default::default()).await.unwrap();
     for (key, bytes) in objects.contents() {
         lab.store.put(&key, vec![bytes], Condition::None).await.unwrap();

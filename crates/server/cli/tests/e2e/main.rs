@@ -56,6 +56,7 @@ mod second_claim;
 mod secrets;
 mod sleep;
 mod slow_bucket;
+mod starting;
 mod streams;
 mod tenants;
 mod tokens;

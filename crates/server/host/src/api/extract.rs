@@ -93,8 +93,7 @@ impl FromRequestParts<Arc<Api>> for Call {
     type Rejection = Refused;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
-        let (node, _) = admit(parts, api, |caller| *caller == Caller::Operator).await?;
-        Ok(Self { node })
+        Ok(Self { node: admit_to_fleet(parts, api, |caller| *caller == Caller::Operator).await? })
     }
 }
 
@@ -108,7 +107,7 @@ impl FromRequestParts<Arc<Api>> for ProjectCall {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
         let may = |caller: &Caller| matches!(caller, Caller::Operator | Caller::Project(_));
-        Ok(Self { node: admit(parts, api, may).await?.0 })
+        Ok(Self { node: admit_to_fleet(parts, api, may).await? })
     }
 }
 
@@ -123,6 +122,19 @@ impl FromRequestParts<Arc<Api>> for AnyToken {
             |it: &Caller| matches!(it, Caller::Operator | Caller::Project(_) | Caller::Tenant(_));
         admit(parts, api, may).await.map(|_| Self)
     }
+}
+
+/// Like [`admit`], for a call that may go by the replica or by the members. Until a starting host has caught
+/// up, it would take whatever it lacks of those not to exist. Only a call on one machine need not wait, since
+/// that machine's log or its owner answers it.
+async fn admit_to_fleet(
+    parts: &mut Parts,
+    api: &Arc<Api>,
+    may: impl FnOnce(&Caller) -> bool,
+) -> Reply<Node> {
+    let (node, _) = admit(parts, api, may).await?;
+    CallRoom::while_attended(&parts.extensions, node.until_caught_up(node.deadline())).await?;
+    Ok(node)
 }
 
 /// The node, for a caller that `may` make the call.

@@ -76,15 +76,15 @@ impl CallRoom {
         self.hung_up.clone().drop_guard()
     }
 
-    /// Waits for `caller`, unless the client of `call` hangs up first.
-    pub async fn while_attended(
+    /// Waits for `work`, unless the client of `call` hangs up first.
+    pub async fn while_attended<T>(
         call: &Extensions,
-        caller: impl Future<Output = Result<Caller>>,
-    ) -> Result<Caller> {
-        let Some(room) = call.get::<Arc<Self>>() else { return caller.await };
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(room) = call.get::<Arc<Self>>() else { return work.await };
         tokio::select! {
             biased;
-            caller = caller => caller,
+            outcome = work => outcome,
             () = room.hung_up.cancelled() => Err(Code::Unavailable.because("the client has hung up")),
         }
     }

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_fence::FenceError;
-use roost_fence::usage::{HostUsage, Spent};
+use roost_fence::usage::{Held, HostUsage, Spent};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{IncarnationId, LogName, Name, Result, Row};
+use roost_types::{IncarnationId, Name, Result};
 
 use super::Node;
-use super::stored::{Measured, list};
+use super::holdings::OwnList;
 use crate::tuning::api::{LAST_USAGE_WRITTEN_WITHIN, USAGE_SAMPLED_EVERY, USAGE_WRITTEN_EVERY};
 
 /// Only hosts of one name add to one record.
@@ -32,32 +32,36 @@ struct Writer {
     /// An addition, with its id, that is sent again until it is known to have landed.
     in_doubt: Option<(u64, BTreeMap<Name, Spent>)>,
     /// What the record was last told that this host has, and under which incarnation.
-    held: Arc<BTreeMap<Name, Measured>>,
+    held: BTreeMap<Name, Held>,
     holder: Option<IncarnationId>,
 }
 
 impl Node {
-    /// Keeps this host's usage record, for as long as the host runs. It writes nothing while no project
+    /// Keeps this host's record and its list, for as long as the host runs. It writes nothing while no project
     /// has a machine here.
     pub async fn meter_usage(self) {
         let write = async {
+            let mut list = OwnList::default();
             loop {
                 self.env().sleep(USAGE_WRITTEN_EVERY).await;
+                let held = self.list_holdings(&mut list).await;
                 // A host of the same name may have written at the same moment.
-                if self.write_usage().await.is_err()
-                    && let Err(error) = self.write_usage().await
+                if self.write_usage(Some(&held)).await.is_err()
+                    && let Err(error) = self.write_usage(Some(&held)).await
                 {
                     tracing::warn!(%error, "cannot record projects' usage yet");
                 }
+                self.follow_leftovers(&mut list).await;
             }
         };
-        futures::join!(self.sample_usage(), write);
+        futures::join!(self.sample_usage(), write, self.sweep_usage());
     }
 
     async fn sample_usage(&self) {
         let mut last = self.env().now();
         loop {
             self.env().sleep(USAGE_SAMPLED_EVERY).await;
+            self.note_missing_hosts();
             let now = self.env().now();
             // While a host is stopped, its guests serve nobody.
             let passed = (now - std::mem::replace(&mut last, now)).min(5 * USAGE_SAMPLED_EVERY);
@@ -82,7 +86,7 @@ impl Node {
             let mut writes =
                 1 + usize::from(self.state.projects.meter.writer.lock().await.in_doubt.is_some());
             while writes > 0 {
-                match self.write_usage().await {
+                match self.write_usage(None).await {
                     Ok(()) => writes -= 1,
                     Err(_) => self.env().sleep(SHORT_PAUSE).await,
                 }
@@ -93,11 +97,11 @@ impl Node {
         }
     }
 
-    /// Adds to this host's usage record what it lacks. If that fails, the next call does it.
-    async fn write_usage(&self) -> Result<()> {
+    /// Adds to this host's usage record what it lacks, and what is `held` now if that has been measured. If that
+    /// fails, the next call does it.
+    async fn write_usage(&self, held: Option<&BTreeMap<Name, Held>>) -> Result<()> {
         let mut writer = self.state.projects.meter.writer.lock().await;
-        let (node, holder) = (self.clone(), self.local().id());
-        let held = Arc::new(self.env().offload(move || node.held_here()).await);
+        let (holder, held) = (self.local().id(), held.unwrap_or(&writer.held).clone());
         if writer.in_doubt.is_none() {
             let fresh = std::mem::take(&mut *self.state.projects.meter.fresh.lock());
             let is_same_holder = held.is_empty() || Some(holder) == writer.holder;
@@ -108,7 +112,7 @@ impl Node {
         }
         let addition = writer.in_doubt.as_ref().expect("it has just been set");
         self.in_time(self.add_usage(addition, holder, held.clone())).await?;
-        *writer = Writer { in_doubt: None, held, holder: Some(holder) };
+        (writer.in_doubt, writer.held, writer.holder) = (None, held, Some(holder));
         Ok(())
     }
 
@@ -116,11 +120,11 @@ impl Node {
         &self,
         (id, more): &(u64, BTreeMap<Name, Spent>),
         holder: IncarnationId,
-        held: Arc<BTreeMap<Name, Measured>>,
+        held: BTreeMap<Name, Held>,
     ) -> Result<(), FenceError> {
         let (fence, host) = (&self.host.fence, &self.host.config.host);
         let (record, etag) = fence.read_usage(host, Class::Flush).await?.unzip();
-        let mut record: HostUsage = record.unwrap_or_default();
+        let mut record = HostUsage { holder: Some(holder), held, ..record.unwrap_or_default() };
         if !record.additions.contains(id) {
             record.additions.drain(..record.additions.len().saturating_sub(ADDITIONS_REMEMBERED));
             record.additions.push(*id);
@@ -128,23 +132,6 @@ impl Node {
                 *record.spent.entry(project.clone()).or_default() += spent;
             }
         }
-        let (gossip, now_unix_ms) = (self.host.gossip.clone(), self.unix_time_ms());
-        let listing = move || {
-            let row = |name: &Name| gossip.get(&LogName::machine(name));
-            list(&mut record, holder, &held, row, |id| !gossip.has_ended(id), now_unix_ms);
-            record
-        };
-        Ok(fence.write_usage(host, &self.env().offload(listing).await, etag).await.map(drop)?)
-    }
-
-    /// The machines of projects that this host owns.
-    fn held_here(&self) -> BTreeMap<Name, Measured> {
-        let local = self.local();
-        let measure = |row: Row| {
-            row.machine()?.project.as_ref()?;
-            let measured = Measured::of(&row.key, &*local.machines.record(row.name())?)?;
-            Some((row.key.name, measured))
-        };
-        local.gossip().rows_by(local.id()).into_iter().filter_map(measure).collect()
+        Ok(fence.write_usage(host, &record, etag).await.map(drop)?)
     }
 }

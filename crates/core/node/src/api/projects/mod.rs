@@ -5,13 +5,15 @@
 //! and tokens are stored under [qualified names](Name::within), so it cannot name another's.
 //! `journal/decisions/projects.md` gives the reasons.
 
+mod census;
+mod holdings;
 mod in_use;
 mod ledger;
 mod lives;
 mod meter;
 mod packs;
 mod quotas;
-mod stored;
+mod readings;
 mod unattributed;
 mod usage;
 
@@ -34,7 +36,7 @@ pub(crate) struct Projects {
     queues: quotas::Queues,
     meter: meter::Meter,
     possible_sources: unattributed::KnownSources,
-    known_usage: usage::KnownUsage,
+    readings: readings::Readings,
 }
 
 /// A project, as the API shows it.

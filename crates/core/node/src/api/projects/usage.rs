@@ -1,22 +1,17 @@
 //! Adding up what the hosts have recorded of each project's use.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use roost_fence::FenceError;
-use roost_fence::usage::{Held, HostUsage, Spent};
+use roost_fence::usage::{Held, Spent};
 use roost_gossip::Query;
-use roost_store::{Class, ETag};
-use roost_types::{HostName, Instant, Kind, Name, Result};
+use roost_types::{Code, Kind, LogName, Name, Result, Row};
 
 use super::Node;
-use super::stored::add_up;
+use super::census::{Census, Shown};
+use super::readings::Reading;
 use crate::replica::machine_rows;
-use crate::tuning::api::{
-    LISTED_MACHINES_READ_PER_MS, PROJECT_READS_AT_ONCE, USAGE_KNOWN_AT_MOST, USAGE_KNOWN_FOR,
-};
+use crate::tuning::api::{MAX_LOGS_READ_FOR_QUOTA, PROJECT_READS_AT_ONCE};
 
 /// What a project has used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,39 +22,27 @@ pub struct ProjectUsage {
     pub held: Held,
 }
 
-pub(super) type KnownUsage = tokio::sync::Mutex<Known>;
-
-/// The records as this host last read them. Only those that have changed are read again.
-#[derive(Default)]
-pub(super) struct Known {
-    /// When the last reading began.
-    read_at: Option<Instant>,
-    records: BTreeMap<HostName, (Arc<HostUsage>, ETag)>,
-    /// What is wrong with a record that cannot be read.
-    damage: Option<FenceError>,
-}
-
-impl Known {
-    fn lasts(&self) -> Duration {
-        let listed: usize = self.records.values().map(|(it, _)| it.machines.len()).sum();
-        let more = Duration::from_millis((listed / LISTED_MACHINES_READ_PER_MS) as u64);
-        (USAGE_KNOWN_FOR + more).min(USAGE_KNOWN_AT_MOST)
-    }
-}
-
 impl Node {
     /// What `project` has used, or else what each has. A deleted one is included if it used anything.
     pub async fn project_usage(&self, project: Option<&Name>) -> Result<Vec<(Name, ProjectUsage)>> {
         // The times would seem to fall if this went by an earlier reading, or did without a record.
-        let (records, damage) = self.usage_records(|_| Duration::ZERO).await?;
-        damage.map_or(Ok(()), Err)?;
+        let reading = self.usage_reading(false).await?;
+        reading.damage.clone().map_or(Ok(()), Err)?;
         let mut of_machines = BTreeMap::<Name, ProjectUsage>::new();
-        for (project, &spent) in records.iter().flat_map(|it| &it.spent) {
+        for (project, &spent) in reading.records.values().flat_map(|it| &it.spent) {
             of_machines.entry(project.clone()).or_default().spent += spent;
         }
-        let only = project.cloned();
-        for (project, held) in self.off_thread(move |node| node.held_by(only, &records)).await? {
-            of_machines.entry(project).or_default().held = held;
+        let (only, read) = (project.cloned(), reading.clone());
+        let censuses = self.off_thread(move |node| node.censuses(only, &read)).await?;
+        let reading = &reading;
+        let count = |(project, census)| async move {
+            self.complete(&project, census, reading).await.map(|held| (project, held))
+        };
+        let mut counts = stream::iter(censuses).map(count).buffered(PROJECT_READS_AT_ONCE);
+        while let Some((project, held)) = counts.try_next().await? {
+            if held.machines > 0 {
+                of_machines.entry(project).or_default().held = held;
+            }
         }
         let of_machines = &of_machines;
         let names = match project {
@@ -86,61 +69,70 @@ impl Node {
 
     /// What the machines and the images of `project` take up. A damaged record holds up no create.
     pub(super) async fn saved_bytes(&self, project: &Name) -> Result<u64> {
-        let (records, _) = self.usage_records(Known::lasts).await?;
-        let (node, only) = (self.clone(), Some(project.clone()));
-        let held = self.env().offload(move || node.held_by(only, &records)).await;
-        let machines = held.get(project).map_or(0, |it| it.stored_bytes);
+        let reading = self.usage_reading(true).await?;
+        let (node, only, read) = (self.clone(), Some(project.clone()), reading.clone());
+        let mut all = self.env().offload(move || node.censuses(only, &read)).await;
+        let (mut census, mut machines) = (all.remove(project).unwrap_or_default(), 0);
+        if census.doubts.len() > MAX_LOGS_READ_FOR_QUOTA {
+            // To refuse would gain nothing, since those hosts let the same call pass by these sums.
+            let sums = &reading.only_sums;
+            census.doubts.retain(|it| it.owner.is_none_or(|it| !sums.contains_key(&it)));
+            machines =
+                sums.values().filter_map(|it| Some(it.held.get(project)?.stored_bytes)).sum();
+        }
+        machines += self.complete(project, census, &reading).await?.stored_bytes;
         Ok(machines + self.bytes_of_images(project).await?)
     }
 
-    /// What the machines of `project` amount to, or those of each project.
-    fn held_by(&self, project: Option<Name>, records: &[Arc<HostUsage>]) -> BTreeMap<Name, Held> {
-        let gossip = &self.host.gossip;
-        let has_machines = |holder| gossip.owned_by(holder) > 0;
-        let only = project.as_ref();
-        match only {
-            Some(_) => add_up(
-                records,
-                only,
-                gossip.search(Query { project: project.clone(), ..Query::default() }, None),
-                has_machines,
-            ),
-            None => add_up(records, only, machine_rows(gossip, None), has_machines),
-        }
+    /// What the lists and the replica say of the machines of `only` one project, or else of each.
+    fn censuses(&self, only: Option<Name>, reading: &Reading) -> BTreeMap<Name, Census> {
+        let (gossip, mut shown) = (&self.host.gossip, BTreeMap::<Name, Vec<_>>::new());
+        let mut note = |row: Row| {
+            if let Some((project, it)) = Shown::of(&row) {
+                shown.entry(project).or_default().push((row.key.name, it));
+            }
+        };
+        let projects: BTreeSet<Name> = if let Some(only) = only {
+            let query = Query { project: Some(only.clone()), ..Query::default() };
+            gossip.search(query, None).for_each(&mut note);
+            [only].into()
+        } else {
+            machine_rows(gossip, None).for_each(&mut note);
+            let listed = reading.holders.lists.values().flat_map(|it| it.projects());
+            let summed = reading.only_sums.values().flat_map(|it| it.held.keys());
+            listed.chain(summed).chain(shown.keys()).cloned().collect()
+        };
+        let take = |project: Name| {
+            let shown = shown.remove(&project).unwrap_or_default();
+            let row = |name: &Name| gossip.get(&LogName::machine(name));
+            let census = Census::take(&project, shown, &reading.holders, row);
+            (project, census)
+        };
+        projects.into_iter().map(take).collect()
     }
 
-    /// Every host's record, from a reading that began no longer ago than it `lasts`, and any damage.
-    async fn usage_records(
+    /// What the machines of `project` amount to, once their logs have settled the doubts of its `census`.
+    async fn complete(
         &self,
-        lasts: fn(&Known) -> Duration,
-    ) -> Result<(Vec<Arc<HostUsage>>, Option<FenceError>)> {
-        let asked = self.env().now();
-        self.in_time(async {
-            let mut known = self.state.projects.known_usage.lock().await;
-            if known.read_at.is_none_or(|at| at + lasts(&known) <= asked) {
-                self.read_usage(&mut known).await?;
-            }
-            let records = known.records.values().map(|(record, _)| record.clone());
-            Ok::<_, FenceError>((records.collect(), known.damage.clone()))
-        })
-        .await
-    }
-
-    async fn read_usage(&self, known: &mut Known) -> Result<(), FenceError> {
-        let (fence, began, mut damage) = (&self.local().fence.clone(), self.env().now(), None);
-        let mut changed = fence.usage_versions().await?;
-        changed.retain(|(host, etag)| {
-            etag.is_none() || known.records.get(host).map(|it| &it.1) != etag.as_ref()
-        });
-        let read = |(host, _)| async move { (fence.read_usage(&host, Class::Waiting).await, host) };
-        let mut reads = stream::iter(changed).map(read).buffered(PROJECT_READS_AT_ONCE);
-        while let Some((read, host)) = reads.next().await {
-            match read {
-                Err(error) if error.is_damage() => damage = Some(error),
-                read => known.records.extend(read?.map(|(it, etag)| (host, (it.into(), etag)))),
+        project: &Name,
+        mut census: Census,
+        reading: &Reading,
+    ) -> Result<Held> {
+        let found = self.resolve(project, std::mem::take(&mut census.doubts)).await?;
+        // A host that keeps no list names its machines only by gossip.
+        for holder in self.host.gossip.missing() {
+            let held = reading.only_sums.get(&holder).and_then(|it| it.held.get(project));
+            let known = || found.iter().filter(|it| it.1 == Some(holder)).count() as u64;
+            if held.is_some_and(|it| it.machines > known()) {
+                let why =
+                    format!("a host that has machines of project {project} cannot be reached");
+                return Err(Code::Unavailable.because(why));
             }
         }
-        (known.read_at, known.damage) = (Some(began), damage);
-        Ok(())
+        let adding = move || {
+            found.into_iter().for_each(|it| census.count(it.0));
+            census.total()
+        };
+        Ok(self.env().offload(adding).await)
     }
 }

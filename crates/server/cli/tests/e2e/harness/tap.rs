@@ -186,8 +186,8 @@ impl Tap {
     ///
     /// A scan that finds something deleted begins a second collection of it. That outlasts the first,
     /// and so would delete whatever a test then puts at the same keys.
-    pub fn hold_scans(&self) {
-        self.hold("index/", Quarry::Listings, Stage::Request);
+    pub fn hold_scans(&self) -> Arc<Hold> {
+        self.hold("index/", Quarry::Listings, Stage::Request)
     }
 
     fn hold(&self, prefix: &str, quarry: Quarry, stage: Stage) -> Arc<Hold> {
