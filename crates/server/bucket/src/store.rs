@@ -10,6 +10,7 @@ mod index;
 mod lane;
 mod locks;
 mod record;
+mod room;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -32,6 +33,7 @@ use self::lane::{Job, Lane};
 use self::locks::{KeyGuard, KeyLocks};
 use self::record::Record;
 pub(crate) use self::record::{Attributes, Content, Meta};
+use self::room::Room;
 use self::segment::{Directory, Segment};
 use crate::tuning::{LARGE_LANES, SMALL_BYTES};
 
@@ -78,6 +80,7 @@ pub(crate) struct Store {
     shared: Arc<Shared>,
     locks: Arc<KeyLocks>,
     next_sequence: AtomicU64,
+    room: Room,
     small: Lane,
     large: Lane,
     /// Dropping the sender stops the compactor.
@@ -115,6 +118,7 @@ impl Store {
             shared,
             locks: Arc::default(),
             next_sequence: AtomicU64::new(last_sequence + 1),
+            room: Room::default(),
             small,
             large,
             _compactor: compactor,
@@ -156,6 +160,8 @@ impl Store {
         let modified_unix_ms =
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let (size, crc32) = (content.size(), content.crc32());
+        let admitted = self.room.admit(size, self.shared.directory.free_bytes(), self.totals().1);
+        let _admitted = admitted.map_err(|error| WriteError::Disk(error.into()))?;
         let meta = Meta { size, crc32, etag, modified_unix_ms, attributes };
         let record = self.record(key, Some(Arc::new(meta)));
         let lane = if size <= SMALL_BYTES { &self.small } else { &self.large };

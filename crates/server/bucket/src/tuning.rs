@@ -80,3 +80,8 @@ pub const COMPACTION_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 
 pub const MIN_OPEN_GARBAGE_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 256 << 10 };
 /// How many records are handled each time that the index is locked.
 pub const RECORDS_PER_LOCK: usize = 256;
+/// So much of the disk is kept free, for what is live in one segment that is half dead.
+pub const COMPACTION_RESERVE_BYTES: u64 = (SEGMENT_BYTES + BATCH_BYTES) / 2;
+/// A smaller body holds no page. Such ones are refused last, since a fleet can delete nothing without
+/// renewing its leases and writing tombstones.
+pub const PAGELESS_BYTES: u64 = 4096;

@@ -78,6 +78,14 @@ impl Directory {
         Ok(directory)
     }
 
+    /// How much more this user may write, if the file system says.
+    pub fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::fstatvfs(&self.handle).ok().filter(|it| it.f_blocks > 0)?;
+        let blocks =
+            if rustix::process::geteuid().is_root() { disk.f_bfree } else { disk.f_bavail };
+        Some(blocks.saturating_mul(disk.f_frsize))
+    }
+
     fn path_of(&self, id: u64) -> PathBuf {
         self.path.join(format!("{id:012}.segment"))
     }

@@ -121,3 +121,32 @@ async fn space_comes_back_from_between_the_objects_that_stay() {
     }
     shrinks_to(dir.path(), MIB).await;
 }
+
+/// H1043. Each segment keeps some of its objects, so none can go until those have been copied.
+#[tokio::test]
+async fn a_disk_that_the_bucket_has_filled_has_room_again_after_deletes() {
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::on_disk_of(dir.path(), 32);
+    let store = server.client();
+    let put = async |key: &str, body| store.put(key, vec![body], Condition::None).await.is_ok();
+    let mut objects = Vec::new();
+    for bytes in [256 << 10, 8 << 10, 4000, 1] {
+        while let (key, body) = (format!("k{}", objects.len()), noise(bytes))
+            && put(&key, body.clone()).await
+        {
+            objects.push((key, body));
+        }
+    }
+    let (kept, doomed): (Vec<_>, Vec<_>) =
+        objects.into_iter().enumerate().partition(|it| it.0 % 7 == 0);
+    store.delete(&Vec::from_iter(doomed.into_iter().map(|(_, (key, _))| key))).await.unwrap();
+    let has_room = async {
+        while !put("large", noise(8 << 20)).await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), has_room).await.expect("the disk stays full");
+    for (_, (key, body)) in kept {
+        assert!(read(&store, &key).await == Some(body));
+    }
+}

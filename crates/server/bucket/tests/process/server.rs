@@ -28,6 +28,14 @@ impl Server {
         Self::start_as(command, dir, &[])
     }
 
+    /// The disk is mounted in a namespace that only this server is in.
+    pub fn on_disk_of(dir: &Path, mib: usize) -> Self {
+        let mut command = Command::new("unshare");
+        let script = format!(r#"mount -t tmpfs -o size={mib}m none "$0" && exec "$@""#);
+        command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(dir).arg(BINARY);
+        Self::start_as(command, dir, &[])
+    }
+
     fn start_as(mut command: Command, dir: &Path, flags: &[&str]) -> Self {
         let mut child = command
             .args(["--listen", "127.0.0.1:0", "--dir"])
