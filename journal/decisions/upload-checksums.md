@@ -30,7 +30,9 @@ probe is needed, and the crash monitor and the tools need no start-up test: uplo
 An upload that gets 400 or 501 is sent once more. Stores name a mismatch differently (`BadDigest`, `XAmzContentChecksumMismatch`), so no code is looked at. If the very first upload is spoilt, that client falls back to MD5 for
 good, which costs only CPU.
 
-A store that checks neither cannot be made safe from here. Hosts and `roost doctor` find that with one spoilt upload, and warn. The host does it in the background, so it starts no later.
+Hosts find a store that checks neither with one spoilt upload. At first they only warned, on the guess that such a store cannot be made safe from here. That was wrong: the writer knows
+the ETag of its own spoilt object, so it can replace that without giving up its place in the log. They now read every write back ([L1042](../bugs/L1042-store-that-checks-no-checksum-loses-a-write.md)).
+To refuse such a store would have stopped fleets that run on one.
 
 ## What it does not cover
 

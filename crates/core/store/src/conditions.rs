@@ -65,7 +65,8 @@ impl Bucket {
     }
 
     /// Whether the store takes an upload that does not match its checksum, and so would acknowledge
-    /// a write that was spoilt on its way. Ask this once some other write has succeeded.
+    /// a write that was spoilt on its way. Unless it refuses that, every later upload is read back.
+    /// The answer counts only if the store takes other writes.
     pub async fn accepts_spoilt_uploads(&self) -> Result<bool, StoreError> {
         let key = format!("selftest/{:016x}", self.env.random());
         let outcome = self.env.timeout(LEASE_CALL_TIMEOUT, self.backend.put_spoilt(&key)).await;

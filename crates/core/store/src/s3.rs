@@ -12,6 +12,7 @@ mod transport;
 use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -26,6 +27,7 @@ use object_store::{
 pub use self::addresses::is_address_of;
 use self::checksums::Upload;
 pub use self::keys::{KeySource, Keys};
+use crate::tuning::READ_BACK_ATTEMPTS;
 use crate::{
     Backend, Condition, ETag, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, Progress,
     StoreError,
@@ -45,6 +47,8 @@ pub struct S3Backend {
     /// What goes along with each call to the transport: a [`Progress`], or nothing.
     extensions: http::Extensions,
     page_objects: usize,
+    /// Set if the store has been sent a spoilt upload, and has not refused it.
+    checks_uploads_itself: Arc<AtomicBool>,
 }
 
 /// The bucket's address or credentials are wrong on their face.
@@ -149,7 +153,8 @@ impl S3Backend {
             .build()
             .map_err(|error| ConnectError::Settings(error.to_string()))?;
         let (extensions, page_objects) = (http::Extensions::new(), MAX_PAGE_OBJECTS);
-        Ok(Self { store, prefix, last_date, extensions, page_objects })
+        let checks_uploads_itself = Arc::default();
+        Ok(Self { store, prefix, last_date, extensions, page_objects, checks_uploads_itself })
     }
 
     /// The same client and connections, but a page of a listing has at most so many `objects`.
@@ -173,6 +178,34 @@ impl S3Backend {
             Err(StoreError::NotFound) => Err(StoreError::Refused),
             Err(error) => Err(error),
         }
+    }
+
+    /// Reads back the `upload` that has landed as `etag`, and replaces it if it was spoilt. It has had an
+    /// effect by now, so the outcome of any failure is unknown.
+    async fn read_back(
+        &self,
+        key: &str,
+        upload: Upload,
+        mut etag: ETag,
+    ) -> Result<ETag, StoreError> {
+        let (sent, mut why) = (upload.pieces.concat(), "it is spoilt".to_owned());
+        for _ in 0..READ_BACK_ATTEMPTS {
+            let outcome = match self.get(key, Part::Whole).await {
+                Ok(found) if found.bytes == sent => return Ok(found.etag),
+                Ok(found) if found.etag == etag => {
+                    tracing::warn!(key, "an upload was spoilt on its way, and is sent again");
+                    self.upload(key, upload.clone(), Condition::Matches(found.etag)).await
+                }
+                // Another writer has replaced or deleted it, so nobody will read it.
+                Ok(_) | Err(StoreError::NotFound) => return Ok(etag),
+                Err(error) => Err(error),
+            };
+            match outcome {
+                Ok(replacement) => etag = replacement,
+                Err(error) => why = error.to_string(),
+            }
+        }
+        Err(StoreError::Unknown(format!("an upload cannot be read back: {why}")))
     }
 
     fn path(&self, key: &str) -> Result<Path, StoreError> {
@@ -304,12 +337,21 @@ impl Backend for S3Backend {
         body: Vec<Bytes>,
         condition: Condition,
     ) -> Result<ETag, StoreError> {
-        self.upload(key, Upload { pieces: body, is_to_be_spoilt: false }, condition).await
+        let upload = Upload { pieces: body, is_to_be_spoilt: false };
+        let copy = self.checks_uploads_itself.load(SeqCst).then(|| upload.clone());
+        let etag = self.upload(key, upload, condition).await?;
+        match copy {
+            Some(upload) => Box::pin(self.read_back(key, upload, etag)).await,
+            None => Ok(etag),
+        }
     }
 
     async fn put_spoilt(&self, key: &str) -> Option<Result<ETag, StoreError>> {
         let upload = Upload { pieces: vec!["spoilt".into()], is_to_be_spoilt: true };
-        Some(self.upload(key, upload, Condition::None).await)
+        let outcome = self.upload(key, upload, Condition::None).await;
+        let is_refused = matches!(outcome, Err(StoreError::Unreachable(_)));
+        self.checks_uploads_itself.store(!is_refused, SeqCst);
+        Some(outcome)
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {

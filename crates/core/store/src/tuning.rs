@@ -213,3 +213,6 @@ pub const MAX_DOCUMENT_BYTES: usize = 8 << 20;
 
 // A lease call must learn that it could not connect before it is late, and so in doubt.
 const _: () = assert!(is_shorter(CONNECT_TIMEOUT.saturating_add(LOOKUP_PATIENCE), SLOW_CALL));
+
+/// How often an upload is read back from a store that ignores checksums, before its fate is unknown.
+pub(crate) const READ_BACK_ATTEMPTS: u32 = 4;

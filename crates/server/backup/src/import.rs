@@ -351,6 +351,8 @@ impl Importer<'_> {
         self.bucket.put(&key, vec!["import".into()], Condition::None, CLASS).await?;
         // An import seldom deletes, so its keys need not be allowed to.
         let _ = self.bucket.delete(&[key], CLASS).await;
+        // Unless the store refuses this, every later write is read back.
+        let _ = self.bucket.accepts_spoilt_uploads().await;
         Ok(())
     }
 

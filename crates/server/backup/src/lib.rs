@@ -91,8 +91,12 @@ pub fn export(ExportArgs { common }: ExportArgs) -> anyhow::Result<()> {
         let env = Env::new(SystemRuntime::current());
         let source =
             export::Source::open(&env, common.fleet_bucket(&env)?, common.chosen()).await?;
-        let backup = Backup::open_for(common.backup_place(&env, Access::Append)?, &source.fleet_id);
+        let place = common.backup_place(&env, Access::Append)?;
+        let (Place::Bucket(bucket) | Place::File(bucket, _)) = &place;
+        let (bucket, backup) = (bucket.clone(), Backup::open_for(place, &source.fleet_id));
         let backup = backup.await.map_err(|error| common.unusable(&error))?;
+        // Unless the store refuses this, every later write is read back.
+        let _ = bucket.accepts_spoilt_uploads().await;
         source.export(&backup).await
     })
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roost_store::{Backend, Bucket, Condition, S3Backend};
+use roost_store::{Backend, Bucket, Condition, ETag, S3Backend, StoreError};
 use roost_types::{Env, SystemRuntime};
 
 use crate::s3::{answer, client_of, header};
@@ -76,4 +76,39 @@ async fn the_start_up_test_notices_a_store_that_ignores_checksums() {
     let bucket = Bucket::new(Env::new(SystemRuntime::current()), Arc::new(store));
     assert_eq!(bucket.accepts_spoilt_uploads().await, Ok(true));
     assert_eq!(*deletes.lock(), 1);
+}
+
+/// L1042. The server spoils the first `spoilt` uploads of one key. Gives the outcome, and its calls.
+async fn put_after_the_test(
+    checks: bool,
+    spoilt: usize,
+) -> (Result<ETag, StoreError>, Vec<String>) {
+    let seen = Arc::new(Mutex::new(Vec::<String>::new()));
+    let log = seen.clone();
+    let store = client_of(move |head| {
+        if head.contains("/test ") {
+            return answer(if checks { 400 } else { 200 }, ETAG, "");
+        }
+        let mut log = log.lock();
+        log.push(format!("{}{}", &head[..3], header(head, "if-match").unwrap_or_default()));
+        let version = log.iter().filter(|it| it.starts_with("PUT")).count();
+        let body = match head.starts_with("GET") {
+            true if version <= spoilt => "jello",
+            true => "hello",
+            false => "",
+        };
+        answer(200, &format!("etag: {version}\r\n"), body)
+    });
+    assert_eq!(store.put_spoilt("test").await.unwrap().is_err(), checks);
+    let outcome = store.put("k", vec!["hello".into()], Condition::Absent).await;
+    (outcome, seen.lock().clone())
+}
+
+#[tokio::test]
+async fn an_upload_to_a_store_that_ignores_checksums_is_acknowledged_only_once_it_is_sound() {
+    let (outcome, calls) = put_after_the_test(false, 1).await;
+    assert_eq!(calls, ["PUT", "GET", "PUT1", "GET"]);
+    assert_eq!(outcome, Ok(ETag("2".into())));
+    assert!(matches!(put_after_the_test(false, usize::MAX).await.0, Err(StoreError::Unknown(_))));
+    assert_eq!(put_after_the_test(true, 0).await.1, ["PUT"]);
 }

@@ -440,7 +440,7 @@ async fn examine_writes(bucket: &Bucket) -> Result<(), Finding> {
     }
     if bucket.accepts_spoilt_uploads().await.map_err(unavailable)? {
         return Err(Weak
-            .because("it ignores checksums, so a write that is spoilt on its way would be lost")
+            .because("it ignores checksums, so hosts have to read every write back")
             .fix("use a store that verifies x-amz-checksum-crc32 or Content-MD5"));
     }
     Ok(())

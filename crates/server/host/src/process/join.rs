@@ -49,20 +49,28 @@ async fn try_join<'a>(
     if !is_store_tested {
         bucket.test_conditions().await?;
     }
-    env.spawn(warn_if_checksums_are_ignored(bucket.clone()));
+    if !test_checksums(bucket).await {
+        let (clock, bucket) = (env.clone(), bucket.clone());
+        env.spawn(async move {
+            while !test_checksums(&bucket).await {
+                clock.sleep(BUCKET_STARTUP_TIMEOUT).await;
+            }
+        });
+    }
     Ok((fence.join_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)?, keys))
 }
 
-/// Such a store is not refused, since a fleet may have run on it before uploads had checksums.
-async fn warn_if_checksums_are_ignored(bucket: Bucket) {
-    match bucket.accepts_spoilt_uploads().await {
+/// Has uploads read back unless the store is found to check them. Returns whether the test had a result.
+async fn test_checksums(bucket: &Bucket) -> bool {
+    let outcome = bucket.accepts_spoilt_uploads().await;
+    match &outcome {
         Ok(false) => {}
         Ok(true) => tracing::warn!(
-            "the bucket ignores checksums, so a write that is spoilt on its way would be lost; \
-             use a store that verifies them"
+            "the bucket ignores checksums, so every write is read back; a store that verifies them is faster"
         ),
         Err(error) => tracing::warn!(%error, "the bucket's checksums could not be tested"),
     }
+    outcome.is_ok()
 }
 
 /// Gives a failed call to the bucket the message that says which settings to check.
