@@ -21,6 +21,7 @@ Each has a checksum, as have the parts of uploads. Those that are never removed 
 ## Test
 
 `damage_to_any_kind_of_object_in_a_fleet_or_a_backup_is_named_or_harmless`, an end-to-end test. A unit test in `crates/core/fence/src/json.rs` flips every bit of each shape of value.
+`no_host_aborts_or_acts_on_a_flipped_bit_in_any_kind_of_object` and `no_host_aborts_or_acts_on_the_loss_of_any_kind_of_object` start a host beside each kind of damage.
 
 ## Cost
 

@@ -2,22 +2,23 @@
 //!
 //! One that is never removed leaves a mark, so that `roost fsck` can tell its loss from its absence.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use parking_lot::Mutex;
-use roost_store::{Class, Condition, ETag, Part, StoreError};
+use futures::{StreamExt, stream};
+use roost_store::{Class, Condition, ETag, Listed, Part, StoreError};
 use roost_types::codec::DecodeError;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
-use crate::tuning::MAX_UNMARKED_DOCUMENTS;
-use crate::{Fence, FenceError, json};
+use crate::tuning::SECRET_CALLS_AT_ONCE;
+use crate::{Fence, FenceError, fleet, json, project, usage, webhooks};
 
 /// The key of a document's mark is this, and then the document's own key.
 pub const MARKS: &str = "written/";
 
-/// Documents that were read without a checksum. An earlier build wrote those, and left no mark.
-pub(crate) type Unmarked = Mutex<BTreeSet<String>>;
+/// The versions that [`Fence::protect_documents`] has dealt with.
+#[derive(Default)]
+pub struct SeenDocuments(BTreeMap<String, ETag>);
 
 /// The one key of the object names its version, so that a later one is not read on a guess.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -59,13 +60,6 @@ impl Fence {
                 object.etag,
             )));
         };
-        if json::matches_checksum(&object.bytes).is_none() {
-            let mut unmarked = self.unmarked.lock();
-            if unmarked.len() >= MAX_UNMARKED_DOCUMENTS {
-                unmarked.pop_first();
-            }
-            unmarked.insert(key);
-        }
         Ok(Some((Ok(value), object.etag)))
     }
 
@@ -78,15 +72,66 @@ impl Fence {
         read: Option<ETag>,
         class: Class,
     ) -> Result<ETag, StoreError> {
-        let lacks_mark = self.unmarked.lock().remove(&key) || read.is_none();
+        let lacks_mark = read.is_none();
         let etag = self.put_document(&key, value, read, class).await?;
-        if lacks_mark {
-            let mark = format!("{MARKS}{key}");
-            if let Err(error) = self.bucket.put(&mark, Vec::new(), Condition::None, class).await {
-                tracing::warn!(%error, mark, "cannot mark a document as written");
-            }
+        if lacks_mark && let Err(error) = self.mark(&key, class).await {
+            tracing::warn!(%error, key, "cannot mark a document as written");
         }
         Ok(etag)
+    }
+
+    async fn mark(&self, key: &str, class: Class) -> Result<(), StoreError> {
+        self.bucket
+            .put(&format!("{MARKS}{key}"), Vec::new(), Condition::None, class)
+            .await
+            .map(drop)
+    }
+
+    /// Gives a checksum and a mark to each lasting document that an earlier build has left without.
+    /// It reads only those whose versions are not in `seen`, and one that fails holds up no other.
+    pub async fn protect_documents(&self, seen: &mut SeenDocuments) -> Result<(), StoreError> {
+        let class = Class::Background;
+        let mut listed = Vec::new();
+        for prefix in ["secrets/", project::PREFIX, usage::PREFIX, webhooks::PREFIX] {
+            listed.extend(self.bucket.list_all(prefix, class).await?);
+        }
+        listed.retain(|it| it.etag.is_none() || seen.0.get(&it.key) != it.etag.as_ref());
+        let mut marks = BTreeSet::new();
+        if !listed.is_empty() {
+            marks.extend(self.bucket.list_all(MARKS, class).await?.into_iter().map(|it| it.key));
+        }
+        let marks = &marks;
+        let protect = |Listed { key, etag, .. }| async move {
+            let is_sound = self.add_checksum::<Versioned<IgnoredAny>>(&key, 2).await?;
+            if is_sound && !marks.contains(&format!("{MARKS}{key}")) {
+                self.mark(&key, class).await?;
+            }
+            Ok(etag.map(|etag| (key, etag)))
+        };
+        let mut outcome = self.add_checksum::<fleet::FleetRecord>(fleet::KEY, 1).await.map(drop);
+        let mut results = stream::iter(listed).map(protect).buffer_unordered(SECRET_CALLS_AT_ONCE);
+        while let Some(result) = results.next().await {
+            outcome = outcome.and(result.map(|version| seen.0.extend(version)));
+        }
+        outcome
+    }
+
+    /// Returns whether there is a `T` at `key`. Its bytes are kept, and so are fields that `T` lacks.
+    async fn add_checksum<T: DeserializeOwned>(
+        &self,
+        key: &str,
+        depth: usize,
+    ) -> Result<bool, StoreError> {
+        let object = match self.bucket.get(key, Part::Whole, Class::Background).await {
+            Err(StoreError::NotFound) => return Ok(false),
+            object => object?,
+        };
+        let is_sound = json::decode::<T>(&object.bytes).is_some();
+        if is_sound && json::matches_checksum(&object.bytes).is_none() {
+            let body = vec![json::with_checksum(&object.bytes, depth).into()];
+            self.bucket.put(key, body, Condition::Matches(object.etag), Class::Background).await?;
+        }
+        Ok(is_sound)
     }
 
     /// The same for a document that will be removed, and so leaves no mark.

@@ -18,10 +18,14 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// The same, with the field in the object that the last `depth` braces end.
 pub(crate) fn encode_at_depth(value: &impl Serialize, depth: usize) -> Vec<u8> {
-    let json = serde_json::to_vec(value).expect("it is plain data");
+    with_checksum(&serde_json::to_vec(value).expect("it is plain data"), depth)
+}
+
+/// `json`, which has no checksum yet, with one at `depth`.
+pub(crate) fn with_checksum(json: &[u8], depth: usize) -> Vec<u8> {
     match json.strip_suffix(&b"}".repeat(depth)[..]).filter(|open| !open.ends_with(b"{")) {
-        Some(open) => [open, FIELD, &digits(&json), b"\"", &json[open.len()..]].concat(),
-        None => [&json[..], b"\n", &blanks(&json)].concat(),
+        Some(open) => [open, FIELD, &digits(json), b"\"", &json[open.len()..]].concat(),
+        None => [json, b"\n", &blanks(json)].concat(),
     }
 }
 

@@ -78,7 +78,6 @@ pub struct Fence {
     seen_ends: Arc<takeover::SeenEnds>,
     stalled_imports: Arc<scavenge::StalledImports>,
     sweeps: Arc<sweep::Sweeps>,
-    unmarked: Arc<document::Unmarked>,
     warnings: Arc<damage::Warnings>,
 }
 
@@ -96,7 +95,6 @@ impl Fence {
             seen_ends: Arc::default(),
             stalled_imports: Arc::default(),
             sweeps: Arc::default(),
-            unmarked: Arc::default(),
             warnings: Arc::default(),
         }
     }

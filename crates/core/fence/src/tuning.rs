@@ -249,5 +249,3 @@ pub const LATE_PIN_LOOKS: u32 = 20;
 
 /// How many secrets' records are read or written at once.
 pub const SECRET_CALLS_AT_ONCE: usize = 32;
-/// How many documents without a mark a process remembers, between reading and writing them.
-pub(crate) const MAX_UNMARKED_DOCUMENTS: usize = 4096;

@@ -16,6 +16,7 @@ mod cancels;
 mod command;
 mod create;
 mod damaged;
+mod documents;
 pub(crate) mod events;
 mod forks;
 mod hosts;

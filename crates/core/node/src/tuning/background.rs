@@ -7,6 +7,12 @@ use std::time::Duration;
 pub const AWAKE_REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How often a host looks whether the fleet's format can be raised, while an upgrade is under way.
 pub const FORMAT_CHECK_EVERY: Duration = Duration::from_secs(2);
+/// How often one host looks for documents that lack a checksum or a mark, if no host leaves.
+pub const DOCUMENTS_CHECK_EVERY: Duration = Duration::from_secs(600);
+/// How soon it looks again after a failure.
+pub const DOCUMENTS_RETRY_AFTER: Duration = Duration::from_secs(20);
+/// It then pauses for so many times as long as that took, however many hosts leave.
+pub const DOCUMENTS_PAUSE_FACTOR: u32 = 20;
 
 /// The bounds on the pause between looks at a host's shares, which grows with their number. Two of
 /// the longest fit into the five minutes within which space is promised to be freed.

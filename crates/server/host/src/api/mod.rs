@@ -119,6 +119,7 @@ impl Api {
         self.builds.get_or_init(|| builds);
         self.node.get_or_init(|| node.clone());
         self.env.spawn(node.clone().meter_usage());
+        self.env.spawn(node.clone().protect_documents());
         let (env, seen) = (self.env.clone(), self.hosts_seen.clone());
         self.env.spawn(async move {
             loop {
