@@ -1,6 +1,6 @@
 # H30. After the remedy for a lost log, its machine's volume could never be attached or deleted
 
-**State:** assumed
+**State:** open
 
 **Found by:** a tester of the operator's tools, on `f9b1cd6e`.
 
@@ -47,11 +47,10 @@ If a fork whose name had been used before loses its log and its intent record, i
 The rule that frees a volume would free the pin too. It was not applied, because the collector has no replica to ask. It would delete the pages of a fork that is still running,
 which is the mistake above with a worse end. `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` shows the bug.
 
-## What no system can do
+What does hold is tested by `the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept` and `fsck_names_the_pin_of_a_fork_that_is_lost_without_a_trace`.
 
-If the bucket loses the log and the intent record of a fork whose name had been used before, its pin is never collected,
-and neither are the packs of its parent that the pin keeps. Nothing is lost but space.
+## Known issue
 
-A pin whose log is lost is the same as one whose log is about to be put back, so only an operator can free it. `roost fsck` now names it. So this is among [the assumptions](../../docs/promises.md#assumptions).
-
-The expected failures that are named above have given way to tests of what does hold: `the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept` and `fsck_names_the_pin_of_a_fork_that_is_lost_without_a_trace`.
+If the bucket loses the log and the intent record of a fork whose name had been used before, the packs that it had pinned are kept until you delete the pin that `roost fsck` names.
+Only space is lost. Hosts cannot tell that log from one that is about to be put back, whose data they would destroy.
+`known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` shows it.

@@ -1,6 +1,6 @@
 # W22. Replicas kept the row of a lost log, and a token whose log was lost could not be revoked
 
-**State:** assumed. A log that has lost its end is still served if nothing shows the loss, and no fix is possible for that.
+**State:** open
 
 **Found by:** a tester of the operator's tools.
 
@@ -175,8 +175,6 @@ whose hosts crash after the first save. The two buckets hold the same of the mac
 served within 10 s, so the first is too. Any further evidence would be one more object, which can be lost or be put back last. A host that survives has only
 the row, and a save writes none. The guide therefore says to put a log back in the reverse order of its keys, or while the hosts are stopped.
 
-`known_bug_a_log_that_is_partly_back_is_not_taken_over_though_nothing_shows_the_loss` shows it.
-
 ## Claims that pad a log count as releases
 
 `Log::moved_to` takes each entry without an owner for a release, and so it does the claims that pad a log. That was checked by reading, and left as it is.
@@ -193,12 +191,10 @@ A scan of the index in those 2 s began a second collection, which outlasted the 
 
 The test now holds scans back until the log is there again, and demands the same as before. It passed 400 runs of 400. The two tests of a volume in place of a lost one cannot do likewise, since only a scan collects a volume's delete.
 
-## What no system can do
+What does hold is tested by `a_machine_whose_log_loses_its_end_without_a_trace_is_served_whole_as_of_the_rest`.
 
-If the bucket loses the end of a machine's log, or that is only partly put back, and neither the hosts' rows nor
-anything left in the bucket shows the loss, the machine is served as the remaining entries have it. No fix is possible,
-since all is then as if the lost entries had never been written.
+## Known issue
 
-A store that has lost writes without a trace is the same as one that never had them. So this is among [the assumptions](../../docs/promises.md#assumptions).
-
-The expected failures that are named above have given way to tests of what does hold: `a_machine_whose_log_loses_its_end_without_a_trace_is_served_whole_as_of_the_rest`.
+If the bucket loses the end of a machine's log, and neither a running host nor anything left in the bucket shows that, the machine is served as the remaining entries have it.
+No fix is possible, since the bucket is then just as if those entries had never been written, and such a machine must be served.
+`known_bug_a_log_that_loses_its_end_without_a_trace_is_refused` shows it.

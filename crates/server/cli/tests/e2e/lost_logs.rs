@@ -325,6 +325,21 @@ async fn a_machine_whose_log_loses_its_end_without_a_trace_is_served_whole_as_of
     lab.client(0).check_mark("vole", 1).await;
 }
 
+/// W22.
+#[tokio::test]
+#[should_panic(expected = "an older state is served")]
+async fn known_bug_a_log_that_loses_its_end_without_a_trace_is_refused() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    lose_the_last_epoch(&lab).await;
+    lab.restart(0).await.unwrap();
+    until("it is refused as damaged", async || {
+        let refusal = lab.client(0).wake("vole").await.expect_err("an older state is served");
+        matches!(refusal, CallError::Refused(it) if it.error_code() == Some("damaged"))
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn fsck_names_the_pin_of_a_fork_that_is_lost_without_a_trace() {
     let lab = Lab::start(1).await;
