@@ -29,4 +29,16 @@ handed its machines over is so for a minute, in which its next lease would be fo
 | | Short rounds that each start from the top | Not built. Machines that keep failing would take every round. |
 | | Short rounds that remember whose turn it has been | Chosen (P594). |
 
-A firewall that rejects connections, rather than dropping them, makes a host that is cut off look as if it had exited. It is then treated as before this decision.
+## A refusal does not show an exit
+
+The first design went by a refused connection alone, and took a firewall that rejects for a corner case. It is the default of firewalld, and it cost guests and events
+([L1040](../bugs/L1040-rejecting-firewall-costs-unasked-guests.md)). Wherever a refusal is named above, the lease must now also say `is_last`.
+
+| Option | Outcome |
+| --- | --- |
+| Tell an ICMP error from a reset | Rejected. `reject with tcp reset` sends just what a closed port does. |
+| Have witnesses say that *they* ended the lease | Rejected. An earlier build's witness would not say so, and silence has to be the safe answer. |
+| Have the host or its crash monitor say that it has exited | Chosen. Only they can know. |
+| Have a crash monitor say so in a lease that has ended already | Tried, for a host that is stopped and then killed. An ended lease would no longer be final, and every host would have to keep reading it. |
+
+A process that dies together with its crash monitor, as a container does, now counts as a lost computer. So does one of an earlier build.

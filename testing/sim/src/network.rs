@@ -236,6 +236,9 @@ impl Network for Port {
     }
 
     async fn is_refused(&self, address: SocketAddr) -> bool {
+        if *self.world.cuts_reject.lock() && self.world.path(self.address, address).is_cut {
+            return true;
+        }
         self.world.carry(self.address, address).await
             && self.world.listener(address).is_none()
             && self.world.carry(address, self.address).await

@@ -189,6 +189,8 @@ pub struct Shared {
     pub unlisted_lease_percent: Mutex<u64>,
     /// The store fails every read of a key that begins with one of these. This excuses nothing.
     pub unreadable_prefixes: Mutex<Vec<String>>,
+    /// Whether a knock across a cut is refused, as by a firewall that rejects and does not drop.
+    pub cuts_reject: Mutex<bool>,
     /// The store fails this log's entries, and takes its side packs. This excuses nothing.
     pub failing_entries: Mutex<Option<LogName>>,
     /// Every write to this log vanishes. This excuses nothing.
@@ -270,6 +272,7 @@ impl World {
             throttle: Mutex::default(),
             unlisted_lease_percent: Mutex::default(),
             unreadable_prefixes: Mutex::default(),
+            cuts_reject: Mutex::default(),
             failing_entries: Mutex::default(),
             swallowed_log: Mutex::default(),
             links: Mutex::default(),

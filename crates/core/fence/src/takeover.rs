@@ -23,6 +23,7 @@ use crate::{Fence, FenceError};
 pub struct LeaseEnd {
     incarnation: IncarnationId,
     is_handed_over: bool,
+    is_last: bool,
     /// The newest format that its holder read, unless the lease had been removed.
     max_format: Option<FleetFormat>,
 }
@@ -36,6 +37,11 @@ impl LeaseEnd {
     /// Whether its holder is known to have saved its machines, and to want others to take them.
     pub fn is_handed_over(self) -> bool {
         self.is_handed_over
+    }
+
+    /// Whether its holder's process is known to have exited, or to be about to.
+    pub fn is_last(self) -> bool {
+        self.is_last
     }
 
     /// Whether its holder may have crashed, as far as its format can say. One of format 5 did not
@@ -60,10 +66,12 @@ impl SeenEnds {
         if ends.len() >= MAX_ENDS_REMEMBERED {
             ends.pop_first();
         }
-        let unread = LeaseEnd { incarnation, is_handed_over: false, max_format: None };
+        let unread =
+            LeaseEnd { incarnation, is_handed_over: false, is_last: false, max_format: None };
         let end = ends.entry(incarnation).or_insert(unread);
         if let Some(last) = last {
             end.is_handed_over |= last.is_handed_over;
+            end.is_last |= last.is_last;
             end.max_format = Some(last.max_format);
         }
     }

@@ -9,8 +9,10 @@
 //! Live ───────────────► MayReturn ───────────────────────────────────────────► Resigned
 //!                           │                                                      │
 //!                           └──────────────────────► Gone ◄────────────────────────┘
-//!                       its port refuses a connection, or its time is over
+//!                       its lease says that it has exited, or its time is over
 //! ```
+//!
+//! A refused connection only shows when to read the lease, since a firewall can refuse as a closed port does.
 //!
 //! No ownership rests on this. A wrong `Gone` costs what a crash does, and a wrong `MayReturn` costs time.
 
@@ -228,9 +230,15 @@ impl Absences {
         let knock = self.network.is_refused(holder.address);
         let is_refused = self.env.timeout(KNOCK_TIMEOUT, knock).await == Ok(true);
         // A host that restarts in place closes its port for a moment.
-        if is_refused && !self.gossip.member(holder.id).is_some_and(|it| it.summary.is_restarting())
-        {
+        let is_restarting =
+            self.gossip.member(holder.id).is_some_and(|it| it.summary.is_restarting());
+        if is_refused && !is_restarting && self.lease_tells_of_exit(holder.id).await {
             self.known.lock().entry(holder.id).and_modify(|it| it.has_exited = true);
         }
+    }
+
+    async fn lease_tells_of_exit(&self, id: IncarnationId) -> bool {
+        let read = self.fence.lease_end(id, Class::Background);
+        matches!(self.env.timeout(LEASE_READ_TIMEOUT, read).await, Ok(Ok(Some(end))) if end.is_last())
     }
 }

@@ -104,9 +104,9 @@ async fn check(
         let Some(incarnation) = lease::holder_at(&key) else { return Ok(Some(foreign(&key))) };
         return match fence.read_lease(incarnation, class).await {
             Err(error) if error.is_damage() => Ok(Some(format!(
-                "{error}. It never counts as ended, so no host takes over the machines that it \
-                 covers. Make sure that no running host has logged taking the lease {incarnation}, and \
-                 then delete it."
+                "{error}. A running host ends it after about a minute, and its machines are then \
+                 taken over. If it stays, make sure that no running host has logged taking the lease \
+                 {incarnation}, and then delete it."
             ))),
             read => read.map(|_| None),
         };

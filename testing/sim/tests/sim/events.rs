@@ -100,8 +100,9 @@ fn the_events_of_a_host_that_was_cut_off_come_late_and_a_resumed_stream_has_them
 /// P383. The longer cut outlasts the removal of the host's lease, after which gossip forgets the host.
 #[test]
 fn the_events_of_a_host_that_lost_its_lease_in_a_cut_come_when_it_is_back() {
-    for cut_ms in [25_000, 300_000] {
+    for (cut_ms, rejects) in [(25_000, false), (300_000, false), (25_000, true), (300_000, true)] {
         scenario_times(4, hosts(3), async |world| {
+            *world.cuts_reject.lock() = rejects;
             let vole = &populate(world, "vole", 1, 0).await[0];
             let (owner, others) = owner_and_others(world, vole);
             let heard = follow(&others[0], 0);
@@ -151,6 +152,7 @@ fn a_host_that_has_exited_holds_up_no_stream_and_is_missing_from_no_list() {
         let heard = follow(&hosts[0], 0);
         world.pass_ms(3000).await;
         world.kill(&hosts[1]);
+        world.send_crash_monitor(&hosts[1]).await;
         world.pass_ms(6000).await;
         assert_eq!(missing_from_list(&hosts[0]).await, []);
         world.pass_ms(60_000).await;

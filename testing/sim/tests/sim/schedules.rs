@@ -67,7 +67,7 @@ fn it_wakes_at_every_alarm_and_stays_up_until_its_schedule_is_removed() {
 
 #[test]
 fn an_alarm_is_kept_through_a_drain_a_restart_and_the_loss_of_its_host() {
-    for how in ["drain", "restart", "loss"] {
+    for how in ["drain", "restart", "crash", "loss"] {
         scenario_times(4, hosts(3), async |world| {
             let (name, schedule) = scheduled(world, 120).await;
             world.executor.sleep(until_alarm(world, schedule) - seconds(2)).await;
@@ -76,6 +76,10 @@ fn an_alarm_is_kept_through_a_drain_a_restart_and_the_loss_of_its_host() {
                 match how {
                     "drain" => world.drain(&owner, true).await,
                     "loss" => assert!(world.kill(&owner)),
+                    "crash" => {
+                        assert!(world.kill(&owner));
+                        world.send_crash_monitor(&owner).await;
+                    }
                     _ => {
                         assert!(world.terminate(&owner).await);
                         world.pass_ms(8000).await;
@@ -84,8 +88,9 @@ fn an_alarm_is_kept_through_a_drain_a_restart_and_the_loss_of_its_host() {
                 }
             };
             let seen = futures::join!(fault, runs(world, seconds(100))).1;
-            let is_kept =
-                matches!(seen[..], [(at, length)] if at < seconds(7) && length > seconds(28));
+            // With no crash monitor to tell of its exit, a host has 20 s in which to return.
+            let limit = seconds(if how == "loss" { 27 } else { 7 });
+            let is_kept = matches!(seen[..], [(at, length)] if at < limit && length > seconds(28));
             assert!(is_kept, "{how}: {seen:?}");
         });
     }
@@ -146,6 +151,7 @@ fn the_rescue_of_many_sleepers_holds_up_no_alarm_and_no_machine_that_must_run() 
         world.kill(&first);
         world.pass_ms(25_000).await;
         world.kill(&others[0]);
+        world.send_crash_monitor(&others[0]).await;
         assert!(world.until(seconds(15), || is_on(world, &names[0], &others[1])).await);
         assert!(world.until(seconds(28), || is_on(world, &names[1], &others[1])).await);
     });

@@ -5,7 +5,7 @@ use std::slice::from_ref;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use roost_node::{EventFilter, Node, Timeout};
-use roost_sim::{Ask, Setup, World, name};
+use roost_sim::{Ask, Setup, Symptom, World, name};
 use roost_types::{FleetFormat, Name, Result, Settings, Update};
 
 use crate::script::*;
@@ -132,6 +132,7 @@ fn a_change_to_a_machine_does_not_wait_for_a_host_that_has_exited() {
         let (machine, id) = machine_with_checkpoint(world).await;
         let owner = owner_and_others(world, &machine).0;
         let (began, _) = (world.now(), world.kill(&owner));
+        world.send_crash_monitor(&owner).await;
         world.call(Ask::DropCheckpoint(id).of(&machine)).await.expect("it is taken over");
         assert!(world.now() - began < seconds(5));
     });
@@ -158,6 +159,31 @@ fn an_alarm_does_not_take_a_stopped_hosts_machine() {
         world.pass_ms(3000).await;
         is_kept_through(world, machine, 18_000, async {}).await;
     });
+}
+
+/// L1040.
+#[test]
+fn a_host_behind_a_firewall_that_rejects_is_not_taken_to_have_exited() {
+    for has_alarm in [false, true] {
+        scenario_times(4, hosts(3), async |world| {
+            let machine = &populate(world, "m", 1, 0).await[0];
+            let [(_, often), (_, seldom)] =
+                calls![node, it: node.update(it, period(5)), node.update(it, period(3600))];
+            if has_alarm {
+                call_beside(world, machine, often).await.expect("all is well");
+            }
+            world.pass_ms(3000).await;
+            let (owner, others) = owner_and_others(world, machine);
+            *world.cuts_reject.lock() = true;
+            let cut = split(world, from_ref(&owner), &others);
+            let lost = world.break_bucket(bucket(Some(&owner), Symptom::Swallowed));
+            world.pass_ms(5000).await;
+            let heal = world.pass_ms(9000).map(|()| drop((cut, lost)));
+            let _ = futures::join!(call_beside(world, machine, seldom), heal);
+            world.pass_ms(10_000).await;
+            assert!(is_on(world, machine, &owner) && world.oracle().counted("guests kept") == 1);
+        });
+    }
 }
 
 /// L117. The rescuer hears nothing of the move, and reads the log only once the new owner's lease has ended.
@@ -194,7 +220,10 @@ fn the_format_waits_for_a_stopped_host_and_not_for_one_that_is_gone() {
             world.pass_ms(30_000).await;
             assert!(!has_risen());
             let _stopped = (how == "stop").then(|| world.pause(&old));
-            assert!(how != "kill" || world.kill(&old));
+            if how == "kill" {
+                assert!(world.kill(&old));
+                world.send_crash_monitor(&old).await;
+            }
             assert!(how != "exit" || world.terminate(&old).await);
             assert!(world.until(seconds(within_s), has_risen).await, "{how}");
         });

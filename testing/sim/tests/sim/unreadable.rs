@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use roost_fence::lease::holder_at;
+use roost_fence::tuning::{MAX_RECORDED_RIDE_OUT, held_for};
 use roost_sim::{Ask, Host, Symptom, Work, World, name};
 use roost_store::{Backend, Condition};
 use roost_types::{Code, LogName, Name};
@@ -30,6 +31,33 @@ fn one_entry_or_lease_that_the_store_fails_keeps_no_host_from_becoming_ready() {
             let new = Vec::from_iter(old.iter().map(|host| world.restart(host)));
             let are_ready = || new.iter().all(|host| host.node().is_some_and(|it| it.is_ready()));
             assert!(world.until(seconds(30), are_ready).await, "is_lease: {is_lease}");
+        });
+    }
+}
+
+/// H1041. Without the crash monitor, nobody knows for how long the lease allowed its holder to answer.
+#[test]
+fn a_dead_hosts_damaged_lease_is_ended_by_its_crash_monitor_or_after_the_longest_ride_out() {
+    for (has_monitor, is_known) in [(true, true), (false, true), (false, false)] {
+        scenario_times(2, hosts(if is_known { 3 } else { 1 }), async |world| {
+            let machine = &populate(world, "m", 1, 0).await[0];
+            let owner = owner_and_others(world, machine).0;
+            let mut keys = world.store.contents().into_iter().map(|it| it.0);
+            let key = keys.find(|key| holder_at(key) == Some(incarnation(&owner))).expect("held");
+            world.kill(&owner);
+            world.pass_ms(200).await;
+            world.store.put(&key, vec!["junk".into()], Condition::None).await.expect("it is there");
+            if !is_known {
+                world.add_host();
+            }
+            if has_monitor {
+                world.send_crash_monitor(&owner).await;
+            } else {
+                let is_ended = || world.store.contents().iter().all(|it| it.1 != "junk");
+                assert!(!world.until(held_for(MAX_RECORDED_RIDE_OUT), is_ended).await);
+            }
+            assert!(world.until(seconds(40), || !is_on(world, machine, &owner)).await);
+            count(world, machine).await.expect("it has been taken over");
         });
     }
 }

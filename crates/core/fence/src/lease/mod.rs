@@ -27,7 +27,7 @@ use roost_types::codec::DecodeError;
 use roost_types::{FleetFormat, HostName, Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
-use crate::tuning::CLAIM_ATTEMPTS;
+use crate::tuning::{CLAIM_ATTEMPTS, MAX_RECORDED_RIDE_OUT};
 use crate::{Fence, FenceError, json};
 
 pub use self::holder::{Grant, Heartbeat};
@@ -70,6 +70,10 @@ pub struct LeaseRecord {
     /// Whether its holder ended it so that other hosts should take its machines, which are all saved.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_handed_over: bool,
+    /// Whether its holder's process takes no further lease. Only that process says so, as it exits, or
+    /// else its crash monitor. An earlier build does not say.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_last: bool,
     /// Whether its holder accepts links, access tokens and upload URLs that name the tokens which they
     /// were derived from. Hosts hand those out only while every holder does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -130,8 +134,20 @@ impl LeaseRecord {
             may_starve: false,
             is_relayed: false,
             is_handed_over: false,
+            is_last: false,
             checks_sources: max_format >= FleetFormat::V6,
             vouches_for: Vec::new(),
+        }
+    }
+
+    /// The most that a damaged lease can have allowed: it has the longest ride-out, and no witness may
+    /// end it sooner. Its holder answers for no longer than that after its last write.
+    fn in_place_of_damaged(id: IncarnationId, format: FleetFormat) -> Self {
+        let host = "unknown".parse().expect("it is a host's name");
+        let first = Self::first(Incarnation { id, host, address: ([0; 4], 0).into() }, format);
+        Self {
+            state: LeaseState::Revoked,
+            ..first.with_witnesses(Vec::new(), MAX_RECORDED_RIDE_OUT)
         }
     }
 
@@ -215,16 +231,40 @@ impl Fence {
         incarnation: IncarnationId,
         class: Class,
     ) -> Result<Option<LeaseVersion>, FenceError> {
+        self.read_lease_or(incarnation, || None, class).await
+    }
+
+    /// The same, but a damaged lease is read as [`LeaseRecord::in_place_of_damaged`].
+    pub(crate) async fn read_lease_to_end_it(
+        &self,
+        incarnation: IncarnationId,
+        class: Class,
+    ) -> Result<Option<LeaseVersion>, FenceError> {
+        let format = self.env.formats().current();
+        let if_damaged = || Some(LeaseRecord::in_place_of_damaged(incarnation, format));
+        self.read_lease_or(incarnation, if_damaged, class).await
+    }
+
+    async fn read_lease_or(
+        &self,
+        incarnation: IncarnationId,
+        if_damaged: impl FnOnce() -> Option<LeaseRecord>,
+        class: Class,
+    ) -> Result<Option<LeaseVersion>, FenceError> {
         for &layout in Layout::possible(incarnation, self.env.formats()) {
             let key = layout.key(incarnation);
             let object = match self.bucket.get(&key, Part::Whole, class).await {
                 Err(StoreError::NotFound) => continue,
                 object => object?,
             };
-            return match parse(&object.bytes) {
-                Ok(record) => Ok(Some(self.note_version(record, object.etag, layout))),
-                Err(cause) => Err(self.unreadable(key, cause)),
-            };
+            let record = parse(&object.bytes).or_else(|cause| {
+                // A later build's lease may follow other rules.
+                let is_later = matches!(cause, DecodeError::Version { .. })
+                    && json::matches_checksum(&object.bytes) == Some(true);
+                let error = self.unreadable(key, cause);
+                if_damaged().filter(|_| !is_later).ok_or(error)
+            })?;
+            return Ok(Some(self.note_version(record, object.etag, layout)));
         }
         self.seen_ends.insert(incarnation, None);
         Ok(None)
@@ -330,23 +370,30 @@ impl Fence {
     /// Forbids the renewal of a lease, when the fleet's key has been replaced. Its holder resigns
     /// when it finds out, and otherwise it can be ended once it has stood for its ride-out.
     pub async fn revoke(&self, incarnation: IncarnationId) -> Result<(), FenceError> {
-        self.demote(incarnation, LeaseState::Revoked).await
+        self.demote(incarnation, LeaseState::Revoked, false).await
     }
 
-    /// Ends a lease without waiting for its term. The caller must *know* that its holder has
-    /// exited.
+    /// Ends a lease without waiting for its term, and marks it as its holder's last.
+    /// The caller must *know* that its holder has exited.
     pub async fn end_lease_of_dead(&self, incarnation: IncarnationId) -> Result<(), FenceError> {
-        self.demote(incarnation, LeaseState::Ended).await
+        self.demote(incarnation, LeaseState::Ended, true).await
     }
 
     /// Moves a lease down to `to`, whatever its version, unless it is there or lower already.
-    async fn demote(&self, incarnation: IncarnationId, to: LeaseState) -> Result<(), FenceError> {
+    async fn demote(
+        &self,
+        incarnation: IncarnationId,
+        to: LeaseState,
+        is_last: bool,
+    ) -> Result<(), FenceError> {
         for _ in 0..CLAIM_ATTEMPTS {
-            let seen = self.read_lease(incarnation, Class::Waiting).await?;
-            let Some(seen) = seen.filter(|seen| seen.record.state < to) else { return Ok(()) };
-            match self.swap_lease(&seen, to, Class::Waiting).await {
+            let seen = self.read_lease_to_end_it(incarnation, Class::Waiting).await?;
+            let seen = seen.filter(|seen| seen.record.state < to);
+            let Some(LeaseVersion { record, etag, layout }) = seen else { return Ok(()) };
+            let next = LeaseRecord { state: to, is_last, ..record };
+            match self.write_lease(next, layout, Condition::Matches(etag), Class::Waiting).await {
                 Err(StoreError::Refused) => {}
-                outcome => return Ok(outcome?),
+                outcome => return Ok(outcome.map(drop)?),
             }
         }
         Err(StoreError::Busy.into())

@@ -74,6 +74,8 @@ struct Shared {
     resigning: CancellationToken,
     /// Set before `resigning`, by [`Lease::hand_over`].
     is_handing_over: AtomicBool,
+    /// Set before `resigning`, by [`Lease::mark_as_last`].
+    is_last: AtomicBool,
     over: CancellationToken,
 }
 
@@ -132,6 +134,7 @@ impl Lease {
             lapse_is_over: Notify::new(),
             resigning: CancellationToken::new(),
             is_handing_over: AtomicBool::new(false),
+            is_last: AtomicBool::new(false),
             over: CancellationToken::new(),
         }));
         metrics::gauge!("roost_lease_witnesses").set(0);
@@ -231,6 +234,11 @@ impl Lease {
     pub async fn hand_over(&self) {
         self.0.is_handing_over.store(true, SeqCst);
         self.resign().await;
+    }
+
+    /// Has the write that resigns say that this process will take no further lease.
+    pub fn mark_as_last(&self) {
+        self.0.is_last.store(true, SeqCst);
     }
 
     /// Says which peers should be witnesses, best first. The first few that grant are named.

@@ -116,7 +116,7 @@ impl Watches {
         loop {
             match self.next_step(peer) {
                 Step::Read => {
-                    let found = self.call(fence.read_lease(peer, Class::Lease)).await;
+                    let found = self.call(fence.read_lease_to_end_it(peer, Class::Lease)).await;
                     self.record(peer, |watch| match found {
                         Ok(found) => watch.on_read(found, env.now()),
                         Err(error) => watch.on_read_failed(error.is_damage(), env.now()),

@@ -171,7 +171,7 @@ impl Watch {
         self.seen = Some((found, shown.into_iter().flatten().fold(now, Instant::min)));
     }
 
-    /// A read has failed. `is_damage` says that the lease cannot be parsed, so nobody can end it.
+    /// A read has failed. `is_damage` says that the lease is a later build's, so this one cannot end it.
     pub fn on_read_failed(&mut self, is_damage: bool, now: Instant) {
         self.next_read = now + if is_damage { TERM } else { WATCH_INTERVAL };
         if is_damage {

@@ -102,9 +102,10 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
     }
 }
 
-/// Ends the lease, and tells the fleet.
+/// Ends this process's last lease, and tells the fleet.
 pub async fn resign(local: &Arc<LocalIncarnation>) {
     let _ = local.env.timeout(LEAVE_STEP_FOR, local.machines.await_answers()).await;
+    local.lease.mark_as_last();
     let ended = async {
         match local.machines.has_saved_all() {
             true => local.lease.hand_over().await,

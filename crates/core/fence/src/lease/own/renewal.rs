@@ -91,7 +91,7 @@ impl Lease {
                 }
                 Some(found)
             }
-            // Nobody else may end a lease that they cannot read, and it may have been revoked
+            // Others are slow to end a lease that they cannot read, and it may have been revoked
             // before it was spoilt. So its holder stops answering, and ends it.
             Err(FenceError::Unreadable { .. }) => {
                 self.update(|state| state.holder.stop());
@@ -206,6 +206,7 @@ impl<'a> Renewal<'a> {
             may_starve: may_starve || may_land_unheard,
             is_relayed: may_land_unheard && self.was_relayed,
             is_handed_over: is_resigning && self.lease.0.is_handing_over.load(SeqCst),
+            is_last: is_resigning && self.lease.0.is_last.load(SeqCst),
             ..self.current.record.clone().with_witnesses(write.witnesses, ride_out)
         };
         let condition = Condition::Matches(self.current.etag.clone());
