@@ -132,14 +132,19 @@ async fn known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_
 
 async fn is_the_pin_of_such_a_fork_kept() -> bool {
     let [host] = hosts();
-    let (parent, position) = (LogName::machine(&"parent".parse().unwrap()), Position::default());
+    let (parent, position) =
+        (LogName::machine(&"parent".parse().expect("all is well")), Position::default());
     let origin = Origin { parent, parent_birth: position, share: position };
     let birth = Birth { position: Position { generation: 2, index: 0 }, nonce: 1 };
-    host.link.put(&pin_key(&origin, &name(), birth), Vec::new(), Condition::None).await.unwrap();
-    let is_pinned = async || host.fence.is_pinned(&origin.parent, position).await.unwrap();
+    host.link
+        .put(&pin_key(&origin, &name(), birth), Vec::new(), Condition::None)
+        .await
+        .expect("all is well");
+    let is_pinned =
+        async || host.fence.is_pinned(&origin.parent, position).await.expect("all is well");
     is_pinned().await;
     let intent = Intent { log: LogName::machine(&name()), position: birth.position };
-    host.fence.abort_birth(&intent, CLASS).await.unwrap();
+    host.fence.abort_birth(&intent, CLASS).await.expect("all is well");
     is_pinned().await
 }
 

@@ -99,7 +99,7 @@ async fn put_after_the_test(
         };
         answer(200, &format!("etag: {version}\r\n"), body)
     });
-    assert_eq!(store.put_spoilt("test").await.unwrap().is_err(), checks);
+    assert_eq!(store.put_spoilt("test").await.expect("it speaks S3").is_err(), checks);
     let outcome = store.put("k", vec!["hello".into()], Condition::Absent).await;
     (outcome, seen.lock().clone())
 }
