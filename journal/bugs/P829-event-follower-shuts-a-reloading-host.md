@@ -26,4 +26,4 @@ The command line waits for a host that has answered before and now refuses conne
 
 ## Cost
 
-Clients that connect during that wait get a wait of their own, with the port closed.
+Clients that connect during that wait get a wait of their own, with the port closed. A restart in place begins half a second later.

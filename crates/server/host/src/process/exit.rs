@@ -50,7 +50,8 @@ impl<'a> Exit<'a> {
     pub async fn prepare_for(mut self, binary: Binary) -> Result<Option<Binary>, Unsaved> {
         tracing::info!("restarting in place");
         let (env, node, api) = (&self.dispatcher.env, self.node, self.api);
-        let due = env.now() + self.linger;
+        // As in an exit, busy clients are told to go before a close could cross with their requests.
+        let due = env.now() + self.linger.max(EXIT_GRACE);
         let clients_gone = self.stop_serving(due, Port::ClosesLast);
         let ready = async {
             env.sleep_until(due).await;

@@ -134,9 +134,9 @@ async fn an_attached_command_does_not_shut_a_host_that_restarts_in_place_and_is_
     let mut exec = exec.stdout(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     exec.stdout.as_mut().unwrap().read_u8().await.unwrap();
     let watch = until("it has waited long enough for the command", async || {
-        let answer = lab.client(0).machine("vole").await;
+        let socket = tokio::net::TcpStream::connect(lab.client(0).addr()).await;
         let has_waited = lab.times_logged(0, "cutting off unfinished responses") > 0;
-        assert!(has_waited || answer.is_ok(), "it was shut while it waited: {answer:?}");
+        assert!(has_waited || socket.is_ok(), "it was shut while it waited: {socket:?}");
         has_waited
     });
     tokio::join!(lab.restart_in_place(0), watch);
