@@ -76,6 +76,7 @@ async fn a_follower_of_events_holds_up_neither_a_restart_in_place_nor_an_exit() 
         let mut text = String::new();
         socket.read_to_string(&mut text).await.unwrap();
         assert!(text.contains("id: ") && text.ends_with("\r\n0\r\n\r\n"), "it was cut: {text}");
+        assert_eq!(lab.times_logged(0, "cutting off unfinished responses"), 0);
     }
 }
 
