@@ -20,7 +20,7 @@ A Dockerfile's pulled image [gets the account later](../decisions/image-builds.m
 
 ## Test
 
-`steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should` and `a_step_that_counts_on_the_account_gets_it_and_one_that_makes_its_own_does_not`.
+`steps_get_their_arguments_and_caches_and_the_image_keeps_only_what_it_should` and `a_step_that_counts_on_the_account_gets_it_and_one_that_makes_its_own_does_not`.
 
 ## Cost
 

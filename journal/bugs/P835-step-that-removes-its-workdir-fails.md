@@ -20,7 +20,7 @@ They start in `/`, and the directory is made again only for a step that needs it
 
 ## Test
 
-`steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should`.
+`steps_get_their_arguments_and_caches_and_the_image_keeps_only_what_it_should`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It does so to Roost, in an image's settings and in a Dockerfile.
 
 ## Test
 
-`steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should`.
+`steps_get_their_arguments_and_caches_and_the_image_keeps_only_what_it_should`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Every `RUN` gets the five arguments for proxies, in both cases. As in Docker, th
 
 ## Test
 
-`steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should`.
+`steps_get_their_arguments_and_caches_and_the_image_keeps_only_what_it_should`.
 
 ## Cost
 

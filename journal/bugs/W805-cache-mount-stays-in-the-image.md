@@ -20,7 +20,7 @@ A directory [is mounted there](../decisions/image-builds.md#cache-mounts), with 
 
 ## Test
 
-`steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should`.
+`steps_get_their_arguments_and_caches_and_the_image_keeps_only_what_it_should`.
 
 ## Cost
 

@@ -34,6 +34,7 @@ pub mod ssh;
 mod tuning;
 mod usage;
 mod window;
+pub mod yielding;
 
 use std::os::fd::{AsFd, OwnedFd};
 

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use roost_init::defaults::Defaults;
-use roost_init::programs::{ADD_USER, AGENT, ARCHIVE, ENTRYPOINT, INIT, SET_DEFAULTS, SSH_SERVER};
+use roost_init::programs::{
+    AGENT, ARCHIVE, ENTRYPOINT, INIT, SET_DEFAULTS, SSH_SERVER, YIELD_USER,
+};
 
 fn main() -> ExitCode {
     let mut arguments = std::env::args_os();
@@ -16,7 +18,7 @@ fn main() -> ExitCode {
         Some(AGENT) => roost_agent::run().map(drop).map_err(Into::into),
         Some(ENTRYPOINT) => Err(Defaults::read().exec_entrypoint(arguments.collect())),
         Some(SET_DEFAULTS) => Defaults::replace(&arguments.next().unwrap_or_default()),
-        Some(ADD_USER) => roost_init::first_boot::add_user().map_err(Into::into),
+        Some(YIELD_USER) => roost_agent::yielding::run(arguments.next().as_deref()),
         Some(ARCHIVE) => {
             let words = Vec::from_iter(arguments.map(|it| it.to_string_lossy().into_owned()));
             roost_agent::archive::run(&Vec::from_iter(words.iter().map(String::as_str)))

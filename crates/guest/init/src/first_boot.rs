@@ -12,12 +12,8 @@ use crate::defaults::Defaults;
 use crate::protocol::HOST;
 use crate::{HOME, USER, hosts, modules, programs, report, volume};
 
-/// While [`HOME`] has this file, [`USER`] is left to [`add_user`]. A Dockerfile's steps may want that
-/// name, or its number, for an account of their own.
-pub const USER_IS_PUT_OFF: &str = "user-is-put-off";
-
 /// Takes every step that it can, since an image that is odd in one way still needs the others.
-pub(crate) fn prepare_image() -> anyhow::Result<()> {
+pub fn prepare_image() -> anyhow::Result<()> {
     let done = Path::new(HOME).join("prepared");
     if done.exists() {
         return Ok(());
@@ -52,30 +48,20 @@ fn add_system_files() -> anyhow::Result<()> {
 }
 
 fn add_accounts() -> io::Result<()> {
-    add_account(&Accounts::read(), "root", 0, "/root")?;
-    if Path::new(HOME).join(USER_IS_PUT_OFF).exists() { Ok(()) } else { add_user() }
-}
-
-fn add_account(accounts: &Accounts, name: &str, id: u32, home: &str) -> io::Result<()> {
-    if accounts.has_user(name) {
-        return Ok(());
-    }
     let shell = if Path::new("/bin/bash").exists() { "/bin/bash" } else { "/bin/sh" };
-    let (shell, group) = (programs::or_own_shell(shell), accounts.group_id(name));
-    let gid = group.unwrap_or(id);
-    append("/etc/passwd", 0o644, &format!("{name}:x:{id}:{gid}::{home}:{shell}\n"))?;
-    append("/etc/shadow", 0o600, &format!("{name}:*:::::::\n"))?;
-    if group.is_none() {
-        append("/etc/group", 0o644, &format!("{name}:x:{gid}:\n"))?;
-    }
-    Ok(())
-}
-
-/// Adds [`USER`] unless the image has that account, and lets it use `sudo`.
-pub fn add_user() -> io::Result<()> {
+    let shell = programs::or_own_shell(shell);
     let accounts = Accounts::read();
-    add_account(&accounts, USER, accounts.free_id(), "/home/user")?;
-    let _ = fs::remove_file(Path::new(HOME).join(USER_IS_PUT_OFF));
+    for (name, id, home) in [("root", 0, "/root"), (USER, accounts.free_id(), "/home/user")] {
+        if !accounts.has_user(name) {
+            let group = accounts.group_id(name);
+            let gid = group.unwrap_or(id);
+            append("/etc/passwd", 0o644, &format!("{name}:x:{id}:{gid}::{home}:{shell}\n"))?;
+            append("/etc/shadow", 0o600, &format!("{name}:*:::::::\n"))?;
+            if group.is_none() {
+                append("/etc/group", 0o644, &format!("{name}:x:{gid}:\n"))?;
+            }
+        }
+    }
     // `useradd` makes no home unless it is told to. A home elsewhere may be missing on purpose.
     if let Some(user) = Accounts::read().user(Some(USER))
         && (!accounts.has_user(USER) || user.home.starts_with("/home") && !user.home.exists())

@@ -10,7 +10,7 @@ pub mod accounts;
 pub mod cgroups;
 mod console;
 pub mod defaults;
-pub mod first_boot;
+mod first_boot;
 mod hosts;
 mod modules;
 mod oom;

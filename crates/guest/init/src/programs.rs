@@ -15,14 +15,15 @@ pub const AGENT: &str = "guest-agent";
 pub const ENTRYPOINT: &str = "entrypoint";
 /// Replaces the image's [`Defaults`](crate::defaults::Defaults), for a step of a build.
 pub const SET_DEFAULTS: &str = "set-defaults";
-/// Adds the account that a build has put off.
-pub const ADD_USER: &str = "add-user";
+/// Has the account `user` give way to one that a step of a build makes.
+pub const YIELD_USER: &str = "yield-user";
 /// Copies files, for a step of a build.
 pub const ARCHIVE: &str = "archive";
 /// Serves one SSH connection.
 pub const SSH_SERVER: &str = "guest-ssh";
 /// All the links.
-pub const LINKS: [&str; 7] = [INIT, AGENT, ENTRYPOINT, SET_DEFAULTS, ADD_USER, ARCHIVE, SSH_SERVER];
+pub const LINKS: [&str; 7] =
+    [INIT, AGENT, ENTRYPOINT, SET_DEFAULTS, YIELD_USER, ARCHIVE, SSH_SERVER];
 
 /// E2B's SDKs start every command with the first of these, and a service is started with the second.
 const SHELLS: [&str; 2] = ["/bin/bash", "/bin/sh"];

@@ -255,8 +255,7 @@ impl Direct {
         let copying = move || std::io::copy(&mut File::open(archive)?, &mut File::create(copy)?);
         tokio::task::spawn_blocking(copying).await?.context(unusable.clone())?;
         let size_mib = self.sizes().or_default().disk_mib - BOOT_AREA_MIB;
-        let made =
-            filesystem::make(&workspace.path, &boot, size_mib, false).await.context(unusable)?;
+        let made = filesystem::make(&workspace.path, &boot, size_mib).await.context(unusable)?;
         made.warning.iter().for_each(|warning| step.suspend(|| eprintln!("warning: {warning}")));
         drop(step);
         let _step = progress.step("Storing the root disk");

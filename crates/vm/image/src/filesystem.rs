@@ -15,7 +15,6 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, bail, ensure};
 use roost_init::HOME;
 use roost_init::defaults::{self, Defaults};
-use roost_init::first_boot::USER_IS_PUT_OFF;
 use roost_qemu::{Boot, run_e2fsprogs};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
@@ -58,21 +57,14 @@ struct Report {
     warning: Option<String>,
 }
 
-/// Makes a filesystem of `size_mib` from what `workspace` holds. For `puts_user_off`, see [`USER_IS_PUT_OFF`].
-pub async fn make(
-    workspace: &Path,
-    boot: &Boot,
-    size_mib: u32,
-    puts_user_off: bool,
-) -> anyhow::Result<Made> {
+/// Makes a filesystem of `size_mib` from what `workspace` holds.
+pub async fn make(workspace: &Path, boot: &Boot, size_mib: u32) -> anyhow::Result<Made> {
     let [root, disk, report] = ["root", "disk", "report"].map(|name| workspace.join(name));
     let (disk, report) = (File::create_new(disk)?, File::create_new(report)?);
     fs::create_dir(workspace.join("scratch"))?;
     // First, since the archive's links could lead later writes out of the directory.
     let (home, boot) = (root.join(HOME.trim_start_matches('/')), boot.clone());
-    let mark = puts_user_off.then(|| home.join(USER_IS_PUT_OFF));
     tokio::task::spawn_blocking(move || add_own_programs(&home, &boot)).await??;
-    mark.map(File::create_new).transpose()?;
     fs::set_permissions(&root, Permissions::from_mode(0o755))?;
 
     let mut unpacker = tokio::process::Command::from(roost_qemu::jailed(UNPACKER, workspace));

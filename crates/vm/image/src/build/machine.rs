@@ -144,6 +144,9 @@ impl Build {
                         .own("mount_cache", &mount.arguments().each_ref().map(String::as_str))
                         .await?;
                 }
+                if self.recipe.stages.iter().any(|it| it.is_dockers) {
+                    agent.own("watch_accounts", &[]).await?;
+                }
                 agent.run(words, &variables).await?;
                 // If the step has removed its directory, that stays removed.
                 let after = Defaults { directory: Some("/".into()), ..defaults.clone() };

@@ -14,7 +14,6 @@ mod machine;
 mod sources;
 mod stage;
 mod start;
-mod user;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -80,7 +79,7 @@ impl Build {
         let mut of_source = Defaults::default();
         for stage in &self.recipe.stages {
             self.log.enter("base");
-            let start = self.start_of(stage, &ends).await?;
+            let start = self.start_of(&stage.from, &ends).await?;
             let why = "an image that it starts from has ONBUILD, which Roost does not support";
             anyhow::ensure!(!(stage.is_dockers && start.defaults.has_triggers), why);
             of_source.clone_from(&start.defaults);

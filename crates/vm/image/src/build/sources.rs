@@ -20,7 +20,7 @@ use super::stage::Point;
 use crate::builder::Network;
 use crate::filesystem::{self, ARCHIVE, LAYERS};
 use crate::names::{Scope, Title};
-use crate::recipe::{Source, Stage};
+use crate::recipe::Source;
 use crate::records::steps::Key;
 use crate::records::uploads::Upload;
 use crate::registry::Pull;
@@ -38,8 +38,7 @@ enum Input<'a> {
 
 impl Build {
     /// `ends` are those of the stages before it.
-    pub(super) async fn start_of(&self, stage: &Stage, ends: &[Point]) -> anyhow::Result<Point> {
-        let (source, lacks_user) = (&stage.from, stage.is_dockers && !self.is_plain());
+    pub(super) async fn start_of(&self, source: &Source, ends: &[Point]) -> anyhow::Result<Point> {
         let titled = async |text: &str| match Title::parse(text) {
             Ok(title) => {
                 self.shop.retried(|| self.shop.find_titled(&self.order.scope, &title)).await
@@ -48,18 +47,16 @@ impl Build {
         };
         match source {
             Source::Stage(earlier) => Ok(ends[*earlier].next_stage()),
-            Source::Registry(reference) => self.pull(reference, lacks_user).await,
+            Source::Registry(reference) => self.pull(reference).await,
             Source::Image(title) | Source::ImageOrRegistry(title) => match titled(title).await? {
                 Some(image) => self.begin_on(image).await,
                 None if matches!(source, Source::Image(_)) => {
                     anyhow::bail!("there is no image {title}")
                 }
-                None => self.pull(title, lacks_user).await,
+                None => self.pull(title).await,
             },
-            Source::Archive(name) => {
-                self.convert(Input::Upload(self.upload(name).await?), lacks_user).await
-            }
-            Source::Scratch => self.convert(Input::Nothing, lacks_user).await,
+            Source::Archive(name) => self.convert(Input::Upload(self.upload(name).await?)).await,
+            Source::Scratch => self.convert(Input::Nothing).await,
             Source::Machine(name) => self.begin_on(self.copy_machine(name).await?).await,
         }
     }
@@ -70,12 +67,12 @@ impl Build {
         upload.context("its files have not been uploaded, or have expired")
     }
 
-    async fn pull(&self, reference: &str, lacks_user: bool) -> anyhow::Result<Point> {
+    async fn pull(&self, reference: &str) -> anyhow::Result<Point> {
         self.log.say(format!("Pulling {reference}"));
         let pulled = async {
             self.shop.retried(|| self.shop.base()).await?;
             let pull = Pull::begin(&self.rules, reference, self.recipe.login.as_ref()).await?;
-            self.convert(Input::Pull(&pull), lacks_user).await
+            self.convert(Input::Pull(&pull)).await
         };
         pulled.await.with_context(|| format!("cannot pull {reference}"))
     }
@@ -134,7 +131,7 @@ impl Build {
         builder.finish().await
     }
 
-    async fn convert(&self, input: Input<'_>, lacks_user: bool) -> anyhow::Result<Point> {
+    async fn convert(&self, input: Input<'_>) -> anyhow::Result<Point> {
         let base = self.shop.retried(|| self.shop.base()).await?;
         let (identity, bytes) = match &input {
             Input::Pull(pull) => (&*pull.digest, pull.bytes()),
@@ -145,19 +142,14 @@ impl Build {
         let disk_mib = (for_files_mib + self.room_mib()).max(DEFAULT_SHAPE.disk_mib);
         let shape = self.order.sizes.over(Shape { disk_mib, ..DEFAULT_SHAPE });
         let programs = (base.image.birth, crate::own_programs::version());
-        let key = Key::default().then(&("files", identity, shape.disk_mib, programs, lacks_user));
-        let point = |stored, defaults| {
-            let mut point = Point::new(key, stored, shape, defaults);
-            point.lacks_user = lacks_user;
-            point
-        };
+        let key = Key::default().then(&("files", identity, shape.disk_mib, programs));
         if !self.recipe.skips_cache
             && let Some((stored, defaults)) =
                 self.shop.cached(&self.order.scope, key, self.id).await?
             && stored.image.ancestors < MAX_DONORS_ANCESTORS
         {
             self.log.say("Its files are in the bucket already");
-            return Ok(point(stored, defaults));
+            return Ok(Point::new(key, stored, shape, defaults));
         }
 
         let why = "cannot take the kernel of the image `base`; `roost image build base --replace` renews it";
@@ -166,7 +158,7 @@ impl Build {
         let make = async {
             self.fetch(&input, &scratch.path).await?;
             self.log.say("Making the root filesystem");
-            filesystem::make(&scratch.path, &boot, shape.disk_mib - BOOT_AREA_MIB, lacks_user).await
+            filesystem::make(&scratch.path, &boot, shape.disk_mib - BOOT_AREA_MIB).await
         };
         let made = while_there_is_room(&scratch.path, make).await?;
         made.warning.iter().for_each(|warning| self.log.say(format!("warning: {warning}")));
@@ -190,7 +182,7 @@ impl Build {
         for lead in leads {
             self.shop.cache(&lead.within(&self.order.scope), &entry).await?;
         }
-        Ok(point(stored, made.defaults))
+        Ok(Point::new(key, stored, shape, made.defaults))
     }
 
     /// Puts `input` where [`filesystem::make`] looks for it, as it is.

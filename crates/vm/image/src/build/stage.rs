@@ -6,10 +6,10 @@ use anyhow::{Context, ensure};
 use roost_init::defaults::Defaults;
 use roost_types::{Pairs, Shape};
 
+use super::Build;
 use super::agent::STEPS;
 use super::disk_room::while_there_is_room;
 use super::machine::{Action, Incoming, Machine, Placement, json_of};
-use super::{Build, user};
 use crate::dockerfile::context::normal;
 use crate::dockerfile::{Budget, CacheMount, Word};
 use crate::recipe::{Command, Copy, Effect, Files, Owner, Recipe, Step};
@@ -27,8 +27,6 @@ pub struct Point {
     /// The sizes of the image, if this stage becomes it.
     pub shape: Shape,
     pub defaults: Defaults,
-    /// See [`user`].
-    pub lacks_user: bool,
     /// Whether the disk holds the files of cache mounts.
     has_caches: bool,
     arguments: Pairs,
@@ -40,10 +38,6 @@ pub fn in_login_shell(script: &str) -> Vec<String> {
     ["/bin/bash", "-l", "-c", script].map(Into::into).into()
 }
 
-fn own(function: &'static str) -> Action {
-    Action::Own { function, arguments: Vec::new() }
-}
-
 impl Point {
     pub fn new(key: Key, stored: Stored, shape: Shape, defaults: Defaults) -> Self {
         Self {
@@ -52,7 +46,6 @@ impl Point {
             stored,
             shape,
             defaults,
-            lacks_user: false,
             has_caches: false,
             arguments: Pairs::new(),
             has_own_command: false,
@@ -142,18 +135,13 @@ impl Build {
         ends: &[Point],
     ) -> anyhow::Result<Point> {
         point.pay(&self.recipe.budget)?;
-        let (mut machine, last_maker) =
-            (Machine::default(), user::last_to_make_accounts(&self.recipe));
+        let mut machine = Machine::default();
         for (number, step) in (steps_before + 1..).zip(steps) {
             self.log.enter(number);
             self.log.say(format!("[{number}/{}] {}", self.recipe.steps(), step.text));
             point.skips_cache |= self.recipe.skips_cache || step.skips_cache;
             let done = async {
                 if let Some(action) = self.apply(&mut point, &step.effect, ends).await? {
-                    if point.lacks_user && user::is_needed_by(&action, number > last_maker) {
-                        point.lacks_user = false;
-                        self.reach(&mut point, &mut machine, &own("add_user")).await?;
-                    }
                     if self.reach(&mut point, &mut machine, &action).await? {
                         self.log.say("Cached");
                     }
@@ -163,14 +151,9 @@ impl Build {
             let text = crate::records::log::plain(&step.text, 200);
             done.await.with_context(|| format!("step {number} ({text})"))?;
         }
-        if ends.len() + 1 == self.recipe.stages.len() {
-            for (is_due, function) in
-                [(point.lacks_user, "add_user"), (point.has_caches, "drop_caches")]
-            {
-                if is_due {
-                    self.reach(&mut point, &mut machine, &own(function)).await?;
-                }
-            }
+        if point.has_caches && ends.len() + 1 == self.recipe.stages.len() {
+            let action = Action::Own { function: "drop_caches", arguments: Vec::new() };
+            self.reach(&mut point, &mut machine, &action).await?;
         }
         Ok(point)
     }

@@ -30,6 +30,7 @@ settle() {
     [[ ! -e $unmounts ]] || { source $unmounts && rm $unmounts; }
     # These are in memory, so no image and no cached step has them.
     find /run /dev/shm -xdev ! -type d ! -path '/run/roost/*' -exec rm -f {} +
+    [[ ! -e /run/roost/yielded ]] || /.roost/yield-user mend
     restore_system_files
     set_defaults "$1"
 }
@@ -94,8 +95,10 @@ drop_caches() {
     rm -rf $caches
 }
 
-add_user() {
-    exec /.roost/add-user
+# Until the next `settle`, the account `user` gives way to one that asks for its number or its name.
+# Where an image's programs or its kernel cannot do that, the step says what is taken.
+watch_accounts() {
+    /.roost/yield-user watch || true
 }
 
 set_defaults() {

@@ -17,7 +17,8 @@ async fn lab_with_context(fill: &str) -> Lab {
 fn build(lab: &Lab, steps: &str, flags: &str) -> Command {
     let text = format!("FROM scratch AS empty\nENV PATH=/.roost/bin\n{steps}");
     std::fs::write(lab.dir().join("Dockerfile"), text).unwrap();
-    let sizes = "--memory-mib 128 --disk-mib 300";
+    let disk = if steps.contains("FROM base") { "" } else { " --disk-mib 300" };
+    let sizes = format!("--memory-mib 128{disk}");
     lab.cli(&format!("image build app --replace -f Dockerfile context {sizes} {flags}"))
 }
 
@@ -39,7 +40,6 @@ async fn assert_shows(lab: &Lab, table: &[(&str, &str)]) {
 const RUNS: &str = r#"
 ARG A=1 B=$A$A ID=5
 SHELL ["/.roost/bin/bash", "-ec"]
-RUN ! grep -e user -e 1000 /etc/passwd /etc/group && echo app:x:1000:1000::/:/bin/sh >>/etc/passwd
 WORKDIR /build
 RUN echo $B $http_proxy $HTTP_PROXY >/seen && mkdir -p /opt/c && touch /opt/c/own && rmdir /build
 RUN --mount=type=cache,target=/opt/c,uid=$ID,gid=6,mode=0700 --mount=type=cache,dst=new/deep \
@@ -55,13 +55,13 @@ CMD echo ${BASH_VERSION:+ran}
 "#;
 
 #[tokio::test]
-async fn steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_what_it_should() {
+async fn steps_get_their_arguments_and_caches_and_the_image_keeps_only_what_it_should() {
     let lab = lab_with_context("true").await;
     let log = build_vole(&lab, RUNS, "--build-arg http_proxy=first --build-arg TYPO=1").await;
     assert!(log.contains("no use for EXPOSE") && log.contains("no ARG declares TYPO"), "{log}");
     let table = [
         ("cat /seen; printenv http_proxy", "11 first first"),
-        ("id -un; id -u; id -u app; stat -c %U /home/user", "user 1001 1000 user"),
+        ("id -un; id -u; stat -c %U /home/user", "user 1000 user"),
         ("ls -d /opt/c/* /build /other /.roost/caches 2>/dev/null", "/opt/c/own"),
         ("/.roost/entrypoint", "ran"),
     ];
@@ -73,6 +73,61 @@ async fn steps_get_their_arguments_caches_and_accounts_and_the_image_keeps_only_
     succeeds(&mut lab.cli("rm vole")).await;
     build_vole(&lab, RUNS, "--build-arg http_proxy=second").await;
     assert_shows(&lab, &table).await;
+}
+
+const BESIDE_USER: &str = "
+RUN echo svc:x:10001:10001::/:/bin/sh >>/etc/passwd && rm /etc/sudoers.d/roost
+FROM base
+COPY --from=empty /etc/passwd /etc/group /etc/
+COPY --chown=1000:1000 . /app
+RUN groupadd docker && usermod -aG docker user && useradd -ou 1000 twin
+";
+
+#[tokio::test]
+async fn user_is_there_from_the_first_step_with_the_rights_that_the_steps_leave_it() {
+    let lab = lab_with_context("touch data").await;
+    build_vole(&lab, "RUN rm -f /etc/sudoers.d/*", "").await;
+    assert_shows(&lab, &[("id -un; ls /etc/sudoers.d", "user")]).await;
+    succeeds(&mut lab.cli("rm vole")).await;
+    build_vole(&lab, BESIDE_USER, "").await;
+    assert_shows(&lab, &[("id -u; id -Gn; stat -c %U /app/data", "1000 user docker user")]).await;
+}
+
+const CLAIMS_OF_NUMBERS: &str = r#"
+FROM base
+ARG ID=1000
+COPY --chown=1000:1000 . /app
+COPY --chown=user . /home/user
+RUN groupadd -g $ID app && /usr/sbin/useradd -u $ID -g app app && usermod -aG app user
+RUN echo 'adduser --disabled-password --gecos "" --uid $(id -u user) second' | sh
+RUN ["usermod", "-u", "1002", "www-data"]
+"#;
+
+#[tokio::test]
+async fn user_gives_its_number_to_a_step_that_asks_for_it_and_keeps_its_home() {
+    let lab = lab_with_context("touch data").await;
+    build_vole(&lab, CLAIMS_OF_NUMBERS, "").await;
+    let table = [
+        ("id -u app second www-data user; id -Gn", "1000 1001 1002 1003 user app"),
+        ("stat -c %U:%G /app/data ~ ~/data", "app:app user:user user:user"),
+    ];
+    assert_shows(&lab, &table).await;
+}
+
+const CLAIMS_OF_THE_NAME: &str = r#"
+FROM base
+RUN ! useradd -G missing user
+RUN [ "$(id -u user) $(stat -c %U:%G /home/user)" = "1000 user:user" ]
+RUN groupadd -g 2000 user && useradd -m -u 3000 -g user user
+RUN ! useradd -u 3000 other && ! useradd user
+"#;
+
+#[tokio::test]
+async fn user_gives_its_name_to_a_step_that_makes_such_an_account() {
+    let lab = lab_with_context("true").await;
+    build_vole(&lab, CLAIMS_OF_THE_NAME, "").await;
+    let script = "id -u; id -g; stat -c %U:%G ~ ~/.bashrc";
+    assert_shows(&lab, &[(script, "3000 2000 user:user user:user")]).await;
 }
 
 const FILL: &str = "mkdir -p tree/web tree/keys root/etc root/usr/lib root/tmp root/srv
