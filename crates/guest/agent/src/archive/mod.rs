@@ -8,13 +8,13 @@ mod tests;
 mod unpack;
 
 use std::fs;
-use std::io::{self, BufReader, BufWriter};
+use std::io::{self, BufReader, BufWriter, Read};
 use std::os::unix::fs::{chroot, lchown};
 use std::path::Path;
 
 use anyhow::Context;
 use flate2::bufread::MultiGzDecoder;
-use rustix::fs::{XattrFlags, lgetxattr, lsetxattr};
+use rustix::fs::{SeekFrom, XattrFlags, lgetxattr, lsetxattr, seek};
 use walkdir::WalkDir;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -41,8 +41,31 @@ pub fn run(arguments: &[&str]) -> anyhow::Result<()> {
             }
         }
         ["chown", uid, gid, path] => give_away(path.as_ref(), uid.parse()?, gid.parse()?),
+        ["wipe", path] => wipe(path.as_ref()),
         _ => anyhow::bail!("this is run by a build, and not by hand"),
     }
+}
+
+/// Overwrites the data of a tree's files with zeros. Their holes may be larger than the disk, and stay.
+fn wipe(tree: &Path) -> anyhow::Result<()> {
+    for entry in WalkDir::new(tree) {
+        let entry = entry?;
+        if !entry.file_type().is_file() {
+            continue;
+        }
+        let (mut file, mut end) = (fs::File::options().write(true).open(entry.path())?, 0);
+        loop {
+            let start = match seek(&file, SeekFrom::Data(end)) {
+                Err(rustix::io::Errno::NXIO) => break,
+                start => start?,
+            };
+            end = seek(&file, SeekFrom::Hole(start))?;
+            seek(&file, SeekFrom::Start(start))?;
+            io::copy(&mut io::repeat(0).take(end - start), &mut file)?;
+        }
+    }
+    // Zeros that are still in memory when their file is removed never reach the disk.
+    Ok(rustix::fs::syncfs(fs::File::open(tree)?)?)
 }
 
 /// Changes the owner of a tree, and puts back the set-id bits and capabilities that Linux then clears.

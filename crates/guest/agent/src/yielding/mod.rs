@@ -85,10 +85,9 @@ fn mend() -> anyhow::Result<()> {
     match fs::metadata(HOME) {
         Ok(home) if home.uid() != new.0 && after.has_user(home.uid()) => Ok(()),
         Ok(home) => pass_home_on((home.uid(), home.gid()), new),
-        Err(_) => {
-            fs::create_dir_all(HOME)?;
-            Ok(lchown(HOME, Some(new.0), Some(new.1))?)
-        }
+        // `/home` may lead to a place that only a machine will have.
+        Err(_) if fs::create_dir_all(HOME).is_err() => Ok(()),
+        Err(_) => Ok(lchown(HOME, Some(new.0), Some(new.1))?),
     }
 }
 

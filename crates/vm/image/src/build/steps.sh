@@ -89,9 +89,9 @@ mount_cache() {
     [[ $5 = rw ]] || mount -o remount,bind,ro "$2"
 }
 
-# A disk keeps the data of a file that is only removed.
+# A disk keeps the data of a file that is only removed. An older image has only `shred`, which fills holes.
 drop_caches() {
-    find $caches -type f -size +0 -exec shred -n 0 -z {} +
+    /.roost/archive wipe $caches || find $caches -type f -size +0 -exec shred -n 0 -z {} +
     rm -rf $caches
 }
 

@@ -44,7 +44,7 @@ WORKDIR /build
 RUN echo $B $http_proxy $HTTP_PROXY >/seen && mkdir -p /opt/c && touch /opt/c/own && rmdir /build
 RUN --mount=type=cache,target=/opt/c,uid=$ID,gid=6,mode=0700 --mount=type=cache,dst=new/deep \
     [ ! -e /opt/c/own ]; [ "$(stat -c %u:%g:%a /opt/c)" = 5:6:700 ]; echo se$((1))cret >/opt/c/key; \
-    touch new/deep/file; sync
+    truncate -s 12G new/deep/file; cat /opt/c/key >>new/deep/file; sync
 RUN --mount=type=cache,id=/opt/c,target=/other,uid=5,gid=6,mode=700,ro,sharing=locked \
     --network=default --security=insecure [ -s /other/key ] && ! touch /other/key
 RUN rmdir /build
@@ -86,7 +86,7 @@ RUN groupadd docker && usermod -aG docker user && useradd -ou 1000 twin
 #[tokio::test]
 async fn user_is_there_from_the_first_step_with_the_rights_that_the_steps_leave_it() {
     let lab = lab_with_context("touch data").await;
-    build_vole(&lab, "RUN rm -f /etc/sudoers.d/*", "").await;
+    build_vole(&lab, "RUN rm -rf /etc/sudoers.d/* /home && ln -s /volume/home /home", "").await;
     assert_shows(&lab, &[("id -un; ls /etc/sudoers.d", "user")]).await;
     succeeds(&mut lab.cli("rm vole")).await;
     build_vole(&lab, BESIDE_USER, "").await;
