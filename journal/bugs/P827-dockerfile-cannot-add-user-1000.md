@@ -16,12 +16,12 @@ Init added the account `user` when the guest for the first step booted.
 
 ## Fix
 
-A Dockerfile's pulled image [gets the account later](../decisions/image-builds.md#when-a-dockerfiles-image-gets-the-account-user).
+The account [gives way](../decisions/image-builds.md#when-a-dockerfiles-image-gets-the-account-user) to a program that asks for its number or its name.
 
 ## Test
 
-`steps_get_their_arguments_and_caches_and_the_image_keeps_only_what_it_should` and `a_step_that_counts_on_the_account_gets_it_and_one_that_makes_its_own_does_not`.
+`user_gives_its_number_to_a_step_that_asks_for_it_and_keeps_its_home`, `user_gives_its_name_to_a_step_that_makes_such_an_account` and `the_account_gives_up_what_is_claimed_and_no_more`.
 
 ## Cost
 
-Such a build has one more hidden step, and downloads its image even if a plain pull has done so.
+Each `RUN` of a Dockerfile starts one more process, for which its opens in `/etc` wait. An image of the fleet's that an earlier release made must be made again to get the fix.

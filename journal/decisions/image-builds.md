@@ -72,7 +72,7 @@ lists its users, in the conditional write that already dated it. The first versi
 ## When a Dockerfile's image gets the account `user`
 
 Docker's images have no such account, and Dockerfiles often take its name or its number. But Dockerfiles that were written for Roost may count on it.
-Only the last option was built.
+The fifth option and the last were built.
 
 | Option | Verdict |
 | --- | --- |
@@ -80,7 +80,13 @@ Only the last option was built.
 | After the last step | `USER user`, `COPY --chown=user` and `RUN chown user` no longer build. |
 | With a number above 60,000 during the steps | `useradd user` still fails. |
 | Run a failed step again with the account | A step's effects outside the guest would happen twice. |
-| After the last step, or before the first that counts on it | Chosen. `build/user.rs` judges that from a step's text, so a script that uses the account needs a `USER user` step, or a mention, before it. |
+| After the last step, or before the first that counts on it | A wrong guess. It judged that from a step's text, and within hours caused five bugs: S1070, W1071, W1072, P1073 and P1074. |
+| Before the first step, with wrappers of `useradd` on the `PATH` | They miss `/usr/sbin/useradd` and `sudo`, mislead `command -v`, and end up in any file to which a step writes its `PATH`. |
+| The same, with wrappers that are mounted over the programs | A package manager could not replace them, and one that the step installs would be missed. |
+| Before the first step, and it gives way to a program that claims its number or name | Chosen. `fanotify` holds each open in `/etc` while `yielding` in the agent's crate reads the arguments of its process. |
+
+A step that claims nothing thus finds the accounts that it always did, so a plain `useradd app` still gets 1001. Only the home follows a new number:
+`COPY --chown=1000` before `useradd -u 1000` is common, and on the disk it looks like `COPY --chown=user`. Templates are left alone, since E2B has `user` too.
 
 ## Cache mounts
 
