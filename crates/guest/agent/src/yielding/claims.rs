@@ -104,10 +104,10 @@ impl Claim {
             "groupmod" => Self { gid, groups_name: renames, ..Self::default() },
             "useradd" => of_user(has(&["g", "gid", "N", "no-user-group"])),
             "adduser" if has(&["group"]) && !has(&["system"]) => of_group,
+            // Debian and BusyBox give a system account no group of its own.
+            "adduser" if has(&["S"]) || at > 0 && has(&["system"]) => of_user(!has(&["group"])),
             // To BusyBox, which needs one of these flags in a build, `-g` is a comment.
-            "adduser" if has(&["D", "S", "disabled-password"]) => {
-                of_user(has(&["G", "gid", "ingroup"]))
-            }
+            "adduser" if has(&["D", "disabled-password"]) => of_user(has(&["G", "gid", "ingroup"])),
             "adduser" => of_user(has(&["g", "gid", "ingroup", "N", "no-user-group"])),
             _ => of_group,
         })

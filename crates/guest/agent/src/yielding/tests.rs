@@ -40,6 +40,8 @@ fn the_account_gives_up_what_is_claimed_and_no_more() {
         ("/usr/bin/perl -T /sbin/adduser -disabled-login -uid 1000 app", "1002:1002 1002"),
         ("useradd -ms /bin/bash user", "- -"),
         ("useradd -g user user", "- 1000"),
+        ("adduser -S user", "- 1000"),
+        ("perl adduser --system user", "- 1000"),
         ("usermod -l user node", "- 1000"),
         ("groupadd -r user", "1000:1000 -"),
     ] {

@@ -141,10 +141,10 @@ impl Build {
             self.log.say(format!("[{number}/{}] {}", self.recipe.steps(), step.text));
             point.skips_cache |= self.recipe.skips_cache || step.skips_cache;
             let done = async {
-                if let Some(action) = self.apply(&mut point, &step.effect, ends).await? {
-                    if self.reach(&mut point, &mut machine, &action).await? {
-                        self.log.say("Cached");
-                    }
+                if let Some(action) = self.apply(&mut point, &step.effect, ends).await?
+                    && self.reach(&mut point, &mut machine, &action).await?
+                {
+                    self.log.say("Cached");
                 }
                 json_of(&point.defaults)
             };
