@@ -69,4 +69,4 @@ Downloads were then staged to a hard link, a dangling link, a pipe, `/dev/stdout
 account's file and a directory that is not writable. Each arrived whole, or failed and left the old file. A download
 to a new name that breaks off leaves the part that came, as `cp` does, and exits with 1.
 
-A crash during a copy in place could still tear that file, which is [L915](L915-crash-tears-an-upload-in-place.md).
+A crash during a copy in place can still tear that file, which is [L915](L915-crash-tears-an-upload-in-place.md).

@@ -1,30 +1,29 @@
-# L915. A crash tore a file that an upload was overwriting in place
+# L915. A crash tears a file that an upload is overwriting in place
 
-**State:** fixed
+**State:** open
 
 **Found by:** reading the fix of L13.
 
-## How it showed
+## How it shows
 
-A file with two names held the beginning of the new contents and the rest of the old. This is what [L13](L13-broken-upload-destroys-file.md) had left.
+A file with two names holds the beginning of the new contents and the rest of the old. This is what [L13](L13-broken-upload-destroys-file.md) has left.
 
 ## Cause
 
 Such a file must keep its inode, and ext4 has no call that changes all of an inode's contents at once. `EXT4_IOC_MOVE_EXT` moves a page at a time.
 
-## Fix
+## What was tried
 
-The agent first makes the new contents durable under a fixed name at the top of that disk, with an attribute that names the old inode. Init finishes any such
-record before it starts a program, and when the agent has died (`crates/guest/init/src/redo.rs`). The record is removed before the upload is answered.
+In `a0f166bc` the agent first made the new contents durable in a record at the top of that disk, and init finished any record that it found. That mended the tear, but
+was undone, since it was worse than the bug:
 
-A volume may go to a machine with an older init, which leaves the file torn, and where it may be written again. So a record has the volume's count of mounts, and is
-dropped if another mount has come between. A second crash in the moment between a boot's mount and its renewal of the record looks the same, and leaves the file torn.
-Init cannot finish a copy on a filesystem that a user has mounted, nor one that `roost cp` makes on the user's own computer.
+- Other programs can write the file before the record is gone, so a replay undid an acknowledged write ([L1094](L1094-redo-undoes-an-acknowledged-append.md)).
+- The owner of `/volume` could keep a record, and have it replayed later ([S1091](S1091-kept-redo-record-undoes-roots-writes.md)).
+- Records took room and names, so uploads failed that had worked ([P1095](P1095-upload-in-place-is-refused.md)).
 
-## Test
+A fix must keep other writers out until its record is durably gone.
 
-`linux::commands::an_upload_in_place_is_finished_after_a_crash_or_its_agents_death`
+## Known issue
 
-## Cost
-
-Such an upload takes four syncs instead of one. A boot looks up 16 names. Images must be made again to get the fix.
+A crash during an upload onto a file that has several hard links, or is a mount point, can leave it part new and part old. That upload has not been acknowledged.
+`testing/blackbox/known-bugs/run L915` shows it.

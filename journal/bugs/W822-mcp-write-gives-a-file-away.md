@@ -17,6 +17,7 @@ Both used E2B's upload, which gives the file to the call's user.
 ## Fix
 
 An upload with `keep_owner`, and any batch, gives only a new file to that user. `write_file` also looks at the owner first, and gives the file back if an older agent has changed that.
+[S1090](S1090-cp-gives-a-secret-to-whoever-made-the-name.md) excepts a file that any account could have made.
 
 ## Test
 

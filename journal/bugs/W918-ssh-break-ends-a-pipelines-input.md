@@ -18,6 +18,7 @@ The hang-up ended the pipeline's first command, which closed the pipe, and not i
 
 The server first opens every pipe that a process which it hangs up is writing, and holds it while it has a reader. It also hangs up a process of another session whose
 input is such a pipe (`crates/guest/agent/src/ssh/hang_up.rs`). A pipeline that is all under `nohup` still ends in good order. Named pipes and sockets are not held.
+[H1093](H1093-ssh-break-hangs-a-nohup-job-with-sudo.md) and [H1096](H1096-ssh-break-never-runs-a-scripts-trap.md) narrowed which processes are hung up, and which pipes are held.
 
 ## Test
 

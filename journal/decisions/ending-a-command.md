@@ -38,3 +38,6 @@ OpenSSH waits until the pipe is closed, so `server &` hangs. Roost has promised 
 
 So the agent looks at what is left. A process whose input is a pipe with no writer is about to end. That alone would take `python3 - <<END &` for a filter, but bash
 has a job in the background ignore SIGINT, and not a process substitution. It remains a guess, so the wait is bounded, and a pipe that is still held is reported.
+
+The guess proved wrong for a server that handles SIGINT, or that no shell has started. So it may cost time, but must never lead to a kill
+([W1092](../bugs/W1092-mcp-kills-a-server-that-looks-like-a-filter.md)).

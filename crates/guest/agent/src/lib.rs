@@ -49,7 +49,7 @@ use crate::tuning::{MAX_FILE_THREADS, SPOOL_THREADS};
 pub fn run() -> std::io::Result<std::convert::Infallible> {
     // The agent refuses to run outside a guest, where it would give a shell to anyone who can reach
     // the port.
-    if !is_in_guest() {
+    if !std::path::Path::new(roost_init::AWAKE_LOCK).exists() {
         return Err(std::io::Error::other("this is not one of Roost's guests"));
     }
     // Without this, commands that fill the memory would push the agent's code out of it.
@@ -65,10 +65,6 @@ pub fn run() -> std::io::Result<std::convert::Infallible> {
             Ok(server::serve(tokio::net::TcpListener::from_std(listener)?, reserve_bytes).await)
         },
     )
-}
-
-fn is_in_guest() -> bool {
-    std::path::Path::new(roost_init::AWAKE_LOCK).exists()
 }
 
 /// How much memory the guest has.

@@ -110,8 +110,6 @@ pub const CLIENT_BUFFER_BYTES: usize = 32 << 10;
 
 /// The most threads that work on files.
 pub const MAX_FILE_THREADS: usize = 8;
-// Each of them may be overwriting a file in place.
-const _: () = assert!(MAX_FILE_THREADS <= roost_init::redo::MAX_RECORDS);
 /// How many more there are, so that spools get on while those all wait for a volume.
 pub const SPOOL_THREADS: usize = 2;
 /// The most entries in a listing.

@@ -17,7 +17,6 @@ mod oom;
 mod parking;
 pub mod programs;
 pub mod protocol;
-pub mod redo;
 mod run_directory;
 mod server;
 mod service;
@@ -40,6 +39,7 @@ pub use self::console::report;
 use self::service::Supervisor;
 pub use self::setup::{AGENT_AWAKE_LOCK, AWAKE_LOCK, USER};
 pub use self::sys::{become_on_exec, keep_code_resident};
+pub use self::volume::MOUNT_POINT as VOLUME_MOUNT_POINT;
 use crate::tuning::{AGENT_BACKLOG, AGENT_RESTART_DELAY};
 
 /// The directory in every image that holds Roost's own programs.
@@ -71,26 +71,14 @@ fn run() -> anyhow::Result<std::convert::Infallible> {
     setup::disks();
     hosts::watch().context("cannot watch /etc/hosts")?;
     oom::watch(cgroups::set_up().context("cannot make the cgroups")?)?;
-    let service = Supervisor::start().context("cannot supervise a service")?;
-    let mut unserved = Some((calls, refresher));
-    let mut serve = || match unserved.take() {
-        Some((calls, refresher)) => {
-            server::serve(calls, refresher, service.clone()).context("cannot answer the host")
-        }
-        None => Ok(()),
-    };
-    // No program may see a torn file. But a large one takes longer to finish than the host waits for a boot.
-    service.hold_back(|| {
-        redo::unfinished().into_iter().try_for_each(|finish| serve().map(|()| finish()))
-    })?;
     // The script starts before the agent, so that the two never make cgroups for commands at once.
     run_start_script();
     let mut agent = start_agent(&listener)?;
-    serve()?;
+    let service = Supervisor::start().context("cannot supervise a service")?;
+    server::serve(calls, refresher, service.clone()).context("cannot answer the host")?;
     loop {
         // Every orphan in the machine is reaped here.
         if service.reap_a_child() == Some(agent) {
-            redo::unfinished().into_iter().for_each(|finish| finish());
             agent = loop {
                 std::thread::sleep(AGENT_RESTART_DELAY);
                 if let Ok(agent) = start_agent(&listener) {

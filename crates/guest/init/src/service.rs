@@ -42,12 +42,6 @@ impl Supervisor {
         let _ = self.events.send(Event::Declared(command));
     }
 
-    /// Does `work`, and starts no service meanwhile.
-    pub fn hold_back<T>(&self, work: impl FnOnce() -> T) -> T {
-        let _leader = self.leader.lock();
-        work()
-    }
-
     /// Waits until any child of init has ended, and reaps it.
     pub fn reap_a_child(&self) -> Option<Pid> {
         let _ = rustix::process::waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);

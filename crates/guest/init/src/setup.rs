@@ -18,7 +18,7 @@ pub const AWAKE_LOCK: &str = "/run/roost/awake";
 /// The same, for the agent alone. It would have to wait for [`AWAKE_LOCK`] while a program held
 /// that exclusively, and the machine could fall asleep as the lock changed hands.
 pub const AGENT_AWAKE_LOCK: &str = "/run/roost/agent-awake";
-pub const ROOT_DEVICE: &str = "/dev/vda";
+const ROOT_DEVICE: &str = "/dev/vda";
 /// Where ext4's superblock has its count of blocks. The largest disk needs only these 32 bits.
 const BLOCK_COUNT_AT: u64 = 0x404;
 /// The account that commands run as, unless they ask for another.

@@ -17,7 +17,8 @@ use rustix::mount::MountFlags;
 use crate::protocol::{BLANK_MARK, BLANK_MARK_PAGE};
 use crate::setup::mount;
 
-pub const DEVICE: &str = "/dev/vdb";
+const DEVICE: &str = "/dev/vdb";
+/// Where a machine has its volume.
 pub const MOUNT_POINT: &str = "/volume";
 
 /// Without `metadata_csum`, one checksum covers a whole transaction, and recovery ignores one that

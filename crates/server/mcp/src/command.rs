@@ -100,6 +100,13 @@ impl<'a> Command<'a> {
                 end = &mut following => return end,
                 cancelled = timeout_at(due, self.cancel.cancelled()) => is_overdue = cancelled.is_err(),
             }
+            // One that has exited has only its output left to come, and what it has started is meant to run on.
+            if is_overdue
+                && matches!(self.running_pid().await, Ok(None))
+                && let Some(end) = self.cancel.run_until_cancelled(&mut following).await
+            {
+                return end;
+            }
             self.kill().await?;
             let end = timeout_at(Instant::now() + END_TIMEOUT, following).await;
             end.context("it has not ended when it was killed")?
@@ -131,14 +138,16 @@ impl<'a> Command<'a> {
         killed.context("what it has started may still be running")
     }
 
+    /// If the machine has gone back, the id that the command had may be another's.
+    async fn running_pid(&self) -> anyhow::Result<Option<u32>> {
+        let Running { processes } = parse(&self.ask("List", &Empty {}).await?)?;
+        Ok(processes.iter().find(|it| it.tag == Some(self.tag())).map(|it| it.pid))
+    }
+
     /// For an agent that has no `Kill`.
     async fn kill_by_script(&self) -> anyhow::Result<()> {
-        // If the machine has gone back, the id that the command had may be another's.
-        let Running { processes } = parse(&self.ask("List", &Empty {}).await?)?;
-        let Some(own) = processes.iter().find(|it| it.tag == Some(self.tag())) else {
-            return Ok(());
-        };
-        let (killer, script) = (self.as_root(), kill_cgroup(own.pid, Duration::ZERO));
+        let Some(pid) = self.running_pid().await? else { return Ok(()) };
+        let (killer, script) = (self.as_root(), kill_cgroup(pid, Duration::ZERO));
         let Started { events, .. } = killer.start(script, Reading::Acknowledged, None).await?;
         let (mut heard, due) = (Heard::default(), Instant::now() + SCRIPT_TIMEOUT);
         timeout_at(due, killer.follow(events, &mut heard)).await?.map(drop)

@@ -1,10 +1,14 @@
 //! Reads and writes a machine's files.
 
+use std::path::Path;
+
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use http::Method;
 use http::header::CONTENT_TYPE;
-use roost_agent::protocol::filesystem::{Entry, Found, Transfer, names_directory};
+use roost_agent::protocol::filesystem::{
+    Entry, Found, Transfer, lets_anybody_plant, names_directory,
+};
 use roost_agent::protocol::process::Program;
 use roost_agent::protocol::{Code, RpcError, parse};
 use roost_types::Name;
@@ -27,7 +31,7 @@ impl Files<'_> {
         whole(self.client.send(request, "").await?.into_body()).await
     }
 
-    /// A file that is there keeps its owner, its group and its mode.
+    /// A file that is there keeps its owner, its group and its mode, unless any account could have made it.
     pub async fn write(&self, path: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
         // An older agent would make a file of that name.
         ensure!(!names_directory(path.as_ref()), "path must name a file, and not a directory");
@@ -44,7 +48,12 @@ impl Files<'_> {
 
     /// An older agent gives a file to the call's user, whatever it is asked.
     async fn give_back(&self, Entry { path, owner, group, .. }: Entry) -> anyhow::Result<()> {
-        if self.entry(&path).await?.is_none_or(|new| new.owner == owner && new.group == group) {
+        let Some(new) = self.entry(&path).await? else { return Ok(()) };
+        let stays = match new.owner == owner {
+            true => new.group == group,
+            false => owner != "root" && self.may_be_planted(path.as_ref(), &owner).await?,
+        };
+        if stays {
             return Ok(());
         }
         let (args, cwd) = (vec!["-h".into(), format!("{owner}:{group}"), path], Some("/".into()));
@@ -54,6 +63,18 @@ impl Files<'_> {
             chown.run(Program { cmd: "chown".into(), args, envs, cwd }, SCRIPT_TIMEOUT).await?;
         ensure!(ran["exit_code"] == 0, "chown has failed: {}", ran["stderr"]);
         Ok(())
+    }
+
+    async fn may_be_planted(&self, file: &Path, owner: &str) -> anyhow::Result<bool> {
+        let parent = file.parent().unwrap_or(file);
+        for directory in parent.ancestors() {
+            let entry = self.behind(&directory.to_string_lossy()).await?;
+            let entry = entry.context("its directory has gone")?;
+            if entry.owner != owner {
+                return Ok(lets_anybody_plant(directory, entry.mode, parent));
+            }
+        }
+        Ok(false)
     }
 
     /// What `path` leads to.

@@ -5,8 +5,8 @@ cd "/proc/$1" || exit
 [[ $(<cgroup) =~ 0::(/machine/commands/[0-9]+) ]] || exit
 # The directory is held open, since a later command may get its name.
 exec 3<"/sys/fs/cgroup${BASH_REMATCH[1]}" 4<> <(:) || exit
-SECONDS=0
-while (($2 > 0 && SECONDS <= $2)); do
+# Waits are counted, since a wake sets the clock forward.
+for ((waits = 0; $2 > 0 && waits <= $2; waits++)); do
     read -rt 1 -u 4
     [[ -e cgroup ]] || exit
 done

@@ -25,6 +25,7 @@ use roost_types::Pairs;
 use roost_types::tuning::SHORT_PAUSE;
 use rustix::process::{self, Pid};
 use tokio::process::Child;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -64,7 +65,8 @@ struct Command {
     /// Only a test's command, which has no process, has none.
     cgroup: Option<Cgroup>,
     input_inode: Option<u64>,
-    timeout: Option<Duration>,
+    /// When it is killed, if its own process still runs. No filter is waited for after that.
+    due: Option<Instant>,
     killed: CancellationToken,
 }
 
@@ -97,7 +99,9 @@ impl Commands {
             terminal: pipes.terminal.into(),
             exited: CancellationToken::new(),
             cgroup: Some(cgroup),
-            timeout: start.timeout_ms.map(Duration::from_millis),
+            due: start
+                .timeout_ms
+                .and_then(|it| Instant::now().checked_add(Duration::from_millis(it))),
             killed: CancellationToken::new(),
         });
         let mut reader = command.output_log.read(None, start.reading, connection)?;
@@ -264,26 +268,20 @@ impl Commands {
 impl Command {
     async fn attend(&self, mut child: Child, outputs: Vec<(Channel, Pipe)>) {
         let waiting = async {
+            let in_time = match self.due {
+                Some(due) => tokio::time::timeout_at(due, child.wait()).await.is_ok(),
+                None => true,
+            };
+            if !in_time {
+                self.kill();
+            }
             let status = child.wait().await;
             self.exited.cancel();
-            status
+            (status, !in_time)
         };
         let copying = outputs.into_iter().map(|(channel, pipe)| self.copy(channel, pipe));
-        let mut ending = std::pin::pin!(async {
-            tokio::join!(waiting, join_all(copying), self.close_input_when_over())
-        });
-        let in_time = match self.timeout {
-            Some(timeout) => tokio::time::timeout(timeout, &mut ending).await.ok(),
-            None => Some(ending.as_mut().await),
-        };
-        let timed_out = in_time.is_none();
-        let (status, are_whole, ()) = match in_time {
-            Some(ended) => ended,
-            None => {
-                self.kill();
-                ending.await
-            }
-        };
+        let ((status, timed_out), are_whole, ()) =
+            tokio::join!(waiting, join_all(copying), self.close_input_when_over());
         if self.killed.is_cancelled() {
             drop(tokio::time::timeout(KILL_TIMEOUT, self.until_nothing_runs()).await);
         }
@@ -340,7 +338,7 @@ impl Command {
         reading: Reading,
     ) -> impl Stream<Item = Result<EventMessage, RpcError>> + use<> {
         let Reader { offset, dropped, .. } = reader;
-        let (pid, has_timeout) = (self.listed.pid, self.timeout.is_some());
+        let (pid, has_timeout) = (self.listed.pid, self.due.is_some());
         let start = Event::Start { pid, offset, checksum: Some(checksum), dropped, has_timeout };
         // E2B's SDKs would take no notice of `dropped`.
         let remark = (dropped > 0 && reading == Reading::Silent).then(|| {
@@ -366,7 +364,10 @@ impl Command {
             }
             self.output_log.write(channel, bytes).await;
         }
-        let mut drain = Drain::new(|| unread_by_filters(&self.processes(), self.input_inode));
+        let mut drain = Drain::new(|| {
+            let has_time = self.due.is_none_or(|due| Instant::now() < due);
+            has_time.then(|| unread_by_filters(&self.processes(), self.input_inode))?
+        });
         loop {
             match drain.next(|| pipe.read()).await {
                 Late::Output(bytes) => self.output_log.write(channel, bytes).await,

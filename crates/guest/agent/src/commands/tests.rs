@@ -27,7 +27,7 @@ fn add_with_input(commands: &Commands, pid: u32, input: Option<Pipe>) -> Arc<Com
         exited: CancellationToken::new(),
         cgroup: None,
         input_inode: None,
-        timeout: None,
+        due: None,
         killed: CancellationToken::new(),
     });
     commands.known.lock().push_back(command.clone());

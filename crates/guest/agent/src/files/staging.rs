@@ -4,13 +4,12 @@
 //! breaks off, the disk fills or the machine crashes. That file then takes the old one's place.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Seek};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use roost_init::redo::{self, Record};
 use rustix::fs::{
     AtFlags, CWD, FallocateFlags, Mode, OFlags, PROC_SUPER_MAGIC, XattrFlags, fallocate, fgetxattr,
     flistxattr, fremovexattr, fsetxattr, linkat, statfs,
@@ -37,8 +36,6 @@ pub struct Staged {
     old: Option<File>,
     /// Whether `file` can take the target's place.
     is_beside: bool,
-    /// Whether this is in a guest, whose init finishes a copy in place that a crash has cut short.
-    pub(super) has_init: bool,
 }
 
 impl Staged {
@@ -72,7 +69,7 @@ impl Staged {
         };
         // A program could not be started while it was open for writing.
         let old = old.map(|old| reopen(&old, OFlags::PATH)).transpose()?;
-        Ok(Self { file, target, old, is_beside, has_init: false })
+        Ok(Self { file, target, old, is_beside })
     }
 
     /// Whether there was no file to replace.
@@ -151,32 +148,33 @@ impl Staged {
         sync(&File::open(directory_of(&self.target))?)
     }
 
-    /// For a file that must keep its inode.
+    /// For a file that must keep its inode. Only a crash during this copy can tear it.
     fn copy_in_place(mut self, describe: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
-        let old = match &self.old {
+        let mut old = match &self.old {
             Some(old) => reopen(old, OFlags::WRONLY)?,
             None => File::create_new(&self.target)?,
         };
         let length = self.file.metadata()?.len();
         let overwrites = Overwrites::of(&old)?;
-        let _turn = overwrites.begin();
+        let turn = overwrites.begin();
         // If there is no room, that must show before the first byte is overwritten.
-        let record = match fallocate(&old, FallocateFlags::KEEP_SIZE, 0, length) {
-            Err(full @ (Errno::NOSPC | Errno::DQUOT)) => Err(full.into()),
-            _ => describe(&old).and_then(|()| match self.has_init {
-                true => Record::leave(&mut self.file, &old),
-                false => Ok(None),
-            }),
-        };
-        // This gives back the room that was found.
-        let give_back = |_: &_| drop(old.metadata().and_then(|it| old.set_len(it.len())));
-        let record = record.inspect_err(give_back)?;
-        let copied = redo::overwrite(&old, &self.file).and_then(|()| match old.sync_all() {
+        if let Err(full @ (Errno::NOSPC | Errno::DQUOT)) =
+            fallocate(&old, FallocateFlags::KEEP_SIZE, 0, length)
+        {
+            // This gives back the room that was found.
+            old.set_len(old.metadata()?.len())?;
+            return Err(full.into());
+        }
+        describe(&old)?;
+        self.file.rewind()?;
+        io::copy(&mut self.file, &mut old)?;
+        old.set_len(length)?;
+        drop(turn);
+        match old.sync_all() {
             // Such filesystems as /proc have nothing to sync, and the write has taken effect.
             Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => Ok(()),
             synced => synced,
-        });
-        copied.and(record.map_or(Ok(()), Record::remove))
+        }
     }
 }
 

@@ -22,7 +22,7 @@ use super::overwrites::Overwrites;
 use super::staging::{Staged, follow_links};
 use super::{at, form, in_thread_pool, make_directories, place_for_file};
 use crate::messages::cannot_keep;
-use crate::protocol::filesystem::Written;
+use crate::protocol::filesystem::{Written, lets_anybody_plant};
 use crate::protocol::{Code, RpcError};
 use crate::spool::{Room, Spool};
 use crate::tuning::{
@@ -311,9 +311,31 @@ pub(super) fn stage(user: &User, path: &Path) -> Result<Staged, RpcError> {
     if let Some((directory, name)) = target.parent().zip(target.file_name()) {
         target = reach(directory).join(name);
     }
-    let mut staged = Staged::new(&target, old).map_err(at(path))?;
-    staged.has_init = crate::is_in_guest();
-    Ok(staged)
+    stage_over(user, &target, old).map_err(at(path))
+}
+
+/// Another account may have made the name in order to get what is written there. Such a file passes on
+/// neither its inode, nor its owner, nor its access list, nor any right of others to write.
+fn stage_over(user: &User, target: &Path, old: Option<File>) -> io::Result<Staged> {
+    match old.as_ref().map(File::metadata).transpose()? {
+        Some(it) if ![0, user.uid].contains(&it.uid()) && may_be_planted(target, it.uid())? => {
+            let staged = Staged::new(target, None)?;
+            staged.file.set_permissions(Permissions::from_mode(it.mode() & 0o755))?;
+            Ok(staged)
+        }
+        _ => Staged::new(target, old),
+    }
+}
+
+fn may_be_planted(file: &Path, owner: u32) -> io::Result<bool> {
+    let parent = file.parent().unwrap_or(file).canonicalize()?;
+    for directory in parent.ancestors() {
+        let metadata = directory.metadata()?;
+        if metadata.uid() != owner {
+            return Ok(lets_anybody_plant(directory, metadata.mode(), &parent));
+        }
+    }
+    Ok(false)
 }
 
 impl Draft {

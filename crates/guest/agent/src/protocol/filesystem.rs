@@ -258,3 +258,10 @@ pub enum Watched {
     /// Nothing, for a while.
     Keepalive(Empty),
 }
+
+/// Whether any account could have made a file in `parent`. `directory`, which has `mode`, is the nearest one
+/// above the file that has another owner. A directory of an account's own on the volume is a service's data.
+pub fn lets_anybody_plant(directory: &Path, mode: u32, parent: &Path) -> bool {
+    mode & 0o002 != 0
+        && (directory == parent || directory != Path::new(roost_init::VOLUME_MOUNT_POINT))
+}

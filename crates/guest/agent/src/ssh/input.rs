@@ -11,7 +11,7 @@ use crate::tuning::SSH_HANG_UP_DELAY;
 /// Passes on the client's data until the client ends it, or no process can read it any more.
 ///
 /// A pipe cannot carry an error. So after a break the session of `leader` is hung up, as on a terminal, and
-/// the pipe stays open for any reader that survives that. So do the pipes whose writers are hung up.
+/// the pipe stays open for any reader that survives that. So do later pipes of its pipeline whose writers are hung up.
 pub async fn feed(mut from_client: ChannelReadHalf, input: Option<Pipe>, leader: Option<Pid>) {
     let Some(input) = input else { return };
     let mut cut_pipes = Vec::new();

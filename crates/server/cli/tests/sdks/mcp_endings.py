@@ -64,6 +64,14 @@ async def a_timeout_kills_all_before_it_is_answered():
     assert await sh("pgrep -cfx 'sleep 7002'; true") == "0"
 
 
+async def a_timeout_spares_what_a_command_that_has_exited_has_left():
+    # The server looks like a filter, so its output is still waited for at the timeout.
+    async with over_http(TOKEN) as client:
+        ran = await use(client, "run", machine="vole", command=": > >(exec sleep 7004)", timeout_s=8)
+    assert (ran["timed_out"], ran["exit_code"]) == (False, 0), ran
+    await sh("sleep 1; pkill -fx 'sleep 7004'")
+
+
 async def a_command_does_not_outlive_roost_mcp():
     for end, timeout_s in (None, 900), (signal.SIGTERM, 900), (signal.SIGKILL, 8):
         env = {"ROOST_URL": URL, "ROOST_TOKEN": TOKEN}
@@ -90,11 +98,26 @@ async def a_written_file_keeps_its_owner():
     assert await sh("stat -c '%U %g %a %s' /etc/app; stat -c %U new") == "www-data 4321 640 4\nuser"
 
 
+async def a_name_that_anybody_could_make_gives_no_file_away():
+    await sh("sudo -u nobody sh -c 'umask 0; mkdir /tmp/made; touch /tmp/key /tmp/made/key'")
+    async with over_http(TOKEN) as client:
+        for path in "/tmp/key", "/tmp/made/key":
+            await use(client, "write_file", machine="vole", path=path, content="secret")
+    assert await sh("stat -c %U /tmp/key /tmp/made/key") == "user\nuser"
+
+
+async def a_clock_that_is_set_forward_brings_no_timeout_nearer():
+    await sh("sleep 3; sudo date -s '+5 minutes'; sleep 3")
+
+
 async def main():
     await a_timeout_kills_all_before_it_is_answered()
     await a_cancel_kills_all_of_its_own_command_and_no_other()
     await a_command_does_not_outlive_roost_mcp()
     await a_written_file_keeps_its_owner()
+    await a_name_that_anybody_could_make_gives_no_file_away()
+    await a_timeout_spares_what_a_command_that_has_exited_has_left()
+    await a_clock_that_is_set_forward_brings_no_timeout_nearer()
 
 
 if __name__ == "__main__":

@@ -84,28 +84,22 @@ async fn a_copy_changes_no_files_owner_and_takes_no_mode_from_a_redirection() {
 }
 
 #[tokio::test]
-async fn an_upload_in_place_is_finished_after_a_crash_or_its_agents_death() {
+async fn a_copy_gives_nothing_to_an_account_that_has_made_its_name() {
     let lab = Lab::with_linux(1).await;
-    lab.client(0).create_volume("data", 256).await.unwrap();
+    lab.client(0).create_volume("data", 64).await.unwrap();
     lab.create_linux("vole", "--volume data").await;
-    fs::write(lab.dir().join("new"), vec![b'n'; 32 << 20]).unwrap();
-    for (directory, is_crash) in [("/volume", true), ("/root", true), ("/volume", false)] {
-        let mut tear = lab.cli("exec vole -u root --detach -- python3 -c");
-        succeeds(tear.args([include_str!("tear_upload.py"), directory, &is_crash.to_string()]))
-            .await;
-        let said = async |text| succeeds(&mut lab.cli("logs vole")).await.contains(text);
-        lab.sh("vole", "until sudo rm /run/ready; do sleep 0.2; done 2>/dev/null").await;
-        let mut copy =
-            lab.cli(&format!("cp --retry-s 0 new vole:{directory}/file")).spawn().unwrap();
-        let torn = format!("torn {directory} {is_crash}");
-        until_within(4 * TEST_TIMEOUT, "the file is torn", async || said(&torn).await).await;
-        copy.kill().await.unwrap();
-        if is_crash {
-            succeeds(&mut lab.cli("reboot vole --force")).await;
-        }
-        let look =
-            "wc -c <other; tr -d n <other | wc -c; stat -c %h other; ls -a / . | grep upload";
-        let script = format!("sudo sh -c 'cd {directory}; {look}; rm file other; sync'");
-        assert_eq!(lab.sh("vole", &script).await.trim(), "33554432\n0\n2", "{torn}");
+    let names = "/tmp/key /tmp/linked /tmp/tree/key /volume/key /volume/service/key";
+    let make = format!("mkdir /tmp/tree /volume/service; touch {names}; ln /tmp/linked /tmp/kept");
+    lab.sh("vole", &format!("sudo -u nobody sh -c '{make}'")).await;
+    fs::create_dir(lab.dir().join("tree")).unwrap();
+    fs::write(lab.dir().join("tree/key"), "secret").unwrap();
+    fs::set_permissions(lab.dir().join("tree/key"), Permissions::from_mode(0o600)).unwrap();
+    succeeds(&mut lab.cli("cp tree vole:/tmp")).await;
+    for name in names.split(' ').filter(|it| !it.contains("tree")) {
+        succeeds(&mut lab.cli(&format!("cp tree/key vole:{name}"))).await;
     }
+    assert_eq!(
+        lab.sh("vole", &format!("stat -c '%U %a %s' {names}; wc -c </tmp/kept")).await.trim(),
+        "user 600 6\n".repeat(4) + "nobody 600 6\n0"
+    );
 }

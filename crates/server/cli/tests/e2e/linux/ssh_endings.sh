@@ -76,7 +76,7 @@ await '[ -s outcome ]'
 same "$(inside 'cat outcome')" error
 
 # The connection breaks under uploads. None of them sees an end, and a job under nohup goes on.
-mkfifo input{1..7}
+mkfifo input{0..10}
 upload() { { echo half >&0; ssh -S shared "${@:2}"; } <>"input$1" >/dev/null 2>&1 & }
 serve 9001 'client.recv(9)'
 upload 1 -W 127.0.0.1:9001 vole.roost
@@ -86,7 +86,12 @@ upload 4 vole.roost 'nohup sh -c "tee new4 >/dev/null && touch installed"'
 upload 5 vole.roost 'cat | sudo su user -c "cat >new5 && touch installed"'
 upload 6 vole.roost 'cat | nohup sh -c "tee new6 >/dev/null && touch installed"'
 upload 7 vole.roost 'nohup sh -c "(touch new7; until [ -e go ]; do sleep 0.2; done) | wc >/dev/null; touch whole"; true'
-await '[ -s new5 -a -s new6 -a -e new7 ]'
+inside 'echo "touch \$1; until [ -e go ]; do sleep 0.2; done; echo all" >dump'
+upload 8 vole.roost 'nohup sh -c "sudo sh dump new8 | sort >whole8"; true'
+upload 9 vole.roost 'nohup sh -c "timeout 999 sh dump new9 | sort >whole9"; true'
+upload 0 vole.roost 'nohup sudo sh dump new0 | nohup sort >whole0'
+upload 10 vole.roost 'exec &>/dev/null; trap "touch trapped; exit" HUP; x=$(touch new10; sleep 999)'
+await '[ -e new10 -a -e new0 -a -s new5 -a -s new6 -a -e new7 -a -e new8 -a -e new9 ]'
 # Unix sockets are forwarded both ways, to a program that only reads.
 cat >sender.py <<'END'
 import socket
@@ -111,7 +116,7 @@ kill -9 "$(ssh -S shared -O check vole.roost 2>&1 | tr -dc 0-9)"
 await '[ -s outcome ] && ! pgrep -x cat'
 same "$(inside 'cat outcome; pgrep -cfx "sleep 777"; pkill -x tee; test ! -e installed || echo installed')" $'error\n1'
 inside 'touch go'
-await '[ -e whole -a -s outcome-unix ]'
+await '[ -e whole -a -e trapped -a -s whole0 -a -s whole8 -a -s whole9 -a -s outcome-unix ]'
 same "$(inside 'cat outcome-unix')" 'error error'
 
 # Only the spare server is left, and it has none of the machine's variables.
