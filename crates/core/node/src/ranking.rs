@@ -56,6 +56,13 @@ impl Ranking<'_> {
         takers
     }
 
+    /// The first other host that could resume the machine's memory, and has room for all of it.
+    pub fn other_with_room_for(self, name: &Name) -> Option<Member> {
+        let (settings, platform) = self.describe(name);
+        let first = self.takers(name).find(|it| it.incarnation.id != self.me);
+        first.filter(|it| Fit::of(settings.memory_mib, platform, &it.summary) == Fit::BEST)
+    }
+
     /// The takers that could resume the machine's memory, if this host could not.
     pub fn takers_for_its_memory(self, name: &Name) -> Vec<Member> {
         let (settings, platform) = self.describe(name);

@@ -270,3 +270,42 @@ fn a_host_with_no_memory_for_a_copy_of_a_guest_saves_it_in_steps() {
         });
     }
 }
+
+/// Machines that run on one host, which `others` then join. Each takes a GiB of that host's memory until it has
+/// left, and the host has only `mib` more. Returns how many have left after a minute.
+async fn moved_by_a_shortage(world: &World, mib: u64, others: &[u64]) -> usize {
+    let (names, host) = (populate(world, "m", 3, 0).await, world.hosts().remove(0));
+    for &available_mib in others {
+        leave_available(world, &world.add_host(), available_mib);
+    }
+    world.gather().await;
+    world.pass_ms(5000).await;
+    let moved = || names.len() - owned_by(world, &names, &host).len();
+    for _ in 0..600 {
+        leave_available(world, &host, mib + 1024 * moved() as u64);
+        world.pass_ms(100).await;
+    }
+    assert_eq!(counted(world, ["boots", "resumes"]), [3, moved() as u64]);
+    moved()
+}
+
+/// L1056.
+#[test]
+fn a_host_whose_guests_have_grown_into_its_reserve_moves_just_enough_of_them_away() {
+    for (mib, moves) in [(500, 1), (1500, 0)] {
+        scenario_times(3, hosts(1), async |world| {
+            assert_eq!(moved_by_a_shortage(world, mib, &[1500, 8000]).await, moves);
+        });
+    }
+}
+
+/// L1057.
+#[test]
+#[should_panic(expected = "every guest runs on")]
+fn known_bug_guests_are_left_to_the_kernel_if_no_host_has_memory_for_one() {
+    scenario_times(1, hosts(1), async |world| {
+        assert_eq!(moved_by_a_shortage(world, 0, &[1500]).await, 0);
+        let running = world.guests().iter().filter(|it| it.is_alive()).count();
+        assert!(running < 3, "every guest runs on, though the host has no memory left");
+    });
+}

@@ -127,6 +127,11 @@ impl GuestMemory {
         std::mem::replace(&mut state.spare_mib, spare_mib) != spare_mib
     }
 
+    /// Whether running guests have grown into the reserve, with no paused one left to evict.
+    pub fn is_short(&self) -> bool {
+        self.state.lock().host.is_some_and(|it| it.available_bytes < reserve(&it))
+    }
+
     /// The largest guest that would have room if none were paused, as a power of two.
     pub fn spare_mib(&self) -> u32 {
         self.state.lock().spare_mib

@@ -457,3 +457,32 @@ async fn a_connect_that_cannot_wake_a_paused_sandbox_gives_it_no_timeout_that_ki
     let shown: Value = retried(async || client.call_json(&show).await).await;
     assert!(shown["endAt"].as_str().unwrap() < "2100", "{shown}");
 }
+
+/// L1056. Each host is shown a file in place of `/proc/meminfo`.
+#[tokio::test]
+async fn a_host_that_runs_short_of_memory_moves_a_running_guest_to_one_that_has_room() {
+    let (lab, folder) = (Lab::start(0).await, tempfile::tempdir().unwrap());
+    let leave = |file: &str, mib: u64| {
+        let kib = mib << 10;
+        let text =
+            format!("MemTotal: 16777216 kB\nMemAvailable: {kib} kB\nMapped: 0 kB\nShmem: 0 kB\n");
+        std::fs::write(folder.path().join(file), text).unwrap();
+    };
+    let add = async |file: &str| {
+        leave(file, 8000);
+        let path = folder.path().join(file).display().to_string();
+        let script = "mount --bind \"$0\" /proc/meminfo && exec \"$@\"";
+        let prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, &path];
+        add_host(&lab, |host| host.prefix = prefix.map(String::from).into()).await
+    };
+    let client = lab.client(add("short").await);
+    lab.add_base_image().await;
+    start_counter(&lab, "vole", "--idle-timeout-ms 0").await;
+    let (before, _) = ask(&client, "vole", Method::POST).await;
+    let from = client.machine("vole").await.unwrap().host.unwrap();
+    add("roomy").await;
+    leave("short", 500);
+    until_moved(&client, "vole", &from).await;
+    let (after, _) = ask(&client, "vole", Method::POST).await;
+    assert_eq!((after.count, after.identity), (before.count + 1, before.identity));
+}
