@@ -156,7 +156,8 @@ QEMU's `vmgenid` tells the guest by an ACPI event, which a worker thread handles
 all processes would make every wake run them all. Instead init *parks* before a capture. It spins at the
 highest real-time priority on the guest's only processor, and watches one page. So every copy wakes in that
 loop. The host writes the time and the seed straight into the page, and init reseeds before it yields.
-No draw has been repeated since. A guest that does not park within 2 s is saved anyway, and gets the datagram.
+No draw has been repeated since. Only a move or an exit saves a guest that has not parked within 2 s, and that guest gets the datagram
+([W1055](../bugs/W1055-copies-of-an-unparked-guest-repeat-numbers.md)).
 
 An emulated guest reads the host's time-stamp counter, at a rate it was told at boot. On a host with
 another rate its clock would drift, so that counts as memory that cannot be resumed.

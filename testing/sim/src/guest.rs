@@ -185,6 +185,7 @@ impl Driver for SimDriver {
             files: Arc::default(),
             is_hung_up: Mutex::default(),
             has_job: Mutex::default(),
+            never_parks: Mutex::default(),
             connection: Default::default(),
             resume_delay: Mutex::default(),
         });
@@ -248,6 +249,7 @@ pub struct SimGuest {
     files: Arc<Mutex<Files>>,
     is_hung_up: Mutex<bool>,
     has_job: Mutex<bool>,
+    never_parks: Mutex<bool>,
     /// A connection of its own, which only scripted tests open.
     pub connection: connection::Connection,
     resume_delay: Mutex<Duration>,
@@ -610,6 +612,11 @@ impl SimGuest {
         *self.has_job.lock() = true;
     }
 
+    /// Has it go on syncing and serving, but never park.
+    pub fn never_park(&self) {
+        *self.never_parks.lock() = true;
+    }
+
     /// Whether its host has hung up on it, and so would open no connection to it.
     pub fn is_hung_up(&self) -> bool {
         *self.is_hung_up.lock()
@@ -746,6 +753,13 @@ impl Guest for SimGuest {
     }
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
+        if *self.never_parks.lock() {
+            return Err(GuestError::Unavailable("it has not parked".into()));
+        }
+        Ok(self.capture_anyway().await?.0)
+    }
+
+    async fn capture_anyway(&self) -> Result<(Bytes, bool), GuestError> {
         let GuestIo { world, env, launch, .. } = &*self.io;
         if let left @ 1.. = &mut *self.shortages.lock() {
             *left -= 1;
@@ -784,7 +798,7 @@ impl Guest for SimGuest {
         let devices = device_state(state.moment.memory);
         world.oracle().guest_captured(self.id, state.moment);
         *self.pause.lock() = Some(state);
-        Ok(devices)
+        Ok((devices, !*self.never_parks.lock()))
     }
 
     fn flushes_memory(&self) -> bool {

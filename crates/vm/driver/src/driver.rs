@@ -281,13 +281,19 @@ pub trait Guest: Any + Send + Sync {
 
     /// Pauses the guest with no disk call in flight, writes the pages that have changed since the
     /// start or the last capture into its memory, sets the working set, and returns the device
-    /// state. The guest stays paused.
+    /// state. The guest stays paused, at a point from which no two copies draw the same random numbers.
     ///
     /// This waits for as long as the guest is busy. The caller may drop it at any point, and then
     /// kills or resumes the guest, which has lost nothing. After a capture that failed or was
     /// dropped, the memory may hold pages of two moments, and must not be saved until another has
     /// succeeded.
     async fn capture(&self) -> Result<Bytes, GuestError>;
+
+    /// A [`Guest::capture`] of a guest that has to leave its host, which does not wait long for that point.
+    /// It also says whether the guest got there.
+    async fn capture_anyway(&self) -> Result<(Bytes, bool), GuestError> {
+        Ok((self.capture().await?, true))
+    }
 
     /// Whether a flush of its root disk should save its memory too. A guest that writes to its disk
     /// unasked could otherwise never be resumed after a crash.

@@ -95,6 +95,8 @@ pub const OPENING_CHARGE_BYTES: usize = 128 << 10;
 
 /// How long init is given for a call that the host can do without.
 pub const INIT_CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a capture waits for its guest to park, unless its caller gives up sooner.
+pub const PARK_FOR_CAPTURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How soon a call to init is sent again, since a datagram may be lost.
 pub const INIT_RESEND_INTERVAL: Duration = fraction(INIT_CALL_TIMEOUT, 1, 4);
 /// The first pause while the host waits for a parked guest to empty its mailbox. Later ones grow.

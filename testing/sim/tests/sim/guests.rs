@@ -286,6 +286,20 @@ fn a_host_that_is_leaving_waits_for_as_long_as_a_guest_is_busy() {
     });
 }
 
+/// H1059.
+#[test]
+#[should_panic(expected = "the drain has not ended")]
+fn known_bug_a_guest_whose_process_cannot_be_paused_holds_up_a_drain() {
+    scenario_times(1, hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let ((owner, _), _hung) = (owner_and_others(world, name), world.trouble(Trouble::Guest));
+        world.guests()[0].hang();
+        world.drain(&owner, true).await;
+        let has_moved = world.until(seconds(600), || !is_on(world, name, &owner));
+        assert!(has_moved.await, "the drain has not ended");
+    });
+}
+
 #[test]
 fn a_host_that_waits_for_a_hung_guest_has_saved_its_disk_and_leaves_once_it_is_rebooted_or_deleted()
 {

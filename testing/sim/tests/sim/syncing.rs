@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use roost_driver::HostMemory;
 use roost_node::MachineState;
-use roost_sim::{Ask, BucketFault, Host, Symptom, Trouble, Work, World, name};
+use roost_sim::{
+    Ask, BucketFault, FileWriter, Host, NarrowLink, Queue, Setup, Symptom, Trouble, Work, World,
+    name,
+};
 use roost_types::{Code, Epoch, Name, Settings};
 
 use crate::script::*;
@@ -290,4 +293,77 @@ fn no_request_is_answered_during_the_last_sync_before_a_restore_or_a_delete() {
             ended.expect("no guest can refuse that");
         });
     }
+}
+
+/// H1058. The link holds the guest back all the time, so it is never both free to write and quiet.
+#[test]
+fn a_guest_that_floods_its_disk_and_never_syncs_holds_up_neither_a_drain_nor_an_exit() {
+    for (is_drain, count_of_hosts) in [(true, 2), (false, 2), (false, 1)] {
+        let setup = Setup { flushes_memory: true, cache_pages: 1 << 18, ..hosts(count_of_hosts) };
+        scenario_times(1, setup, async |world| {
+            let (name, _hung) = (&name("m"), world.trouble(Trouble::Guest));
+            let settings = Settings {
+                memory_mib: 16,
+                disk_mib: 128,
+                idle_timeout_ms: 0,
+                ..Settings::default()
+            };
+            let create = Ask::Create { settings, is_named: true };
+            world.call(create.of(name)).await.expect("it is free");
+            count(world, name).await.expect("all is well");
+            let (owner, guest) = (owner_and_others(world, name).0, world.guests().remove(0));
+            let _narrow = world.narrow_link(&owner, NarrowLink::new(2 << 10, Queue::InTurns));
+            guest.cache(Work::Disk, 1, FOR_EVER);
+            let (interval, lag) = (Duration::from_millis(10), Duration::ZERO);
+            guest.write_files(FileWriter { count: usize::MAX, interval, room: 8, lag });
+            let leave = async {
+                match is_drain {
+                    true => world.drain(&owner, true).await,
+                    false => assert!(world.terminate(&owner).await),
+                }
+                world.add_host();
+            };
+            futures::join!(leave, async {
+                let runs_on = world.until(seconds(120), || world.oracle().counted("resumes") == 1);
+                assert!(runs_on.await, "it has not moved");
+            });
+            assert_eq!(world.oracle().counted("boots"), 1);
+        });
+    }
+}
+
+/// W1055.
+#[test]
+fn a_guest_that_an_exiting_host_took_unparked_is_resumed_before_it_is_copied() {
+    for ask in [Ask::Checkpoint, Ask::Fork { child: name("child"), checkpoint: None }] {
+        scenario_times(2, hosts(1), async |world| {
+            let name = &populate(world, "m", 1, 30_000).await[0];
+            world.guests()[0].never_park();
+            assert!(world.terminate(&world.hosts()[0]).await);
+            let (taker, _unparked) = (world.add_host(), world.trouble(Trouble::Guest));
+            let memory = HostMemory { total_bytes: 16 << 30, available_bytes: 0 };
+            world.memory.lock().insert(taker.address(), memory);
+            world.pass_ms(10_000).await;
+            assert_eq!(code(&world.call(ask.clone().of(name)).await), Some(Code::Overloaded));
+            world.memory.lock().remove(&taker.address());
+            world.pass_ms(2000).await;
+            world.call(ask.clone().of(name)).await.expect("its guest parks now");
+        });
+    }
+}
+
+/// W1064.
+#[test]
+#[should_panic(expected = "was resumed twice")]
+fn known_bug_a_crash_resumes_again_the_memory_that_a_move_took_unparked() {
+    scenario_times(1, hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.guests()[0].never_park();
+        world.drain(&owner_and_others(world, name).0, true).await;
+        assert!(world.until(seconds(20), || world.oracle().counted("resumes") == 1).await);
+        world.pass_ms(1000).await;
+        world.kill(&owner_and_others(world, name).0);
+        world.pass_ms(60_000).await;
+        assert!(world.oracle().counted("resumes") == 1, "an unparked capture was resumed twice");
+    });
 }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use roost_chunks::Space;
 use roost_chunks::prefetch::WorkingSet;
 use roost_driver::{Guest, GuestError, Launch, Stream, Variables};
-use roost_init::protocol::{Call, FREEZES, PARKS, mailbox};
+use roost_init::protocol::{Call, FREEZES, PARKS};
 use roost_types::Platform;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{timeout, timeout_at};
@@ -38,7 +38,9 @@ use crate::boot::Boot;
 use crate::memory::{Ledger, Saving};
 use crate::net::Policy;
 use crate::process::Qemu;
-use crate::tuning::{CLOCK_SLACK, IDLE_CONNECTION_LIMIT, INIT_CALL_TIMEOUT, RESUME_TIMEOUT};
+use crate::tuning::{
+    CLOCK_SLACK, IDLE_CONNECTION_LIMIT, INIT_CALL_TIMEOUT, PARK_FOR_CAPTURE_TIMEOUT, RESUME_TIMEOUT,
+};
 
 pub struct Vm {
     qemu: Arc<Qemu>,
@@ -288,15 +290,6 @@ impl Vm {
         *self.catching_up.lock() = Some(AbortOnDropHandle::new(task));
     }
 
-    /// Asks init to park. Returns its mailbox's physical page, and the nonce that should be there.
-    async fn park(&self) -> Option<(u64, u64)> {
-        let nonce = rand::random_range(mailbox::POSTED + 1..u64::MAX);
-        let call = self.saved.parks.then(|| self.qemu.network.call(|| Call::Park { nonce }))?;
-        let page =
-            self.qemu.lifecycle.stop.run_until_cancelled(timeout(INIT_CALL_TIMEOUT, call)).await;
-        Some((page?.ok()?, nonce))
-    }
-
     /// Waits for init's reply for as long as the guest lives.
     async fn call_init(&self, call: impl Fn() -> Call) -> Result<u64, GuestError> {
         let reply = self.qemu.lifecycle.stop.run_until_cancelled(self.qemu.network.call(call));
@@ -396,8 +389,15 @@ impl Guest for Vm {
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
         let ledger = self.ledger.clone().lock_owned().await;
-        let mailbox = self.pause().await.map_err(|error| self.lost(error))?;
+        let parking = timeout(PARK_FOR_CAPTURE_TIMEOUT, self.pause_once_parked());
+        let mailbox = parking.await.map_err(GuestError::unavailable)??;
         self.save(ledger, mailbox).await
+    }
+
+    async fn capture_anyway(&self) -> Result<(Bytes, bool), GuestError> {
+        let ledger = self.ledger.clone().lock_owned().await;
+        let mailbox = self.pause().await.map_err(|error| self.lost(error))?;
+        Ok((self.save(ledger, mailbox).await?, mailbox.is_some() || !self.saved.parks))
     }
 
     fn flushes_memory(&self) -> bool {

@@ -5,13 +5,17 @@
 use std::io;
 use std::sync::Arc;
 
-use roost_init::protocol::{Refresh, mailbox};
+use roost_driver::GuestError;
+use roost_init::protocol::{Call, Refresh, mailbox};
 use roost_types::PAGES_PER_MIB;
+use roost_types::tuning::SHORT_PAUSE;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
+use super::Vm;
 use crate::memory::Mapping;
-use crate::tuning::MAILBOX_POLL_INTERVAL;
+use crate::tuning::{INIT_CALL_TIMEOUT, MAILBOX_POLL_INTERVAL};
 
 /// A `microvm` has no memory in its fourth GiB: the rest follows after it.
 const HOLE: std::ops::Range<u64> = 3072 * PAGES_PER_MIB..4096 * PAGES_PER_MIB;
@@ -52,4 +56,39 @@ impl Mailbox {
         });
         outcome.await.map_err(io::Error::other)?
     }
+}
+
+impl Vm {
+    /// Asks init to park. Returns its mailbox's physical page, and the nonce that should be there.
+    pub(super) async fn park(&self) -> Option<(u64, u64)> {
+        let nonce = new_nonce();
+        let call = self.saved.parks.then(|| self.qemu.network.call(|| Call::Park { nonce }))?;
+        let page =
+            self.qemu.lifecycle.stop.run_until_cancelled(timeout(INIT_CALL_TIMEOUT, call)).await;
+        Some((page?.ok()?, nonce))
+    }
+
+    /// Stops the guest once it is parked, or at once if its init is too old to park.
+    pub(super) async fn pause_once_parked(&self) -> Result<Option<Mailbox>, GuestError> {
+        let lost = |error| self.lost(error);
+        if !self.saved.parks {
+            return self.stop(None).await.map_err(lost);
+        }
+        loop {
+            let nonce = new_nonce();
+            let page = self.call_init(|| Call::Park { nonce }).await?;
+            // Init names no page if it could not take every processor.
+            if page != 0 {
+                if let Some(mailbox) = self.stop(Some((page, nonce))).await.map_err(lost)? {
+                    return Ok(Some(mailbox));
+                }
+                self.run(None).await.map_err(lost)?;
+            }
+            sleep(SHORT_PAUSE).await;
+        }
+    }
+}
+
+fn new_nonce() -> u64 {
+    rand::random_range(mailbox::POSTED + 1..u64::MAX)
 }

@@ -31,7 +31,8 @@ pub(super) struct Save {
     pub by: Instant,
     /// The disks have every write that was made before this, unless the guest `is_hung`.
     pub sync_began: Instant,
-    /// Whether the sync was given up, so that some files may be in the guest's memory alone.
+    /// Whether the guest is taken though it has not synced, or has not parked. Some files may then be in its
+    /// memory alone, and it must run again before it is copied.
     pub is_hung: bool,
 }
 
@@ -135,7 +136,7 @@ impl Owner<'_> {
             return Err(after_hang_up(why));
         }
         let (mut capture, pause) = self.capture(save, pause).await.map_err(after_hang_up)?;
-        // The second sync too may have found it hung.
+        // The second sync and the capture too may have found it hung.
         let reason = if save.is_hung {
             self.reason_to_run(Found::Hung)
         } else {
@@ -169,7 +170,7 @@ impl Owner<'_> {
             let closed =
                 self.step(Phase::Saving(save.purpose, SaveStep::ClosingGate), closing).await;
             let _ = closed.inspect_err(|_| save.gate.reopen())?;
-            self.capture_and_reopen(&save).await
+            self.capture_and_reopen(&mut save).await
         };
         let captured = match captured.await {
             Ok(captured) => captured,
@@ -193,7 +194,10 @@ impl Owner<'_> {
 
     /// Captures a guest that is to run on. Its gate has been closed, since a request that is part of the
     /// memory would be served again wherever that is resumed.
-    pub(super) async fn capture_and_reopen(&mut self, save: &Save) -> Result<Captured, Uncaptured> {
+    pub(super) async fn capture_and_reopen(
+        &mut self,
+        save: &mut Save,
+    ) -> Result<Captured, Uncaptured> {
         let captured = match self.begin_pause(save).await {
             Ok(pause) => self.capture(save, pause).await,
             Err(why) => Err(why),
@@ -250,12 +254,13 @@ impl Owner<'_> {
     /// Pauses the guest and takes its state. The guest stays paused only if this succeeds.
     pub(super) async fn capture(
         &mut self,
-        save: &Save,
+        save: &mut Save,
         pause: Pause,
     ) -> Result<Captured, Uncaptured> {
         let phase = Phase::Saving(save.purpose, SaveStep::Capturing);
         let devices = async {
-            let devices = self.step(phase, self.pause_and_copy(save)).await??;
+            let (devices, is_parked) = self.step(phase, self.pause_and_copy(save)).await??;
+            save.is_hung |= !is_parked;
             let too_large = || self.not_saved("its device state is too large").into();
             self.spaces.store_devices(devices).ok_or_else(too_large)
         };
@@ -272,15 +277,16 @@ impl Owner<'_> {
         Ok((Capture::new(&self.spaces, runs, resume, save.gate.guest.platform(), is_first), pause))
     }
 
-    /// Returns the guest's device state.
-    async fn pause_and_copy(&self, save: &Save) -> Result<Bytes, Uncaptured> {
+    /// Returns the guest's device state, and whether it has parked as well as it can.
+    async fn pause_and_copy(&self, save: &Save) -> Result<(Bytes, bool), Uncaptured> {
         let (guest, by) = (&save.gate.guest, save.by);
         let (env, copied) = (&self.env, self.spaces.memory.writes());
         let mut capturing = std::pin::pin!(async {
             loop {
                 let captured = match save.purpose {
-                    SaveFor::Flush => guest.capture_briefly().await,
-                    _ => guest.capture().await,
+                    SaveFor::Flush => guest.capture_briefly().await.map(|it| (it, true)),
+                    SaveFor::Move | SaveFor::Departure => guest.capture_anyway().await,
+                    _ => guest.capture().await.map(|it| (it, true)),
                 };
                 match captured {
                     Err(error) if error.is_retryable() && env.now() < by => {

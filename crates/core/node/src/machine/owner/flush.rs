@@ -198,7 +198,7 @@ impl Owner<'_> {
         let closed = self.env.now();
         save.gate.close_until_all_are(FLUSH_GRACE).await;
         save.by = save.by.min(self.env.now() + FLUSH_PAUSE_TIMEOUT);
-        let captured = self.capture_and_reopen(&save).await;
+        let captured = self.capture_and_reopen(&mut save).await;
         metrics::histogram!("roost_flush_pause_seconds").record(self.env.now() - closed);
         Ok(self.run_on(&save, captured?))
     }

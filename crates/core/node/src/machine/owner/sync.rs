@@ -5,8 +5,6 @@
 //! its deadline, and is otherwise refused. A sync that outlasts its call goes on in the guest, which
 //! leaves less for the next.
 
-use std::time::Duration;
-
 use roost_types::{Instant, Task};
 
 use super::Owner;
@@ -31,11 +29,14 @@ impl Owner<'_> {
     /// Waits until the guest has synced. It runs on meanwhile, and the gate is left as it is.
     pub(super) async fn sync(&self, save: &mut Save, step: SaveStep) -> Result<(), Uncaptured> {
         let (env, purpose, by, began) = (&self.env, save.purpose, save.by, self.env.now());
-        let gives_up = |quiet_for| match purpose {
+        // A guest that writes faster than the link is never quiet, since it is always held back.
+        let is_hung =
+            |it: &SyncProgress, after| it.quiet_for(env.now()) >= after || it.has_overrun();
+        let gives_up = |progress: &SyncProgress| match purpose {
             SaveFor::Suspend | SaveFor::Pause | SaveFor::Snapshot | SaveFor::Flush => false,
             SaveFor::Idleness => env.now() + SYNC_CHECK_INTERVAL > by,
-            SaveFor::Move => quiet_for >= MOVE_UNSYNCED_AFTER,
-            SaveFor::Departure => quiet_for >= DEPART_UNSYNCED_AFTER,
+            SaveFor::Move => is_hung(progress, MOVE_UNSYNCED_AFTER),
+            SaveFor::Departure => is_hung(progress, DEPART_UNSYNCED_AFTER),
         };
         let waiting = self.await_sync(save.gate.guest.flush_caches(), &mut save.by, gives_up);
         match self.step(Phase::Saving(purpose, step), waiting).await.map_err(abandoned)? {
@@ -94,13 +95,12 @@ impl Owner<'_> {
         }))
     }
 
-    /// Waits for a `sync` that is due `by` then, which each of its steps puts off. `gives_up` is told
-    /// for how long the guest has been free to write, and has made no step.
+    /// Waits for a `sync` that is due `by` then, which each of its steps puts off.
     pub(super) async fn await_sync<T>(
         &self,
         sync: impl Future<Output = T>,
         by: &mut Instant,
-        gives_up: impl Fn(Duration) -> bool,
+        gives_up: impl Fn(&SyncProgress) -> bool,
     ) -> Waited<T> {
         let (env, uploads) = (&self.env, &self.context.status.progress);
         let mut progress = SyncProgress::new(&self.spaces, uploads, env.now());
@@ -114,7 +114,7 @@ impl Owner<'_> {
                 uploads.note_moved(now);
                 *by = (*by).max(now + SYNC_STALLED_AFTER);
             }
-            if gives_up(progress.quiet_for(now)) {
+            if gives_up(&progress) {
                 return Waited::GivenUp;
             }
             if now + SYNC_CHECK_INTERVAL > *by {

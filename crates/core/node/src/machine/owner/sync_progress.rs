@@ -58,11 +58,16 @@ impl<'a> SyncProgress<'a> {
             }
             _ => pages >= self.pages_at_step + SYNC_STEP_PAGES,
         };
-        let has_stepped = has_moved && pages <= self.max_pages;
+        let has_stepped = has_moved && !self.has_overrun();
         if has_stepped {
             (self.stepped_at, self.pages_at_step) = (now, pages);
         }
         has_stepped
+    }
+
+    /// Whether the guest has written more than any sync needs.
+    pub fn has_overrun(&self) -> bool {
+        self.pages_at_look > self.max_pages
     }
 
     /// For how long the guest has been free to write, and has made no step.

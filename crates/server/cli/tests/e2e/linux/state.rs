@@ -90,7 +90,7 @@ async fn a_guest_that_is_slow_to_say_that_it_is_busy_is_not_taken_for_idle() {
 async fn a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "--idle-timeout-ms 1000").await;
-    let hold = include_str!("hold_init.py");
+    let hold = include_str!("hold_init_at_thaw.py");
     let start =
         "sudo python3 -c \"$0\" >/dev/null 2>&1 & until [ -e /tmp/held ]; do sleep 0.1; done";
     succeeds(lab.cli("exec vole -- sh -c").args([start, hold])).await;
@@ -110,7 +110,8 @@ async fn a_guests_clock_is_not_set_back_by_a_reading_that_has_waited() {
     let start =
         "sudo python3 -c \"$0\" >/dev/null 2>&1 & until [ -e /tmp/held ]; do sleep 0.1; done";
     succeeds(lab.cli("exec vole -- sh -c").args([start, hold])).await;
-    lab.client(0).checkpoint("vole").await.unwrap();
+    // A save that is given up is followed by a reading too.
+    assert_eq!(refusal(lab.client(0).with_timeout(TEST_TIMEOUT).checkpoint("vole").await), 503);
     let watch = include_str!("late_reading.py");
     let fell = succeeds(lab.cli("exec vole -- sudo python3 -c").arg(watch)).await;
     assert!(fell.trim().parse::<f64>().unwrap() < 4.0, "it went back by {fell} s");
@@ -213,16 +214,23 @@ async fn forks_go_their_own_ways_with_their_own_names_and_randomness() {
 
 #[tokio::test]
 async fn no_process_draws_random_bytes_between_a_resume_and_its_reseeding() {
-    copies_draw_apart(1).await;
+    copies_draw_apart(1, None).await;
 }
 
 #[tokio::test]
 async fn no_processor_draws_random_bytes_between_a_fork_and_its_reseeding() {
-    copies_draw_apart(3).await;
+    copies_draw_apart(3, None).await;
 }
 
-/// Restores and forks a machine that is drawing random bytes on each of its `cpus`.
-async fn copies_draw_apart(cpus: usize) {
+/// W1055.
+#[tokio::test]
+async fn copies_of_a_guest_that_was_slow_to_park_repeat_no_random_bytes() {
+    copies_draw_apart(2, Some(include_str!("delay_parking.py"))).await;
+}
+
+/// Restores and forks a machine that is drawing random bytes on each of its `cpus`. A `script` is run just
+/// before the checkpoint.
+async fn copies_draw_apart(cpus: usize, script: Option<&str>) {
     let lab = Lab::with_linux(1).await;
     let client = lab.client(0);
     lab.create_linux("vole", &format!("--cpus {cpus}")).await;
@@ -238,7 +246,13 @@ async fn copies_draw_apart(cpus: usize) {
         BTreeSet::from_iter(draws.iter().map(|draw| draw.split('@').next())).len() == cpus
     })
     .await;
-    let checkpoint = client.checkpoint("vole").await.unwrap();
+    let checkpoint = match script {
+        Some(script) => {
+            succeeds(lab.cli("exec vole --user root -- python3 -c").arg(script)).await;
+            retried(async || client.checkpoint("vole").await).await
+        }
+        None => client.checkpoint("vole").await.unwrap(),
+    };
 
     // Draws from before the checkpoint are the same in every copy, and so are their times.
     let mut draws = BTreeSet::new();
