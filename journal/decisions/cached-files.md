@@ -29,6 +29,7 @@ never refused. The cap makes unpacking 2,776 files about a fifth slower, and no 
 The 10 s matter even if nothing is held back. When the bucket refused a machine's writes, it answered until its oldest block was 55 s old, and the file could be 64 s old. A Linux machine now stops 48 s after such a write.
 
 That would have cut the longest ride-out, of 47 s, short. So in an outage of the whole bucket the 10 s are not counted. With the default of 5 s the lease lapses long before that matters.
+Since [L1061](../bugs/L1061-long-outage-lets-files-get-old.md), as much of them is counted as the ride-out leaves time for.
 
 ## What it does not cover
 

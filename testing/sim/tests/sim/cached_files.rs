@@ -89,3 +89,48 @@ fn the_time_that_a_free_guest_takes_to_write_a_file_back_counts_towards_its_minu
         assert!(answered.starts_with(&[true; 100]) && answered.ends_with(&[false]));
     });
 }
+
+/// A guest writes files all the time, and an outage begins at each moment between two flushes.
+fn write_into_an_outage(ride_out: Duration) {
+    for outage_after_s in (20..50).step_by(3) {
+        scenario_times(1, Setup { ride_out, hosts: 3, ..one_host() }, async |world| {
+            world.pass_ms(20_000).await;
+            let (name, guest) = running_machine(world).await;
+            guest.write_files(FileWriter {
+                count: 12,
+                interval: seconds(4),
+                lag: seconds(9),
+                ..FLOOD
+            });
+            world.executor.sleep(seconds(outage_after_s)).await;
+            let _outage = world.break_bucket(bucket(None, Symptom::Refused));
+            let promised = ride_out * 7 / 8 - seconds(2);
+            assert!(!ask_for(world, &name, &guest, promised).await.contains(&false));
+            ask_for(world, &name, &guest, seconds(10)).await;
+        });
+    }
+}
+
+/// L1061.
+#[test]
+fn no_file_gets_a_minute_old_in_a_long_outage_that_is_ridden_out() {
+    [35, 43].map(seconds).into_iter().for_each(write_into_an_outage);
+}
+
+/// L1062.
+#[test]
+#[should_panic(expected = "it answered, though a file of")]
+fn known_bug_a_file_gets_over_a_minute_old_in_the_longest_outage_that_is_ridden_out() {
+    write_into_an_outage(roost_types::tuning::MAX_RIDE_OUT);
+}
+
+/// L1062.
+#[test]
+#[should_panic(expected = "it answered, though a file of")]
+fn known_bug_a_guest_that_is_slow_to_write_its_cache_back_answers_with_older_files_unsaved() {
+    scenario_times(1, one_host(), async |world| {
+        let (name, guest) = running_machine(world).await;
+        guest.write_files(FileWriter { count: 1, lag: seconds(90), ..FLOOD });
+        ask_for(world, &name, &guest, seconds(80)).await;
+    });
+}

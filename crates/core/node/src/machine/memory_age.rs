@@ -9,12 +9,14 @@ use parking_lot::Mutex;
 use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
-use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, flush_memory_after};
+use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, flush_memory_after, lag_in_outage};
 
 /// A guest's time is made of runs. Each begins with a wake or a resume, and ends with a capture.
 pub struct MemoryAge {
     /// How old saved memory may get before it is saved again.
     pub flush_after: Duration,
+    /// How long a file is taken to have been in the guest's cache, while an outage is ridden out.
+    pub lag_in_outage: Duration,
     runs: Mutex<Runs>,
     /// Only the log writer waits for this.
     has_begun: Notify,
@@ -48,8 +50,12 @@ impl Runs {
 
 impl MemoryAge {
     pub fn new(ride_out: Duration) -> Arc<Self> {
-        let flush_after = flush_memory_after(ride_out);
-        Arc::new(Self { flush_after, runs: Mutex::default(), has_begun: Notify::new() })
+        Arc::new(Self {
+            flush_after: flush_memory_after(ride_out),
+            lag_in_outage: lag_in_outage(ride_out),
+            runs: Mutex::default(),
+            has_begun: Notify::new(),
+        })
     }
 
     /// Notes that the guest runs, if it did not already.

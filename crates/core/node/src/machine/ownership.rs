@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -70,12 +69,12 @@ impl Ownership {
     }
 
     /// Whether a crash could lose a file that is older than was promised. In an outage that is being
-    /// ridden out, the guest's own lag does not count, since the longest leaves no time for it.
+    /// ridden out, the guest's own lag counts as far as the ride-out leaves time for it.
     fn are_files_overdue(&self, lease: &Lease, disk: &RootDisk) -> bool {
         let now = self.env.now();
         disk.files_unsaved_since(now).is_some_and(|due| {
             let is_outage = lease.renewed_at() + WRITE_BACK_LAG < due + EXPIRE_MEMORY_AFTER;
-            let lag = if is_outage { Duration::ZERO } else { WRITE_BACK_LAG };
+            let lag = if is_outage { self.memory_age.lag_in_outage } else { WRITE_BACK_LAG };
             now + lag >= due + MAX_MEMORY_AGE
         })
     }

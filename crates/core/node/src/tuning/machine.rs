@@ -6,7 +6,7 @@ use std::time::Duration;
 use roost_fence::tuning::renewal_interval;
 use roost_types::PAGES_PER_MIB;
 use roost_types::tuning::{
-    PROMISED_DISK_AGE, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter,
+    MAX_RIDE_OUT, PROMISED_DISK_AGE, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter,
 };
 
 use super::routing::NETWORK_DELAY;
@@ -182,12 +182,21 @@ pub const FLUSH_MEMORY_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
 /// How old it may get before its machine stops answering, even in an outage that is ridden out.
 pub const MAX_MEMORY_AGE: Duration = fraction(PROMISED_DISK_AGE, 29, 30);
 
-/// [`FLUSH_MEMORY_AFTER`], or sooner if the memory would otherwise get too old in an outage that a
+/// How old a guest's work may be when its flush falls due, if it is not to get too old in an outage that a
 /// host with this `ride_out` has to answer through. A flush needs a tick, and a second to land.
-pub fn flush_memory_after(ride_out: Duration) -> Duration {
+fn age_before_outage(ride_out: Duration) -> Duration {
     let outage = ride_out.saturating_sub(renewal_interval(ride_out));
-    let needed = outage + MAX_TICK_INTERVAL + Duration::from_secs(1);
-    MAX_MEMORY_AGE.saturating_sub(needed).min(FLUSH_MEMORY_AFTER)
+    MAX_MEMORY_AGE.saturating_sub(outage + MAX_TICK_INTERVAL + Duration::from_secs(1))
+}
+
+/// How much of [`WRITE_BACK_LAG`] fits in that age. No host flushes more often than the longest ride-out needs.
+pub fn lag_in_outage(ride_out: Duration) -> Duration {
+    age_before_outage(ride_out).saturating_sub(age_before_outage(MAX_RIDE_OUT)).min(WRITE_BACK_LAG)
+}
+
+/// [`FLUSH_MEMORY_AFTER`], or sooner if memory or files would otherwise get too old in such an outage.
+pub fn flush_memory_after(ride_out: Duration) -> Duration {
+    (age_before_outage(ride_out) - lag_in_outage(ride_out)).min(FLUSH_MEMORY_AFTER)
 }
 
 /// Once memory that a crash would resume is this old, it is captured without staging or rate limit.
