@@ -68,7 +68,7 @@ link take more reads at a cold wake. A transfer that is lost without a word is n
 others of its size have just timed out. After a second without uploads, a commit of over 4 MiB
 takes one write more, and a burst begins again at 4 MiB.
 
-A host that reaches neither the bucket nor any peer looks just like a dead one, and is replaced. No system can do better, so that is an assumption.
+A host that reaches neither the bucket nor any peer looks just like a dead one, and is replaced. No system can do better, and that is [L1060](L1060-narrow-link-and-no-peer-cost-the-lease.md).
 `a_host_whose_link_narrows_while_it_is_cut_off_from_every_peer_gives_no_wrong_answer` has what does hold there.
 
 ## Attempts to break it

@@ -1,6 +1,7 @@
 //! Large guests on hosts whose links to the bucket are narrow: a root disk's writes are flushed in
 //! a minute, a busy host keeps its lease, and a move refuses no request.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -224,8 +225,9 @@ fn a_sigterm_refuses_no_request_while_much_memory_is_uploaded() {
 
 /// In the middle of a large suspend, a host's link drops to `kib_per_s`, with calls in order of
 /// arrival. A neighbour on that host is asked through `other_hosts` for 45 s, and must never boot
-/// unless its host `is_cut_off` from them.
-fn narrow_in_a_burst(setup: Setup, kib_per_s: u64, other_hosts: usize, is_cut_off: bool) {
+/// unless its host `is_cut_off` from them. Returns whether it has booted.
+fn narrow_in_a_burst(setup: Setup, kib_per_s: u64, other_hosts: usize, is_cut_off: bool) -> bool {
+    let has_ever_booted = Cell::new(false);
     scenario_times(SCHEDULES, setup, async |world| {
         let (host, big) = (the_host(world), create_large(world, "big", 1024, 0).await);
         let neighbour = create_large(world, "neighbour", 1024, 0).await;
@@ -249,10 +251,12 @@ fn narrow_in_a_burst(setup: Setup, kib_per_s: u64, other_hosts: usize, is_cut_of
             assert!(outcomes.iter().all(is_served_or_retryable), "{outcomes:?}");
             let has_booted = world.oracle().counted("boots") > boots;
             assert!(is_cut_off || !has_booted, "the neighbour lost its memory");
+            has_ever_booted.update(|it| it || has_booted);
             world.pass_ms(300).await;
         }
         count_at(world, &others[0], &neighbour).await.expect("some host serves it");
     });
+    has_ever_booted.get()
 }
 
 #[test]
@@ -270,6 +274,14 @@ fn a_host_keeps_its_lease_when_its_link_all_but_stops_in_a_burst() {
 #[test]
 fn a_host_whose_link_narrows_while_it_is_cut_off_from_every_peer_gives_no_wrong_answer() {
     narrow_in_a_burst(one_host(50), 1536, 4, true);
+}
+
+/// L1060.
+#[test]
+#[should_panic(expected = "a host that had not crashed was replaced")]
+fn known_bug_a_link_that_narrows_while_no_peer_can_be_reached_costs_guests_their_memory() {
+    let has_booted = narrow_in_a_burst(one_host(50), 1536, 4, true);
+    assert!(!has_booted, "a host that had not crashed was replaced");
 }
 
 /// As beside a build of that format, which relays nothing.

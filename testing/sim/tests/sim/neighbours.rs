@@ -80,32 +80,42 @@ fn a_flush_and_a_checkpoint_save_memory_beside_a_neighbours_large_sleep() {
     }
 }
 
+/// A machine that keeps changing `changed_mib` must always have saved memory, while `neighbours` sleep with
+/// `mib` each over the narrowest link.
+fn run_beside_sleeps(changed_mib: u32, neighbours: u64, mib: u32) {
+    scenario_times(1, one_host(), async |world| {
+        let quiet = &start(world, "quiet", 64, 0).await;
+        world.call(Ask::Flush.of(quiet)).await.expect("all is well");
+        let _narrow =
+            world.narrow_link(&world.hosts()[0], NarrowLink::new(2 << 10, Queue::InTurns));
+        let fill = async |number: u64| {
+            let large = &start(world, &format!("large-{number}"), 128, 1000).await;
+            world.call(Ask::Request(Work::FillMemory(mib)).of(large)).await.expect("all is well");
+        };
+        join_all((0..neighbours).map(fill)).await;
+        for second in 0..130 {
+            if changed_mib > 0 && second % 10 == 0 {
+                let fill = Ask::Request(Work::FillMemory(changed_mib));
+                world.call(fill.of(quiet)).await.expect("all is well");
+            }
+            world.call(Ask::Request(Work::Disk).of(quiet)).await.expect("all is well");
+            world.pass_ms(1000).await;
+            assert!(has_saved_memory(world, quiet), "a crash at {:?} would boot it", world.now());
+        }
+    });
+}
+
 /// L624.
 #[test]
 fn a_running_machine_always_has_saved_memory_beside_neighbours_sleeps_that_take_minutes() {
     for (neighbours, mib) in [(1, 120), (4, 70), (8, 40)] {
-        scenario_times(1, one_host(), async |world| {
-            let quiet = &start(world, "quiet", 64, 0).await;
-            world.call(Ask::Flush.of(quiet)).await.expect("all is well");
-            let _narrow =
-                world.narrow_link(&world.hosts()[0], NarrowLink::new(2 << 10, Queue::InTurns));
-            let fill = async |number: u64| {
-                let large = &start(world, &format!("large-{number}"), 128, 1000).await;
-                world
-                    .call(Ask::Request(Work::FillMemory(mib)).of(large))
-                    .await
-                    .expect("all is well");
-            };
-            join_all((0..neighbours).map(fill)).await;
-            for _ in 0..130 {
-                world.call(Ask::Request(Work::Disk).of(quiet)).await.expect("all is well");
-                world.pass_ms(1000).await;
-                assert!(
-                    has_saved_memory(world, quiet),
-                    "a crash at {:?} would boot it",
-                    world.now()
-                );
-            }
-        });
+        run_beside_sleeps(0, neighbours, mib);
     }
+}
+
+/// L853.
+#[test]
+#[should_panic(expected = "would boot it")]
+fn known_bug_a_machine_that_changes_much_memory_has_none_saved_beside_large_sleeps() {
+    run_beside_sleeps(12, 4, 70);
 }
