@@ -17,7 +17,7 @@ They name no source, so hosts accepted them for ever.
 ## Fix
 
 They [end with the first of the project's tokens that could have made them](../decisions/tokens.md#what-an-earlier-release-has-derived).
-That page also says which case cannot be told apart.
+That page also says which cases cannot be told apart.
 
 ## Test
 
@@ -26,5 +26,5 @@ That page also says which case cannot be told apart.
 ## Cost
 
 One old token's end also ends what the project's other old tokens had derived, and what the operator had fetched for its sandboxes.
-A host reads a project's record at the first such request, and goes through its members and the listed tokens at each. A revocation reads
-the token's log and the project's record first.
+A host reads a project's list every 20 s while such requests come, and goes through its members and the listed tokens at each. A revocation reads
+the token's log and writes that list first.

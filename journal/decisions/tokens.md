@@ -55,16 +55,25 @@ Machine tokens, access tokens and upload URLs from 4f9b157d name no source, and 
 | End them all when the last host is upgraded. | Every running program would get 401 at once. |
 | Keep them while any old token of the project stands. | To revoke one leaked token would not end what it had fetched. |
 | Set a flag at each revocation. | Every host would have to hear of it, and no row can carry it in this format. |
-| **List the project's old tokens once, and end them all with the first of those.** | |
+| List the project's old tokens once, in its record, and end them all with the first of those. | This was built first. It [ended later tokens' credentials](../bugs/P1110-upgrade-ends-a-standing-keys-sandboxes.md) and [missed expiries](../bugs/S1111-old-tokens-outlive-a-key-that-expires.md). An old host [erased](../bugs/S1112-old-hosts-create-undoes-a-revocation.md) the list, or [suspended](../bugs/S1113-old-host-revives-revoked-access-tokens.md) it. |
+| End them at once, even beside an old host. | Until the upgrade was over, a program could get no token for an older sandbox that every host accepts. |
+| **End each with the first token to end that could have derived it.** | |
 
-The list is in the project's record. It is made when it is first needed after the upgrade, or before the project gets a new token. It never
-changes, so hosts keep it, and check its ids against the replica like any source. A revocation that finds no list writes an empty one.
-The operator's access tokens for a project's sandboxes now name an empty source, so that they are not taken for these.
+A token could have derived a credential if it stood beside an old host, and had not ended before the credential could exist. An access token is
+no older than its machine. An upload URL shows its date. A machine token is later than the last list that lacked it.
 
-A token that has ended before the list is made is missed, unless a new host revoked it. What it derived then lasts until one of the project's
-other old tokens ends, and ends at once if there is none. No rule can do better for access tokens: those that two tokens have fetched for one
-sandbox are the same bytes, so to refuse one is to cut off the other's program at the upgrade. If an old host joins again after the list is made,
-what it derives ends with the listed tokens too, and not with a later one.
+`sources/<project>` lists those tokens, and has the date up to which credentials are refused. No old host touches that object. The date only rises,
+and only while no old host runs. A new host notes a token's end there before it writes the tombstone, for an expiry too. A credential that is later
+than the list shows that an old host has been back, so the list is then made again. Hosts check their copies against the replica, and renew them
+every 20 s while they are in use. The operator's access tokens for a project's sandboxes name an empty source, so that they are not taken for these.
+
+These cases cannot be told apart:
+
+- The access tokens that two tokens have fetched for one sandbox are the same bytes. If one token is revoked during the upgrade, the other's program must
+  `connect` again after it. Once that access token has ended, new hosts hand out the new kind even beside an old host, and each refuses what the other hands out.
+- An old host dates no end. A token that it revokes or collects counts as ended when it was last listed, and is missed if it never was. What it derived
+  after that lasts until another old token ends, and ends at once if there is none.
+- Two hosts' dates can differ by about a second. A sandbox that is made so close to a token's end may be put on the wrong side of it.
 
 ## Measured
 

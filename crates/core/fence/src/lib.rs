@@ -11,6 +11,7 @@
 //! | `notices/<whose>` | changes when the hosts should look for what gossip will not bring | [`notice`] |
 //! | `forks/<parent>/<share>/<child>…` | a fork needs its parent's packs | [`fork`] |
 //! | `projects/<name>` | a project's quotas, and what counts against them | [`project`] |
+//! | `sources/<project>` | the tokens that may be behind credentials which name none | [`sources`] |
 //! | `secrets/keys`, `secrets/of/<project>/<name>` | the fleet's data keys, and a project's secret | [`data_keys`], [`secret`] |
 //! | `usage/<host>`, `usage-copies/<host>` | what each project's machines have used on the hosts of one name | [`usage`] |
 //! | `holdings/<incarnation>` | what each of projects' machines amounts to | [`holdings`] |
@@ -47,6 +48,7 @@ pub mod record;
 mod scavenge;
 pub mod secret;
 pub mod shard_snapshot;
+pub mod sources;
 mod sweep;
 pub mod takeover;
 pub mod tuning;

@@ -36,10 +36,6 @@ pub struct Project {
     /// When a project of this name was last deleted, or else 0.
     #[serde(default)]
     pub freed_unix_ms: u64,
-    /// The tokens from which an earlier release may have derived others without saying so. None until a
-    /// host has looked.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub possible_sources: Option<PossibleSources>,
 }
 
 impl Project {
@@ -48,9 +44,6 @@ impl Project {
         ProjectLife(self.freed_unix_ms)
     }
 }
-
-/// Tokens' ids, and when each expires.
-pub type PossibleSources = BTreeMap<Name, u64>;
 
 /// Tells apart the projects that have had one name. It rises, and the first has the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

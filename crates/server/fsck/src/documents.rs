@@ -8,8 +8,8 @@ use roost_fence::document::MARKS;
 use roost_fence::fork::parse_pin;
 use roost_fence::shard_snapshot::ShardSnapshot;
 use roost_fence::{
-    Fence, FenceError, data_keys, holdings, json, lease, project, secret, undelivered, usage,
-    webhooks,
+    Fence, FenceError, data_keys, holdings, json, lease, project, secret, sources, undelivered,
+    usage, webhooks,
 };
 use roost_store::{Bucket, Class, Part, StoreError};
 use roost_types::Position;
@@ -71,6 +71,7 @@ pub async fn findings(
         "registers/",
         "secrets/",
         project::PREFIX,
+        sources::PREFIX,
         usage::PREFIX,
         usage::COPIES,
         holdings::PREFIX,
@@ -196,6 +197,11 @@ async fn read_document(
     if let Some(Ok(name)) = key.strip_prefix(project::PREFIX).map(str::parse) {
         let advice = "Delete it, and create the project again. It keeps its machines and tokens.";
         return Some((fence.read_project(&name, class).await.map(drop), advice));
+    }
+    if let Some(Ok(name)) = key.strip_prefix(sources::PREFIX).map(str::parse) {
+        let advice = "Put back a copy. Or delete it and revoke one of the project's tokens, which \
+            ends all that an earlier release has derived from any of them.";
+        return Some((fence.read_sources(&name, class).await.map(drop), advice));
     }
     if key == data_keys::KEY {
         let advice = "Put back a copy. Or move it aside, and restart no host for 5 minutes, in which \

@@ -256,10 +256,10 @@ impl Fence {
 
 /// The folders under its prefix in which a fleet keeps its data.
 pub fn folders() -> impl Iterator<Item = String> {
-    folders_of_originals().chain(["usage-copies", "holdings"].map(String::from))
+    folders_of_originals().chain(["usage-copies", "holdings", "sources"].map(String::from))
 }
 
-/// The others only repeat what is in these, so by themselves they are no sign of a fleet's data.
+/// The others only describe what is in these, so by themselves they are no sign of a fleet's data.
 fn folders_of_originals() -> impl Iterator<Item = String> {
     let logs = Kind::ALL.map(|kind| format!("{}s", kind.as_str()));
     logs.into_iter().chain(

@@ -22,6 +22,7 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Instant, Kind, Life, LogName, Name, Position, Result, Row, Value};
 
 use super::Node;
+use super::projects::project_of_key;
 use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
 use crate::replica::not_found;
@@ -87,7 +88,7 @@ impl Node {
         let Some(project) = id.project() else { return create.await };
         let record = self.open_project(&project).await?;
         if is_projects {
-            Box::pin(self.list_sources_before_a_token(&project, &record)).await?;
+            Box::pin(self.list_sources_before_a_token(&project)).await?;
         }
         let life = record.life();
         create.await?;
@@ -134,22 +135,22 @@ impl Node {
     pub async fn revoke_token(&self, id: &Name) -> Result<()> {
         let local = self.local();
         let (log, deadline) = (LogName::token(&self.stored_name(id)?), self.deadline());
-        let mut project = log.name.project();
-        if project.is_some() && !Box::pin(self.is_stored_as_projects(&log)).await? {
-            project = None;
-        }
-        // The token's holder may keep its project's record busy, so the revocation does not wait long for that.
-        let (soon, mut ends_unattributed) = (self.for_call(self.soon()), Ok(false));
+        let (fence, class) = (&self.host.fence, Class::Waiting);
+        let project = self.in_time(Box::pin(project_of_key(fence, &log, class))).await?;
+        // The note is for a host that dies after the revocation, which does not wait long for it.
+        let mut is_noted = false;
         if let Some(project) = &project {
-            ends_unattributed = Box::pin(soon.end_unattributed_with(project, &log.name)).await;
+            let noting = fence.note_end_of_key(project, &log.name, self.unix_time_ms(), class);
+            let noted = self.env().timeout_at(self.soon(), Box::pin(noting)).await;
+            is_noted = matches!(noted, Ok(Ok(())));
         }
-        let revoked = self.see_through(revoke_token(local, log.clone(), Class::Waiting)).await;
+        let revoked = self.see_through(revoke_token(local, log.clone(), class)).await;
         if let Some(project) = project.filter(|_| revoked.is_ok()) {
-            if ends_unattributed.is_err() {
-                ends_unattributed = Box::pin(self.end_unattributed_with(&project, &log.name)).await;
-            }
+            let ends_unattributed = Box::pin(self.end_unattributed_with(&project, &log.name)).await;
             self.sweep_tokens_made_by(log.name.clone(), ends_unattributed == Ok(true)).await;
-            ends_unattributed.map_err(Error::after_possible_effect)?;
+            if !is_noted {
+                ends_unattributed.map_err(Error::after_possible_effect)?;
+            }
         }
         self.or_delete_damaged(revoked, log, deadline).await
     }
@@ -306,13 +307,18 @@ async fn create_token(
     Ok(())
 }
 
+/// Takes a token that has expired off the record.
+pub(crate) async fn collect_token(local: Arc<LocalIncarnation>, token: TokenInfo) -> Result<()> {
+    let (log, class) = (LogName::token(&token.id), Class::Background);
+    if let Some(project) = project_of_key(&local.fence, &log, class).await? {
+        local.fence.note_end_of_key(&project, &token.id, token.expires_unix_ms, class).await?;
+    }
+    revoke_token(local, log, class).await
+}
+
 /// Writes a token's tombstone. An id is never reused, so the write is harmless however late it
 /// lands.
-pub(crate) async fn revoke_token(
-    local: Arc<LocalIncarnation>,
-    log: LogName,
-    class: Class,
-) -> Result<()> {
+async fn revoke_token(local: Arc<LocalIncarnation>, log: LogName, class: Class) -> Result<()> {
     let log = local.fence.log(log);
     let is_known = local.gossip().get(log.name()).is_some();
     let Some(Tail { record: last, .. }) = log.tail(class).await? else {

@@ -174,11 +174,9 @@ impl Scavenger {
 /// Deletes those of `rows` that are expired tokens. The next scan finds any that this fails on.
 pub(super) async fn collect_expired_tokens(local: &Arc<LocalIncarnation>, rows: Vec<Row>) {
     let now_unix_ms = local.host.parts.bucket.unix_time_ms();
-    let has_expired =
-        |row: &Row| tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms);
-    let expired: Vec<_> = rows.into_iter().filter(has_expired).map(|row| row.key).collect();
-    let collect =
-        |log| async { drop(tokens::revoke_token(local.clone(), log, Class::Background).await) };
+    let all = rows.iter().filter_map(tokens::info);
+    let expired = Vec::from_iter(all.filter(|token| token.expires_unix_ms < now_unix_ms));
+    let collect = |token| async { drop(tokens::collect_token(local.clone(), token).await) };
     let limit = RateLimit::share(FLEET_TOKEN_COLLECTIONS_PER_S, local.membership.live_hosts(), 1);
     limit.for_each(&local.env, expired, LOOKUPS_AT_ONCE, collect).await;
 }

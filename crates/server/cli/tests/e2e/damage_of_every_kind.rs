@@ -44,6 +44,8 @@ const IN_A_FLEET: &[Kind] = &[
     ("builds/", NamesItsKey, Harmless),
     ("builds/parts/", NamesItsKey, Harmless),
     ("undelivered/", NamesItsKey, Harmless),
+    // The release before would take its mark for a sign of loss.
+    ("sources/", NamesItsKey, Harmless),
     // These hold nothing that is not elsewhere.
     ("usage-copies/", NamesItsKey, Harmless),
     ("holdings/", NamesItsKey, Harmless),
@@ -135,6 +137,8 @@ async fn add_rare_kinds(lab: &Lab) {
         .claim(None, Default::default(), State::Image(image.into()), class)
         .await
         .unwrap();
+    let gone = "gone".parse().unwrap();
+    fence.write_sources(&gone, &Default::default(), None, class).await.unwrap();
     fence.leave_undelivered(1, &Default::default()).await.unwrap();
     fence.write_usage(&"gone".parse().unwrap(), &Default::default(), None).await.unwrap();
     let holder = roost_types::IncarnationId(1);

@@ -1,6 +1,6 @@
 //! What a credential was derived from. Nothing that is derived from a token lasts longer than that token.
 
-use roost_node::{Node, TokenInfo};
+use roost_node::{MachineInfo, Node, TokenInfo, Unattributed};
 use roost_types::{Instant, Name, Result};
 use serde::{Deserialize, Serialize};
 
@@ -13,10 +13,15 @@ fn unknown_token_of(project: &Name) -> Name {
     UNKNOWN.parse::<Name>().expect("it is a DNS label").within(Some(project))
 }
 
+fn is_unknown(id: &Name) -> bool {
+    id.project().is_some() && id.as_str().ends_with(UNKNOWN)
+}
+
 /// The tokens on record that a credential rests on. It ends at its time, or when any of them is revoked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Source {
-    /// The token itself, and then the project's token that made it, if one did.
+    /// The token itself, and then the project's token that made it, if one did. An access token that names
+    /// no source has the unknown token, and then its machine.
     pub ids: Vec<Name>,
     pub expires_unix_ms: u64,
 }
@@ -39,12 +44,20 @@ impl Source {
     /// Whether it still holds. `seems_ours` is as for [`Node::token_stands`].
     pub async fn stands(&self, node: &Node, seems_ours: bool, deadline: Instant) -> Result<bool> {
         let mut stands = node.unix_time_ms() < self.expires_unix_ms;
-        for id in &self.ids {
-            stands = stands
-                && match id.project().filter(|_| id.as_str().ends_with(UNKNOWN)) {
-                    Some(project) => Box::pin(node.unattributed_stand(&project, deadline)).await?,
-                    None => node.token_stands(id, seems_ours, deadline).await?,
-                };
+        let (on_record, unattributed) = match &self.ids[..] {
+            [maker, machine] if is_unknown(maker) => {
+                (&[][..], Some(node.unattributed_for(machine)))
+            }
+            [token, maker] if is_unknown(maker) => {
+                (&self.ids[..1], Some(Unattributed::Token(token)))
+            }
+            all => (all, None),
+        };
+        for id in on_record {
+            stands = stands && node.token_stands(id, seems_ours, deadline).await?;
+        }
+        if stands && let Some((project, credential)) = self.project().zip(unattributed) {
+            return Box::pin(node.unattributed_stands(&project, credential, deadline)).await;
         }
         Ok(stands)
     }
@@ -72,7 +85,7 @@ impl Claims {
             return self.source(token);
         };
         let project = node?.shown_project_of(machine)??;
-        Some(Source { ids: vec![unknown_token_of(&project)], ..Source::OPERATOR })
+        Some(Source { ids: vec![unknown_token_of(&project), machine.clone()], ..Source::OPERATOR })
     }
 }
 
@@ -89,7 +102,24 @@ impl Tokens {
         node.all_hosts_check_sources().await.then_some(source)
     }
 
-    /// The same for an access token, which names even the operator, so that it is not taken for a project's.
+    /// As [`Tokens::source_for_sandboxes`], for a `machine` that is not new. If its access token that names no
+    /// source has ended, the next names one even beside an old host.
+    pub async fn source_for_connecting(
+        &self,
+        node: &Node,
+        token: Option<&[u8]>,
+        machine: &MachineInfo,
+    ) -> Option<Source> {
+        if let named @ Some(_) = self.source_for_sandboxes(node, token).await {
+            return named;
+        }
+        let (project, unnamed) = (machine.project.as_ref()?, node.unattributed_for(&machine.name));
+        let stands = Box::pin(node.unattributed_stands(project, unnamed, node.deadline())).await;
+        (stands == Ok(false)).then_some(self.source_of(node, token?).unwrap_or(Source::OPERATOR))
+    }
+
+    /// As [`Tokens::source_to_name`], for an access token. That names even the operator, so that it is not
+    /// taken for a project's.
     pub async fn source_for_sandboxes(&self, node: &Node, token: Option<&[u8]>) -> Option<Source> {
         let source = self.source_of(node, token?).unwrap_or(Source::OPERATOR);
         node.all_hosts_check_sources().await.then_some(source)

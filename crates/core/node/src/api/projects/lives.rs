@@ -96,7 +96,6 @@ impl Node {
                 machines: [].into(),
                 volumes: [].into(),
                 freed_unix_ms,
-                possible_sources: None,
             }),
         };
         let freed_unix_ms = self.change_project(name, create).await?.freed_unix_ms;

@@ -24,6 +24,7 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Kind, LogName, Name, Result, Row};
 
 pub(super) use self::packs::{by_commit, bytes_once, kept_packs};
+pub(crate) use self::unattributed::project_of_key;
 pub use self::usage::ProjectUsage;
 use super::Node;
 use crate::admission::Credential;
@@ -35,7 +36,7 @@ use crate::tuning::api::PROJECT_READS_AT_ONCE;
 pub(crate) struct Projects {
     queues: quotas::Queues,
     meter: meter::Meter,
-    possible_sources: unattributed::KnownSources,
+    sources: unattributed::KnownSources,
     readings: readings::Readings,
 }
 

@@ -362,7 +362,7 @@ pub async fn connect(
     };
     let (extended, woken) = tokio::join!(extending, waking);
     of_both_steps(extended, woken)?;
-    let source = api.tokens.source_for_sandboxes(&call.node, bearer(&headers)).await;
+    let source = api.tokens.source_for_connecting(&call.node, bearer(&headers), &machine).await;
     Ok(Json(api.introduce(&machine, &headers, source.as_ref())))
 }
 

@@ -12,7 +12,7 @@ use http::{HeaderMap, StatusCode, Uri};
 use roost_image::dockerfile::{Budget, Word};
 use roost_image::recipe::{Copy, Effect, Files, Owner, Recipe, Sizes, Source, Start, Step, base};
 use roost_image::{KEEP_RECORDS_FOR, Line, Phase, Title, Uuid};
-use roost_node::Node;
+use roost_node::{Node, Unattributed};
 use roost_types::{Code, Name, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -81,6 +81,8 @@ pub async fn order(
     Ok((StatusCode::ACCEPTED, Json(answer)))
 }
 
+const TICKET_LASTS_MS: u64 = KEEP_RECORDS_FOR.as_millis() as u64 / 12;
+
 /// The query of an upload's URL. The SDKs send no key there, so it has a signature instead.
 #[derive(Serialize, Deserialize)]
 struct Ticket {
@@ -111,10 +113,11 @@ impl Ticket {
                 None => node.clone().for_project(self.project.clone()),
             };
             let unattributed = self.project.clone().filter(|_| self.maker.is_none());
+            let offered = Unattributed::Since(self.expires_unix_ms.saturating_sub(TICKET_LASTS_MS));
             let checking = async move {
                 node.project_life().await?;
                 let Some(project) = unattributed else { return Ok(()) };
-                let stands = node.unattributed_stand(&project, node.deadline()).await?;
+                let stands = node.unattributed_stands(&project, offered, node.deadline()).await?;
                 stands
                     .then_some(())
                     .ok_or_else(|| Code::Unauthorized.because("this URL's token has ended"))
@@ -133,7 +136,7 @@ pub async fn offer_upload(
     uri: Uri,
     headers: HeaderMap,
 ) -> Reply<(StatusCode, Json<Value>)> {
-    let expires_unix_ms = call.node.unix_time_ms() + (KEEP_RECORDS_FOR / 12).as_millis() as u64;
+    let expires_unix_ms = call.node.unix_time_ms() + TICKET_LASTS_MS;
     let source = api.tokens.source_to_name(&call.node, bearer(&headers)).await;
     let expires_unix_ms =
         source.iter().map(|it| it.expires_unix_ms).fold(expires_unix_ms, u64::min);

@@ -191,3 +191,46 @@ async fn what_a_host_of_format_6_has_derived_ends_with_any_token_that_could_have
     assert_eq!(open().await, [false; 3]);
     assert!(opens(&operators["envdAccessToken"], &sandbox).await);
 }
+
+#[tokio::test]
+async fn a_rotation_beside_a_host_of_format_6_ends_only_earlier_access_tokens_and_for_good() {
+    let (lab, mut host) = (Lab::with_linux(1).await, HostSpec::default());
+    let (operator, old_build) = (lab.client(0), old_build(6).await);
+    let call = async |client: &Client, path: &str, body| -> Value {
+        let call = post(path, body);
+        retried(async || client.call_json(&call).await).await
+    };
+    let holder = |key: &Value| operator.with_token(key["token"].as_str().unwrap());
+    let new_key = async || call(&operator, "/v1/tokens", json!({"project": "acme"})).await;
+    let fetch = async |key: &Value, sandbox: String| {
+        let path = format!("/sandboxes/{sandbox}/connect");
+        let fetched = call(&holder(key), &path, json!({"timeout": 900})).await;
+        (operator.with_token(fetched["envdAccessToken"].as_str().unwrap()), sandbox)
+    };
+    let opens = async |(client, sandbox): &(Client, String)| {
+        let visit = Request::machine(&format!("8000-{sandbox}"), Method::GET, "/");
+        client.send(&visit).await.unwrap().status != 401
+    };
+    call(&operator, "/v1/projects", json!({"name": "acme", "max_machines": 9})).await;
+    let leaked = new_key().await;
+    let sandbox = make_sandbox(&holder(&leaked), "base", "earlier").await;
+    host.process.binary = Some(old_build);
+    let old = lab.add_host(host).await.unwrap();
+    lab.acquainted().await;
+    let earlier = fetch(&leaked, sandbox).await;
+    operator.call(&delete(format!("/v1/tokens/{}", leaked["id"].as_str().unwrap()))).await.unwrap();
+    let key = new_key().await;
+    let later = fetch(&key, make_sandbox(&holder(&key), "base", "later").await).await;
+    // The quota has the old host rewrite the project's record.
+    lab.client(old).with_token(key["token"].as_str().unwrap()).make("vole").await;
+    assert!(opens(&later).await);
+
+    lab.terminate(old, TEST_TIMEOUT).await.unwrap();
+    until("the earlier token ends", async || !opens(&earlier).await).await;
+    assert!(opens(&later).await);
+
+    lab.restart(old).await.unwrap();
+    lab.acquainted().await;
+    assert_eq!((opens(&earlier).await, opens(&later).await), (false, true));
+    assert!(opens(&fetch(&key, earlier.1.clone()).await).await);
+}
