@@ -188,3 +188,46 @@ fn a_guest_that_keeps_crashing_is_restarted_ever_less_often_until_it_is_suspende
         assert!(!world.until(seconds(200), || !world.guests().is_empty()).await);
     });
 }
+
+/// Crashes each guest `after_ms`, and counts how many of six are followed by another.
+async fn restarts(world: &World, after_ms: u64, has_job: bool) -> usize {
+    let _crashes = world.trouble(Trouble::Guest);
+    for round in 0..6 {
+        if has_job {
+            world.guests()[0].start_job();
+        }
+        world.pass_ms(after_ms).await;
+        world.guests()[0].crash();
+        if !world.until(seconds(70), || !world.guests().is_empty()).await {
+            return round;
+        }
+    }
+    6
+}
+
+#[test]
+fn a_guest_that_keeps_crashing_is_left_asleep_once_its_reason_to_run_is_over() {
+    for reason in [Reason::NoIdleTimeout, Reason::Timeout, Reason::Job] {
+        scenario_times(2, Setup { flushes_memory: true, ..hosts(1) }, async |world| {
+            let name = machine_with(world, reason).await;
+            let node = world.hosts()[0].node().expect("it has started");
+            let update = Update { idle_timeout_ms: Some(600_000), ..Update::default() };
+            node.update((&name).into(), update).await.expect("all is well");
+            if reason == Reason::Timeout {
+                node.set_timeout((&name).into(), Timeout::In(4)).await.expect("all is well");
+            }
+            let restarts = restarts(world, 3000, false).await;
+            assert!(restarts <= 2, "{reason:?}: {restarts}");
+        });
+    }
+}
+
+#[test]
+fn a_job_is_kept_through_crashes_that_come_within_the_idle_timeout() {
+    scenario_times(2, hosts(3), async |world| {
+        let name = machine_with(world, Reason::None).await;
+        assert_eq!(restarts(world, 5000, true).await, 6);
+        inflict(world, Upset::HostCrash, &name).await;
+        assert!(is_running(world, &name).await);
+    });
+}

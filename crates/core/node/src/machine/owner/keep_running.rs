@@ -25,8 +25,8 @@ use crate::machine::log_writer::{Contents, Edit, Reply};
 use crate::machine::phase::WakeFor;
 use crate::machine::sealed::is_sealed;
 use crate::tuning::machine::{
-    ASK_BUSY_TIMEOUT, CRASH_LOOP_WITHIN, FAILED_WAKE_RETRY_AFTER, MARK_AT_LATEST_AFTER,
-    MARK_TIMEOUT, MARK_WHEN_QUIET_FOR, RESTART_AFTER, UNASKED_WAKE_INTERVAL,
+    ASK_BUSY_TIMEOUT, BUSY_GUEST_INTERVAL, CRASH_LOOP_WITHIN, FAILED_WAKE_RETRY_AFTER,
+    MARK_AT_LATEST_AFTER, MARK_TIMEOUT, MARK_WHEN_QUIET_FOR, RESTART_AFTER, UNASKED_WAKE_INTERVAL,
 };
 
 /// The last loss of a guest on this owner.
@@ -37,20 +37,41 @@ pub(super) struct Crash {
     /// When a client last used that guest, until the next one starts. A guest must not get past its
     /// project's cap by crashing.
     pub last_wanted: Option<Instant>,
+    had_job: bool,
+}
+
+/// What is known of a guest's jobs, for when it has crashed and can no longer be asked.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Job {
+    /// It has said that it has one.
+    Seen,
+    /// The mark does not say what it is for, and so may stand for one.
+    IfMarked,
+    /// It was started only to replace a crashed guest that had shown none. To go by the mark again would
+    /// make each crash the reason for the next wake.
+    Unlikely,
+}
+
+impl Job {
+    pub fn at_wake(why: WakeFor, last_crash: Option<&Crash>) -> Self {
+        let had_none = last_crash.is_some_and(|it| it.last_wanted.is_some() && !it.had_job);
+        if why == WakeFor::CarryingOn && had_none { Self::Unlikely } else { Self::IfMarked }
+    }
 }
 
 impl Owner<'_> {
-    /// Notes that the guest is lost, and says whether the machine must run again. The guest can no longer
-    /// be asked for a job, so the mark answers for it.
+    /// Notes that the guest is lost, and says whether the machine must run again.
     pub(super) fn note_crash(&mut self) -> bool {
         let at = self.env.now();
         let recent = self.last_crash.take().filter(|it| at < it.at + it.pause + CRASH_LOOP_WITHIN);
         let pause = recent.map_or(RESTART_AFTER.start, |it| RESTART_AFTER.end.min(2 * it.pause));
         let last_wanted = self.gate().map(|gate| gate.last_wanted());
-        self.last_crash = Some(Box::new(Crash { at, pause, last_wanted }));
-        let is_marked = machine_of(&self.record()).keeps_running
-            || matches!(self.guest, Guest::Running(Run { is_marked: true, .. }));
-        self.reason_to_run(if is_marked { Found::Busy } else { Found::Nothing }).is_some()
+        let run = if let Guest::Running(run) = &self.guest { Some(run) } else { None };
+        let had_job = run.is_some_and(|it| it.job == Job::Seen);
+        let is_marked = |run: &Run| run.is_marked || machine_of(&self.record()).keeps_running;
+        let is_busy = had_job || run.is_some_and(|it| it.job == Job::IfMarked && is_marked(it));
+        self.last_crash = Some(Box::new(Crash { at, pause, last_wanted, had_job }));
+        self.reason_to_run(if is_busy { Found::Busy } else { Found::Nothing }).is_some()
     }
 
     /// Acts on that answer, once the machine has gone back to saved state.
@@ -124,13 +145,28 @@ impl Owner<'_> {
         Continue(())
     }
 
-    /// Marks a guest whose memory is about to be saved, if a job keeps it awake. A crash could
-    /// otherwise go back to memory that has the job, and leave it asleep.
+    /// Marks a guest that a job keeps awake. This must come before its memory is saved, since a crash
+    /// could otherwise go back to memory that has the job, and leave it asleep.
     pub(super) async fn mark_if_busy(&mut self) {
-        let Some(gate) = self.unmarked_gate() else { return };
-        let found = self.env.timeout(ASK_BUSY_TIMEOUT, Found::by_asking(gate)).await;
-        if found == Ok(Found::Busy) && self.reason_to_run(Found::Busy).is_some() {
-            self.mark();
+        let Guest::Running(Run { gate, is_marked, job, .. }) = &self.guest else { return };
+        if *is_marked && (*job == Job::Seen || self.is_never_idle()) {
+            return;
+        }
+        if self.env.timeout(ASK_BUSY_TIMEOUT, Found::by_asking(gate)).await == Ok(Found::Busy) {
+            self.run().job = Job::Seen;
+            if self.reason_to_run(Found::Busy).is_some() {
+                self.mark();
+            }
+        }
+    }
+
+    /// Does that now and then, since a crash may come long before the idle timeout. A guest that sleeps
+    /// while it waits is marked anyway, and its answers could pass for work.
+    pub(super) async fn look_for_job_if_due(&mut self) {
+        let (Guest::Running(run), now) = (&self.guest, self.env.now()) else { return };
+        if now >= run.look_for_job_at && run.work.is_none() && !self.is_never_idle() {
+            self.run().look_for_job_at = now + BUSY_GUEST_INTERVAL;
+            self.mark_if_busy().await;
         }
     }
 

@@ -124,6 +124,8 @@ struct Run {
     has_new_memory: bool,
     /// Whether the mark that has the next owner wake it has been queued.
     is_marked: bool,
+    job: keep_running::Job,
+    look_for_job_at: Instant,
     flushes: FlushSchedule,
     /// What it had done by the last tick, if it sleeps while it waits.
     work: Option<Box<waiting::Work>>,

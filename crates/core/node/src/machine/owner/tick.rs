@@ -34,7 +34,9 @@ impl Owner<'_> {
             }
         }
         drop(gate);
-        self.flush_if_due(was_uploading).await
+        self.flush_if_due(was_uploading).await?;
+        self.look_for_job_if_due().await;
+        Continue(())
     }
 
     /// Lets a guest sleep, and gives the timeout for which it has been idle, or else says why it may not. A

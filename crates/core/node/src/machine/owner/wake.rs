@@ -11,6 +11,7 @@ use roost_fence::record::Resume;
 use roost_types::{Code, Drivers, Error, Instant};
 
 use super::flush_schedule::FlushSchedule;
+use super::keep_running::Job;
 use super::roll_back::Loss;
 use super::waiting::CrowdedOut;
 use super::{Guest, Owner, Run};
@@ -218,6 +219,7 @@ impl Owner<'_> {
         if why != WakeFor::CarryingOn {
             self.timer.begin_run(gate.opened);
         }
+        let job = Job::at_wake(why, self.last_crash.as_deref());
         let last_wanted = self.last_crash.as_mut().and_then(|it| it.last_wanted.take());
         last_wanted.filter(|_| why == WakeFor::CarryingOn).inspect(|&at| gate.set_last_wanted(at));
         let first_tick =
@@ -231,6 +233,8 @@ impl Owner<'_> {
             tick_at,
             has_new_memory,
             is_marked: false,
+            job,
+            look_for_job_at: gate.opened,
             flushes,
             work: None,
             crowded_out: CrowdedOut::of(&self.guest),
