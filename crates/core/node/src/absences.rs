@@ -56,6 +56,8 @@ pub(crate) struct Absences {
     bucket: Bucket,
     /// These outlast gossip's members, since a host keeps its events for longer.
     known: Mutex<BTreeMap<IncarnationId, Absence>>,
+    /// The holders of leases that were found in the bucket, until those end. Gossip may never meet them.
+    listed: Mutex<BTreeMap<IncarnationId, Incarnation>>,
 }
 
 struct Absence {
@@ -73,7 +75,16 @@ impl Absences {
     /// What the host at `address` knows, which is nothing yet.
     pub fn new(address: SocketAddr, parts: &Parts, gossip: Gossip, fence: Fence) -> Self {
         let (env, network, known) = (parts.env.clone(), parts.network.clone(), Mutex::default());
-        Self { env, address, network, gossip, fence, bucket: parts.bucket.clone(), known }
+        let (bucket, listed) = (parts.bucket.clone(), Mutex::default());
+        Self { env, address, network, gossip, fence, bucket, known, listed }
+    }
+
+    /// Takes in the holder of a lease that is in the bucket, which may have ended.
+    pub fn note_lease(&self, holder: &Incarnation) {
+        // What replaces a damaged lease names no host.
+        if !holder.address.ip().is_unspecified() {
+            self.listed.lock().insert(holder.id, holder.clone());
+        }
     }
 
     /// Until when the host of `id` may return, once its lease has ended. A host that has just started
@@ -140,13 +151,15 @@ impl Absences {
 
     /// Takes in those of a peer's whose hosts have had their time to return. Gossip tells of the others.
     pub fn learn(&self, absences: Vec<KnownAbsence>) {
+        self.review();
         let (mut known, since) = (self.known.lock(), self.env.now());
         for KnownAbsence { holder, unix_ms, is_accounted_for: has_exited } in absences {
+            known.entry(holder.id).and_modify(|it| it.unix_ms = it.unix_ms.min(unix_ms));
             if self.age(unix_ms) > RESCUE_DELAY {
                 let (id, has_successor) = (holder.id, false);
                 let absence =
                     Absence { holder, since, unix_ms, has_exited, has_successor, knock_at: since };
-                known.entry(id).or_insert(absence);
+                known.entry(id).or_insert(absence).has_exited |= has_exited;
             }
         }
     }
@@ -189,7 +202,11 @@ impl Absences {
 
     /// Takes in what gossip has learnt.
     fn review(&self) {
-        self.gossip.ended_members().into_iter().for_each(|holder| self.note(holder));
+        let mut ended = self.gossip.ended_members();
+        ended.extend(
+            self.listed.lock().extract_if(.., |&id, _| self.gossip.has_ended(id)).map(|it| it.1),
+        );
+        ended.into_iter().for_each(|holder| self.note(holder));
         let mut known = self.known.lock();
         known.retain(|_, it| self.age(it.unix_ms) < KEPT_FOR);
         if known.values().any(|it| self.is_unaccounted_for(it)) {

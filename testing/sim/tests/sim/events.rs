@@ -273,3 +273,32 @@ fn a_resumed_stream_is_told_once_of_a_host_that_went_while_nobody_followed() {
         });
     }
 }
+
+#[test]
+fn a_resumed_stream_is_told_of_hosts_that_no_other_has_outlived() {
+    for (count, crashes) in [(1, true), (2, true), (2, false)] {
+        scenario_times(3, hosts(count), async |world| {
+            let (hosts, heard) = (world.hosts(), follow(&world.hosts()[0], 0));
+            world.pass_ms(20_000).await;
+            let left_off_unix_ms = heard.lock().resume_unix_ms;
+            for host in &hosts {
+                assert!(if crashes { world.kill(host) } else { world.terminate(host).await });
+                world.send_crash_monitor(host).await;
+            }
+            hosts.iter().for_each(|it| drop(world.restart(it)));
+            world.pass_ms(20_000).await;
+            for entry in world.hosts() {
+                let resumed = follow(&entry, left_off_unix_ms);
+                world.pass_ms(20_000).await;
+                resumed.lock().gaps.sort();
+                assert_eq!(
+                    resumed.lock().gaps,
+                    Vec::from_iter(hosts.iter().map(|it| it.name.clone()))
+                );
+                let resumed_again = follow(&entry, resumed.lock().resume_unix_ms);
+                world.pass_ms(20_000).await;
+                assert_eq!(resumed_again.lock().gaps, []);
+            }
+        });
+    }
+}

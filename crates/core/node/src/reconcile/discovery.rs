@@ -151,7 +151,8 @@ impl Discovery {
                 self.unreadable.insert(*id);
                 continue;
             };
-            match lease.map(|lease| lease.record) {
+            let lease = lease.map(|lease| lease.record);
+            match lease.inspect(|it| local.host.absences.note_lease(&it.incarnation)) {
                 Some(lease) if lease.state != LeaseState::Ended => {
                     drop(self.introduced.insert(*id, lease.incarnation))
                 }
