@@ -43,6 +43,21 @@ fn build_of(log: &LogName) -> Option<[u8; 16]> {
     u128::from_str_radix(build, 16).ok().map(u128::to_be_bytes)
 }
 
+/// Makes `id` into that of a build of `project`, by replacing some of its random bits. The packs of a
+/// machine then show whose they are, even when its image has been deleted.
+pub fn build_id_of(project: &Name, mut id: [u8; 16]) -> [u8; 16] {
+    id[12..].copy_from_slice(&blake3::hash(project.as_str().as_bytes()).as_bytes()[..4]);
+    id
+}
+
+/// Whether the name of `pack` shows that `project` has stored it, for an image.
+pub fn is_built_by(project: &Name, pack: &PackId) -> bool {
+    match build_of(&pack.log) {
+        Some(build) => build_id_of(project, build) == build,
+        None => pack.log.name.project().as_ref() == Some(project) && !is_uncounted_copy(pack),
+    }
+}
+
 impl Image {
     /// One that holds nothing yet. [`Fence::begin_image_as`] gives it its birth.
     pub fn blank(shape: Shape) -> Self {
@@ -61,9 +76,9 @@ impl Image {
 
     /// Whether the project that has this image in `log` has stored `pack`, and not the operator.
     pub fn counts_for(&self, log: &LogName, pack: &PackId) -> bool {
-        log.name.project().is_some_and(|project| match build_of(&pack.log) {
-            Some(build) => self.is_projects(log, &build),
-            None => pack.log.name.project() == Some(project) && !is_uncounted_copy(pack),
+        log.name.project().is_some_and(|project| {
+            build_of(&pack.log).is_some_and(|it| self.is_projects(log, &it))
+                || is_built_by(&project, pack)
         })
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use futures::future::{pending, ready, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
+use roost_fence::image::build_id_of;
 use roost_node::{Node, ProjectLife};
 use roost_types::{Code, Result};
 use tokio::time::{sleep, timeout};
@@ -30,7 +31,10 @@ impl Workshop {
         order: Order,
         project_life: Option<ProjectLife>,
     ) -> Result<BuildRecord> {
-        let (id, updated_unix_ms) = (self.records.new_id(), self.records.now_unix_ms());
+        let (mut id, updated_unix_ms) = (self.records.new_id(), self.records.now_unix_ms());
+        if let Some(project) = &order.scope.project {
+            id = Uuid::from_bytes(build_id_of(project, id.into_bytes()));
+        }
         let (phase, log_ends, uploads) = (Phase::Waiting, Vec::new(), Vec::new());
         let record = BuildRecord {
             id,

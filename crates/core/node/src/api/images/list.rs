@@ -6,11 +6,12 @@ use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_chunks::PackId;
+use roost_fence::usage::SharedPacks;
 use roost_store::{Class, Listed};
 use roost_types::{Code, Instant, LogName, Name, Result};
 
 use super::{ImageInfo, Node, info};
-use crate::api::projects::bytes_once;
+use crate::api::projects::union;
 use crate::tuning::api::{IMAGES_READ_AT_ONCE, MAX_LISTED_IMAGES};
 
 /// What lists have found under each name, if anything, with the last object of its log at the time.
@@ -61,13 +62,13 @@ impl Node {
     }
 
     /// What the images of `project` add to the operator's. What they share counts once.
-    pub(in crate::api) async fn bytes_of_images(&self, project: &Name) -> Result<u64> {
+    pub(in crate::api) async fn packs_of_images(&self, project: &Name) -> Result<SharedPacks> {
         let start = project.space();
         let own = Range { start: start.as_str(), after: "", has_projects: true, limit: usize::MAX };
         let names = self.host.fence.image_names(own.start).await?;
         let names = names.into_iter().map(|(name, last)| (name, Some(last))).collect();
         let images = Box::pin(self.read_listed(names, own, self.deadline())).await?;
-        Ok(bytes_once(images.iter().map(|it| &it.counted_packs)))
+        Ok(union(images.iter().map(|it| &it.counted_packs)))
     }
 
     async fn images_in(&self, range: Range<'_>) -> Result<Vec<ImageInfo>> {

@@ -11,7 +11,7 @@ use roost_fence::holdings::{Holding, Holdings};
 use roost_fence::usage::{Held, SharedPacks};
 use roost_types::{Epoch, IncarnationId, Name, Position, Row};
 
-use super::packs::bytes_once;
+use super::packs::union;
 
 /// What the replica shows of a machine.
 pub(super) struct Shown {
@@ -129,8 +129,26 @@ impl Census {
         self.shared.insert(shared);
     }
 
-    pub fn total(self) -> Held {
-        let shared = bytes_once(self.shared.iter().map(|it| &**it));
+    pub fn total(self) -> Total {
+        Total { held: self.held, shared: union(self.shared.iter().map(|it| &**it)) }
+    }
+}
+
+/// What a project's machines come to.
+#[derive(Default)]
+pub(super) struct Total {
+    held: Held,
+    shared: SharedPacks,
+}
+
+impl Total {
+    pub fn is_empty(&self) -> bool {
+        self.held.machines == 0
+    }
+
+    /// With the packs of the project's `images`, which its machines may read too.
+    pub fn with(&self, images: &SharedPacks) -> Held {
+        let shared: u64 = union([&self.shared, images]).values().sum();
         Held { stored_bytes: self.held.stored_bytes + shared, ..self.held }
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use roost_fence::holdings::{Holding, Holdings};
+use roost_fence::image::is_built_by;
 use roost_fence::record::Record;
 use roost_fence::usage::{Held, counts_for_machine};
 use roost_store::{Class, Condition, ETag};
@@ -22,11 +23,11 @@ use crate::tuning::api::{LOGS_READ_TO_TIDY, MOVED_MACHINE_LISTED_FOR, USAGE_WRIT
 /// Machines, each with its project.
 type Entries = Vec<(Name, Holding)>;
 
-/// What a project's machine and its checkpoints keep, apart from its image.
+/// What a project's machine and its checkpoints keep, apart from what they have from the operator's images.
 pub(super) fn measure(log: &LogName, record: &Record, is_owned: bool) -> Option<(Name, Holding)> {
     let machine = record.machine()?;
     let (project, mut packs) = (machine.profile.project.clone()?, kept_packs(machine.snapshots()));
-    packs.retain(|pack, _| counts_for_machine(pack));
+    packs.retain(|pack, _| counts_for_machine(pack) || is_built_by(&project, pack));
     let lent = BTreeSet::from_iter(machine.shares.iter().flat_map(|it| &it.packs));
     let own = packs.extract_if(.., |pack, _| {
         machine.birth.owns(log, pack) && !lent.contains(&(pack.position, pack.side))

@@ -23,7 +23,7 @@ use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Kind, LogName, Name, Result, Row};
 
-pub(super) use self::packs::{by_commit, bytes_once, kept_packs};
+pub(super) use self::packs::{by_commit, kept_packs, union};
 pub(crate) use self::unattributed::project_of_key;
 pub use self::usage::ProjectUsage;
 use super::Node;

@@ -23,9 +23,9 @@ pub fn by_commit(packs: BTreeMap<&PackId, u64>) -> SharedPacks {
     shared
 }
 
-/// What these sets come to, with each commit counted once.
-pub fn bytes_once<'a>(sets: impl Iterator<Item = &'a SharedPacks>) -> u64 {
-    most_of_each(sets.flatten().map(|(key, &bytes)| (key, bytes))).values().sum()
+/// These sets as one, with each commit counted once.
+pub fn union<'a>(sets: impl IntoIterator<Item = &'a SharedPacks>) -> SharedPacks {
+    most_of_each(sets.into_iter().flatten().map(|(&key, &bytes)| (key, bytes)))
 }
 
 fn most_of_each<K: Ord>(amounts: impl Iterator<Item = (K, u64)>) -> BTreeMap<K, u64> {

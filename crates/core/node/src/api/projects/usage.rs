@@ -8,7 +8,7 @@ use roost_gossip::Query;
 use roost_types::{Code, Kind, LogName, Name, Result, Row};
 
 use super::Node;
-use super::census::{Census, Shown};
+use super::census::{Census, Shown, Total};
 use super::readings::Reading;
 use crate::replica::machine_rows;
 use crate::tuning::api::{MAX_LOGS_READ_FOR_QUOTA, PROJECT_READS_AT_ONCE};
@@ -36,15 +36,17 @@ impl Node {
         let censuses = self.off_thread(move |node| node.censuses(only, &read)).await?;
         let reading = &reading;
         let count = |(project, census)| async move {
-            self.complete(&project, census, reading).await.map(|held| (project, held))
+            self.complete(&project, census, reading).await.map(|total| (project, total))
         };
         let mut counts = stream::iter(censuses).map(count).buffered(PROJECT_READS_AT_ONCE);
-        while let Some((project, held)) = counts.try_next().await? {
-            if held.machines > 0 {
-                of_machines.entry(project).or_default().held = held;
+        let mut totals = BTreeMap::new();
+        while let Some((project, total)) = counts.try_next().await? {
+            if !total.is_empty() {
+                of_machines.entry(project.clone()).or_default();
+                totals.insert(project, total);
             }
         }
-        let of_machines = &of_machines;
+        let (of_machines, totals) = (&of_machines, &totals);
         let names = match project {
             Some(name) if of_machines.contains_key(name) => BTreeSet::from([name.clone()]),
             Some(name) => self.quotas(name).await.map(|_| [name.clone()].into())?,
@@ -57,8 +59,9 @@ impl Node {
         let complete = |name: Name| async move {
             let mut usage = of_machines.get(&name).copied().unwrap_or_default();
             let volumes = fence.bytes_of(&name, Kind::Volume).err_into();
-            let (volumes, images) = futures::try_join!(volumes, self.bytes_of_images(&name))?;
-            usage.held.stored_bytes += volumes + images;
+            let (volumes, images) = futures::try_join!(volumes, self.packs_of_images(&name))?;
+            usage.held = totals.get(&name).unwrap_or(&Total::default()).with(&images);
+            usage.held.stored_bytes += volumes;
             Result::<_>::Ok((name, usage))
         };
         self.in_time(
@@ -80,8 +83,8 @@ impl Node {
             machines =
                 sums.values().filter_map(|it| Some(it.held.get(project)?.stored_bytes)).sum();
         }
-        machines += self.complete(project, census, &reading).await?.stored_bytes;
-        Ok(machines + self.bytes_of_images(project).await?)
+        let total = self.complete(project, census, &reading).await?;
+        Ok(machines + total.with(&self.packs_of_images(project).await?).stored_bytes)
     }
 
     /// What the lists and the replica say of the machines of `only` one project, or else of each.
@@ -117,7 +120,7 @@ impl Node {
         project: &Name,
         mut census: Census,
         reading: &Reading,
-    ) -> Result<Held> {
+    ) -> Result<Total> {
         let found = self.resolve(project, std::mem::take(&mut census.doubts)).await?;
         // A host that keeps no list names its machines only by gossip.
         for holder in self.host.gossip.missing() {

@@ -285,3 +285,31 @@ async fn a_project_counts_once_for_what_its_images_add_and_an_import_does_not_ch
     assert_eq!((stored(&acme).await, &usage(&acme).await["machines"]), (tagged, &json!(1)));
     assert_eq!(acme.send(&post("/v1/machines").json(&json!({}))).await.unwrap().status, 429);
 }
+
+#[tokio::test]
+async fn what_machines_keep_of_a_projects_image_counts_once_before_and_after_it_is_deleted() {
+    let lab = Lab::with_linux(1).await;
+    let acme = project(&lab.client(0), "acme", json!({})).await;
+    let stored = async || {
+        let usage = retried(async || acme.call_json::<Value>(&get("/v1/usage")).await).await;
+        usage["stored_bytes"].as_u64().unwrap()
+    };
+    let recipe = "FROM base\nRUN head -c 20M /dev/urandom >/var/tmp/data\n";
+    let order = post("/v1/images").json(&json!({"name": "app", "dockerfile": recipe}));
+    let begun: Value = acme.call_json(&order).await.unwrap();
+    let show = get(format!("/v1/builds/{}", begun["build"].as_str().unwrap()));
+    while acme.call_json::<Value>(&show).await.unwrap()["state"] == "building" {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
+    let of_image = stored().await;
+    assert!(of_image >= 20 << 20, "{of_image}");
+
+    acme.call(&post("/v1/machines").json(&json!({"name": "vole", "image": "app"}))).await.unwrap();
+    acme.call(&post("/v1/machines/vole/fork").json(&json!({"name": "mole"}))).await.unwrap();
+    acme.call(&delete("/v1/machines/vole")).await.unwrap();
+    until("its host has listed the fork", async || !lab.objects("holdings/").await.is_empty())
+        .await;
+    assert_eq!(stored().await, of_image);
+    acme.call(&delete("/v1/images/app")).await.unwrap();
+    assert_eq!(stored().await, of_image);
+}
