@@ -43,6 +43,9 @@ takes the tally of a host that has gone for lost events. A webhook that keeps up
 | one object for each host and webhook | nothing would contend, but something would have to add up and delete those of past processes |
 | **tallies in the webhook's record** | chosen. One write replaces a tally and closes old ones, and a delete takes all with it. Hosts contend, so each waits half a second between writes for each host there is |
 
+That choice overlooked the last release, which drops fields that it does not know. So each project's tallies now have
+[a record of their own](../bugs/W1128-old-host-erased-given-up.md).
+
 ## What it costs a wake
 
 `scripts/wakes 64-mib` ran three times for 40 s, with `ce1565ae` and its parent side by side on eight cores each. Events were recorded, and

@@ -16,6 +16,7 @@
 //! | `usage/<host>`, `usage-copies/<host>` | what each project's machines have used on the hosts of one name | [`usage`] |
 //! | `holdings/<incarnation>` | what each of projects' machines amounts to | [`holdings`] |
 //! | `webhooks/<project>` | where a project's events are sent | [`webhooks`] |
+//! | `tallies/<project>` | how many events its webhooks have not taken | [`tallies`] |
 //! | `undelivered/<id>` | the events that an exiting host had yet to send | [`undelivered`] |
 //! | `written/<key>` | the mark that a document which is never removed has been written | [`document`] |
 //!
@@ -51,6 +52,7 @@ pub mod shard_snapshot;
 pub mod sources;
 mod sweep;
 pub mod takeover;
+pub mod tallies;
 pub mod tuning;
 pub mod undelivered;
 pub mod usage;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use roost_store::{Class, ETag, StoreError};
-use roost_types::{EventKind, IncarnationId, Name};
+use roost_types::{EventKind, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::record::RequestId;
@@ -34,25 +34,6 @@ pub struct Webhook {
     pub since_unix_ms: u64,
     /// What its maker has chosen.
     pub settings: WebhookSettings,
-    /// How many of its events are known never to have been taken.
-    #[serde(default)]
-    pub given_up: u64,
-    /// What the processes that have lately had trouble with it say, by the first incarnation of each.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub tallies: BTreeMap<IncarnationId, Tally>,
-}
-
-/// How many events one process has not delivered to one webhook. This outlasts a crash of that process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    /// Its incarnation when it said so.
-    pub holder: IncarnationId,
-    /// When that was.
-    pub unix_ms: u64,
-    /// Those that only it has, and is still trying.
-    pub waiting: u64,
-    /// Those that it has added to [`Webhook::given_up`], so that a repeated write adds none twice.
-    pub given_up: u64,
 }
 
 /// What can be chosen for a webhook.
@@ -70,13 +51,13 @@ pub struct WebhookSettings {
     pub e2b_name: Option<String>,
 }
 
-fn key(project: Option<&Name>) -> String {
-    format!("{PREFIX}{}", project.map_or(OPERATOR, Name::as_str))
+pub(crate) fn key(prefix: &str, project: Option<&Name>) -> String {
+    format!("{prefix}{}", project.map_or(OPERATOR, Name::as_str))
 }
 
-/// Whose record has this `key`, if it is one of these: a project's, or else the operator's.
-pub fn project_of(key: &str) -> Option<Option<Name>> {
-    let name = key.strip_prefix(PREFIX)?;
+/// Whose record has this `key`, if it is one under `prefix`: a project's, or else the operator's.
+pub fn project_of(prefix: &str, key: &str) -> Option<Option<Name>> {
+    let name = key.strip_prefix(prefix)?;
     (name != OPERATOR).then(|| name.parse()).transpose().ok()
 }
 
@@ -87,7 +68,7 @@ impl Fence {
         project: Option<&Name>,
         class: Class,
     ) -> Result<Option<(Webhooks, ETag)>, FenceError> {
-        self.read_document(key(project), "a record of webhooks", class).await
+        self.read_document(key(PREFIX, project), "a record of webhooks", class).await
     }
 
     /// Writes the revision after `webhooks`, in place of the one that was `read`. After any error it may
@@ -99,7 +80,7 @@ impl Fence {
         read: Option<ETag>,
     ) -> Result<ETag, StoreError> {
         let webhooks = Webhooks { revision: webhooks.revision + 1, ..webhooks };
-        self.write_document(key(project), &webhooks, read, Class::Waiting).await
+        self.write_document(key(PREFIX, project), &webhooks, read, Class::Waiting).await
     }
 }
 

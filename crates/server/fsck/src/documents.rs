@@ -8,7 +8,7 @@ use roost_fence::document::MARKS;
 use roost_fence::fork::parse_pin;
 use roost_fence::shard_snapshot::ShardSnapshot;
 use roost_fence::{
-    Fence, FenceError, data_keys, holdings, json, lease, project, secret, sources, undelivered,
+    Fence, FenceError, data_keys, holdings, json, lease, project, secret, sources, tallies, undelivered,
     usage, webhooks,
 };
 use roost_store::{Bucket, Class, Part, StoreError};
@@ -76,6 +76,7 @@ pub async fn findings(
         usage::COPIES,
         holdings::PREFIX,
         webhooks::PREFIX,
+        tallies::PREFIX,
         undelivered::PREFIX,
         BUILDS,
     ] {
@@ -226,7 +227,12 @@ async fn read_document(
         let advice = "Nothing is lost, since hosts read its machines' logs instead. Delete it.";
         return Some((fence.read_holdings(holder, class).await.map(drop), advice));
     }
-    let read = fence.read_webhooks(webhooks::project_of(key)?.as_ref(), class).await.map(|read| {
+    if let Some(project) = webhooks::project_of(tallies::PREFIX, key) {
+        let advice = "Delete it, and those webhooks' `given_up` starts again from 0.";
+        return Some((fence.read_tallies(project.as_ref(), class).await.map(drop), advice));
+    }
+    let project = webhooks::project_of(webhooks::PREFIX, key)?;
+    let read = fence.read_webhooks(project.as_ref(), class).await.map(|read| {
         let all = read.iter().flat_map(|(webhooks, _)| webhooks.by_name.values());
         needed.note(&key, all.filter_map(|it| data_keys::id_in(&it.settings.secret)));
     });

@@ -263,3 +263,25 @@ fn events_that_are_given_up_or_lost_in_a_crash_stay_counted_and_no_others_are() 
         });
     }
 }
+
+#[test]
+fn a_count_outlasts_a_write_by_the_last_release_and_does_not_pass_to_a_namesake() {
+    use roost_store::{Backend, Condition, Part};
+    scenario_times(2, hosts(2), async |world| {
+        let (_receiver, key) = (receive(world), "webhooks/_operator");
+        make(&world.hosts()[0], "not for vole0").await;
+        // That release writes back only what it knows of, which is what the record began with.
+        let first = world.store.get(key, Part::Whole).await.expect("it is there").bytes;
+        let vole = &populate(world, "vole", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, vole);
+        world.call(Ask::Delete.of(vole)).await.expect("all is well");
+        world.pass_ms(6000).await;
+        assert!(world.kill(&owner));
+        world.pass_ms(30_000).await;
+        world.store.put(key, vec![first], Condition::None).await.expect("the store is well");
+        assert_eq!(pending_and_given_up(&others[0]).await, (0, 3));
+        call(&others[0], async |node, name| node.delete_webhook(&name).await).await;
+        make(&others[0], "not for vole0").await;
+        assert_eq!(pending_and_given_up(&others[0]).await, (0, 0));
+    });
+}

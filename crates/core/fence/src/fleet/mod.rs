@@ -271,6 +271,7 @@ fn folders_of_originals() -> impl Iterator<Item = String> {
             "notices",
             "projects",
             "secrets",
+            "tallies",
             "undelivered",
             "usage",
             "webhooks",

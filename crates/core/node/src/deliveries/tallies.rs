@@ -1,4 +1,4 @@
-//! Keeping count, in a webhook's record, of the events that it has not taken. So neither a restart nor a
+//! Keeping count, in the bucket, of the events that a webhook has not taken. So neither a restart nor a
 //! crash hides a loss from its owner. Nothing is written for a webhook that keeps up.
 
 use std::collections::BTreeMap;
@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use futures::future::join_all;
 use roost_fence::FenceError;
 use roost_fence::record::RequestId;
-use roost_fence::webhooks::{Tally, Webhook};
+use roost_fence::tallies::{Tally, WebhookTallies};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{IncarnationId, Instant, Name};
@@ -51,7 +51,7 @@ impl Count {
 }
 
 /// Replaces the tally of `source`, whose `last` one may have been [closed](close_old) since.
-fn enter(webhook: &mut Webhook, source: IncarnationId, new: Tally, last: Option<Tally>) {
+fn enter(webhook: &mut WebhookTallies, source: IncarnationId, new: Tally, last: Option<Tally>) {
     let closed = last.map_or(0, |it| it.given_up + it.waiting);
     let added = webhook.tallies.get(&source).map_or(closed, |it| it.given_up);
     webhook.given_up += new.given_up.saturating_sub(added);
@@ -59,7 +59,7 @@ fn enter(webhook: &mut Webhook, source: IncarnationId, new: Tally, last: Option<
 }
 
 /// Removes the tallies whose events are too old to be tried any more.
-fn close_old(webhook: &mut Webhook, oldest_unix_ms: u64) {
+fn close_old(webhook: &mut WebhookTallies, oldest_unix_ms: u64) {
     let old = webhook.tallies.extract_if(.., |_, it| it.unix_ms < oldest_unix_ms);
     webhook.given_up += old.map(|(_, it)| it.waiting).sum::<u64>();
 }
@@ -158,11 +158,15 @@ impl Deliveries {
         next_at: Instant,
     ) -> Result<(), FenceError> {
         self.counts.lock().entry(project.clone()).or_default().write_at = next_at;
-        let (read, etag) = self.fence.read_webhooks(project.as_ref(), Class::Flush).await?.unzip();
+        let (read, etag) = self.fence.read_tallies(project.as_ref(), Class::Flush).await?.unzip();
         let (mut record, mut written) = (read.unwrap_or_default(), BTreeMap::new());
+        // These are read second, so a webhook that has tallies and is not among them has been deleted.
+        let webhooks = self.fence.read_webhooks(project.as_ref(), Class::Flush).await?;
+        let webhooks = webhooks.map(|it| it.0.by_name).unwrap_or_default();
+        record.webhooks.retain(|tallies| webhooks.values().any(|it| tallies.are_of(it)));
         self.counts.lock().entry(project.clone()).or_default().by_webhook.retain(|name, count| {
-            let webhook = record.by_name.get_mut(name).filter(|it| it.request == count.request);
-            let Some(webhook) = webhook else { return false };
+            let webhook = webhooks.get(name).filter(|it| it.request == count.request);
+            let Some(webhook) = webhook.map(|it| record.of(it)) else { return false };
             let tally = count.tally(me, self.log.now_unix_ms());
             enter(webhook, self.log.source(), tally, count.recorded);
             close_old(webhook, self.log.oldest_unix_ms());
@@ -171,7 +175,7 @@ impl Deliveries {
             true
         });
         if !written.is_empty() {
-            self.fence.write_webhooks(project.as_ref(), record, etag).await?;
+            self.fence.write_tallies(project.as_ref(), record, etag).await?;
         }
         for (name, count) in &mut self.counts.lock().entry(project).or_default().by_webhook {
             if let Some((_, tally)) = written.remove(name).filter(|it| it.0 == count.request) {

@@ -39,6 +39,7 @@ const IN_A_FLEET: &[Kind] = &[
     ("secrets/of/", NamesItsKey, NamesItsKey),
     ("usage/", NamesItsKey, NamesItsKey),
     ("webhooks/", NamesItsKey, NamesItsKey),
+    ("tallies/", NamesItsKey, NamesItsKey),
     // Hosts delete these themselves, and so expect them to be gone.
     ("leases/", NamesItsKey, Harmless),
     ("builds/", NamesItsKey, Harmless),
@@ -140,6 +141,7 @@ async fn add_rare_kinds(lab: &Lab) {
     let gone = "gone".parse().unwrap();
     fence.write_sources(&gone, &Default::default(), None, class).await.unwrap();
     fence.leave_undelivered(1, &Default::default()).await.unwrap();
+    fence.write_tallies(None, Default::default(), None).await.unwrap();
     fence.write_usage(&"gone".parse().unwrap(), &Default::default(), None).await.unwrap();
     let holder = roost_types::IncarnationId(1);
     fence.write_holdings(holder, &Default::default(), Condition::None).await.unwrap();

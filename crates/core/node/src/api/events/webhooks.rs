@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::StreamExt;
 use roost_fence::project::ProjectLife;
+use roost_fence::tallies::WebhookTallies;
 use roost_fence::webhooks::{Webhook, WebhookSettings, Webhooks};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
@@ -37,12 +38,14 @@ impl Node {
     pub async fn webhook_backlog(&self, name: &Name) -> Result<Backlog> {
         let _place = self.take_readers_place()?;
         let asking = self.ask_all(Call::WebhookBacklog(self.project.clone(), name.clone()));
-        let (webhook, answers, absent) = futures::join!(
+        let (webhook, read, answers, absent) = futures::join!(
             self.webhook(name),
+            self.in_time(self.host.fence.read_tallies(self.project(), Class::Waiting)),
             asking.collect::<Vec<_>>(),
             self.host.absences.look_for_all()
         );
-        let Webhook { given_up, tallies, .. } = webhook?;
+        let (webhook, mut all) = (webhook?, read?.map(|it| it.0).unwrap_or_default());
+        let WebhookTallies { given_up, tallies, .. } = &*all.of(&webhook);
         let mut waiting = BTreeMap::from_iter(tallies.values().map(|it| (it.holder, it.waiting)));
         let mut sum = Backlog::default();
         for (host, answer) in answers.into_iter().chain(absent.into_iter().map(|it| (it, None))) {
@@ -70,14 +73,7 @@ impl Node {
             self.request_id(idempotency_key, &("webhook", name, &settings.url, &settings.kinds));
         let (created_unix_ms, since_unix_ms) =
             (self.unix_time_ms(), self.start_of_new_events().await?);
-        let new = Webhook {
-            request,
-            created_unix_ms,
-            since_unix_ms,
-            settings,
-            given_up: 0,
-            tallies: BTreeMap::new(),
-        };
+        let new = Webhook { request, created_unix_ms, since_unix_ms, settings };
         self.change_webhooks(None, |all, _| {
             match all.entry(name.clone()).or_insert_with(|| new.clone()).clone() {
                 other if other.request != request => {
