@@ -87,6 +87,12 @@ impl Absences {
         }
     }
 
+    /// Whether it is known who held `id`, whose lease has ended.
+    pub fn knows_holder_of(&self, id: IncarnationId) -> bool {
+        let is_listed = self.listed.lock().contains_key(&id);
+        is_listed || self.gossip.member(id).is_some() || self.known.lock().contains_key(&id)
+    }
+
     /// Until when the host of `id` may return, once its lease has ended. A host that has just started
     /// cannot tell how long ago that was, and so counts from its start.
     pub fn awaited_until(&self, id: IncarnationId) -> Option<Instant> {

@@ -277,6 +277,7 @@ fn a_count_outlasts_a_write_by_the_last_release_and_does_not_pass_to_a_namesake(
         world.call(Ask::Delete.of(vole)).await.expect("all is well");
         world.pass_ms(6000).await;
         assert!(world.kill(&owner));
+        world.send_crash_monitor(&owner).await;
         world.pass_ms(30_000).await;
         world.store.put(key, vec![first], Condition::None).await.expect("the store is well");
         assert_eq!(pending_and_given_up(&others[0]).await, (0, 3));

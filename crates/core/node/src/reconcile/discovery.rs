@@ -110,7 +110,8 @@ impl Discovery {
 
         let others = leases.keys().copied().filter(|&id| id != local.id());
         let ended = others.clone().filter(|&id| gossip.has_ended(id)).collect();
-        let is_settled = self.introduce(&gossip.unknown_among(others)).await?;
+        let is_settled = self.introduce(&gossip.unknown_among(others.clone())).await?;
+        self.identify_ended(others.collect()).await;
         if is_settled && self.is_keeper() {
             let unmet = gossip.missing().into_iter().filter(|id| self.introduced.contains_key(id));
             unmet.for_each(|id| local.detector.suspect(id));
@@ -162,6 +163,18 @@ impl Discovery {
         let found = unknown.iter().filter_map(|id| self.introduced.get(id).cloned());
         local.gossip().introduce(&found.collect::<Vec<_>>());
         Ok(is_settled)
+    }
+
+    /// Reads some of the `leases` of which gossip has said only that they have ended.
+    async fn identify_ended(&self, mut leases: Vec<IncarnationId>) {
+        let (gossip, absences) = (self.local.gossip(), &self.local.host.absences);
+        leases.retain(|&id| gossip.has_ended(id) && !absences.knows_holder_of(id));
+        leases.truncate(LEASE_READS_AT_ONCE);
+        for read in join_all(leases.iter().map(|&id| self.read_lease(id))).await {
+            if let Ok(Some(Some(lease))) = read {
+                absences.note_lease(&lease.record.incarnation);
+            }
+        }
     }
 
     async fn remove_unused(&mut self, ended: Vec<IncarnationId>) -> Result<(), FenceError> {
