@@ -11,7 +11,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::SECRET_CALLS_AT_ONCE;
-use crate::{Fence, FenceError, fleet, json, project, usage, webhooks};
+use crate::{Fence, FenceError, fleet, json, project, tallies, usage, webhooks};
 
 /// The key of a document's mark is this, and then the document's own key.
 pub const MARKS: &str = "written/";
@@ -92,7 +92,9 @@ impl Fence {
     pub async fn protect_documents(&self, seen: &mut SeenDocuments) -> Result<(), StoreError> {
         let class = Class::Background;
         let mut listed = Vec::new();
-        for prefix in ["secrets/", project::PREFIX, usage::PREFIX, webhooks::PREFIX] {
+        for prefix in
+            ["secrets/", project::PREFIX, tallies::PREFIX, usage::PREFIX, webhooks::PREFIX]
+        {
             listed.extend(self.bucket.list_all(prefix, class).await?);
         }
         listed.retain(|it| it.etag.is_none() || seen.0.get(&it.key) != it.etag.as_ref());

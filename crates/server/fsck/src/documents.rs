@@ -8,8 +8,8 @@ use roost_fence::document::MARKS;
 use roost_fence::fork::parse_pin;
 use roost_fence::shard_snapshot::ShardSnapshot;
 use roost_fence::{
-    Fence, FenceError, data_keys, holdings, json, lease, project, secret, sources, tallies, undelivered,
-    usage, webhooks,
+    Fence, FenceError, data_keys, holdings, json, lease, project, secret, sources, tallies,
+    undelivered, usage, webhooks,
 };
 use roost_store::{Bucket, Class, Part, StoreError};
 use roost_types::Position;
