@@ -232,7 +232,9 @@ fn refused_events_with_large_labels_hold_up_no_others_and_each_is_counted() {
 
 #[test]
 fn events_that_are_given_up_or_lost_in_a_crash_stay_counted_and_no_others_are() {
-    for (how, expected) in [("old", (0, 3)), ("crash", (0, 3)), ("exit", (3, 0)), ("cut", (3, 0))] {
+    for (how, expected) in
+        [("old", (0, 3)), ("crash", (0, 3)), ("power", (0, 3)), ("exit", (3, 0)), ("cut", (3, 0))]
+    {
         scenario_times(3, hosts(3), async |world| {
             let receiver = receive(world);
             make(&world.hosts()[0], "not for vole0").await;
@@ -242,7 +244,17 @@ fn events_that_are_given_up_or_lost_in_a_crash_stay_counted_and_no_others_are() 
             world.pass_ms(6000).await;
             match how {
                 "old" => world.pass_ms(3_700_000).await,
-                "crash" => assert!(world.kill(&owner)),
+                "crash" => {
+                    assert!(world.kill(&owner));
+                    world.send_crash_monitor(&owner).await;
+                }
+                // With no word from its monitor it may be only cut off, and deliver them yet.
+                "power" => {
+                    assert!(world.kill(&owner));
+                    world.pass_ms(30_000).await;
+                    assert_eq!(pending_and_given_up(&others[0]).await, (3, 0));
+                    world.pass_ms(3_700_000).await;
+                }
                 "exit" => exit(world, &owner).await,
                 _ => {
                     let _cut = split(world, std::slice::from_ref(&owner), &others);
