@@ -79,18 +79,39 @@ pub async fn send(
 /// turns to read, and one that has been answered fails if it gets its turn after the GOAWAY. So the
 /// client is nudged with frames that mean nothing.
 async fn until_silent(mut io: impl AsyncRead + AsyncWrite + Unpin) -> std::io::Result<()> {
-    const WINDOW_UPDATE_BY_ONE: &[u8] = b"\0\0\x04\x08\0\0\0\0\0\0\0\0\x01";
+    // A client must ignore a frame of an unknown type, and this type has been given no meaning.
+    const UNKNOWN_FRAME: &[u8] = b"\0\0\0\x0b\0\0\0\0\0";
     let (mut room, mut nudges) = (vec![0; 8 << 10], 0);
     while nudges < SILENT_NUDGES {
         match timeout(NUDGE_INTERVAL, io.read(&mut room)).await.ok().transpose()? {
             Some(0) => break,
             Some(_) => nudges = 0,
             None => {
-                io.write_all(WINDOW_UPDATE_BY_ONE).await?;
+                io.write_all(UNKNOWN_FRAME).await?;
                 io.flush().await?;
                 nudges += 1;
             }
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn nudges_are_no_error_to_a_client_whose_window_is_as_wide_as_can_be() {
+        const SETTINGS: &[u8] = b"\0\0\0\x04\0\0\0\0\0";
+        const WIDEST_WINDOW: &[u8] = b"\0\0\x04\x08\0\0\0\0\0\x7f\xff\0\0";
+        let (near, mut far) = tokio::io::duplex(8 << 10);
+        let (_sender, client) = h2::client::handshake(near).await.unwrap();
+        far.write_all(&[SETTINGS, WIDEST_WINDOW].concat()).await.unwrap();
+        let client = timeout(Duration::from_secs(60), client);
+        let (ended, nudged) = tokio::join!(client, until_silent(&mut far));
+        assert!(ended.is_err(), "the client gave up: {ended:?}");
+        nudged.unwrap();
+    }
 }

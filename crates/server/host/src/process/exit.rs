@@ -11,7 +11,7 @@ use super::in_place::Binary;
 use super::signals::Signals;
 use crate::api::Api;
 use crate::dispatch::Dispatcher;
-use crate::tuning::{EXIT_GRACE, RESTART_GRACE};
+use crate::tuning::{EXIT_GRACE, HEAD_START_FOR_STREAMS, RESTART_GRACE};
 
 /// A host whose `/healthz` has just turned 503.
 pub struct Exit<'a> {
@@ -56,6 +56,7 @@ impl<'a> Exit<'a> {
         let ready = async {
             env.sleep_until(due).await;
             api.end_of_following.cancel();
+            let _ = env.timeout(HEAD_START_FOR_STREAMS, self.closing.finish_connections()).await;
             clients_gone.await;
             node.write_last_usage().await;
             node.promise_to_restart().await;

@@ -144,3 +144,38 @@ async fn an_attached_command_does_not_shut_a_host_that_restarts_in_place_and_is_
     let output = exec.wait_with_output().await.unwrap();
     assert!(output.status.success() && output.stdout == b"done\n", "{output:?}");
 }
+
+#[tokio::test]
+async fn an_answer_of_no_stated_length_gets_its_15_s_before_a_restart_in_place() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    const SERVER: &str = r"
+import http.server, time
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.wfile.write(b'HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n')
+        while self.path == '/endless':
+            self.wfile.write(b'1\r\nx\r\n')
+            time.sleep(0.5)
+        self.wfile.write(b'0\r\n\r\n')
+http.server.ThreadingHTTPServer(('127.0.0.1', 8080), Handler).serve_forever()";
+    let lab = Lab::with_linux(1).await;
+    lab.make_upgradable().await;
+    lab.create_linux("vole", "").await;
+    serve(&lab, "vole", SERVER).await;
+    let mut socket = tokio::net::TcpStream::connect(lab.client(0).addr()).await.unwrap();
+    let token = &lab.spec().token;
+    let head =
+        format!("GET /endless HTTP/1.1\r\nHost: vole.localhost\r\nRoost-Token: {token}\r\n\r\n");
+    socket.write_all(head.as_bytes()).await.unwrap();
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
+    let began = std::time::Instant::now();
+    let read = async {
+        drop(socket.read_to_end(&mut Vec::new()).await);
+        began.elapsed()
+    };
+    let ((), lasted) = tokio::join!(lab.restart_in_place(0), read);
+    assert!(lasted.as_secs() >= 15, "it was cut after {lasted:?}");
+}
