@@ -47,10 +47,13 @@ If a fork whose name had been used before loses its log and its intent record, i
 The rule that frees a volume would free the pin too. It was not applied, because the collector has no replica to ask. It would delete the pages of a fork that is still running,
 which is the mistake above with a worse end. `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` shows the bug.
 
+A fix is possible, so leaving this open is a trade-off. The collector could pad the log with tombstones up to the place of the birth, and then call `abort_birth`, which would free the pin.
+The risk is a log that is put back later: tombstones would stand in its places, and the packs that it names might be gone. Keeping the pin costs only space. That fix has not been built.
+
 What does hold is tested by `the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept` and `fsck_names_the_pin_of_a_fork_that_is_lost_without_a_trace`.
 
 ## Known issue
 
 If the bucket loses the log and the intent record of a fork whose name had been used before, the packs that it had pinned are kept until you delete the pin that `roost fsck` names.
-Only space is lost. Hosts cannot tell that log from one that is about to be put back, whose data they would destroy.
+Only space is lost. Hosts could free the pin, but keep it, since they would otherwise destroy the data of a log that is put back later.
 `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` shows it.
