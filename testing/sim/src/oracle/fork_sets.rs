@@ -13,7 +13,7 @@ use crate::client::Reply;
 
 impl Oracle {
     /// Every birth that an attempt at this call has caused.
-    fn births_of(&self, attempt: &Attempt) -> impl Iterator<Item = (&Name, Saved)> {
+    pub(super) fn births_of(&self, attempt: &Attempt) -> impl Iterator<Item = (&Name, Saved)> {
         let is_kin = |other: &CallId| self.ledger.attempts[other.0].first == attempt.first;
         let events = self.ledger.events.iter().filter(move |it| it.suspects.iter().any(is_kin));
         events.filter_map(|it| match it.effect {

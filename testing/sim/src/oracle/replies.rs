@@ -398,7 +398,8 @@ impl Oracle {
             let deletes_its_child = *ask == Ask::Delete
                 && match &attempt.call.ask {
                     Ask::Fork { child, .. } => child == name,
-                    ask => matches!(ask, Ask::ForkMany { .. }),
+                    Ask::ForkMany { .. } => self.births_of(attempt).any(|(child, _)| child == name),
+                    _ => false,
                 };
             (ends_it || deletes_its_child)
                 && (other.outcome.is_none() || other.began + PROMISED_WAIT >= attempt.began)

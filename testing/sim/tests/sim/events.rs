@@ -160,6 +160,33 @@ fn a_host_that_has_exited_holds_up_no_stream_and_is_missing_from_no_list() {
     });
 }
 
+/// Nothing tells such a host from one that is cut off, and whose events may yet come.
+#[test]
+fn a_host_that_dies_with_its_monitor_holds_up_no_event_and_is_unreachable_for_an_hour() {
+    scenario_times(2, hosts(3), async |world| {
+        let hosts = world.hosts();
+        let (heard, dead) = (follow(&hosts[0], 0), [hosts[1].name.clone()]);
+        world.pass_ms(3000).await;
+        world.kill(&hosts[1]);
+        let killed_unix_ms = world.unix_time_ms();
+        world.pass_ms(26_000).await;
+        assert_eq!(missing_from_list(&hosts[0]).await, dead);
+        assert_eq!(heard.lock().gaps, dead);
+
+        let vole = &populate(world, "vole", 1, 0).await[0];
+        world.pass_ms(3000).await;
+        assert_eq!(heard.lock().of(vole), [Created, Woke]);
+        world.pass_ms(60_000).await;
+        assert_eq!(list(&hosts[0], vole).await, (vec![Created, Woke], dead.to_vec()));
+        assert!(heard.lock().resume_unix_ms <= killed_unix_ms);
+
+        world.pass_ms(3_600_000).await;
+        assert_eq!(missing_from_list(&hosts[0]).await, []);
+        assert!(heard.lock().resume_unix_ms + 20_000 > world.unix_time_ms());
+        assert_eq!(heard.lock().gaps, dead);
+    });
+}
+
 async fn missing_from_list(host: &Host) -> Vec<HostName> {
     let node = host.node().expect("it has started");
     let list = host.process.run(async move { node.events(EventFilter::default(), 9, true).await });

@@ -137,6 +137,15 @@ fn a_fleet_of_format_5_refuses_a_schedule() {
 
 #[test]
 fn the_rescue_of_many_sleepers_holds_up_no_alarm_and_no_machine_that_must_run() {
+    kill_a_host_during_a_rescue(true, 15);
+}
+
+#[test]
+fn the_rescue_of_many_sleepers_holds_up_neither_if_no_monitor_tells_of_the_crash() {
+    kill_a_host_during_a_rescue(false, 35);
+}
+
+fn kill_a_host_during_a_rescue(has_monitor: bool, alarm_within_s: u64) {
     scenario_times(1, Setup { slots: 4000, is_measured: true, ..hosts(1) }, async |world| {
         let first = world.hosts().remove(0);
         for batch in 0..60 {
@@ -151,8 +160,10 @@ fn the_rescue_of_many_sleepers_holds_up_no_alarm_and_no_machine_that_must_run() 
         world.kill(&first);
         world.pass_ms(25_000).await;
         world.kill(&others[0]);
-        world.send_crash_monitor(&others[0]).await;
-        assert!(world.until(seconds(15), || is_on(world, &names[0], &others[1])).await);
+        if has_monitor {
+            world.send_crash_monitor(&others[0]).await;
+        }
+        assert!(world.until(seconds(alarm_within_s), || is_on(world, &names[0], &others[1])).await);
         assert!(world.until(seconds(28), || is_on(world, &names[1], &others[1])).await);
     });
 }

@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use roost_node::{EventFilter, Node, Timeout};
 use roost_sim::{Ask, Setup, Symptom, World, name};
-use roost_types::{FleetFormat, Name, Result, Settings, Update};
+use roost_types::{Code, FleetFormat, Name, Result, Settings, Update};
 
 use crate::script::*;
 
@@ -128,14 +128,26 @@ fn no_call_on_its_checkpoint_its_volume_or_its_name_takes_a_stopped_hosts_machin
 
 #[test]
 fn a_change_to_a_machine_does_not_wait_for_a_host_that_has_exited() {
-    scenario_times(4, hosts(3), async |world| {
-        let (machine, id) = machine_with_checkpoint(world).await;
-        let owner = owner_and_others(world, &machine).0;
-        let (began, _) = (world.now(), world.kill(&owner));
-        world.send_crash_monitor(&owner).await;
-        world.call(Ask::DropCheckpoint(id).of(&machine)).await.expect("it is taken over");
-        assert!(world.now() - began < seconds(5));
-    });
+    for (has_monitor, within_s) in [(true, 5), (false, 25)] {
+        scenario_times(4, hosts(3), async |world| {
+            let (machine, id) = machine_with_checkpoint(world).await;
+            let owner = owner_and_others(world, &machine).0;
+            let (began, _) = (world.now(), world.kill(&owner));
+            if has_monitor {
+                world.send_crash_monitor(&owner).await;
+            }
+            let is_in_time = || world.now() - began < seconds(within_s);
+            // With no monitor the host may only be cut off, and no single call waits that out.
+            while let outcome @ Err(_) =
+                world.call(Ask::DropCheckpoint(id.clone()).of(&machine)).await
+            {
+                assert!(!has_monitor && is_in_time(), "{outcome:?}");
+                assert_eq!(code(&outcome), Some(Code::Unavailable));
+                world.pass_ms(200).await;
+            }
+            assert!(is_in_time());
+        });
+    }
 }
 
 #[test]
@@ -209,7 +221,7 @@ fn the_rescue_of_a_dead_hosts_machine_does_not_take_it_from_a_later_owner_that_i
 
 #[test]
 fn the_format_waits_for_a_stopped_host_and_not_for_one_that_is_gone() {
-    for (how, within_s) in [("stop", 35), ("kill", 12), ("exit", 8)] {
+    for (how, within_s) in [("stop", 35), ("kill", 32), ("crash", 12), ("exit", 8)] {
         scenario_times(2, Setup { max_format: Some(FleetFormat(5)), ..hosts(1) }, async |world| {
             let (machine, old) = (&populate(world, "m", 1, 0).await[0], world.hosts().remove(0));
             *world.max_format.lock() = None;
@@ -220,8 +232,8 @@ fn the_format_waits_for_a_stopped_host_and_not_for_one_that_is_gone() {
             world.pass_ms(30_000).await;
             assert!(!has_risen());
             let _stopped = (how == "stop").then(|| world.pause(&old));
-            if how == "kill" {
-                assert!(world.kill(&old));
+            assert!(!matches!(how, "kill" | "crash") || world.kill(&old));
+            if how == "crash" {
                 world.send_crash_monitor(&old).await;
             }
             assert!(how != "exit" || world.terminate(&old).await);

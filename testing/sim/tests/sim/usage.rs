@@ -275,13 +275,32 @@ fn damaged_records_change_no_figure_and_a_living_host_mends_its_own() {
         give_only_a_sum(world, &old).await;
         assert!(world.terminate(&old).await && world.terminate(&all[0]).await);
         world.pass_ms(60_000).await;
+        let limit = |old| Quotas { stored_mib: Some(10_000), ..old };
+        let update = |node: Node| async move { node.update_quotas(&name("alpha"), limit).await };
+        call_as(&all[1], "alpha", update).await.expect("all is well");
+        make_project(&all[1], "beta", limit(Quotas::default())).await;
+        make(world, &all[1], "beta", name("vole")).await.expect("all is well");
         let before = usage(&all[1]).await.unwrap();
         for key in keys(world, "usage/") {
             world.store.put(&key, vec!["{".into()], Condition::None).await.unwrap();
         }
         assert_eq!(usage(&all[2]).await, Ok(before));
+        // Only the first project has used the hosts that left.
+        let is_served_under_its_quota = async |when: &str| {
+            for (project, machine) in [("alpha", name("m1")), ("beta", name("vole"))] {
+                let new = name(format!("{project}-{when}"));
+                let asks =
+                    [(create(0), &new), (Ask::CreateVolume, &new), (Ask::Checkpoint, &machine)];
+                for (ask, target) in asks {
+                    let outcome = ask_as(world, &all[2], project, ask.clone().of(target)).await;
+                    assert_eq!(outcome, Ok(()), "{ask:?} in {project}, {when}");
+                }
+            }
+        };
+        is_served_under_its_quota("at-once").await;
         count(world, &name("m0")).await.unwrap();
         world.pass_ms(60_000).await;
         assert!(usage(&all[2]).await.unwrap().spent.awake_ms > before.spent.awake_ms + 40_000);
+        is_served_under_its_quota("later").await;
     });
 }

@@ -132,8 +132,15 @@ async fn haproxy_with_the_guides_settings_ends_the_connections_to_a_host_that_fa
     let first = answering_host(&patient).await.unwrap();
     site.fleet.signal(site.fleet.index_of(&first).unwrap(), Signal::STOP);
     // The signal takes a moment to stop every thread.
-    let until_cut = async { while answering_host(&patient).await.is_ok_and(|it| it == first) {} };
-    timeout(TEST_TIMEOUT, until_cut).await.expect("a call hung");
+    let until_cut = async {
+        loop {
+            match answering_host(&patient).await {
+                Ok(host) if host == first => {}
+                outcome => break outcome,
+            }
+        }
+    };
+    timeout(TEST_TIMEOUT, until_cut).await.expect("a call hung").unwrap_err();
     assert_ne!(retried(async || answering_host(&patient).await).await, first);
 }
 
