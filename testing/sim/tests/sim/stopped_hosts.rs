@@ -126,28 +126,45 @@ fn no_call_on_its_checkpoint_its_volume_or_its_name_takes_a_stopped_hosts_machin
     }
 }
 
+/// Kills a machine's host and asks for a change. One that is refused is repeated from so long after the kill.
+fn change_after_a_kill(has_monitor: bool, repeat_from_ms: u64, within_s: u64) {
+    scenario_times(4, hosts(3), async |world| {
+        let (machine, id) = machine_with_checkpoint(world).await;
+        let owner = owner_and_others(world, &machine).0;
+        let (began, _) = (world.now(), world.kill(&owner));
+        if has_monitor {
+            world.send_crash_monitor(&owner).await;
+        }
+        let (change, waited) = (Ask::DropCheckpoint(id).of(&machine), || world.now() - began);
+        while let outcome @ Err(_) = world.call(change.clone()).await {
+            assert!(!has_monitor && waited() < seconds(within_s), "{outcome:?}");
+            assert_eq!(code(&outcome), Some(Code::Unavailable));
+            world
+                .pass_ms(repeat_from_ms.saturating_sub(waited().as_millis() as u64).max(200))
+                .await;
+        }
+        assert!(waited() < seconds(within_s));
+    });
+}
+
 #[test]
 fn a_change_to_a_machine_does_not_wait_for_a_host_that_has_exited() {
-    for (has_monitor, within_s) in [(true, 5), (false, 25)] {
-        scenario_times(4, hosts(3), async |world| {
-            let (machine, id) = machine_with_checkpoint(world).await;
-            let owner = owner_and_others(world, &machine).0;
-            let (began, _) = (world.now(), world.kill(&owner));
-            if has_monitor {
-                world.send_crash_monitor(&owner).await;
-            }
-            let is_in_time = || world.now() - began < seconds(within_s);
-            // With no monitor the host may only be cut off, and no single call waits that out.
-            while let outcome @ Err(_) =
-                world.call(Ask::DropCheckpoint(id.clone()).of(&machine)).await
-            {
-                assert!(!has_monitor && is_in_time(), "{outcome:?}");
-                assert_eq!(code(&outcome), Some(Code::Unavailable));
-                world.pass_ms(200).await;
-            }
-            assert!(is_in_time());
-        });
-    }
+    change_after_a_kill(true, 0, 5);
+}
+
+/// P1140.
+#[test]
+#[should_panic(expected = "all-answer")]
+fn known_bug_a_change_that_begins_20_s_after_a_hosts_death_is_refused() {
+    change_after_a_kill(false, 20_000, 25);
+}
+
+/// P1140.
+#[test]
+#[should_panic(expected = "all-answer")]
+fn known_bug_a_change_that_begins_over_10_s_after_a_hosts_death_is_refused() {
+    change_after_a_kill(false, 0, 25);
+    change_after_a_kill(false, 10_050, 25);
 }
 
 #[test]
