@@ -34,4 +34,4 @@ A request with a body, and a client's first, open a connection. [A backlog](back
 one client's GETs. The simulator's Linux guests still share all their connections, as if they had one client.
 
 [Timed beside `4f9b157d`](../runs/cost-of-private-connections.md), a request to an awake emulated guest took about a quarter longer, and its server
-answered about half as many a second. Wakes did not change.
+answered about half as many a second. Wakes did not change in those runs. [A later build with more machines](../runs/cost-of-reasons-to-run.md) was slower.
