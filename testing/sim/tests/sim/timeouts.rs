@@ -213,3 +213,29 @@ fn a_paused_machine_gets_no_timeout_that_kills_until_it_is_woken() {
         });
     }
 }
+
+/// L1165. The extension is the first of the two commands of a connect.
+#[test]
+fn an_extension_wakes_a_paused_machine_in_one_step_and_undoes_no_later_pause() {
+    scenario_times(3, with_timeouts(), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let node = world.hosts()[0].node().expect("it has started");
+        let extend = || node.set_timeout(name.into(), Timeout::InAtLeast(30));
+        let state = async || node.machine(name.into()).await.expect("it is kept").state;
+        node.pause(name.into()).await.expect("all is well");
+        for after_ms in [1, 5, 30, 300] {
+            let pause = async {
+                world.pass_ms(after_ms).await;
+                node.pause(name.into()).await
+            };
+            let ((extended, woken), paused) =
+                join(join(extend(), node.wake(name.into())), pause).await;
+            assert_eq!((extended, woken.map(drop), paused), (Ok(()), Ok(()), Ok(())));
+            world.pass_ms(60_000).await;
+            assert!(state().await != MachineState::Running && !has_timeout(world, name));
+        }
+        extend().await.expect("all is well");
+        assert!(state().await == MachineState::Running && has_timeout(world, name));
+        node.pause(name.into()).await.expect("all is well");
+    });
+}

@@ -304,3 +304,25 @@ fn damaged_records_change_no_figure_and_a_living_host_mends_its_own() {
         is_served_under_its_quota("later").await;
     });
 }
+
+/// P1166.
+#[test]
+fn a_quota_goes_by_the_sum_of_a_host_that_is_out_of_reach_and_keeps_no_list() {
+    scenario_times(3, hosts(1), async |world| {
+        fill(world, 0).await;
+        let (new, old) = (world.hosts().remove(0), world.add_host());
+        world.gather().await;
+        let _cut = split(world, std::slice::from_ref(&new), std::slice::from_ref(&old));
+        world.pass_ms(20_000).await;
+        store(world, &old, name("unheard"), 6).await;
+        give_only_a_sum(world, &old).await;
+        for (mib, expected) in [(5, Err(Code::QuotaExceeded)), (1000, Ok(()))] {
+            let limit = move |old| Quotas { stored_mib: Some(mib), ..old };
+            let update =
+                move |node: Node| async move { node.update_quotas(&name("alpha"), limit).await };
+            call_as(&new, "alpha", update).await.expect("all is well");
+            world.pass_ms(20_000).await;
+            assert_eq!(make(world, &new, "alpha", name("new")).await.map(drop), expected);
+        }
+    });
+}

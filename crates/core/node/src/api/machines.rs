@@ -175,7 +175,8 @@ impl Node {
         Ok(self.command(target, Command::DropCheckpoint { id }).await?.epoch)
     }
 
-    /// Changes a machine's timeout, durably. This wakes nothing, and writes no row.
+    /// Changes a machine's timeout, durably. This wakes nothing, and writes no row, except that an
+    /// extension first wakes a paused machine which its timeout would delete.
     pub async fn set_timeout(&self, target: Target<'_>, timeout: Timeout) -> Result<()> {
         self.command(target, Command::SetTimeout(timeout)).await.map(drop)
     }

@@ -198,6 +198,7 @@ impl Command {
             Self::Delete | Self::Reboot | Self::Restore { .. } | Self::Checkpoint { .. } => true,
             Self::ShareWithVolume { .. } => true,
             Self::Share { checkpoint } => checkpoint.is_none(),
+            Self::SetTimeout(Timeout::InAtLeast(_)) => true,
             Self::Create(_) | Self::Take { .. } | Self::Release { .. } => false,
             Self::ListCheckpoints | Self::DropCheckpoint { .. } | Self::ForkCleanup(_) => false,
             Self::SetTimeout(_) | Self::Update(_) | Self::SetService(_) => false,

@@ -9,7 +9,7 @@ use roost_types::{Code, Kind, LogName, Name, Result, Row};
 
 use super::Node;
 use super::census::{Census, Shown, Total};
-use super::readings::Reading;
+use super::readings::{Found, Reading};
 use crate::replica::machine_rows;
 use crate::tuning::api::{MAX_LOGS_READ_FOR_QUOTA, PROJECT_READS_AT_ONCE};
 
@@ -75,16 +75,19 @@ impl Node {
         let reading = self.usage_reading(true).await?;
         let (node, only, read) = (self.clone(), Some(project.clone()), reading.clone());
         let mut all = self.env().offload(move || node.censuses(only, &read)).await;
-        let (mut census, mut machines) = (all.remove(project).unwrap_or_default(), 0);
+        let (mut census, mut by_sums) = (all.remove(project).unwrap_or_default(), None);
         if census.doubts.len() > MAX_LOGS_READ_FOR_QUOTA {
             // To refuse would gain nothing, since those hosts let the same call pass by these sums.
             let sums = &reading.only_sums;
             census.doubts.retain(|it| it.owner.is_none_or(|it| !sums.contains_key(&it)));
-            machines =
-                sums.values().filter_map(|it| Some(it.held.get(project)?.stored_bytes)).sum();
+            by_sums =
+                Some(sums.values().filter_map(|it| Some(it.held.get(project)?.stored_bytes)).sum());
         }
-        let total = self.complete(project, census, &reading).await?;
-        Ok(machines + total.with(&self.packs_of_images(project).await?).stored_bytes)
+        let found = self.resolve(project, std::mem::take(&mut census.doubts)).await?;
+        // A sum does for a quota, so a host that is out of reach holds up no create either.
+        let by_sums = by_sums.or_else(|| self.unnamed_bytes(project, &found, &reading));
+        let held = self.add_up(census, found).await.with(&self.packs_of_images(project).await?);
+        Ok(held.stored_bytes + by_sums.unwrap_or(0))
     }
 
     /// What the lists and the replica say of the machines of `only` one project, or else of each.
@@ -122,20 +125,32 @@ impl Node {
         reading: &Reading,
     ) -> Result<Total> {
         let found = self.resolve(project, std::mem::take(&mut census.doubts)).await?;
-        // A host that keeps no list names its machines only by gossip.
-        for holder in self.host.gossip.missing() {
-            let held = reading.only_sums.get(&holder).and_then(|it| it.held.get(project));
-            let known = || found.iter().filter(|it| it.1 == Some(holder)).count() as u64;
-            if held.is_some_and(|it| it.machines > known()) {
-                let why =
-                    format!("a host that has machines of project {project} cannot be reached");
-                return Err(Code::Unavailable.because(why));
-            }
+        if self.unnamed_bytes(project, &found, reading).is_some() {
+            let why = format!("a host that has machines of project {project} cannot be reached");
+            return Err(Code::Unavailable.because(why));
         }
+        Ok(self.add_up(census, found).await)
+    }
+
+    /// What the sums of missing hosts have beyond what was `found`, if they have more machines. A host
+    /// that keeps no list names its machines only by gossip.
+    fn unnamed_bytes(&self, project: &Name, found: &[Found], reading: &Reading) -> Option<u64> {
+        let beyond = |holder| {
+            let sum = reading.only_sums.get(&holder)?.held.get(project)?;
+            let mut named = Census::default();
+            found.iter().filter(|it| it.1 == Some(holder)).for_each(|it| named.count(it.0.clone()));
+            let named = named.total().with(&BTreeMap::new());
+            (sum.machines > named.machines)
+                .then(|| sum.stored_bytes.saturating_sub(named.stored_bytes))
+        };
+        self.host.gossip.missing().into_iter().filter_map(beyond).reduce(u64::saturating_add)
+    }
+
+    async fn add_up(&self, mut census: Census, found: Vec<Found>) -> Total {
         let adding = move || {
             found.into_iter().for_each(|it| census.count(it.0));
             census.total()
         };
-        Ok(self.env().offload(adding).await)
+        self.env().offload(adding).await
     }
 }

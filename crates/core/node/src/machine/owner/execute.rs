@@ -14,7 +14,7 @@ use crate::gc::collect_deleted;
 use crate::machine::context::answer_repeated_create;
 use crate::machine::log_writer::{self, Contents, Edit, Reply};
 use crate::machine::message::{Envelope, Message};
-use crate::machine::phase::{End, EndStep, Next, Phase, SaveFor};
+use crate::machine::phase::{End, EndStep, Next, Phase, SaveFor, WakeFor};
 use crate::machine::shares::check_has_volume;
 use crate::tuning::machine::KILL_RETRY_PAUSE;
 use crate::tuning::routing::NETWORK_DELAY;
@@ -30,13 +30,7 @@ impl Owner<'_> {
         envelope: Envelope,
         reply: Reply<Report>,
     ) -> Step {
-        if let Err(refusal) = self.fence_volume_for(&command, &envelope).await {
-            return answer(reply, Err(refusal));
-        }
-        if let Err(refusal) = self.hold_volume_for(&command, &envelope).await {
-            return answer(reply, Err(refusal));
-        }
-        if let Err(refusal) = self.wake_to_sync(&command, &envelope).await {
+        if let Err(refusal) = self.prepare_for(&command, &envelope).await {
             return answer(reply, Err(refusal));
         }
         if let Some(end) = End::of(&command) {
@@ -92,7 +86,10 @@ impl Owner<'_> {
                 return Continue(());
             }
             Command::ForkCleanup(step) => Edit::ForkCleanup(step),
-            Command::SetTimeout(timeout) => self.set_timeout(timeout),
+            Command::SetTimeout(timeout) => match self.wake_for_timeout(timeout).await {
+                Ok(()) => self.set_timeout(timeout),
+                Err(refusal) => return answer(reply, Err(refusal)),
+            },
             Command::Update(update) => self.edit_for(update),
             Command::SetService(command) => Edit::Service(command),
             Command::AcceptGoingBack { at_unix_ms } => Edit::AcceptGoingBack(at_unix_ms),
@@ -100,6 +97,17 @@ impl Owner<'_> {
         self.settle();
         self.log_writer.submit(Contents::None, edit, Some(reply));
         Continue(())
+    }
+
+    /// Sees to the volume and the sync that `command` needs before it can begin.
+    async fn prepare_for(
+        &mut self,
+        command: &Command,
+        envelope: &Envelope,
+    ) -> Result<(), RouteError> {
+        self.fence_volume_for(command, envelope).await?;
+        self.hold_volume_for(command, envelope).await?;
+        self.wake_to_sync(command, envelope).await
     }
 
     fn edit_for(&mut self, update: Box<roost_types::Update>) -> Edit {
@@ -169,7 +177,7 @@ impl Owner<'_> {
             {
                 refuse(Code::Unavailable, format!("machine {name} is in use"))
             }
-            // An extension is let through, since it comes with a wake.
+            // An extension is let through, since it wakes the sandbox first.
             Command::SetTimeout(Timeout::In(_)) if self.is_kept_until_killed() => {
                 let why = "is paused, and a timeout would destroy it; connect to it first";
                 refuse(Code::Unprocessable, format!("sandbox {name} {why}"))
@@ -223,6 +231,16 @@ impl Owner<'_> {
             self.timeout_dropped_at = Some(self.env.now());
         }
         Edit::StayAsleep { drops_timeout }
+    }
+
+    /// Wakes a paused sandbox that an extension would otherwise destroy in its sleep. One command
+    /// does both, so that neither a pause nor the loss of its caller can come between them.
+    async fn wake_for_timeout(&mut self, timeout: Timeout) -> Result<(), RouteError> {
+        if matches!(timeout, Timeout::InAtLeast(_)) && self.is_kept_until_killed() {
+            // This is boxed to keep a sleeping machine's task small.
+            Box::pin(self.wake(WakeFor::Client)).await?.touch();
+        }
+        Ok(())
     }
 
     /// Applies a new timeout at once, so that the old one cannot fire while the new one is

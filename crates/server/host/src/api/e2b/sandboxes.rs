@@ -345,12 +345,8 @@ pub async fn connect(
         (connect.cpu_count.is_some_and(|cpus| cpus != machine.settings.cpus), "resizing"),
     ])?;
     // A machine that came through Roost's own API keeps to its idle timeout, unless told otherwise.
-    let profile = profile_of(&machine)?;
-    let usual = profile.purpose.is_sandbox().then_some(DEFAULT_TIMEOUT_S);
-    // A paused sandbox that cannot be woken must not be left with a timeout that destroys it.
-    if profile.on_timeout == OnTimeout::Delete && profile.timeout_unix_ms.is_none() {
-        call.node.wake(call.target()).await?;
-    }
+    let usual = profile_of(&machine)?.purpose.is_sandbox().then_some(DEFAULT_TIMEOUT_S);
+    // Both steps are sent at once, or the second would undo a pause that came during the first.
     let extending = async {
         let seconds = connect.timeout.or(usual)?;
         Some(call.node.set_timeout(call.target(), Timeout::InAtLeast(seconds)).await)
