@@ -276,12 +276,23 @@ fn a_fleet_that_has_shrunk_keeps_no_shard_snapshot_with_a_deleted_machine() {
 #[test]
 fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
     const BASE_BYTES: usize = 32;
+    /// What the record's counters gain by getting larger.
+    const COUNTER_BYTES: usize = 8;
+    /// Compaction begins at so many small packs, which is far fewer than there are checkpoints.
+    const MAX_PACKS: usize = 36;
+    fn bytes_but_for_manifests(mut record: roost_fence::record::Record) -> usize {
+        let State::Machine(machine) = &mut record.state else { panic!("it lives") };
+        for manifest in [&mut machine.saved.memory, &mut machine.saved.disk] {
+            assert!(std::mem::take(manifest).packs().count() <= MAX_PACKS);
+        }
+        record.encode(FleetFormat::NEWEST).unwrap().len()
+    }
     scenario_times(4, hosts(2), async |world| {
         let machine = populate(world, "m", 1, 0).await.remove(0);
         let log = LogName::machine(&machine);
         let tail = || world.oracle().tail(&log).expect("it lives").clone();
         ask(world, Ask::Suspend, &machine).await;
-        let without = tail().encode(FleetFormat::NEWEST).unwrap().len();
+        let without = bytes_but_for_manifests(tail());
         let mut ids = Vec::new();
         for number in 0..64 {
             ask(world, Ask::Request(Work::Disk), &machine).await;
@@ -308,10 +319,8 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
                 record.encode(FleetFormat::NEWEST).unwrap().len() + BASE_BYTES
             );
             // Nothing else in the record has grown with the checkpoints either.
-            assert!(
-                record.encode(FleetFormat::NEWEST).unwrap().len() < 2 * without,
-                "it had {without} bytes without any"
-            );
+            let with = bytes_but_for_manifests(record);
+            assert!(with <= without + COUNTER_BYTES, "it has {with} bytes, and had {without}");
 
             world.pass_ms(5000).await;
             world.oracle().check_bucket();
