@@ -1377,3 +1377,20 @@ These were read, and not run.
 
 A second reading took the changes to the Linux tests and to those of the SDKs, and found none loosened only to pass. It named three gaps. `linux::thawing` now forces only one trim, so no test
 has repeated trims, or a thaw before the copies are dropped. The test under KVM forces no trim, and copies the same bytes in each round, which could hide a missed write. And the kept cache is tested only on tmpfs.
+
+## The fixes of forks, recipes, commands, reasons to run and usage
+
+Separate tests of these fixes found that the ones which guessed did worst. Adding the account `user` by a step's text (P827) caused five new bugs, and was replaced.
+Finishing a torn upload at the next boot (L915) could undo an acknowledged write, and was taken out. Forks by `count` withstood their test.
+
+The changed tests were read separately, up to `531c648b`, and not run.
+
+| Change | Verdict |
+| --- | --- |
+| The dashboard's focus, an overtaken build, a waiting guest with no room, a host that gives only a sum | As strict. Each had asserted the bug. |
+| L1040: four tests send the crash monitor after a kill, and an alarm without it may take 27 s, from 7 | **Weaker.** The time is the fix's cost. Cases without the monitor were asked for. |
+| H545's replacement | **Weaker,** since it left out the calls under a quota. |
+| The oracle's forks by `count` | **Weaker,** since any delete excused a retryable error. |
+| `b0054f82`: a silent host | **Weaker,** since it demanded no error. |
+
+The replacements of the scripts that left `testing/blackbox/known-bugs` were not compared with those.
