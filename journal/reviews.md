@@ -1383,7 +1383,7 @@ has repeated trims, or a thaw before the copies are dropped. The test under KVM 
 Separate tests of these fixes found that the ones which guessed did worst. Adding the account `user` by a step's text (P827) caused five new bugs, and was replaced.
 Finishing a torn upload at the next boot (L915) could undo an acknowledged write, and was taken out. Forks by `count` withstood their test.
 
-The changed tests were read separately, up to `531c648b`, and not run.
+The changed tests were read separately, and not run. The four rows after the first were then tightened.
 
 | Change | Verdict |
 | --- | --- |
@@ -1392,5 +1392,8 @@ The changed tests were read separately, up to `531c648b`, and not run.
 | H545's replacement | **Weaker,** since it left out the calls under a quota. |
 | The oracle's forks by `count` | **Weaker,** since any delete excused a retryable error. |
 | `b0054f82`: a silent host | **Weaker,** since it demanded no error. |
+| Two tests of a guest's clock, which saved a guest that had not parked | As strict, though neither asserts that its trigger came. |
+| The test of accounts in a build | **Weaker** than the one of the design that it replaced. No test appends number 1000 straight to `/etc/passwd`. |
+| `e3a082de`: an attached command in a restart in place | **Weaker** than its first form. It demands an open port, and no longer an answer. |
 
 The replacements of the scripts that left `testing/blackbox/known-bugs` were not compared with those.

@@ -20,4 +20,10 @@ Each is to be fixed, shown not to happen, or kept with an argument and a test th
 | LM29 | Fixed (W805). | A cache is mounted, and its files are not in the image. | See W805. |
 | LM10 | Narrowed (W420, W955, W956). | A planned exit loses no event, and a crash's backlog is counted. Events after a crashed host's last tally go uncounted. | See those bugs. |
 
-Only the arguments for W22 and H30 have been checked separately. The other stated limits, and the other bugs that are *assumed*, have not been gone through.
+A separate reading agreed with the arguments for W22 and L1060, and named these untried fixes:
+
+- **W1064:** after a resume that was not parked, hold answers and egress until a parked save has landed.
+- **H1059:** send SIGCONT to a guest's stopped process in a drain or an exit.
+- **L1063:** bound what is in flight on every link, though that costs speed.
+
+The other stated limits, and the other bugs that are *assumed*, have not been gone through.
