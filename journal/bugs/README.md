@@ -10,7 +10,7 @@ prevent it. The last column says whether the fix has been attacked, separately f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
+There are 581: 552 fixed, 19 open, 10 assumed.
 
 ## Lost data
 
@@ -110,7 +110,22 @@ There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 | L761 | [The dashboard's upload replaced a file without asking](L761-dashboard-upload-replaces-a-file.md) | fixed |  |
 | L767 | [The dashboard ended a terminal's command without asking](L767-dashboard-kills-a-terminal-unasked.md) | fixed |  |
 | L853 | [On a narrow link, a periodic flush can lose its memory beside several large sleeps](L853-flush-beside-large-sleeps.md) | open |  |
-| L856 | [The dashboard deletes a volume that took the name while its question was open](L856-dashboard-deletes-a-namesake-volume.md) | open |  |
+| L856 | [The dashboard deleted a volume that took the name while its question was open](L856-dashboard-deletes-a-namesake-volume.md) | fixed |  |
+| L915 | [A crash tears a file that an upload is overwriting in place](L915-crash-tears-an-upload-in-place.md) | open |  |
+| L919 | [Files that were moved into a missing directory replaced each other](L919-rename-into-a-missing-directory-overwrites.md) | fixed |  |
+| L980 | [A disk that was full for a moment spoiled an image](L980-briefly-full-disk-spoils-an-image.md) | fixed |  |
+| L995 | [A client stayed with a host that was cut off, and lost the sandbox that it kept alive](L995-client-stays-with-an-unhealthy-host.md) | fixed |  |
+| L1027 | [A late `set_timeout` destroyed a paused sandbox](L1027-set-timeout-destroys-a-paused-sandbox.md) | fixed |  |
+| L1040 | [A host behind a firewall that rejects was taken to have exited](L1040-rejecting-firewall-costs-unasked-guests.md) | fixed |  |
+| L1042 | [A store that checks no checksum could lose an acknowledged write](L1042-store-that-checks-no-checksum-loses-a-write.md) | fixed |  |
+| L1056 | [A host that ran out of memory kept all its running guests, though others had room](L1056-short-host-keeps-its-running-guests.md) | fixed |  |
+| L1057 | [One guest's growth can have another killed, if none can be moved in time](L1057-kernel-kills-a-guest-that-cannot-be-moved.md) | open |  |
+| L1060 | [A link that narrows while no peer can be reached costs a host its lease](L1060-narrow-link-and-no-peer-cost-the-lease.md) | open |  |
+| L1061 | [In a long outage, a machine answered while a file of over a minute was unsaved](L1061-long-outage-lets-files-get-old.md) | fixed |  |
+| L1062 | [A crash can lose an unsynced file that is over a minute old](L1062-unsynced-files-can-be-older.md) | open |  |
+| L1063 | [A flush is late if a fast link suddenly becomes narrow](L1063-sudden-narrowing-makes-a-flush-late.md) | open |  |
+| L1094 | [The replay of an upload cut off a later write that had been acknowledged](L1094-redo-undoes-an-acknowledged-append.md) | fixed |  |
+| L1165 | [A `connect` undid a later pause, and its timeout destroyed the sandbox](L1165-connect-undoes-a-later-pause.md) | fixed |  |
 
 ## Security
 
@@ -160,8 +175,19 @@ There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 | S736 | [A committed image had its machine's variables after a login](S736-commit-keeps-variables-after-a-login.md) | fixed |  |
 | S739 | [`cp` of a pipe made a private file readable](S739-cp-of-a-pipe-opens-a-private-file.md) | fixed |  |
 | S740 | [`ssh-config` joined the last line of its user's file](S740-ssh-config-joins-the-last-line.md) | fixed |  |
-| S846 | [Tokens that were derived before the upgrade outlive the token that made them](S846-old-builds-tokens-outlive-their-source.md) | open |  |
-| S854 | [A project with very many tokens can have the operator's connections closed](S854-connections-are-evicted-by-token.md) | open |  |
+| S846 | [Tokens that were derived before the upgrade outlived the token that made them](S846-old-builds-tokens-outlive-their-source.md) | fixed |  |
+| S854 | [A project with very many tokens could have the operator's connections closed](S854-connections-are-evicted-by-token.md) | fixed |  |
+| S981 | [The operator's template could be a project's snapshot](S981-operators-template-is-a-projects-snapshot.md) | fixed |  |
+| S1025 | [A sandbox from a closed sandbox's snapshot reached the internet](S1025-snapshot-lets-a-closed-sandbox-out.md) | fixed |  |
+| S1026 | [`update_network` with only `rules` opened a closed sandbox](S1026-updating-a-sandboxs-headers-opens-it.md) | fixed |  |
+| S1070 | [A Dockerfile could not take `sudo` from `user`](S1070-dockerfile-cannot-take-sudo-away.md) | fixed |  |
+| S1090 | [An upload gave a private file to the account that had made its name](S1090-cp-gives-a-secret-to-whoever-made-the-name.md) | fixed |  |
+| S1091 | [The owner of `/volume` could undo root's writes with an old record of an upload](S1091-kept-redo-record-undoes-roots-writes.md) | fixed |  |
+| S1111 | [Old credentials outlived a token that expired after the upgrade](S1111-old-tokens-outlive-a-key-that-expires.md) | fixed |  |
+| S1112 | [An old host's create undid a revocation](S1112-old-hosts-create-undoes-a-revocation.md) | fixed |  |
+| S1113 | [An old host that joined revived access tokens that had ended](S1113-old-host-revives-revoked-access-tokens.md) | fixed |  |
+| S1152 | [A change of only a sandbox's headers can undo a change of its lists](S1152-new-headers-undo-a-narrowed-allow-out.md) | open |  |
+| S1175 | [An upload gives a private file to the account that made its directory and its name](S1175-upload-gives-a-secret-to-a-directorys-maker.md) | open |  |
 
 ## Wrong answers
 
@@ -201,7 +227,7 @@ There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 | W19 | [Output was skipped in silence when the host that an SDK talked to crashed](W19-crashed-entry-host-skips-output.md) | fixed | yes |
 | W20 | [An ended command was forgotten while its `roost exec` was on its way back](W20-ended-command-evicted-too-soon.md) | fixed | by reading |
 | W21 | [An upload was cut short, under a 2xx, if its guest answered before it had read all](W21-early-answer-cuts-an-upload.md) | fixed | yes |
-| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | assumed | yes |
+| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | open | yes |
 | W25 | [A repeat of E2B's create or fork woke a sandbox that had been paused since](W25-repeat-wakes-a-paused-sandbox.md) | fixed | by reading |
 | W26 | [After a suspend, `roost exec` advised an attachment that ended a slow pipe's input early](W26-advice-ends-a-slow-pipe.md) | fixed | by reading |
 | W27 | [After a crash, a lost command's or watcher's id named another](W27-ids-are-given-out-twice.md) | fixed | by reading |
@@ -297,31 +323,60 @@ There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 | W766 | [The dashboard showed files from before a restore](W766-dashboard-shows-files-from-before-a-restore.md) | fixed |  |
 | W768 | [A second Enter in the dashboard made a second machine](W768-dashboard-second-enter-makes-a-machine.md) | fixed |  |
 | W771 | [A click that began on Wake could suspend, and one after scrolling was refused](W771-dashboard-click-changes-its-meaning.md) | fixed |  |
-| W803 | [The answers to five calls say that `sleep_while_waiting` is off while it is on](W803-answers-deny-sleep-while-waiting.md) | open |  |
-| W804 | [A build ignores `--build-arg http_proxy` unless the Dockerfile declares it](W804-build-ignores-its-proxy-arguments.md) | open |  |
-| W805 | [What a step writes to a cache mount stays in the image](W805-cache-mount-stays-in-the-image.md) | open |  |
-| W806 | [A fork by `count` that cannot fit makes some forks, and is called retryable](W806-fork-by-count-fills-the-fleet-and-fails.md) | open |  |
-| W807 | [A fork by `count` gets 507 just after slots were freed](W807-fork-by-count-says-full-with-free-slots.md) | open |  |
-| W808 | [A fork by `count` gets 507 while a lone host restarts](W808-fork-by-count-says-full-during-a-restart.md) | open |  |
-| W809 | [A command that is cancelled at `/mcp` runs on](W809-mcp-cancelled-command-runs-on.md) | open |  |
-| W810 | [Part of a command can outlive its timeout in MCP](W810-mcp-timed-out-command-runs-on.md) | open |  |
-| W811 | [A repeated checkpoint gives two events](W811-repeated-checkpoint-is-told-twice.md) | open |  |
-| W812 | [The repeat of a fork by `count` can get 429 though its forks exist](W812-repeated-fork-by-count-gets-429.md) | open |  |
-| W813 | [E2B's fork gets 409 if it is repeated across an upgrade from format 5](W813-repeated-fork-fails-after-an-upgrade.md) | open |  |
-| W814 | [The repeat of a fork by `count` makes a deleted fork again, from a later moment](W814-repeated-fork-revives-a-deleted-fork.md) | open |  |
-| W815 | [`roost exec` drops what a script's filter prints after the script has exited](W815-exec-drops-a-scripts-last-lines.md) | open |  |
-| W816 | [A login shell overwrites the `PATH` in a sandbox's `envs`](W816-sandbox-path-is-overwritten.md) | open |  |
-| W817 | [After `ADD rootfs.tar /`, an image resolves no name](W817-added-filesystem-resolves-no-name.md) | open |  |
-| W818 | [`COPY` gives neither its owner nor its mode to directories that exist](W818-copy-leaves-existing-directories-as-they-were.md) | open |  |
-| W819 | [A Dockerfile's substitution that replaces a slash gives rubbish](W819-dockerfile-garbles-a-replaced-slash.md) | open |  |
-| W820 | [A GET that a suspend cuts can be sent again, and wake the machine](W820-earlier-get-undoes-a-pause.md) | partly fixed |  |
-| W821 | [An imported machine's image counts against its project's quota](W821-import-counts-images-against-the-quota.md) | open |  |
-| W822 | [MCP's `write_file` changes the owner of a file that exists](W822-mcp-write-gives-a-file-away.md) | open |  |
-| W823 | [`$HOME` is empty in a template's `set_envs`](W823-template-envs-lose-home.md) | open |  |
-| W845 | [`fsck` misses damage to a secret or a project that has not been written since the upgrade](W845-old-documents-never-get-a-checksum.md) | open |  |
-| W855 | [A Unix socket that SSH forwards sees a break as the end of the data](W855-forwarded-unix-socket-ends-cleanly.md) | open |  |
-| W857 | [In the dashboard, a second Enter on Suspend wakes the machine again](W857-dashboard-second-enter-undoes-suspend.md) | open |  |
-| W858 | [In the dashboard, a second Enter on Checkpoint makes a second one](W858-dashboard-second-enter-makes-a-second-checkpoint.md) | open |  |
+| W803 | [The answers to five calls said that `sleep_while_waiting` was off while it was on](W803-answers-deny-sleep-while-waiting.md) | fixed |  |
+| W804 | [A build ignored `--build-arg http_proxy` unless the Dockerfile declared it](W804-build-ignores-its-proxy-arguments.md) | fixed |  |
+| W805 | [What a step wrote to a cache mount stayed in the image](W805-cache-mount-stays-in-the-image.md) | fixed |  |
+| W806 | [A fork by `count` that could not fit made some forks, and was called retryable](W806-fork-by-count-fills-the-fleet-and-fails.md) | fixed |  |
+| W807 | [A fork by `count` got 507 just after slots were freed](W807-fork-by-count-says-full-with-free-slots.md) | fixed |  |
+| W808 | [A fork by `count` got 507 while a lone host restarted](W808-fork-by-count-says-full-during-a-restart.md) | fixed |  |
+| W809 | [A command that was cancelled at `/mcp` ran on](W809-mcp-cancelled-command-runs-on.md) | fixed |  |
+| W810 | [Part of a command could outlive its timeout in MCP](W810-mcp-timed-out-command-runs-on.md) | fixed |  |
+| W811 | [A repeated checkpoint gave two events](W811-repeated-checkpoint-is-told-twice.md) | fixed |  |
+| W812 | [The repeat of a fork by `count` could get 429 though its forks existed](W812-repeated-fork-by-count-gets-429.md) | fixed |  |
+| W813 | [E2B's fork got 409 if it was repeated across an upgrade from format 5](W813-repeated-fork-fails-after-an-upgrade.md) | fixed |  |
+| W814 | [The repeat of a fork by `count` made a deleted fork again, from a later moment](W814-repeated-fork-revives-a-deleted-fork.md) | fixed |  |
+| W815 | [`roost exec` dropped what a script's filter printed after the script had exited](W815-exec-drops-a-scripts-last-lines.md) | fixed |  |
+| W816 | [A login shell overwrote the `PATH` in a sandbox's `envs`](W816-sandbox-path-is-overwritten.md) | fixed |  |
+| W817 | [After `ADD rootfs.tar /`, an image resolved no name](W817-added-filesystem-resolves-no-name.md) | fixed |  |
+| W818 | [`COPY` gave neither its owner nor its mode to directories that existed](W818-copy-leaves-existing-directories-as-they-were.md) | fixed |  |
+| W819 | [A Dockerfile's substitution that replaced a slash gave rubbish](W819-dockerfile-garbles-a-replaced-slash.md) | fixed |  |
+| W820 | [A GET that a suspend cut was sent again, and woke the machine](W820-earlier-get-undoes-a-pause.md) | fixed |  |
+| W821 | [An imported machine's image counted against its project's quota](W821-import-counts-images-against-the-quota.md) | fixed |  |
+| W822 | [MCP's `write_file` changed the owner of a file that existed](W822-mcp-write-gives-a-file-away.md) | fixed |  |
+| W823 | [`$HOME` was empty in a template's `set_envs`](W823-template-envs-lose-home.md) | fixed |  |
+| W845 | [`fsck` missed damage to a secret or a project that had not been written since the upgrade](W845-old-documents-never-get-a-checksum.md) | fixed |  |
+| W855 | [A Unix socket that SSH forwarded saw a break as the end of the data](W855-forwarded-unix-socket-ends-cleanly.md) | fixed |  |
+| W857 | [In the dashboard, a second Enter on Suspend woke the machine again](W857-dashboard-second-enter-undoes-suspend.md) | fixed |  |
+| W858 | [In the dashboard, a second Enter on Checkpoint made a second one](W858-dashboard-second-enter-makes-a-second-checkpoint.md) | fixed |  |
+| W901 | [A fork by `count` that was to be repeated lost its room in the quota](W901-unfinished-forks-lose-their-room.md) | fixed |  |
+| W902 | [A lagging host let the operator's checkpoint pass a quota](W902-lagging-host-lets-the-operator-pass-a-quota.md) | fixed |  |
+| W916 | [`roost cp` took a mode from a redirection](W916-cp-takes-a-mode-from-a-redirection.md) | fixed |  |
+| W918 | [A broken SSH connection looked like the end of the data at the end of a pipeline](W918-ssh-break-ends-a-pipelines-input.md) | fixed |  |
+| W930 | [`ADD` of a `.tar.zst` copied the file and did not unpack it](W930-add-leaves-zstd-packed.md) | fixed |  |
+| W932 | [A whiteout under a link removed nothing](W932-whiteout-under-a-link.md) | fixed |  |
+| W933 | [A `.dockerignore` in some encodings left nothing out](W933-dockerignore-in-another-encoding.md) | fixed |  |
+| W934 | [A template's copy to `~/x` made a directory named `~`](W934-template-copies-to-a-tilde.md) | fixed |  |
+| W935 | [A Dockerfile ignored the `SHELL` and the `ONBUILD` of its image](W935-images-shell-and-onbuild-are-ignored.md) | fixed |  |
+| W936 | [Parts of a recipe were dropped in silence](W936-parts-of-a-recipe-are-dropped.md) | fixed |  |
+| W955 | [A webhook's owner was not told of events that were lost](W955-lost-events-were-not-counted.md) | fixed |  |
+| W956 | [A resumed stream, or a list from a new host, missed events without saying so](W956-resumed-stream-missed-a-host.md) | fixed |  |
+| W958 | [A fork ran POSTs that its parent had answered](W958-fork-ran-its-parents-posts.md) | fixed |  |
+| W982 | [An export failed over a build's hidden image](W982-export-fails-over-a-hidden-image.md) | fixed |  |
+| W983 | [A project's images counted for nothing](W983-projects-images-count-for-nothing.md) | fixed |  |
+| W1010 | [Usage fell when machines left a host that had over 512](W1010-usage-falls-past-512-machines.md) | fixed |  |
+| W1011 | [A machine counted for the bytes of a deleted one of its name](W1011-namesake-counts-a-deleted-machines-bytes.md) | fixed |  |
+| W1012 | [Usage did not catch up during a partition](W1012-usage-is-stale-in-a-partition.md) | fixed |  |
+| W1013 | [A starting host answered from a replica and a membership that were still empty](W1013-starting-host-answers-from-nothing.md) | fixed |  |
+| W1014 | [Usage fell for a moment during an upgrade](W1014-usage-falls-in-an-upgrade.md) | fixed |  |
+| W1055 | [Copies of a guest that was slow to park drew the same random numbers](W1055-copies-of-an-unparked-guest-repeat-numbers.md) | fixed |  |
+| W1064 | [A crash just after the move of a hung guest can repeat its random numbers](W1064-crash-resumes-unparked-memory-again.md) | open |  |
+| W1071 | [A copied `/etc/passwd` made commands run as root](W1071-copied-passwd-makes-commands-run-as-root.md) | fixed |  |
+| W1072 | [A `groupadd` took away the files of `user`](W1072-groupadd-takes-the-users-files-away.md) | fixed |  |
+| W1092 | [MCP's timeout killed a server whose command had exited in time](W1092-mcp-kills-a-server-that-looks-like-a-filter.md) | fixed |  |
+| W1097 | [With an older agent, a wake killed a command of MCP's that was to go on](W1097-mcp-kills-a-suspended-run-on-an-old-image.md) | fixed |  |
+| W1127 | [A stream that was resumed after a restart of all hosts brought no gap](W1127-resumed-stream-hid-a-restart.md) | fixed |  |
+| W1128 | [A host of the last release reset a webhook's `given_up`](W1128-old-host-erased-given-up.md) | fixed |  |
+| W1129 | [What machines kept of a deleted image counted for nothing](W1129-deleted-images-bytes-counted-for-nothing.md) | fixed |  |
 
 ## Hangs
 
@@ -356,7 +411,7 @@ There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 | H27 | [128 commands that had yet to read their input shut everyone out of the agent](H27-unread-input-shuts-the-agent.md) | fixed | by reading |
 | H28 | [A machine's own flushes overtook its saves and its move, with no bound](H28-flushes-overtake-saves.md) | fixed | by reading |
 | H29 | [A save that had moved data was answered over 10 s after it last did](H29-stalled-save-is-answered-late.md) | fixed | yes |
-| H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | assumed | yes |
+| H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | open | yes |
 | H31 | [A fork spun on a host that had begun to lag](H31-late-fork-spins.md) | fixed | yes |
 | H32 | [An import with read-only keys never ended](H32-import-with-read-only-keys-never-ends.md) | fixed | yes |
 | H33 | [Linux guests hung on a host that ran Linux 6.18](H33-guests-hang-on-an-older-kernel.md) | fixed | yes |
@@ -370,7 +425,7 @@ There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 | H502 | [A short Dockerfile took all of a host's memory, or its guests' threads](H502-recipe-has-no-budget.md) | fixed |  |
 | H503 | [A registry's error took gigabytes of a host's memory](H503-registrys-answer-takes-gigabytes.md) | fixed |  |
 | H504 | [One project's slow calls shut every other project out of a host](H504-one-project-takes-every-turn.md) | fixed |  |
-| H545 | [One damaged usage record keeps every project from reading its usage](H545-damaged-usage-record.md) | open |  |
+| H545 | [One damaged usage record kept every project from reading its usage](H545-damaged-usage-record.md) | fixed |  |
 | H563 | [A flipped bit in a build's record ended each host that read it](H563-flipped-bit-in-a-builds-record.md) | fixed |  |
 | H568 | [A few thousand images could not be listed](H568-thousands-of-images-cannot-be-listed.md) | fixed |  |
 | H572 | [One project's builds held up everyone's](H572-one-projects-builds-hold-up-everyones.md) | fixed |  |
@@ -381,9 +436,17 @@ There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 | H731 | [SSH hung when a slow reader left](H731-ssh-hangs-when-a-slow-reader-leaves.md) | fixed |  |
 | H735 | [An abandoned forward hung its server](H735-abandoned-ssh-forward-hangs-its-server.md) | fixed |  |
 | H737 | [Each login on an old agent left its server running](H737-ssh-on-an-old-agent-leaks-its-server.md) | fixed |  |
-| H800 | [A fork by `count` that was cut short cannot be completed once its first forks have run](H800-forks-cannot-be-completed-once-the-first-has-run.md) | open |  |
-| H801 | [`roost mcp` never answers a call that has half of a surrogate pair](H801-mcp-never-answers-half-an-emoji.md) | open |  |
-| H802 | [`roost mcp` stays with a host that is cut off](H802-mcp-stays-with-a-cut-off-host.md) | open |  |
+| H800 | [A fork by `count` that was cut short could not be completed once its first forks had run](H800-forks-cannot-be-completed-once-the-first-has-run.md) | fixed |  |
+| H801 | [`roost mcp` never answered a call that had half of a surrogate pair](H801-mcp-never-answers-half-an-emoji.md) | fixed |  |
+| H802 | [`roost mcp` stayed with a host that was cut off](H802-mcp-stays-with-a-cut-off-host.md) | fixed |  |
+| H900 | [Repeats of a fork by `count` got 502 for ever once the parent was deleted](H900-forks-of-a-deleted-parent-are-retried-for-ever.md) | fixed |  |
+| H996 | [Behind the guide's HAProxy, clients of a host that had lost power hung](H996-client-stays-with-a-vanished-host.md) | fixed |  |
+| H1041 | [A dead host's damaged lease stopped its failover for ever](H1041-damaged-lease-stops-a-failover.md) | fixed |  |
+| H1043 | [`roost bucket` stayed full once its own data had filled its disk](H1043-local-bucket-stays-full.md) | fixed |  |
+| H1058 | [A guest that flooded its disk and never synced held up a drain for ever](H1058-flooding-guest-holds-up-a-drain.md) | fixed |  |
+| H1059 | [A guest whose process does not respond holds up a drain](H1059-stopped-process-holds-up-a-drain.md) | open |  |
+| H1093 | [A job under `nohup` hung at `sudo` after a broken SSH connection](H1093-ssh-break-hangs-a-nohup-job-with-sudo.md) | fixed |  |
+| H1096 | [A script never ran its trap after a broken SSH connection](H1096-ssh-break-never-runs-a-scripts-trap.md) | fixed |  |
 
 ## Other broken promises
 
@@ -460,9 +523,9 @@ There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 | P205 | [A host with a flaky path to the bucket lost its lease, though one peer could relay for it](P205-flaky-host-loses-its-lease.md) | fixed |  |
 | P206 | [A starved host can refuse a create slightly late](P206-starved-host-refuses-late.md) | open |  |
 | P260 | [A machine that had only been paused learnt no working set from its thaws](P260-thaws-teach-no-working-set.md) | fixed |  |
-| P382 | [A boot can leave a Linux machine's commands far too little memory](P382-boot-gives-commands-too-little-memory.md) | open |  |
+| P382 | [A boot could leave a Linux machine's commands far too little memory](P382-boot-gives-commands-too-little-memory.md) | fixed |  |
 | P383 | [An event stream skipped the events of a host that was cut off](P383-stream-skips-events-of-a-cut-off-host.md) | fixed |  |
-| P384 | [A starting host leaves no audit line for a project's call](P384-starting-host-writes-no-audit-line.md) | open |  |
+| P384 | [A starting host left no audit line for a project's call](P384-starting-host-writes-no-audit-line.md) | fixed |  |
 | P506 | [Lists of secrets, or of machines by label, took gigabytes](P506-lists-take-gigabytes.md) | fixed |  |
 | P507 | [A busy project erased others' events from the operator's list](P507-busy-project-erases-the-operators-events.md) | fixed |  |
 | P508 | [A pull never sent its password to a registry that also has public images](P508-pull-never-sends-its-password.md) | fixed |  |
@@ -504,26 +567,53 @@ There are 491: 420 fixed, 1 partly fixed, 58 open, 12 assumed.
 | P764 | [The dashboard showed a project things that were not its own](P764-dashboard-shows-a-project-others-things.md) | fixed |  |
 | P765 | [The dashboard did not warn a project that the bucket was away](P765-dashboard-hides-an-outage-from-a-project.md) | fixed |  |
 | P769 | [The dashboard fell behind what had happened, in seven small ways](P769-dashboard-falls-behind-in-small-ways.md) | fixed |  |
-| P770 | [After a reboot, the dashboard's terminal may not connect at the first try](P770-dashboard-terminal-fails-after-a-reboot.md) | open |  |
-| P824 | [A joining host cuts the quiet connections of machines that sleep while they wait](P824-balancer-cuts-waiting-connections.md) | open |  |
-| P825 | [A machine that must keep running can be left asleep after a crash](P825-crashed-guest-that-must-run-is-left-asleep.md) | open |  |
-| P826 | [A guest whose machine moves during a restart in place lives on for a minute](P826-deleted-machines-guest-outlives-a-reload.md) | open |  |
-| P827 | [`RUN useradd -u 1000` fails in a Dockerfile](P827-dockerfile-cannot-add-user-1000.md) | open |  |
-| P828 | [A drain cuts a scheduled wake short](P828-drain-cuts-a-scheduled-wake-short.md) | open |  |
-| P829 | [A client that follows events keeps a host shut for 10 s in a restart in place](P829-event-follower-shuts-a-reloading-host.md) | open |  |
-| P830 | [Refused events with large labels hold up a webhook's other events](P830-large-labels-block-a-webhook.md) | open |  |
-| P831 | [A link gets 403 once its page has a service worker](P831-link-is-refused-once-its-page-has-a-service-worker.md) | open |  |
-| P832 | [MCP's official client cannot read a file of over 512 KiB at `/mcp`](P832-mcp-cannot-read-a-file-of-600-kb.md) | open |  |
-| P833 | [A long command at `/mcp` is silent, so its client times out](P833-mcp-long-run-is-silent-and-times-out.md) | open |  |
-| P834 | [A fork with a volume is refused if its memory takes 25 s to upload](P834-slow-fork-with-a-volume-is-refused.md) | open |  |
-| P835 | [A build's step fails if it removes its own `WORKDIR`](P835-step-that-removes-its-workdir-fails.md) | open |  |
-| P836 | [SIGHUP can kill a host during a restart in place](P836-stray-signal-kills-a-reloading-host.md) | open |  |
-| P837 | [A waiting guest that does not fit in `--paused-mib` is paused and thawed without end](P837-waiting-guest-past-the-bound-pauses-without-end.md) | open |  |
-| P840 | [Python's `httpx` in HTTP/2 can fail a request when its host restarts](P840-rolling-restart-behind-haproxy-fails-http2.md) | open |  |
-| P841 | [A pull is not tried again if its registry refuses connections for a moment](P841-registry-restart-fails-a-pull.md) | open |  |
-| P842 | [Of several builds of one name that run at once, the earlier ones fail](P842-same-template-built-at-once-fails.md) | open |  |
-| P843 | [A host that is cut off stays in the balancer while the others have no room for its machines](P843-cut-off-host-returns-to-the-balancer.md) | open |  |
-| P844 | [A host that is cut off stays unhealthy for up to 12 s after the others have died](P844-every-host-leaves-the-balancer.md) | open |  |
+| P770 | [After a reboot, the dashboard's terminal did not always connect at the first try](P770-dashboard-terminal-fails-after-a-reboot.md) | fixed |  |
+| P824 | [A joining host cut the quiet connections of machines that slept while they waited](P824-balancer-cuts-waiting-connections.md) | fixed |  |
+| P825 | [A machine that had to keep running could be left asleep after a crash](P825-crashed-guest-that-must-run-is-left-asleep.md) | fixed |  |
+| P826 | [A guest whose machine moved during a restart in place lived on for a minute](P826-deleted-machines-guest-outlives-a-reload.md) | fixed |  |
+| P827 | [`RUN useradd -u 1000` failed in a Dockerfile](P827-dockerfile-cannot-add-user-1000.md) | fixed |  |
+| P828 | [A drain cut a scheduled wake short](P828-drain-cuts-a-scheduled-wake-short.md) | fixed |  |
+| P829 | [A client that followed events kept a host shut for 10 s in a restart in place](P829-event-follower-shuts-a-reloading-host.md) | fixed |  |
+| P830 | [Refused events with large labels held up a webhook's other events](P830-large-labels-block-a-webhook.md) | fixed |  |
+| P831 | [A link got 403 once its page had a service worker](P831-link-is-refused-once-its-page-has-a-service-worker.md) | fixed |  |
+| P832 | [MCP's official client could not read a file of over 512 KiB at `/mcp`](P832-mcp-cannot-read-a-file-of-600-kb.md) | fixed |  |
+| P833 | [A long command at `/mcp` was silent, so its client timed out](P833-mcp-long-run-is-silent-and-times-out.md) | fixed |  |
+| P834 | [A fork with a volume was refused if its memory took 25 s to upload](P834-slow-fork-with-a-volume-is-refused.md) | fixed |  |
+| P835 | [A build's step failed if it removed its own `WORKDIR`](P835-step-that-removes-its-workdir-fails.md) | fixed |  |
+| P836 | [SIGHUP could kill a host during a restart in place](P836-stray-signal-kills-a-reloading-host.md) | fixed |  |
+| P837 | [A waiting guest that did not fit in `--paused-mib` was paused and thawed without end](P837-waiting-guest-past-the-bound-pauses-without-end.md) | fixed |  |
+| P840 | [Python's `httpx` in HTTP/2 failed a request when its host restarted](P840-rolling-restart-behind-haproxy-fails-http2.md) | fixed |  |
+| P841 | [A pull was not tried again if its registry refused connections for a moment](P841-registry-restart-fails-a-pull.md) | fixed |  |
+| P842 | [Of several builds of one name that ran at once, the earlier ones failed](P842-same-template-built-at-once-fails.md) | fixed |  |
+| P843 | [A host that was cut off stayed in the balancer while the others had no room for its machines](P843-cut-off-host-returns-to-the-balancer.md) | fixed |  |
+| P844 | [A host that was cut off stayed unhealthy for up to 12 s after the others had died](P844-every-host-leaves-the-balancer.md) | fixed |  |
 | P850 | [A mass rescue slows other machines' wakes](P850-stampede.md) | open |  |
 | P851 | [A large fleet at peak left requests unserved after a long outage or a wipe](P851-large-fleet-leaves-requests-unserved.md) | open |  |
 | P852 | [Hosts on a failing network gossiped 18 MB/s](P852-gossip-floods-a-failing-network.md) | open |  |
+| P903 | [Forks with thousands of tiny labels took a megabyte each](P903-tiny-labels-take-a-megabyte-for-each-fork.md) | fixed |  |
+| P904 | [`roost fork` did not name the forks that it made after their parent went back](P904-doubtful-save-does-not-name-its-forks.md) | fixed |  |
+| P917 | [`roost exec` took 30 s to say that a variable could not be decrypted](P917-damage-is-retried-for-30-s.md) | fixed |  |
+| P931 | [An image whose entrypoint was one empty word could not run its command](P931-empty-entrypoint-cannot-run.md) | fixed |  |
+| P937 | [`FROM scratch` could not `ADD` a root filesystem whose `/lib` is a link](P937-scratch-cannot-add-a-root-filesystem.md) | fixed |  |
+| P938 | [`assign_tags` failed if its target was replaced meanwhile](P938-tag-fails-while-its-target-is-replaced.md) | fixed |  |
+| P939 | [A host that was stopping began builds](P939-stopping-host-begins-builds.md) | fixed |  |
+| P940 | [After an outage, a living host's build could still be taken for dead](P940-outage-fails-a-living-hosts-build.md) | fixed |  |
+| P941 | [A template that was ordered on an older host failed on a new one](P941-template-ordered-on-an-old-host-fails.md) | fixed |  |
+| P957 | [The last step of a save held up a root disk that was due](P957-last-step-held-up-a-disk.md) | fixed |  |
+| P970 | [A host that is rolled back refuses projects' newer sandbox tokens and links](P970-roll-back-ends-sandboxes-tokens.md) | open |  |
+| P971 | [A sandbox that was imported into its own fleet refused every signed URL](P971-imported-sandbox-refuses-signed-urls.md) | fixed |  |
+| P1028 | [gRPC's binary metadata got 400 at a domain that has headers](P1028-grpc-binary-metadata-fails-with-a-secret.md) | fixed |  |
+| P1029 | [HTTP/2 broke at a domain that has headers if a header table had an unusual size](P1029-small-header-table-hangs-with-a-secret.md) | fixed |  |
+| P1030 | [A binary protocol was reset if its first byte was TLS's](P1030-binary-protocol-is-taken-for-bad-tls.md) | fixed |  |
+| P1073 | [A Dockerfile could not put `user` in a new group](P1073-dockerfile-cannot-put-user-in-a-group.md) | fixed |  |
+| P1074 | [A link from `/home` to the volume failed the build](P1074-home-linked-to-a-volume-fails-the-build.md) | fixed |  |
+| P1075 | [A sparse file in a cache mount held up the build](P1075-sparse-file-in-a-cache-slows-the-build.md) | fixed |  |
+| P1095 | [Uploads in place were refused for want of room or of a name for their records](P1095-upload-in-place-is-refused.md) | fixed |  |
+| P1110 | [The end of an upgrade cut off the sandboxes of a token that stood](P1110-upgrade-ends-a-standing-keys-sandboxes.md) | fixed |  |
+| P1125 | [A guest that kept crashing was woken for ever](P1125-crash-loop-outlived-its-timeout.md) | fixed |  |
+| P1126 | [A crash within the idle timeout left a machine with a job asleep](P1126-early-crash-left-a-job-asleep.md) | fixed |  |
+| P1140 | [A change that begins over 10 s after its host's death can still be refused](P1140-change-is-refused-long-after-a-death.md) | open |  |
+| P1150 | [A restart in place cut a streamed answer after 10 s](P1150-reload-cuts-a-streamed-answer-early.md) | fixed |  |
+| P1151 | [A host that sent httpx away overflowed its window](P1151-nudge-overflows-httpxs-window.md) | fixed |  |
+| P1166 | [A host of an earlier release that was out of reach stopped creates](P1166-old-host-out-of-reach-stops-creates.md) | fixed |  |
+| P1176 | [A server whose input is a spent pipe delays its command's end by 10 s](P1176-server-with-a-spent-pipe-delays-its-command.md) | open |  |

@@ -670,3 +670,12 @@ survivor, which slows a failover on a bucket that has no limit. Nothing was chan
 | `631d080a`, before its last rebase | 30,000 | 72979342754809, which looks like what is left of P118, and 114556145009842, which is H119. |
 
 So about one run of `scripts/test` in 15 meets a fresh seed that fails, where it was one in 100 before relays and the new upload path.
+
+## Two trials on an overloaded computer
+
+Both ran beside builds, with a load of about 100 on 32 cores. H2 would explain them, but that has not been shown.
+
+| Trial | Build | What broke |
+| --- | --- | --- |
+| `late-writes --seed 3544161421 --hosts 5 --scale 0.2` | `9c5de736` | `failover`. After a power cut of the fleet, takeovers began at about 9 s, and some answers took nearly 12 s. |
+| `mixed --seed 3889745062 --hosts 6 --scale 0.2` | `a8ff60ab` | `delivery`, 18 times, as all hosts were starting. Requests reached their guest 11.5 s after they were sent, and their hosts counted under 9 s. |
