@@ -1395,5 +1395,8 @@ The changed tests were read separately, and not run. The four rows after the fir
 | Two tests of a guest's clock, which saved a guest that had not parked | As strict, though neither asserts that its trigger came. |
 | The test of accounts in a build | **Weaker** than the one of the design that it replaced. No test appends number 1000 straight to `/etc/passwd`. |
 | `e3a082de`: an attached command in a restart in place | **Weaker** than its first form. It demands an open port, and no longer an answer. |
+| A sleep's record with many checkpoints, which failed with 12 packs | The old bound was wrong, since compaction begins at 36 packs. The reading asked for a bound on each pack's bytes too, which it now has. |
+| The fuzzer takes 413 as a refusal | The old list was wrong. As the reading asked, only a body of over 64 KiB may get that. |
+| `972c90aa`: two tests of events send the crash monitor | That of webhooks is as strict. **No test now resumes a stream after a kill with no monitor.** |
 
 The replacements of the scripts that left `testing/blackbox/known-bugs` were not compared with those.

@@ -48,6 +48,12 @@ def a_secrets_update_is_unprocessable_only_if_it_adds_a_domain_without_the_value
         assert adds_alone and "give its value again" in response.text, f"422 for {case.body}"
 
 
+@schemathesis.check
+def an_invalid_request_is_too_large_only_if_its_body_is(ctx, response, case):
+    if response.status_code == 413 and not case.meta.generation.mode.is_positive:
+        assert len(response.request.body or b"") > 65536, f"413 for {case.body}"
+
+
 def has_port(name):
     """Whether it is a port, a hyphen and a name that a machine may have."""
     parts = re.fullmatch(r"([1-9]\d{0,4})-([a-z0-9].*)", name)

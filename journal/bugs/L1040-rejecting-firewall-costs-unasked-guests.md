@@ -28,4 +28,4 @@ A witness still goes by a refusal when it decides whether to wait beyond a term 
 ## Cost
 
 A host that dies together with its crash monitor or after its lease has ended, or whose build is earlier, counts as a lost computer does. Alarms and changes that need no guest wait for 20 s, and so does a new format.
-Lists of events name it as unreachable until it is restarted, or for an hour. Requests and wakes fail over as fast as before. Each host reads an exited host's lease once.
+Lists of events name it as unreachable until it is restarted, or for an hour, and its webhooks' events may be `pending` for as long before they count in `given_up`. Requests and wakes fail over as fast as before. Each host reads an exited host's lease once.

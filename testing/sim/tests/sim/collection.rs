@@ -276,16 +276,23 @@ fn a_fleet_that_has_shrunk_keeps_no_shard_snapshot_with_a_deleted_machine() {
 #[test]
 fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
     const BASE_BYTES: usize = 32;
-    /// What the record's counters gain by getting larger.
-    const COUNTER_BYTES: usize = 8;
+    /// What the record gains by larger counters, and by a change of owner.
+    const GAINED_BYTES: usize = 32;
     /// Compaction begins at so many small packs, which is far fewer than there are checkpoints.
     const MAX_PACKS: usize = 36;
+    const MANIFEST_BYTES: usize = 64;
+    const PACK_BYTES: usize = 24;
     fn bytes_but_for_manifests(mut record: roost_fence::record::Record) -> usize {
+        let whole = record.encode(FleetFormat::NEWEST).unwrap().len();
         let State::Machine(machine) = &mut record.state else { panic!("it lives") };
-        for manifest in [&mut machine.saved.memory, &mut machine.saved.disk] {
-            assert!(std::mem::take(manifest).packs().count() <= MAX_PACKS);
-        }
-        record.encode(FleetFormat::NEWEST).unwrap().len()
+        let manifests =
+            [&mut machine.saved.memory, &mut machine.saved.devices, &mut machine.saved.disk];
+        let packs = manifests.map(|it| std::mem::take(it).packs().count());
+        assert!(packs.iter().all(|&it| it <= MAX_PACKS), "{packs:?} packs");
+        let rest = record.encode(FleetFormat::NEWEST).unwrap().len();
+        let allowed: usize = packs.iter().map(|it| MANIFEST_BYTES + it * PACK_BYTES).sum();
+        assert!(whole - rest <= allowed, "{packs:?} packs take {} bytes", whole - rest);
+        rest
     }
     scenario_times(4, hosts(2), async |world| {
         let machine = populate(world, "m", 1, 0).await.remove(0);
@@ -320,7 +327,7 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
             );
             // Nothing else in the record has grown with the checkpoints either.
             let with = bytes_but_for_manifests(record);
-            assert!(with <= without + COUNTER_BYTES, "it has {with} bytes, and had {without}");
+            assert!(with <= without + GAINED_BYTES, "it has {with} bytes, and had {without}");
 
             world.pass_ms(5000).await;
             world.oracle().check_bucket();

@@ -286,7 +286,9 @@ fn a_resumed_stream_is_told_once_of_a_host_that_went_while_nobody_followed() {
             world.pass_ms(20_000).await;
             let left_off_unix_ms = heard.lock().resume_unix_ms;
             assert!(if crashes { world.kill(&hosts[1]) } else { world.terminate(&hosts[1]).await });
-            world.send_crash_monitor(&hosts[1]).await;
+            if crashes {
+                world.send_crash_monitor(&hosts[1]).await;
+            }
             world.pass_ms(300_000).await;
             let newcomer = crate::webhooks::add_host(world, &Default::default()).await;
             world.pass_ms(3000).await;
