@@ -22,4 +22,4 @@ A call that has only `rules` keeps `outbound` and both lists, as `roost egress s
 
 ## Cost
 
-This differs from E2B. The lists are read and then written, so a change of them that races with such a call may be undone.
+This differs from E2B. The lists were read and then written, which gave [S1152](S1152-new-headers-undo-a-narrowed-allow-out.md).

@@ -1,27 +1,35 @@
-# S1152. A change of only a sandbox's headers can undo a change of its lists
+# S1152. A change of only a sandbox's headers could undo a change of its lists
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fix of S1026.
 
 **Reproduction:** security/new-headers-undo-a-narrowed-allow-out
 
-## Known issue
+## How it showed
 
-If an `update_network` that has only `rules` overlaps one that narrows what the sandbox may reach, both get 204, and the sandbox can have its old, wider lists again.
-Make such calls one after the other, or send the lists with the `rules`. `testing/blackbox/known-bugs/run S1152` shows it.
+An `update_network` that had only `rules` overlapped one that narrowed what the sandbox could reach. Both got 204, and the sandbox had its old, wider lists again.
 
 ## Cause
 
-The host that gets the call reads the lists, and writes them back with the new headers whether or not they have changed. Before the fix of S1026, such a call removed the lists every time.
+The host that got the call read the lists, and wrote them back with the new headers. `roost egress set --header` did the same in the client.
 
-## What has been tried
+## Fix
 
-These were weighed. None was built, since the bug was found too late to test a change of the protocol.
+`Update::egress_headers` carries only the headers, and the owner's log writer merges them. The API's `PATCH` has that field too, for the client.
+The field is required, so an owner that runs 4f9b157d refuses the call with 503 and no effect.
 
-| option | outcome |
+| option | why not |
 | --- | --- |
 | Make the write depend on the machine's epoch. | An update does not change the epoch. |
 | Hold a lock in the host that gets the call. | The other call can come through another host. |
 | Read the lists again after the write. | The other call's lists are gone by then. |
-| Have the owner merge the headers, in `apply_update`. | This is the fix. It needs a new field in `Update`, and an answer for an owner that runs 4f9b157d. |
+| Go back to reading and writing for an earlier owner. | That is the bug, and a refusal never widens anything. |
+
+## Test
+
+e2e `egress::new_headers_do_not_undo_a_narrowing_that_they_overlap`, and `an_earlier_owner_refuses_a_change_of_only_the_headers` in `scripts/test upgrade`.
+
+## Cost
+
+While a machine's owner runs an earlier build, its headers can be changed only together with its lists.

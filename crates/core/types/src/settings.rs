@@ -1,12 +1,12 @@
 //! A machine's settings, and changes to them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::egress::Egress;
+use crate::egress::{Domain, Egress, Headers};
 use crate::{Code, Name, Pairs, Profile, Result, Schedule, Sketch, tagged};
 
 /// A machine's settings. Their [`Shape`] is that of its next boot.
@@ -189,6 +189,8 @@ tagged! {
         required wake_every_s: Option<u32>,
         /// Replaces [`Profile::sleep_while_waiting`].
         required sleep_while_waiting: Option<bool>,
+        /// Replaces only the headers of its rules. An owner that cannot read this refuses the whole change.
+        required egress_headers: Option<BTreeMap<Domain, Headers>>,
     }
 }
 

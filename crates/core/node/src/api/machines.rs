@@ -62,6 +62,7 @@ impl Node {
         update.validate()?;
         // Below format 6 no machine has rules to remove.
         update.egress.take_if(|rules| rules.is_empty() && !self.env().formats().has_v6());
+        update.egress_headers.take_if(|it| it.is_empty() && !self.env().formats().has_v6());
         self.check_waiting(update.sleep_while_waiting)?;
         update.sleep_while_waiting.take_if(|_| !self.env().formats().has_v6());
         self.check_schedule(update.wake_every_s)?;

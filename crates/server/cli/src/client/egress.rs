@@ -49,8 +49,8 @@ impl Rules {
                 body["outbound"] = body["outbound"].as_bool().unwrap_or(true).into();
             }
         }
-        // The API replaces the rules whole, so the lists go with headers that are given alone.
-        if !self.header.is_empty() && body.get("egress").is_none() {
+        let has_lists = body.get("egress").is_some();
+        if !self.header.is_empty() && !has_lists {
             let present = match machine {
                 Some(name) => api.call(Method::GET, &format!("/v1/machines/{name}"), None).await?,
                 None => Value::Null,
@@ -60,14 +60,13 @@ impl Rules {
                 "--header allows nothing, and the machine has no network: add --allow with the \
                  domains that it may reach"
             );
-            for field in ["allow", "deny"] {
-                if let Some(list) = present["egress"].get(field).filter(|it| it.is_array()) {
-                    body["egress"][field] = list.clone();
-                }
-            }
         }
         for [domain, name, value] in &self.header {
-            body["egress"]["headers"][domain][name] = value.as_str().into();
+            let headers = match machine {
+                Some(_) if !has_lists => &mut body["egress_headers"],
+                _ => &mut body["egress"]["headers"],
+            };
+            headers[domain][name] = value.as_str().into();
         }
         Ok(())
     }

@@ -88,3 +88,27 @@ async fn a_header_that_is_given_alone_lets_a_machine_reach_nothing_more() {
         }
     }
 }
+
+/// S1152. The narrowing has not landed when the headers are changed, so whoever reads the lists gets the wide one.
+#[tokio::test]
+async fn new_headers_do_not_undo_a_narrowing_that_they_overlap() {
+    let lab = Lab::start(2).await;
+    let client = lab.client(1);
+    client.call(&create(&json!({"allow": ["a.test", "wide.test"]}))).await.unwrap();
+    let writes = lab.tap.hold_writes("machines/vole/", Stage::Request);
+    let narrow = update("vole", json!({"egress": {"allow": ["a.test"]}}));
+    let (narrowed, ()) = tokio::join!(client.call(&narrow), async {
+        writes.caught_one().await;
+        let mut set_header = lab.cli("egress set vole --header a.test=X-Key:1");
+        tokio::join!(succeeds(&mut set_header), async {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            lab.tap.stop_catching();
+            writes.release().await;
+        });
+    });
+    narrowed.unwrap();
+    let both = json!({"allow": ["a.test"], "headers": {"a.test": {"X-Key": "1"}}});
+    assert_eq!(rules_of(&client, "vole").await, both);
+    let ambiguous = update("vole", json!({"egress": {}, "egress_headers": {}}));
+    assert_eq!(refusal(client.call(&ambiguous).await), 422);
+}

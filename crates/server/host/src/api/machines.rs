@@ -110,6 +110,9 @@ pub struct MachineUpdate {
     outbound: Option<bool>,
     /// Replaces all its rules, and cuts the connections that the new ones refuse. `{}` removes them.
     egress: Option<EgressRules>,
+    /// In place of `egress`: replaces only the `headers` of its rules, and leaves what it may reach.
+    #[schema(value_type = Option<BTreeMap<String, BTreeMap<String, String>>>)]
+    egress_headers: Option<crate::secrets::PlainHeaders>,
     /// Replaces all its labels.
     #[schema(value_type = Option<Labels>)]
     labels: Option<Pairs>,
@@ -460,6 +463,17 @@ pub async fn update(
         Some(rules) => Some(need_outbound(api.store_rules_for(rules, &call).await?, new.outbound)?),
         None => None,
     };
+    let egress_headers = match new.egress_headers {
+        Some(_) if egress.is_some() => {
+            let why = "give either `egress` or `egress_headers`, not both";
+            return Err(Code::Unprocessable.because(why).into());
+        }
+        headers @ Some(_) => {
+            let rules = EgressRules { headers, ..EgressRules::default() };
+            Some(api.store_rules_for(&rules, &call).await?.headers)
+        }
+        None => None,
+    };
     let update = Update {
         memory_mib: new.memory_mib,
         disk_mib: new.disk_mib,
@@ -471,6 +485,7 @@ pub async fn update(
         outbound: new.outbound,
         labels: new.labels,
         egress,
+        egress_headers,
         wake_every_s: new.wake_every_s,
         sleep_while_waiting: new.sleep_while_waiting,
         ..Update::default()

@@ -214,9 +214,12 @@ fn apply_update(update: &Update, machine: &mut Machine, now_unix_ms: u64) -> Res
     if let Some(labels) = &update.labels {
         Arc::make_mut(&mut machine.profile).labels = labels.into();
     }
-    if let Some(rules) = &update.egress {
-        let rules = (!rules.is_empty()).then(|| rules.clone().into());
-        Arc::make_mut(&mut machine.profile).egress = rules;
+    if update.egress.is_some() || update.egress_headers.is_some() {
+        let profile = Arc::make_mut(&mut machine.profile);
+        let rules = update.egress.as_ref().or(profile.egress.as_deref());
+        let mut rules = rules.cloned().unwrap_or_default();
+        rules.headers = update.egress_headers.clone().unwrap_or(rules.headers);
+        profile.egress = (!rules.is_empty()).then(|| rules.into());
     }
     if let Some(is_on) = update.sleep_while_waiting {
         Arc::make_mut(&mut machine.profile).sleep_while_waiting = is_on;

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use http::StatusCode;
-use roost_types::egress::Egress;
 use roost_types::{Code, Pairs, Result, Update};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{profile_of, refuse_any};
+use super::refuse_any;
 use crate::api::Api;
 use crate::api::egress::{EgressRules, as_json};
 use crate::api::extract::{Input, MachineCall, Reply};
@@ -146,16 +145,13 @@ pub async fn update(
     }
     refuse_any([(network.allow_public_traffic.is_some(), "changing allowPublicTraffic here")])?;
     let access = network.access(None)?;
-    let machine = super::sandboxes::find(&call.node, call.target()).await?;
-    let mut outbound = Some(access.outbound);
-    let mut egress = api.store_rules_for(&access.rules(&api), &call).await?;
-    if network.has_only_headers() {
-        let present = profile_of(&machine)?.egress.as_deref().cloned().unwrap_or_default();
-        egress = Egress { headers: egress.headers, ..present };
-        // A closed machine takes rules only from a call that says whether it is to stay closed.
-        outbound = (!machine.settings.outbound).then_some(false);
-    }
-    let update = Update { outbound, egress: Some(egress), ..Update::default() };
+    super::sandboxes::find(&call.node, call.target()).await?;
+    let egress = api.store_rules_for(&access.rules(&api), &call).await?;
+    let update = if network.has_only_headers() {
+        Update { egress_headers: Some(egress.headers), ..Update::default() }
+    } else {
+        Update { outbound: Some(access.outbound), egress: Some(egress), ..Update::default() }
+    };
     call.node.update(call.target(), update).await?;
     Ok(StatusCode::NO_CONTENT)
 }

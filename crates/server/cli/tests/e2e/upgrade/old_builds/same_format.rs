@@ -234,3 +234,21 @@ async fn a_rotation_beside_a_host_of_format_6_ends_only_earlier_access_tokens_an
     assert_eq!((opens(&earlier).await, opens(&later).await), (false, true));
     assert!(opens(&fetch(&key, earlier.1.clone()).await).await);
 }
+
+/// S1152.
+#[tokio::test]
+async fn an_earlier_owner_refuses_a_change_of_only_the_headers() {
+    let (lab, mut host) = (Lab::start(0).await, HostSpec::default());
+    host.process.binary = Some(old_build(6).await);
+    let old = lab.client(lab.add_host(host).await.unwrap());
+    let rules = json!({"allow": ["a.test"]});
+    let new = json!({"name": "vole", "outbound": true, "egress": rules});
+    old.call(&post("/v1/machines", new)).await.unwrap();
+    let client = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
+    lab.converged(1).await;
+    let headers = json!({"egress_headers": {"a.test": {"X-Key": "1"}}});
+    let answer = client.send(&update("vole", headers)).await.unwrap();
+    assert!(answer.status == 503 && answer.to_string().contains("egress_headers"), "{answer}");
+    let shown: Value = client.call_json(&get("/v1/machines/vole")).await.unwrap();
+    assert_eq!(shown["egress"], rules);
+}
