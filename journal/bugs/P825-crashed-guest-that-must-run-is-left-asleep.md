@@ -17,7 +17,7 @@ Going back to saved state cleared the mark. After a request's wake, the mark was
 ## Fix
 
 A lost guest's machine is woken if it has [a reason to run](../decisions/reasons-to-run.md). A request that wakes a Linux guest which is
-never idle waits for the mark.
+never idle waited for the mark, which was [P1270](P1270-warm-wake-waited-for-the-bucket.md). The end of the host's lease now tells of that wake.
 
 ## Test
 
@@ -25,4 +25,4 @@ never idle waits for the mark.
 
 ## Cost
 
-That request waits for a write to the bucket, or for two if they are its owner's first, and for 2 s at most. A probe's mark is still late.
+See P1270. A probe's mark is still late.

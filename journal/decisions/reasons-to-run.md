@@ -19,13 +19,20 @@ project's cap by rebooting, since each start counted as a request. So the time o
 
 ## A host that crashes just after a request's wake
 
-Only a write can tell that machine from one that is still suspended, and `warm-wake` promised that there is none.
+The bucket cannot tell that machine from one that is still suspended, and `warm-wake` promises that the wake does not call it.
 
 | option | outcome |
 | --- | --- |
-| wake every machine with no idle timeout after a crash | it would undo suspends |
-| write the mark while the guest starts | no wait, but each start that fails or is refused needs a second write to take it back |
-| write it at once, and do not wait | the window is shorter, and still there |
-| **wait for it, if the guest is Linux and is never idle** | chosen. The write was made anyway, 1 to 4 s later. A boot and a call to `wake` waited already |
+| wake every machine with no idle timeout after a crash, or record that at the sleep | it would undo suspends |
+| write the mark while the guest starts | no wait, but it is a call of the bucket, and each start that fails needs a second one |
+| write it at once, and do not wait | that is a call too, and the window is only shorter |
+| wait for it, if the guest is Linux and is never idle | built, and taken out: it broke `warm-wake` ([P1270](../bugs/P1270-warm-wake-waited-for-the-bucket.md)) |
+| **tell those who may end the lease, who write it into that end** | chosen |
 
-A machine with an idle timeout pays nothing. Nor does a probe, which has no work to lose.
+The crash monitor's socket has the wake before the request is let in, so a crash of the process never forgets it. The witnesses are called
+at the same moment, for the loss of a whole computer. The request waits for their answers, since the simulator otherwise lost calls with their host. Every rescuer reads the lease's end anyway.
+
+A wake names the log's last entry, and is void once there is another. That next entry carries the mark, unless it is a sleep. So no message has to take a wake back.
+
+A wake is still forgotten if nobody who heard of it ends the lease, as when a lone host loses power. Nothing outside that computer has then
+changed, so no design that keeps `warm-wake` could know. A machine with an idle timeout pays nothing. Nor does a probe, which has no work to lose.

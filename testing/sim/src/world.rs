@@ -476,10 +476,13 @@ impl World {
 
     /// Does what the crash monitor of a killed host does, as that host and at any later time.
     pub async fn send_crash_monitor(&self, host: &Host) {
-        let Some(incarnation) = host.node().map(|node| node.incarnation_id()) else { return };
-        let env = Env::new(self.process.clone());
+        let Some(node) = host.node() else { return };
+        let (incarnation, env) = (node.incarnation_id(), Env::new(self.process.clone()));
         let remote = Remote { world: self.clone(), process: host.process.id() };
         let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(remote)));
+        for wake in node.fence().wakes().of(incarnation) {
+            fence.wakes().note(incarnation, wake);
+        }
         if fence.end_lease_of_dead(incarnation).await.is_ok() {
             self.oracle().count("crash monitors");
         }

@@ -57,6 +57,7 @@ pub mod tuning;
 pub mod undelivered;
 pub mod usage;
 pub mod volume_copy;
+pub mod wakes;
 pub mod watch;
 pub mod webhooks;
 
@@ -82,6 +83,7 @@ pub struct Fence {
     seen_ends: Arc<takeover::SeenEnds>,
     stalled_imports: Arc<scavenge::StalledImports>,
     sweeps: Arc<sweep::Sweeps>,
+    wakes: Arc<wakes::Wakes>,
     warnings: Arc<damage::Warnings>,
 }
 
@@ -99,8 +101,14 @@ impl Fence {
             seen_ends: Arc::default(),
             stalled_imports: Arc::default(),
             sweeps: Arc::default(),
+            wakes: Arc::default(),
             warnings: Arc::default(),
         }
+    }
+
+    /// The wakes that this process has been told of.
+    pub fn wakes(&self) -> &wakes::Wakes {
+        &self.wakes
     }
 
     /// Waits before trying the bucket again, for longer after more `failures`.

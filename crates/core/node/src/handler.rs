@@ -159,6 +159,10 @@ pub(crate) async fn execute(
             read.map(|()| Answer::Done).map_err(RouteError::Failed)
         }
         Call::Absences => Ok(Answer::Absences(local.host.absences.all())),
+        Call::Woken(owner, wake) => {
+            local.fence.wakes().note(owner, wake);
+            Ok(Answer::Done)
+        }
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
     }
 }

@@ -1,7 +1,7 @@
 //! A move, a restart or a crash keeps every reason that a machine has to run, and makes none up.
 
 use roost_node::{MachineState, Timeout};
-use roost_sim::{Ask, Setup, Trouble, World, name};
+use roost_sim::{Ask, BucketFault, Setup, Symptom, Trouble, World, name};
 use roost_types::{Name, Schedule, Settings, Update};
 
 use crate::script::*;
@@ -148,6 +148,41 @@ fn a_machine_with_no_idle_timeout_runs_on_through_every_move_restart_and_crash()
 #[test]
 fn a_machine_that_a_request_has_just_woken_runs_on_through_every_move_restart_and_crash() {
     check(&[Reason::JustWokenByARequest], true);
+}
+
+/// P1270. No entry can land, so only the crash monitor or a witness knows of the wake.
+#[test]
+fn a_warm_wake_waits_for_no_write_and_yet_outlives_its_host() {
+    for count_of_hosts in [1, 3] {
+        scenario_times(4, Setup { flushes_memory: true, ..hosts(count_of_hosts) }, async |world| {
+            let name = machine_with(world, Reason::Suspended).await;
+            let owner = owner_and_others(world, &name).0;
+            let fault = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+            let (fault, began) = (world.break_bucket(fault), world.now());
+            count(world, &name).await.expect("it needs no bucket");
+            assert!(world.now() - began < seconds(1), "the wake waited");
+            world.kill(&owner);
+            drop(fault);
+            if count_of_hosts == 1 {
+                world.send_crash_monitor(&owner).await;
+            }
+            world.add_host();
+            world.pass_ms(60_000).await;
+            assert!(is_running(world, &name).await);
+        });
+    }
+}
+
+#[test]
+fn a_wake_that_a_witness_knows_of_is_ended_by_a_suspend_and_by_no_other_entry() {
+    for (ask, must_run) in [(Ask::Suspend, false), (Ask::Checkpoint, true), (Ask::Flush, true)] {
+        scenario_times(2, Setup { flushes_memory: true, ..hosts(3) }, async |world| {
+            let name = machine_with(world, Reason::JustWokenByARequest).await;
+            world.call(ask.clone().of(&name)).await.expect("all is well");
+            inflict(world, Upset::HostCrash, &name).await;
+            assert_eq!(is_running(world, &name).await, must_run, "{ask:?}");
+        });
+    }
 }
 
 #[test]

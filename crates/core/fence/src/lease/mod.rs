@@ -28,6 +28,7 @@ use roost_types::{FleetFormat, HostName, Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::{CLAIM_ATTEMPTS, MAX_RECORDED_RIDE_OUT};
+use crate::wakes::Wake;
 use crate::{Fence, FenceError, json};
 
 pub use self::holder::{Grant, Heartbeat};
@@ -78,6 +79,9 @@ pub struct LeaseRecord {
     /// were derived from. Hosts hand those out only while every holder does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_sources: bool,
+    /// Once it has ended, its holder's latest [wakes](crate::wakes) as far as whoever ended it knew them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    wakes: Vec<Wake>,
     /// Only a build of format 4 or 5 fills this in, or acts on it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     vouches_for: Vec<IncarnationId>,
@@ -136,6 +140,7 @@ impl LeaseRecord {
             is_handed_over: false,
             is_last: false,
             checks_sources: max_format >= FleetFormat::V6,
+            wakes: Vec::new(),
             vouches_for: Vec::new(),
         }
     }
@@ -273,6 +278,7 @@ impl Fence {
     /// Every version that this host reads or writes passes through here.
     fn note_version(&self, record: LeaseRecord, etag: ETag, layout: Layout) -> LeaseVersion {
         if record.state == LeaseState::Ended {
+            record.wakes.iter().for_each(|it| self.wakes.note(record.incarnation.id, it.clone()));
             self.seen_ends.insert(record.incarnation.id, Some(&record));
         }
         LeaseVersion { record, etag, layout }
@@ -292,11 +298,14 @@ impl Fence {
 
     async fn write_lease(
         &self,
-        record: LeaseRecord,
+        mut record: LeaseRecord,
         layout: Layout,
         condition: Condition,
         class: Class,
     ) -> Result<LeaseVersion, StoreError> {
+        if record.state == LeaseState::Ended && !record.is_handed_over {
+            record.wakes = self.wakes.of(record.incarnation.id);
+        }
         let key = layout.key(record.incarnation.id);
         let body = json::encode(&record);
         let etag = self.bucket.put(&key, vec![body.into()], condition, class).await?;

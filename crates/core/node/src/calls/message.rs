@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use roost_chunks::{Hash, PackRead};
 use roost_fence::record::Origin;
+use roost_fence::wakes::Wake;
 use roost_types::codec::Versions;
 use roost_types::egress::Refusals;
 use roost_types::{Drivers, Epoch, IncarnationId, Instant, Life, Name, ProjectId, TraceId, Zone};
@@ -85,6 +86,8 @@ pub(crate) enum Call {
     Cancelled([u8; 16]),
     /// Asks which hosts have lately lost their leases. An earlier build of format 6 refuses this.
     Absences,
+    /// Tells a witness of this incarnation of one of its wakes. An earlier build refuses this.
+    Woken(IncarnationId, Wake),
 }
 
 /// The slots that one host has to give, or that several have.

@@ -71,6 +71,11 @@ impl FailureDetector {
         self.heartbeats.me().id
     }
 
+    /// The peers that would end this host's lease. They are its witnesses, or are about to be.
+    pub fn own_observers(&self) -> Vec<Incarnation> {
+        self.membership.observers_of(self.membership.me)
+    }
+
     /// Has the lease of `peer` observed, or observed for longer.
     pub fn suspect(self: &Arc<Self>, peer: IncarnationId) {
         if peer == self.me() || self.gossip.has_ended(peer) {

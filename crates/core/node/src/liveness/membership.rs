@@ -15,7 +15,7 @@ use super::witnesses::ranking_of;
 use crate::tuning::liveness::{ASSUMED_FLEET, CANDIDATES, OBSERVERS};
 
 pub(crate) struct Membership {
-    me: IncarnationId,
+    pub(super) me: IncarnationId,
     gossip: Gossip,
     fence: Fence,
     listing: Mutex<Arc<LeaseListing>>,

@@ -6,12 +6,14 @@ use roost_fence::gc::garbage;
 use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log, Tail, Writer};
 use roost_fence::record::{Machine, Record, Snapshot, State};
+use roost_fence::wakes::Wake;
 use roost_store::{Class, Work};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, EventKind, Incarnation, Instant, LogName, Name, Row, WentBack};
 
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
+use super::log_writer::keep_running;
 use super::message::Message;
 use super::sealed;
 use super::table::Slot;
@@ -146,7 +148,8 @@ impl ActorContext {
         }
         let prefetched = self.prefetch_for(message, machine, &saved);
         let may_have_lost = self.may_have_lost_state(machine).await?;
-        let state = self.claimed_state(machine, saved, may_have_lost);
+        let wake = machines.fence.wakes().after(&self.name, last);
+        let state = self.claimed_state(machine, saved, wake, may_have_lost);
         // A claim cannot be dropped and made again, and requests may come to wait for it.
         let claimed = log.take_over(vacancy, state, Class::Waiting).await;
         if let Ok(writer) = &claimed {
@@ -188,8 +191,14 @@ impl ActorContext {
         self.machines.host.events.record(kind, &self.name, claim);
     }
 
-    /// What this host's claim says of `machine`.
-    fn claimed_state(&self, machine: &Machine, saved: Snapshot, may_have_lost: bool) -> State {
+    /// What this host's claim says of `machine`, whose last entry a `wake` may have followed.
+    fn claimed_state(
+        &self,
+        machine: &Machine,
+        saved: Snapshot,
+        wake: Option<Wake>,
+        may_have_lost: bool,
+    ) -> State {
         let now_unix_ms = self.machines.host.parts.bucket.unix_time_ms();
         let here = self.lease.incarnation();
         let mut taken = Box::new(Machine {
@@ -198,6 +207,7 @@ impl ActorContext {
             held: Vec::new(),
             ..machine.clone()
         });
+        wake.inspect(|it| keep_running(&mut taken, it.drops_timeout));
         if machine.owner.is_none() {
             taken.begin_clock(&here.host, now_unix_ms);
         }

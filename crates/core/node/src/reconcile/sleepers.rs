@@ -129,7 +129,8 @@ impl Sleepers {
             local.gossip().announce_ended(owner.id);
             was_handed_over = end.is_handed_over();
         }
-        let need = if has_duty(machine, local.host.parts.bucket.unix_time_ms()) {
+        let was_woken = local.fence.wakes().after(row.name(), &tail.record).is_some();
+        let need = if was_woken || has_duty(machine, local.host.parts.bucket.unix_time_ms()) {
             Need::Duty
         } else if may_need_tidying(machine) || CleanupDue::of(log, &tail.record, None).is_now(local.gossip())
             || !garbage(log, &tail.record, &tail.objects).is_empty()

@@ -2,15 +2,20 @@
 //!
 //! Peers cannot tell a dead host from a slow one, so they wait out a term. This computer's kernel
 //! can tell. Nothing rests on the crash monitor: if it dies too, or fails, the term is waited out.
+//!
+//! Its standard input is the host's pidfd. Its standard output is a socket, on which it is told of
+//! [wakes](roost_fence::wakes).
 
 use std::convert::Infallible;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::Context;
 use roost_fence::Fence;
+use roost_fence::wakes::Wakes;
 use roost_node::Node;
 use roost_store::Bucket;
 use roost_types::{Env, IncarnationId, SystemRuntime};
@@ -25,13 +30,20 @@ const NAME: &str = "roost-monitor";
 pub struct CrashMonitor {
     /// The bucket and, if there is one, its endpoint.
     bucket: Vec<String>,
+    /// The end on which wakes arrive. Those that come between two monitors wait in it.
+    wakes: UnixDatagram,
     running: Option<(IncarnationId, Child)>,
 }
 
 impl CrashMonitor {
-    pub fn new(bucket: &str, endpoint: Option<&str>) -> Self {
+    pub fn new(node: &Node, bucket: &str, endpoint: Option<&str>) -> io::Result<Self> {
         let bucket = std::iter::once(bucket).chain(endpoint).map(Into::into).collect();
-        Self { bucket, running: None }
+        let (sender, wakes) = UnixDatagram::pair()?;
+        sender.set_nonblocking(true).and(wakes.set_nonblocking(true))?;
+        node.fence().wakes().set_crash_monitor(move |owner, wake| {
+            drop(sender.send(&serde_json::to_vec(&(owner, wake)).expect("it is plain data")));
+        });
+        Ok(Self { bucket, wakes, running: None })
     }
 
     /// Keeps a crash monitor running for each incarnation of `node` in turn.
@@ -69,7 +81,7 @@ impl CrashMonitor {
                     .filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"ROOST_")),
             )
             .stdin(pidfd_open(getpid(), PidfdFlags::empty())?)
-            .stdout(Stdio::null())
+            .stdout(OwnedFd::from(self.wakes.try_clone()?))
             .stderr(Stdio::null())
             .process_group(0)
             .spawn()
@@ -102,11 +114,13 @@ fn monitor(mut arguments: impl Iterator<Item = String>) -> anyhow::Result<()> {
     let (bucket, endpoint) = (arguments.next().context("no bucket")?, arguments.next());
     // Keys are kept fresh from now on, so that ending the lease waits for no provider.
     roost_store::Keys::of_process()?;
-    await_death(io::stdin())?;
+    let socket = io::stdout().as_fd().try_clone_to_owned()?.into();
+    let wakes = wakes_until_death(io::stdin(), &socket)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let env = Env::new(SystemRuntime::current());
         let backend = roost_store::connect(&env, &bucket, endpoint.as_deref())?;
         let fence = Fence::new(env.clone(), Bucket::new(env, backend));
+        wakes.of(incarnation).into_iter().for_each(|it| fence.wakes().note(incarnation, it));
         Ok(tokio::time::timeout(CRASH_MONITOR_TIMEOUT, fence.end_lease_of_dead(incarnation))
             .await??)
     })
@@ -114,9 +128,18 @@ fn monitor(mut arguments: impl Iterator<Item = String>) -> anyhow::Result<()> {
 
 /// A pidfd becomes readable when the last thread of its process has exited, and at no other time.
 /// So the host cannot send another byte; a pipe would say only that it had closed one.
-fn await_death(host: impl AsFd) -> anyhow::Result<()> {
-    let mut watched = [PollFd::new(&host, PollFlags::IN)];
-    rustix::io::retry_on_intr(|| poll(&mut watched, None))?;
-    anyhow::ensure!(watched[0].revents().contains(PollFlags::IN), "the host cannot be watched");
-    Ok(())
+fn wakes_until_death(host: impl AsFd, socket: &UnixDatagram) -> anyhow::Result<Wakes> {
+    let (wakes, mut bytes) = (Wakes::default(), [0; 1024]);
+    loop {
+        let mut watched = [PollFd::new(&host, PollFlags::IN), PollFd::new(socket, PollFlags::IN)];
+        rustix::io::retry_on_intr(|| poll(&mut watched, None))?;
+        while let Ok(length) = socket.recv(&mut bytes) {
+            let (owner, wake) = serde_json::from_slice(&bytes[..length])?;
+            wakes.note(owner, wake);
+        }
+        if watched[0].revents().contains(PollFlags::IN) {
+            return Ok(wakes);
+        }
+        anyhow::ensure!(watched[0].revents().is_empty(), "the host cannot be watched");
+    }
 }

@@ -176,7 +176,8 @@ async fn serve(
     keys_read.await;
     api.open(node.clone(), builds(node.clone()), vault, policy);
 
-    let mut crash_monitor = CrashMonitor::new(&args.bucket, args.bucket_endpoint.as_deref());
+    let mut crash_monitor =
+        CrashMonitor::new(&node, &args.bucket, args.bucket_endpoint.as_deref())?;
     let upgrade = tokio::select! {
         biased;
         never = crash_monitor.keep_running(&env, &node) => match never {},

@@ -151,10 +151,7 @@ impl Edit {
             }
             Self::Service(command) => Arc::make_mut(&mut machine.profile).service = command.clone(),
             Self::Update(updating) => apply_update(&updating.update, machine, now_unix_ms)?,
-            Self::KeepRunning { drops_timeout } => {
-                machine.keeps_running = true;
-                Arc::make_mut(&mut machine.profile).timeout_unix_ms.take_if(|_| *drops_timeout);
-            }
+            Self::KeepRunning { drops_timeout } => keep_running(machine, *drops_timeout),
             Self::BeginSchedule => {
                 schedule::set(machine, machine.profile.wake_every_s, now_unix_ms)
             }
@@ -203,6 +200,12 @@ impl Edit {
         let forked = Forked { snapshot, origin, parent_epoch: writer.last().epoch };
         Ok(Detail::Shared(Box::new(forked), machine.profile.clone()))
     }
+}
+
+/// Sets the mark that has a machine's next owner wake it.
+pub fn keep_running(machine: &mut Machine, drops_timeout: bool) {
+    machine.keeps_running = true;
+    Arc::make_mut(&mut machine.profile).timeout_unix_ms.take_if(|_| drops_timeout);
 }
 
 fn apply_update(update: &Update, machine: &mut Machine, now_unix_ms: u64) -> Result<(), Error> {

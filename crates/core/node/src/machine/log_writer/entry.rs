@@ -206,7 +206,11 @@ impl WriterTask {
             packed = packing => packed?,
         };
         let disk = pages.disk.and(packed.manifests.last()).cloned();
-        Ok(Entry { machine: self.machine().clone(), packed, disk, class, upload, _turn: turn })
+        let (mut machine, last) = (self.machine().clone(), self.writer.last().position);
+        if let Some(wake) = self.last_wake.lock().take().filter(|it| it.after == last) {
+            super::keep_running(&mut machine, wake.drops_timeout);
+        }
+        Ok(Entry { machine, packed, disk, class, upload, _turn: turn })
     }
 
     /// Writes an entry whose record has had `edit`, unless it would change nothing.

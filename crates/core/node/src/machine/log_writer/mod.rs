@@ -18,6 +18,7 @@ use roost_fence::gc::Tenure;
 use roost_fence::lease::Lease;
 use roost_fence::log::{PackedWriter, Writer};
 use roost_fence::record::{Machine, Record, State};
+use roost_fence::wakes::Wake;
 use roost_store::Class;
 use roost_types::{Code, Env, Error, EventKind, Name, Task};
 use tokio::sync::{mpsc, oneshot};
@@ -27,6 +28,7 @@ use self::contents::Moment;
 pub use self::contents::{Capture, Contents};
 pub use self::edit::{
     Edit, Updating, check_room_for_checkpoint, check_share, checkpoint, checkpoints_of,
+    keep_running,
 };
 use self::jobs::{Job, Jobs, Order};
 use super::disks::{CommitError, RootDisk};
@@ -39,6 +41,9 @@ use crate::uploads::Activity;
 
 /// Where an actor or its log writer sends an outcome.
 pub type Reply<T> = oneshot::Sender<Result<T, RouteError>>;
+
+/// The entry that follows a wake supersedes it, and so must carry its mark.
+type LastWake = Arc<Mutex<Option<Wake>>>;
 
 /// What the writer looks after between jobs, from one epoch's saved state until the next's.
 struct Run {
@@ -67,6 +72,7 @@ pub struct LogWriter {
     updates: Mutex<Vec<Weak<Updating>>>,
     /// The last capture that was queued, while any job has it.
     last_moment: Mutex<Weak<Moment>>,
+    last_wake: LastWake,
     /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
     is_cancelled: Arc<AtomicBool>,
     deleting: CancellationToken,
@@ -86,7 +92,7 @@ impl LogWriter {
         let (failures, failure) = mpsc::channel(1);
         let name = writer.log().name().name.clone();
         let commits = status.commits.clone();
-        let deleting = CancellationToken::new();
+        let (deleting, last_wake) = (CancellationToken::new(), LastWake::default());
         let context = WriterTask {
             services: services.clone(),
             name,
@@ -94,6 +100,7 @@ impl LogWriter {
             failures,
             tenure: tenure.clone(),
             deleting: deleting.clone(),
+            last_wake: last_wake.clone(),
             writer,
             jobs: Jobs::new(arriving),
             run: None,
@@ -113,6 +120,7 @@ impl LogWriter {
             updates: Mutex::default(),
             drops: Mutex::default(),
             last_moment: Mutex::default(),
+            last_wake,
             is_cancelled: Arc::default(),
             deleting,
             failure: failure.into(),
@@ -124,6 +132,11 @@ impl LogWriter {
     /// opened afresh.
     pub fn follow(&self, disk: Arc<RootDisk>, memory_age: Arc<MemoryAge>) {
         drop(self.orders.send(Order::Follow(Run { disk, memory_age })));
+    }
+
+    /// Has the next entry mark the machine to keep running, whatever that is written for.
+    pub fn note_wake(&self, wake: Wake) {
+        *self.last_wake.lock() = Some(wake);
     }
 
     /// Refuses every job whose last entry has not begun, except a new timeout. Their pages go unsaved, so the
@@ -232,6 +245,7 @@ struct WriterTask {
     tenure: Tenure,
     /// Cancelled once a tombstone is waiting to be written.
     deleting: CancellationToken,
+    last_wake: LastWake,
     writer: Writer,
     jobs: Jobs,
     /// There is none from a roll-back until the actor has opened the state that it went back to.

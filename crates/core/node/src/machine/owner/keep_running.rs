@@ -3,9 +3,9 @@
 //! The machine's record has a mark for this, and whichever host owns it next wakes it unasked. That
 //! may be the same host. A host that saves such a guest sets the mark in the same entry. One that
 //! crashes cannot, so the mark is also written ahead, once in each run of a guest that has to stay
-//! awake. It stays until the machine next sleeps, or is rebooted or restored. Whoever wakes the machine
-//! or gives it a timeout is answered after the mark. Only a request that wakes a probe is not, since a
-//! probe does nothing between requests.
+//! awake. It stays until the machine next sleeps, or is rebooted or restored. A call that wakes the
+//! machine or gives it a timeout is answered after the mark. A request that wakes it is not, since a warm
+//! wake calls the bucket for nothing. [`roost_fence::wakes`] stands in for the mark meanwhile.
 //!
 //! The entry that sets the mark also removes a timeout that came before the run. So the timeout of
 //! a marked machine is always that of the run which the next owner carries on.
@@ -13,13 +13,16 @@
 use std::ops::ControlFlow::Continue;
 use std::time::Duration;
 
-use roost_types::Instant;
+use futures::future::join_all;
+use roost_fence::wakes::Wake;
+use roost_types::{Incarnation, Instant};
 use tokio::sync::oneshot;
 
 use super::execute::answer;
 use super::reasons::Found;
 use super::{Guest, Owner, Run, Step, machine_of};
-use crate::calls::Report;
+use crate::calls::{Call, Peers, Report, Route};
+use crate::machine::context::ActorContext;
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit, Reply};
 use crate::machine::phase::WakeFor;
@@ -28,6 +31,7 @@ use crate::tuning::machine::{
     ASK_BUSY_TIMEOUT, BUSY_GUEST_INTERVAL, CRASH_LOOP_WITHIN, FAILED_WAKE_RETRY_AFTER,
     MARK_AT_LATEST_AFTER, MARK_TIMEOUT, MARK_WHEN_QUIET_FOR, RESTART_AFTER, UNASKED_WAKE_INTERVAL,
 };
+use crate::tuning::routing::NETWORK_DELAY;
 
 /// The last loss of a guest on this owner.
 pub(super) struct Crash {
@@ -115,8 +119,32 @@ impl Owner<'_> {
         if now >= due { self.mark() } else { self.run().tick_by(due) }
     }
 
-    /// Marks a guest that has just begun to run and is never idle, before its caller is told that it runs.
-    /// A wake does not depend on the bucket, so this gives up waiting soon.
+    /// Tells those who may end this host's lease of a guest that has just woken and is never idle.
+    pub(super) async fn tell_of_wake(&mut self) {
+        if self.unmarked_gate().is_none() || !self.is_never_idle() {
+            return;
+        }
+        // The entry that this wake follows has no position yet.
+        if !self.context.status.commits.is_empty() {
+            return self.mark();
+        }
+        let ActorContext { machines, lease, name, .. } = &*self.context;
+        let (after, drops_timeout) = (self.record().position, self.timer.is_unset());
+        let (me, wake) =
+            (lease.incarnation().id, Wake { name: name.clone(), after, drops_timeout });
+        self.log_writer.note_wake(wake.clone());
+        machines.fence.wakes().note_own(me, wake.clone());
+        let (detector, deadline) = (machines.detector(), self.env.now() + NETWORK_DELAY);
+        let peers = Peers(machines.host.parts.network.clone(), self.env.clone());
+        let tell = |witness: Incarnation| {
+            let route = Route { owner: witness.address, via: None, incarnation: witness.id };
+            peers.call(route, Call::Woken(me, wake.clone()), deadline)
+        };
+        join_all(detector.own_observers().into_iter().map(tell)).await;
+    }
+
+    /// Marks a guest that has just booted and is never idle, before its caller is told that it runs.
+    /// A boot does not depend on the bucket, so this gives up waiting soon.
     pub(super) async fn mark_before_answering(&mut self) {
         if self.unmarked_gate().is_some() && self.is_never_idle() {
             self.mark();

@@ -48,9 +48,9 @@ impl Owner<'_> {
         }
         let is_woken = self.gate().is_none();
         let gate = self.wake(WakeFor::Client).await?;
-        // A probe loses no work by a late mark, so its wake does not wait for one.
+        // A probe loses no work by a late mark.
         if is_woken && gate.guest.runs_any_server() {
-            self.mark_before_answering().await;
+            self.tell_of_wake().await;
         }
         let waited = (arrived <= gate.opened).then(|| gate.opened - arrived);
         // A host that has shut down closes the gate, perhaps before it has stopped this task.

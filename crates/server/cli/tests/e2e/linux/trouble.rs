@@ -486,3 +486,20 @@ async fn a_host_that_runs_short_of_memory_moves_a_running_guest_to_one_that_has_
     let (after, _) = ask(&client, "vole", Method::POST).await;
     assert_eq!((after.count, after.identity), (before.count + 1, before.identity));
 }
+
+/// P1270.
+#[tokio::test]
+async fn a_wake_that_is_in_no_log_outlives_the_crash_of_a_lone_host() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.client(0).call(&update("vole", json!({"idle_timeout_ms": 0}))).await.unwrap();
+    lab.sh("vole", "true").await;
+    retried(async || lab.client(0).suspend("vole").await).await;
+    let _never_released = lab.tap.hold_writes("machines/vole/", Stage::Request);
+    lab.sh("vole", "true").await;
+    lab.kill(0).await;
+    lab.tap.stop_catching();
+    lab.restart(0).await.unwrap();
+    let runs = async || lab.client(0).machine("vole").await.is_ok_and(|it| it.state == "running");
+    until("it runs again", runs).await;
+}
