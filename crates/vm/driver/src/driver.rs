@@ -315,6 +315,9 @@ pub trait Guest: Any + Send + Sync {
         self.capture().await
     }
 
+    /// Sends its process SIGCONT, in case somebody has stopped that.
+    fn continue_process(&self) {}
+
     /// Lets the guest run on after a capture. It does nothing to one that is not paused.
     async fn resume(&self) -> Result<(), GuestError>;
 

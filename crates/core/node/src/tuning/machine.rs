@@ -55,6 +55,8 @@ pub const MAX_BOOTS_CUT_SHORT: u32 = 8;
 /// long, or else once it has run for that long.
 pub const MARK_WHEN_QUIET_FOR: Duration = Duration::from_secs(1);
 pub const MARK_AT_LATEST_AFTER: Duration = Duration::from_secs(4);
+/// For how long a drain or an exit leaves a guest's stopped process to whoever stopped it.
+pub const CONTINUE_PROCESS_AFTER: Duration = Duration::from_secs(15);
 /// For how long a boot's caller, or a later commit, waits for the bucket to be told.
 pub const MARK_TIMEOUT: Duration = Duration::from_secs(2);
 /// For how long a capture waits for its guest to say whether a job keeps it awake.

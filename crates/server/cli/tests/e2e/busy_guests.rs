@@ -74,6 +74,26 @@ async fn a_drain_and_a_sigterm_wait_for_a_busy_guest() {
     .await;
 }
 
+/// H1059.
+#[tokio::test]
+async fn a_drain_and_a_sigterm_continue_a_process_that_stays_stopped() {
+    join_all([false, true].map(async |is_drain| {
+        let lab = Lab::start(2).await;
+        lab.client(0).make("vole").await;
+        let owner = lab.owner("vole").await;
+        let (client, pid) = (lab.besides(owner), make_busy(&lab.client(0), "vole").await);
+        if is_drain {
+            client.call(&post(format!("/v1/hosts/{}/drain", lab.name(owner)))).await.unwrap();
+        } else {
+            processes::signal(lab.pid(owner).unwrap(), Signal::TERM);
+        }
+        until("the guest has been saved", async || !processes::exists(pid)).await;
+        retried(async || client.status("vole").await).await;
+        client.check_mark("vole", 2).await;
+    }))
+    .await;
+}
+
 #[tokio::test]
 async fn a_further_signal_ends_the_wait_for_a_busy_guest_once_the_host_has_logged_it() {
     let lab = Lab::start(1).await;

@@ -30,15 +30,15 @@ impl Process {
 
     /// Returns once nothing is left of it.
     pub async fn kill(&self) {
-        self.signal();
+        self.signal(Signal::KILL);
         self.exited().await;
         // An error means that the parent thread reaped it first.
         let _ = self.wait(WaitIdOptions::empty());
     }
 
-    fn signal(&self) {
+    pub fn signal(&self, signal: Signal) {
         // An error means that it has gone already.
-        let _ = rustix::process::pidfd_send_signal(&self.0, Signal::KILL);
+        let _ = rustix::process::pidfd_send_signal(&self.0, signal);
     }
 
     fn wait(
@@ -52,6 +52,6 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.signal();
+        self.signal(Signal::KILL);
     }
 }

@@ -1,9 +1,9 @@
 //! One task for each running guest, and the handle through which the host commands it.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -48,6 +48,7 @@ enum Command {
 /// The handle to a running probe.
 pub struct ProbeGuest {
     pid: u32,
+    process: Weak<Process>,
     first_connection: Mutex<Option<Connection>>,
     outbox: mpsc::Sender<Outgoing>,
     commands: mpsc::Sender<Command>,
@@ -62,8 +63,10 @@ pub fn start(parts: Parts, first_connection: Connection, spawner: Arc<Spawner>) 
     let Parts { name, console, process, pid, channel, inbox, pager, disks } = parts;
     let (control, outgoing) = Control::new(channel, disks);
     let (commands, queue) = mpsc::channel(QUEUE_DEPTH);
+    let process = Arc::new(process);
     let guest = ProbeGuest {
         pid,
+        process: Arc::downgrade(&process),
         first_connection: Mutex::new(Some(first_connection)),
         outbox: control.outbox(),
         commands,
@@ -95,7 +98,7 @@ pub fn start(parts: Parts, first_connection: Connection, spawner: Arc<Spawner>) 
 }
 
 struct Supervisor {
-    process: Process,
+    process: Arc<Process>,
     control: Control,
     pager: Pager,
     captured_bytes: Arc<AtomicU64>,
@@ -230,6 +233,10 @@ impl Guest for ProbeGuest {
 
     fn frozen_bytes(&self) -> u64 {
         self.captured_bytes.load(Relaxed)
+    }
+
+    fn continue_process(&self) {
+        self.process.upgrade().inspect(|it| it.signal(rustix::process::Signal::CONT));
     }
 
     async fn kill(&self) {

@@ -62,6 +62,8 @@ pub struct Lifecycle {
     pub gone: CancellationToken,
     /// Notified whenever the guest is frozen.
     pub frozen: Arc<Notify>,
+    /// Notified to have the process sent SIGCONT.
+    pub must_continue: Arc<Notify>,
     /// What this process has printed, its guest included.
     console: Console,
     /// The machine's console, which gets a copy of that output once a machine is assigned.
@@ -313,7 +315,7 @@ async fn supervise(
         tokio::select! {
             biased;
             () = lifecycle.stop.cancelled() => {}
-            status = child.wait() => tracing::debug!(?status, "QEMU has exited"),
+            status = child.wait_continuing(&lifecycle.must_continue) => tracing::debug!(?status, "QEMU has exited"),
             Some(ended) = servers.join_next() => tracing::debug!(?ended, "QEMU cannot be served"),
             () = deprioritize => {}
         }

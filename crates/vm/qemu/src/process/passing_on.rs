@@ -130,11 +130,34 @@ impl Child {
         }
     }
 
-    pub async fn kill(&mut self) -> io::Result<()> {
-        match self {
-            Self::Started(child) => child.start_kill()?,
-            Self::Adopted(pidfd) => process::pidfd_send_signal(pidfd, Signal::KILL)?,
+    /// Waits, and sends SIGCONT whenever it is `asked` to.
+    pub async fn wait_continuing(
+        &mut self,
+        asked: &tokio::sync::Notify,
+    ) -> io::Result<Option<i32>> {
+        loop {
+            tokio::select! {
+                biased;
+                status = self.wait() => return status,
+                // An error means that it has gone already.
+                () = asked.notified() => drop(self.signal(Signal::CONT)),
+            }
         }
+    }
+
+    pub async fn kill(&mut self) -> io::Result<()> {
+        self.signal(Signal::KILL)?;
         self.wait().await.map(drop)
+    }
+
+    fn signal(&self, signal: Signal) -> io::Result<()> {
+        match self {
+            // It has an id only until it is reaped, so that names no other process.
+            Self::Started(child) => match child.id().and_then(|id| Pid::from_raw(id as i32)) {
+                Some(id) => Ok(process::kill_process(id, signal)?),
+                None => Ok(()),
+            },
+            Self::Adopted(pidfd) => Ok(process::pidfd_send_signal(pidfd, signal)?),
+        }
     }
 }

@@ -448,6 +448,10 @@ impl Guest for Vm {
         self.begin_trim();
     }
 
+    fn continue_process(&self) {
+        self.qemu.lifecycle.must_continue.notify_one();
+    }
+
     async fn kill(&self) {
         if self.keep_for_next_binary() {
             return;

@@ -20,7 +20,7 @@ use crate::calls::{Command, Report, RouteError};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Capture, Contents, Edit, Reply};
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
-use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, SNAPSHOT_GRACE};
+use crate::tuning::machine::{CONTINUE_PROCESS_AFTER, IDLE_PAUSE_TIMEOUT, SNAPSHOT_GRACE};
 use crate::tuning::routing::NETWORK_DELAY;
 
 /// A save of a running guest, as it passes from step to step.
@@ -71,9 +71,21 @@ impl Owner<'_> {
     pub(super) async fn sleep(&mut self, why: SaveFor, by: Instant) -> Result<(), Uncaptured> {
         self.drop_paused_guest().await;
         let Some(mut save) = self.new_save(why, by) else { return Ok(()) };
+        self.continue_if_holding_up_a_drain(&save);
         self.make_room(&mut save).await?;
         self.sync(&mut save, SaveStep::Syncing).await?;
         self.stop_running(&mut save).await
+    }
+
+    /// A drain or an exit would wait for ever for a process that has been stopped on the host.
+    fn continue_if_holding_up_a_drain(&mut self, save: &Save) {
+        let now = self.env.now();
+        if matches!(save.purpose, SaveFor::Move | SaveFor::Departure)
+            && self.context.machines.is_draining()
+            && now >= *self.run().leaving_since.get_or_insert(now) + CONTINUE_PROCESS_AFTER
+        {
+            save.gate.guest.continue_process();
+        }
     }
 
     /// Captures a running guest that has synced, and queues its state. The guest then ends, unless it

@@ -126,6 +126,8 @@ struct Run {
     is_marked: bool,
     job: keep_running::Job,
     look_for_job_at: Instant,
+    /// When a drain or an exit first tried to save it.
+    leaving_since: Option<Instant>,
     flushes: FlushSchedule,
     /// What it had done by the last tick, if it sleeps while it waits.
     work: Option<Box<waiting::Work>>,

@@ -235,6 +235,7 @@ impl Owner<'_> {
             is_marked: false,
             job,
             look_for_job_at: gate.opened,
+            leaving_since: None,
             flushes,
             work: None,
             crowded_out: CrowdedOut::of(&self.guest),

@@ -503,3 +503,18 @@ async fn a_wake_that_is_in_no_log_outlives_the_crash_of_a_lone_host() {
     let runs = async || lab.client(0).machine("vole").await.is_ok_and(|it| it.state == "running");
     until("it runs again", runs).await;
 }
+
+/// H1059.
+#[tokio::test]
+async fn an_exit_saves_a_guest_whose_qemu_was_left_stopped() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "touch /dev/shm/memory").await;
+    for qemu in qemus(&lab, 0) {
+        processes::freeze(qemu).await;
+    }
+    assert!(lab.terminate(0, 2 * TEST_TIMEOUT).await.unwrap().success());
+    lab.restart(0).await.unwrap();
+    retried(async || lab.client(0).wake("vole").await).await;
+    assert_eq!(lab.sh("vole", "ls /dev/shm").await, "memory");
+}
