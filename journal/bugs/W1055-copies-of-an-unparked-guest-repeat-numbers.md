@@ -17,7 +17,7 @@ A capture gave the guest 2 s to park, and then saved it anyway. So did a host th
 A capture asks again until the guest is stopped while parked, or the save's time is up. That goes for suspends, idle sleeps, checkpoints, forks and the snapshots of images.
 
 A move and an exit still take the guest as it is, or one guest could hold them up. Such memory is marked unsynced, so it is resumed before any checkpoint or fork.
-[W1064](W1064-crash-resumes-unparked-memory-again.md) has what is left.
+[W1064](W1064-crash-resumes-unparked-memory-again.md) has the rest.
 
 ## Test
 

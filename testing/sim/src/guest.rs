@@ -185,7 +185,7 @@ impl Driver for SimDriver {
             files: Arc::default(),
             is_hung_up: Mutex::default(),
             has_job: Mutex::default(),
-            never_parks: Mutex::default(),
+            never_parks: Mutex::new(*world.no_guest_parks.lock()),
             connection: Default::default(),
             resume_delay: Mutex::default(),
         });

@@ -204,6 +204,8 @@ pub struct Shared {
     pub(crate) next_writer: Mutex<Option<oneshot::Sender<ProcessId>>>,
     /// Has the next guest write to its root disk, and then fail to start.
     pub next_start_fails: Mutex<bool>,
+    /// Whether the guests that start from now on never park.
+    pub no_guest_parks: Mutex<bool>,
     /// While this is set, every start fails after so long.
     pub starts_fail_after: Mutex<Option<Duration>>,
     /// While this is set, every other start takes so much longer.
@@ -280,6 +282,7 @@ impl World {
             network_faults: Mutex::default(),
             next_writer: Mutex::default(),
             next_start_fails: Mutex::default(),
+            no_guest_parks: Mutex::default(),
             starts_fail_after: Mutex::default(),
             starts_take: Mutex::default(),
             next_start_zeroes: Mutex::default(),

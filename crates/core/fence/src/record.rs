@@ -187,6 +187,8 @@ tagged! {
         /// Whether its guest has yet to sync. The memory may then hold the only copy of some files,
         /// so it must be resumed before it is dropped, or its disks are called whole.
         required is_unsynced: bool,
+        /// Whether its guest had not parked, so that two runs from it may draw the same random numbers.
+        ignorable is_unparked: bool,
     }
 }
 

@@ -352,18 +352,27 @@ fn a_guest_that_an_exiting_host_took_unparked_is_resumed_before_it_is_copied() {
     }
 }
 
-/// W1064.
+/// W1064. Its next guest parks, or is as hung as the last.
 #[test]
-#[should_panic(expected = "was resumed twice")]
-fn known_bug_a_crash_resumes_again_the_memory_that_a_move_took_unparked() {
-    scenario_times(1, hosts(3), async |world| {
-        let name = &populate(world, "m", 1, 0).await[0];
-        world.guests()[0].never_park();
-        world.drain(&owner_and_others(world, name).0, true).await;
-        assert!(world.until(seconds(20), || world.oracle().counted("resumes") == 1).await);
-        world.pass_ms(1000).await;
-        world.kill(&owner_and_others(world, name).0);
-        world.pass_ms(60_000).await;
-        assert!(world.oracle().counted("resumes") == 1, "an unparked capture was resumed twice");
-    });
+fn a_guest_that_a_move_took_unparked_answers_only_once_no_crash_could_resume_that_memory() {
+    for parks in [true, false] {
+        scenario_times(4, Setup { flushes_memory: true, ..hosts(3) }, async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let saved = || {
+                let (oracle, log) = (world.oracle(), roost_types::LogName::machine(name));
+                oracle.tail(&log).and_then(|it| it.machine()?.saved.resume.clone())
+            };
+            world.guests()[0].never_park();
+            *world.no_guest_parks.lock() = !parks;
+            let _slow = world.break_bucket(bucket(None, roost_sim::Symptom::Delayed(200, 0)));
+            world.drain(&owner_and_others(world, name).0, true).await;
+            assert!(world.until(seconds(60), || saved().is_some_and(|it| it.is_unparked)).await);
+            let (_hung, moved) = ((!parks).then(|| world.trouble(Trouble::Guest)), world.now());
+            while count(world, name).await.is_err() {
+                assert!(!parks && world.now() - moved < seconds(65), "it does not answer");
+                world.pass_ms(200).await;
+            }
+            assert_eq!(saved().map(|it| it.is_unparked), parks.then_some(false));
+        });
+    }
 }

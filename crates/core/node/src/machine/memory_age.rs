@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_fence::record::Resume;
 use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
@@ -33,6 +34,8 @@ struct Runs {
     is_running: bool,
     /// When the last run ended.
     stopped_at: Instant,
+    /// How many runs must be in the bucket before it no longer has memory that was resumed unparked.
+    past_unparked: usize,
 }
 
 /// The runs that one capture holds.
@@ -65,6 +68,26 @@ impl MemoryAge {
             runs.unsaved.push_back(now);
             self.has_begun.notify_one();
         }
+    }
+
+    /// Notes that the next run is from `resume`.
+    pub fn note_resuming(&self, resume: &Resume) {
+        if resume.is_unparked {
+            let mut runs = self.runs.lock();
+            runs.past_unparked = runs.saved + runs.unsaved.len() + 1;
+        }
+    }
+
+    /// Whether a crash could have the guest draw again the random numbers that it has drawn. Nothing that it
+    /// sends may leave the host meanwhile.
+    pub fn could_repeat(&self) -> bool {
+        let runs = self.runs.lock();
+        runs.saved < runs.past_unparked
+    }
+
+    /// Notes that the bucket no longer has any memory to resume.
+    pub fn note_expired(&self) {
+        self.runs.lock().past_unparked = 0;
     }
 
     /// Completes when a run may have begun.

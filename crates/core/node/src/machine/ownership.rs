@@ -66,6 +66,7 @@ impl Ownership {
             && !disk.is_overdue(self.env.now())
             && !self.are_files_overdue(&claim.lease, disk)
             && !self.is_memory_overdue(&claim.lease)
+            && !self.memory_age.could_repeat()
     }
 
     /// Whether a crash could lose a file that is older than was promised. In an outage that is being

@@ -274,16 +274,17 @@ impl Owner<'_> {
             let (devices, is_parked) = self.step(phase, self.pause_and_copy(save)).await??;
             save.is_hung |= !is_parked;
             let too_large = || self.not_saved("its device state is too large").into();
-            self.spaces.store_devices(devices).ok_or_else(too_large)
+            self.spaces.store_devices(devices).map(|it| (it, is_parked)).ok_or_else(too_large)
         };
-        let devices = match devices.await {
-            Ok(devices) => devices,
+        let (devices, is_parked) = match devices.await {
+            Ok(taken) => taken,
             Err(why) => {
                 self.resume(&save.gate, pause);
                 return Err(if let Uncaptured::Refused(it) = why { abandoned(it) } else { why });
             }
         };
-        let resume = Resume::new(devices, self.spaces.volume_writes(), self.spaces.shape);
+        let mut resume = Resume::new(devices, self.spaces.volume_writes(), self.spaces.shape);
+        resume.is_unparked = !is_parked && self.env.formats().has_v6();
         let is_first = std::mem::take(&mut self.run().has_new_memory);
         let runs = self.ownership.memory_age.capture(self.env.now());
         Ok((Capture::new(&self.spaces, runs, resume, save.gate.guest.platform(), is_first), pause))

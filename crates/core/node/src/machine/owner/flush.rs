@@ -28,6 +28,7 @@ use crate::tuning::machine::{
 impl Owner<'_> {
     /// Takes the next step of a periodic flush, if one is due.
     pub(super) async fn flush_if_due(&mut self, was_uploading: bool) -> Step {
+        self.replace_unparked_memory().await?;
         self.copy_ahead_of_move().await?;
         let is_uploading = was_uploading || self.context.status.commits.has_urgent_pages();
         let flushed = self.flush_step(is_uploading).await;
@@ -73,6 +74,30 @@ impl Owner<'_> {
         }
         self.log_writer.submit(contents, Edit::None, None);
         Ok(())
+    }
+
+    /// Flushes a guest that was resumed unparked, since its answers and its traffic wait for that. If it never
+    /// parks, they wait until that memory is voided or expires.
+    async fn replace_unparked_memory(&mut self) -> Step {
+        let (now, age) = (self.env.now(), &self.ownership.memory_age);
+        let (Guest::Running(run), true) = (&self.guest, age.could_repeat()) else {
+            return Continue(());
+        };
+        let commits = &self.context.status.commits;
+        // The sleep that saves it may still be on its way.
+        if !commits.has_sleeps() && machine_of(&self.record()).saved.resume.is_none() {
+            age.note_expired();
+            return Continue(());
+        }
+        let is_due = run.owes_flush && run.flushes.may_step(now) && !commits.has_urgent_pages();
+        let save = self.new_save(SaveFor::Flush, now + REQUEST_DEADLINE);
+        let Some(save) = save.filter(|_| is_due) else { return Continue(()) };
+        let flushed = self.flush_memory(save, MAX_URGENT_FLUSH_PAGES).await.map(|contents| {
+            self.run().owes_flush = matches!(contents, Contents::Staged(_));
+            // A reply has it uploaded as what a client waits for.
+            self.log_writer.submit(contents, Edit::None, Some(tokio::sync::oneshot::channel().0));
+        });
+        self.end_save(flushed).await
     }
 
     /// Commits the guest's whole state while its host's lease is at risk, so that a host which takes

@@ -122,6 +122,8 @@ struct Run {
     gate: Arc<RequestGate>,
     tick_at: Instant,
     has_new_memory: bool,
+    /// Whether it runs from unparked memory, and nothing has been queued to replace that.
+    owes_flush: bool,
     /// Whether the mark that has the next owner wake it has been queued.
     is_marked: bool,
     job: keep_running::Job,

@@ -43,7 +43,7 @@ impl Owner<'_> {
         &mut self,
         why: WakeFor,
     ) -> Result<Option<Arc<RequestGate>>, RouteError> {
-        let Guest::Paused { paused, .. } = &self.guest else { return Ok(None) };
+        let Guest::Paused { paused, resume, .. } = &self.guest else { return Ok(None) };
         let phase = Phase::Starting(why, StartStep::Thawing);
         let permit = self.step(phase.clone(), self.admit_thaw()).await??;
         // The machine has nothing unsaved during that wait, so its host may have gone on to leave.
@@ -52,6 +52,7 @@ impl Owner<'_> {
             self.drop_paused_guest().await;
             return Ok(None);
         }
+        self.ownership.memory_age.note_resuming(resume);
         let (guest, disk_writes) = (paused.guest.clone(), self.spaces.disk_writes());
         // A guest with a volume may be slow only because it waits for that.
         let limit = if self.spaces.volume.is_some() { START_TIMEOUT } else { THAW_TIMEOUT };

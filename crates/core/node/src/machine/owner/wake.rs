@@ -119,6 +119,7 @@ impl Owner<'_> {
             if std::mem::take(&mut self.was_prefetched) { 0 } else { self.spaces.fetches() };
         let start = if resume.is_some() { Start::Resumed { fetches } } else { Start::Booted };
         let disk_writes = self.spaces.disk_writes();
+        resume.as_ref().inspect(|it| self.ownership.memory_age.note_resuming(it));
         let loan = Loan::new();
         let starting = self.start_when_admitted(resume.as_ref(), &loan);
         let started = self.await_start(why, starting).await;
@@ -228,9 +229,11 @@ impl Owner<'_> {
             (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
         let interval = self.ownership.memory_age.flush_after;
         let flushes = FlushSchedule::new(gate.opened, self.spaces.volume_writes(), interval);
+        let owes_flush = self.ownership.memory_age.could_repeat();
         self.guest = Guest::Running(Run {
             gate: gate.clone(),
-            tick_at,
+            tick_at: if owes_flush { gate.opened } else { tick_at },
+            owes_flush,
             has_new_memory,
             is_marked: false,
             job,
