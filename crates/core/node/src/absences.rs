@@ -27,7 +27,7 @@ use roost_fence::Fence;
 use roost_fence::tuning::KNOCK_TIMEOUT;
 use roost_gossip::Gossip;
 use roost_store::{Bucket, Class};
-use roost_types::{Env, Incarnation, IncarnationId, Instant, Network};
+use roost_types::{Code, Env, Error, Incarnation, IncarnationId, Instant, Name, Network};
 
 use crate::calls::KnownAbsence;
 use crate::host::Parts;
@@ -264,4 +264,10 @@ impl Absences {
         let read = self.fence.lease_end(id, Class::Background);
         matches!(self.env.timeout(LEASE_READ_TIMEOUT, read).await, Ok(Ok(Some(end))) if end.is_last())
     }
+}
+
+/// The refusal of a call that would take the machine `name` from a host that may return.
+pub(crate) fn host_is_away(name: &Name) -> Error {
+    let why = format!("the host of machine {name} is away, and may yet return with its guest");
+    Code::Unavailable.because(why)
 }

@@ -154,8 +154,8 @@ fn a_change_to_a_machine_does_not_wait_for_a_host_that_has_exited() {
 
 /// P1140.
 #[test]
-#[should_panic(expected = "all-answer")]
-fn known_bug_a_change_that_begins_20_s_after_a_hosts_death_is_refused() {
+fn a_change_that_outlasts_the_wait_for_a_dead_host_is_carried_out() {
+    change_after_a_kill(false, 15_000, 25);
     change_after_a_kill(false, 20_000, 25);
 }
 

@@ -2,11 +2,11 @@
 //! if it came back. So a read is answered from the bucket, and a change waits.
 
 use roost_types::tuning::TICK;
-use roost_types::{Code, Epoch, Instant, LogName, Name, Position, Result};
+use roost_types::{Code, Epoch, Error, Instant, LogName, Name, Position, Result};
 
 use super::status::MachineInfo;
 use super::{Node, Target};
-use crate::absences::Presence;
+use crate::absences::{Presence, host_is_away};
 use crate::calls::{CheckpointInfo, Command};
 use crate::machine::checkpoints_of;
 use crate::replica::not_found;
@@ -19,6 +19,7 @@ impl Node {
         &self,
         name: &Name,
         command: &Command,
+        refusal: &Error,
         known: Position,
         deadline: Instant,
     ) -> bool {
@@ -33,7 +34,13 @@ impl Node {
         };
         // A command that began any later might be cut off, and leave its caller in doubt.
         let has_time = || self.env().now() + 2 * NETWORK_DELAY < deadline;
-        let may_differ = is_awaited() || self.host.replica.known_position(&log) > known;
+        // Each host counts that time from when it heard, so the one that refused may wait for longer than this.
+        let is_awaited_there = *refusal == host_is_away(name);
+        let may_differ =
+            is_awaited_there || is_awaited() || self.host.replica.known_position(&log) > known;
+        if is_awaited_there && has_time() {
+            self.env().sleep(TICK).await;
+        }
         while is_awaited() && has_time() {
             self.env().sleep(TICK).await;
         }

@@ -84,8 +84,10 @@ impl Node {
         while self.env().now() - began < LONGEST_UPLOAD {
             let known = self.host.replica.known_position(&LogName::machine(name));
             let outcome = self.dispatch(name, routed.deadline, &mut routed).await;
-            if outcome.as_ref().is_err_and(|error| error.code == Code::Unavailable)
-                && Box::pin(self.outwait_absence(name, &command, known, routed.deadline)).await
+            if let Err(error) = &outcome
+                && error.code == Code::Unavailable
+                && Box::pin(self.outwait_absence(name, &command, error, known, routed.deadline))
+                    .await
             {
                 continue;
             }

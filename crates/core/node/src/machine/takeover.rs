@@ -17,6 +17,7 @@ use super::log_writer::keep_running;
 use super::message::Message;
 use super::sealed;
 use super::table::Slot;
+use crate::absences::host_is_away;
 use crate::calls::{Answer, Call, Command, Detail, RouteError};
 use crate::tuning::admission::MAX_TAKEOVER_PERMIT_TIME;
 use crate::tuning::api::LONGEST_UPLOAD;
@@ -313,9 +314,7 @@ impl ActorContext {
         if let Some(owner) = machine.owner.as_ref().filter(|_| !may_claim)
             && Box::pin(self.machines.host.absences.may_return(owner)).await
         {
-            let why =
-                format!("the host of machine {name} is away, and may yet return with its guest");
-            return Err(RouteError::Failed(Code::Unavailable.because(why)));
+            return Err(RouteError::Failed(host_is_away(name)));
         }
         Ok(())
     }
