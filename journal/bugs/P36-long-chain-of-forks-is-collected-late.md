@@ -1,6 +1,6 @@
 # P36. A long chain of deleted forks outlasted the five minutes of garbage collection
 
-**State:** assumed
+**State:** fixed
 
 **Found by:** a tester of the core.
 
@@ -23,22 +23,15 @@ A task of its own follows the rest of the chain, so that it holds up no scan of 
 
 `a_chain_of_thousands_of_deleted_forks_is_collected_in_time` failed without the fix.
 
+## A longer chain, or a slower bucket
+
+An ancestor was let go only once its fork had removed its pin. So a chain of over about 3,500 still outlasted the five minutes, and so did one of 500 at 250 ms a call.
+
+A host now finds the rest of a long chain in a listing of all pins, and [collects 256 ancestors at a time](../decisions/long-chains.md). The same goes for a chain whose living end
+has only come to need less. The tests are `a_chain_of_thousands_of_deleted_forks_is_collected_in_time_on_a_slow_bucket_too` and
+`a_long_chain_keeps_just_what_a_branch_from_its_middle_reads`.
+
 ## Cost
 
-None is known.
-
-## What is left
-
-An ancestor is let go only once its fork has removed its pin, which takes about five bucket calls in a row. At the 12 ancestors a second that the tester saw, a chain of
-over about 3,500 still outlasts the five minutes, and so does a shorter one on a slower bucket. Nothing is left behind in the end.
-`known_bug_a_chain_of_deleted_forks_is_collected_in_time_however_long` shows it. A fix would have to judge many ancestors at once, which changes the rule
-by which packs are deleted. That has not been tried.
-
-## What no system can do
-
-Each ancestor takes ten calls in a row. A chain of deleted forks is collected one ancestor at a time, at about 12 a second on a bucket of 10 to 20 ms. So a
-chain of over about 3,500 takes longer than the promised 5 minutes.
-
-Each deleted ancestor is found through the one after it, so no fixed time holds for chains of every length. So this is among [the assumptions](../../docs/promises.md#assumptions).
-
-The expected failures that are named above have given way to tests of what does hold: `a_chain_of_deleted_forks_on_a_slow_bucket_is_collected_at_the_stated_rate`.
+A chain of over some 16 ancestors costs a listing of all pins, with memory for each fork in the fleet meanwhile, and about six more calls for each ancestor.
+Like any large delete, a chain still takes time in proportion to its size: about 20 ms for each ancestor at 250 ms a call.

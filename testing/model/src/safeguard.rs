@@ -123,6 +123,8 @@ pub enum Safeguard {
     PinListsAllThatIsInherited,
     /// It keeps that pin while one of its pinned shares needs an ancestor's pack.
     TombstoneKeepsItsPin,
+    /// In a chain, a pin counts as gone only if its holder has been deleted.
+    OnlyDeletedForksNeedNothing,
     /// A redacted entry is never taken for the end of its log.
     RedactedIsNoTail,
     /// It still tells whose it was, so that the pin of a deleted fork holds for that fork's forks.

@@ -77,6 +77,8 @@ pub enum Op {
     AbortBirth(Name),
     /// Collect what is left of a name's last life, in its volume too.
     ClearTombstone(Name),
+    /// Remove the pin of a name's last life, ahead of the pins of its deleted forks.
+    UnpinAhead(Name),
 }
 
 /// What one host may do.

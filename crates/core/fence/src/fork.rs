@@ -44,7 +44,7 @@ pub fn share_of_packs(
     Share { id, open: true, packs, inherits: !inherited.is_empty() }
 }
 
-fn shares_prefix(LogName { kind, name }: &LogName) -> String {
+pub(crate) fn shares_prefix(LogName { kind, name }: &LogName) -> String {
     match kind {
         Kind::Machine => format!("forks/{name}/"),
         _ => format!("forks/{}.{name}/", kind.as_str()),
@@ -79,6 +79,14 @@ pub fn parse_pin(key: &str) -> Option<(LogName, Birth)> {
     let child = LogName { kind, name: parts.next()?.parse().ok()? };
     let position = Position::parse(parts.next()?)?;
     Some((child, Birth { position, nonce: u64::from_str_radix(parts.next()?, 16).ok()? }))
+}
+
+/// The parent and the share that the pin at `key` is on, if that parent is of this `kind`.
+pub(crate) fn parse_share(key: &str, kind: Kind) -> Option<(LogName, Position)> {
+    let mut parts = key.split('/').skip(1);
+    let parent = LogName { kind, name: parts.next()?.rsplit('.').next()?.parse().ok()? };
+    let share = Position::parse(parts.next()?)?;
+    key.starts_with(&pins_prefix(&parent, share)).then_some((parent, share))
 }
 
 impl Fence {

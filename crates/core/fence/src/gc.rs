@@ -105,6 +105,8 @@ pub(crate) struct Collections {
     places: Semaphore,
     turns: Semaphore,
     sweeps: Semaphore,
+    /// A listing of all pins takes memory for each fork in the fleet, so one is made at a time.
+    pub listing_pins: tokio::sync::Mutex<()>,
 }
 
 impl Default for Collections {
@@ -115,6 +117,7 @@ impl Default for Collections {
             places,
             turns,
             sweeps: Semaphore::new(SWEEPS_AT_ONCE),
+            listing_pins: Default::default(),
         }
     }
 }

@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 
 use roost_chunks::PackId;
-use roost_store::{Class, Condition, ETag, Part, StoreError};
+use roost_store::{Class, Condition, ETag, Listed, Part, StoreError};
 use roost_types::LogName;
 use roost_types::codec::Format;
 use serde::{Deserialize, Serialize};
@@ -158,34 +158,41 @@ impl Fence {
         }
         let mut packs = BTreeSet::new();
         for pin in page.objects {
-            let holder = parse_pin(&pin.key).filter(|(child, _)| child.kind == parent.kind);
-            let Some((child, birth)) = holder else { return Ok(None) };
-            let log = self.log(child);
-            let born = match log.read(birth.position, class).await {
-                Ok(Some(born)) => born,
-                Err(error) if !error.is_damage() => return Err(error),
-                // It may yet be born, or nobody can tell with what.
-                Ok(None) | Err(_) => return Ok(None),
+            let Some(read) = self.read_through_pin(parent, &pin, passes_on).await? else {
+                return Ok(None);
             };
-            match &born.state {
-                // A pin with a body is of a machine that was born, so its log has been lost.
-                _ if born.birth() != Some(birth) && pin.size > 0 => return Ok(None),
-                _ if born.birth() != Some(birth) => {}
-                State::Redacted(_) => match self.read_pin(&pin.key).await? {
-                    Some((Some(Inherited(listed)), _)) => packs.extend(listed),
-                    Some((None, _)) | None => return Ok(None),
-                },
-                _ => {
-                    let read = if pin.size > 0 { self.read_pin(&pin.key).await? } else { None };
-                    match read {
-                        Some((Some(Inherited(listed)), _)) => packs.extend(listed),
-                        _ if passes_on => packs.extend(born.packs(log.name())),
-                        _ => return Ok(None),
-                    }
-                }
-            }
+            packs.extend(read);
         }
         Ok(Some(packs))
+    }
+
+    /// The same for one `pin`.
+    pub(crate) async fn read_through_pin(
+        &self,
+        parent: &LogName,
+        pin: &Listed,
+        passes_on: bool,
+    ) -> Result<Option<BTreeSet<PackId>>, FenceError> {
+        let holder = parse_pin(&pin.key).filter(|(child, _)| child.kind == parent.kind);
+        let Some((child, birth)) = holder else { return Ok(None) };
+        let log = self.log(child);
+        let born = match log.read(birth.position, Class::Background).await {
+            Ok(Some(born)) => born,
+            Err(error) if !error.is_damage() => return Err(error),
+            // It may yet be born, or nobody can tell with what.
+            Ok(None) | Err(_) => return Ok(None),
+        };
+        if born.birth() != Some(birth) {
+            // A pin with a body is of a machine that was born, so its log has been lost.
+            return Ok((pin.size == 0).then(BTreeSet::new));
+        }
+        let is_redacted = matches!(born.state, State::Redacted(_));
+        if (is_redacted || pin.size > 0)
+            && let Some((Some(Inherited(listed)), _)) = self.read_pin(&pin.key).await?
+        {
+            return Ok(Some(listed));
+        }
+        Ok((passes_on && !is_redacted).then(|| born.packs(log.name())))
     }
 
     /// None if the pin has gone. One that is empty, damaged or of a later version has no list.

@@ -22,6 +22,7 @@
 //!
 //! [`gc`] removes what none of them needs any longer, and [`damage`] notices what was lost.
 
+mod ancestors;
 pub mod claim;
 pub mod damage;
 pub mod data_keys;

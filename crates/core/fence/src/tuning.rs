@@ -170,6 +170,10 @@ pub const RECOLLECT_PAUSE: Duration = Duration::from_secs(5);
 /// A deleted machine's share with more pins than this is kept whole, and they are not read. Its
 /// living forks then far outweigh it.
 pub const MAX_PINS_READ: usize = 32;
+/// How far a chain of deleted forks is followed before all pins are listed to find the rest of it.
+pub const FEW_ANCESTORS: usize = 8;
+/// How many of the rest are then collected at once.
+pub const ANCESTORS_AT_ONCE: usize = 256;
 /// If a host dies while it moves a name to a new image, another has finished that within this time.
 pub const LONGEST_MOVE_OF_A_NAME: Duration = Duration::from_secs(15 * 60);
 /// How many of the logs of a machine and its ancestors are listed at once.

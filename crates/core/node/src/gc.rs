@@ -59,11 +59,7 @@ pub(crate) async fn collect_with_ancestors(
 
 /// Begins to collect a `parent` that a fork needs less of, if it has been deleted, and then those
 /// that it needs less of in turn.
-pub(crate) fn collect_ancestors(env: &Env, fence: &Fence, mut parent: Intent) {
+pub(crate) fn collect_ancestors(env: &Env, fence: &Fence, parent: Intent) {
     let fence = fence.clone();
-    env.spawn(async move {
-        while let Some(next) = fence.collect_parent(&parent).await {
-            parent = next;
-        }
-    });
+    env.spawn(async move { fence.collect_ancestors(parent).await });
 }

@@ -30,6 +30,31 @@ impl Turn<'_> {
         Some(Task::ListingPins(*tombstone))
     }
 
+    /// `Fence::collect_together`. Each thing that it has read stays true, so it needs no steps of its own.
+    pub(super) fn unpin_ahead(&mut self, log: Name) -> Option<Task> {
+        let birth = self.bucket.pins.iter().map(|pin| pin.child).rfind(|it| it.key.log == log)?;
+        (self.deleted(birth).is_some() && self.needs_nothing(birth)).then(|| {
+            self.bucket.pins.retain(|pin| pin.child != birth);
+            Task::Idle
+        })
+    }
+
+    fn deleted(&self, birth: Birth) -> Option<Machine> {
+        self.bucket.entries.iter().find_map(|entry| match entry.state {
+            State::Tombstone(machine) => machine.filter(|it| it.birth == birth),
+            _ => None,
+        })
+    }
+
+    /// `Link::need`.
+    fn needs_nothing(&self, birth: Birth) -> bool {
+        let Some(machine) = self.deleted(birth) else {
+            return !self.world.upholds(Safeguard::OnlyDeletedForksNeedNothing);
+        };
+        let is_heir = |pin: &&Pin| machine.share.is_some_and(|share| share.id == pin.share);
+        self.bucket.pins.iter().filter(is_heir).all(|pin| self.needs_nothing(pin.child))
+    }
+
     pub(super) fn list_pins(&mut self, record: Record) -> Task {
         let share = machine_in(&record).and_then(|machine| machine.share).map(|share| share.id);
         let pins = self.bucket.pins.iter().filter(|pin| Some(pin.share) == share);

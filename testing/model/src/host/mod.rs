@@ -155,6 +155,7 @@ impl<'a> Turn<'a> {
             Op::AuditVolume => read(Name::Volume, AfterRead::Audit(*self.bucket.intents.first()?)),
             Op::AbortBirth(name) => read(name, AfterRead::AbortBirth(name)),
             Op::ClearTombstone(name) => self.collect_life(name)?,
+            Op::UnpinAhead(name) => self.unpin_ahead(name)?,
             _ => self.obey(op)?,
         };
         Some(())

@@ -47,6 +47,7 @@ every_promise_holds! {
     a_fork_grows_up,
     three_generations,
     a_chain_of_forks,
+    a_chain_is_collected_at_once,
     a_living_fork_narrows_its_pin,
     everything,
 }
@@ -142,5 +143,6 @@ without! {
     keeping_all_for_an_unborn_fork: UnbornForksReadAll in a_fork_races_its_parent breaks NoNeededPackIsDeleted;
     a_pins_list: PinListsAllThatIsInherited in a_chain_of_forks breaks NoNeededPackIsDeleted;
     narrowing_only_without_heirs: NarrowOnlyWithoutHeirs in a_living_fork_narrows_its_pin breaks NoNeededPackIsDeleted;
+    a_living_heirs_pin: OnlyDeletedForksNeedNothing in a_chain_is_collected_at_once breaks NoNeededPackIsDeleted;
     a_tombstones_pin: TombstoneKeepsItsPin in three_generations breaks NoNeededPackIsDeleted;
 }

@@ -318,6 +318,17 @@ pub fn a_chain_of_forks() -> World {
     World { redacts: true, ..world(&hosts, &[Redaction, OrphanedFork, CollectedShare]) }
 }
 
+/// A deleted fork's pin goes while its own fork, deleted or not, still has one.
+pub fn a_chain_is_collected_at_once() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Share], 2, &[Delete, ClearTombstone(A)]),
+        host(B, &[Fork, Sleep, Share], 1, &[Delete]),
+        host(C, &[], 2, &[Fork, Delete]),
+        host(C, &[], 3, &[UnpinAhead(B), UnpinAhead(C), ClearTombstone(A), ClearTombstone(B)]),
+    ];
+    world(&hosts, &[OrphanedFork, CollectedShare])
+}
+
 /// A fork replaces what it inherited bit by bit, and says so in its pin, while it keeps a checkpoint
 /// and is forked in its turn.
 pub fn a_living_fork_narrows_its_pin() -> World {

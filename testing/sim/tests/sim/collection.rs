@@ -1,5 +1,7 @@
 //! What is left in the bucket of things that were deleted, and what a sleep adds to it.
 
+use std::ops::Range;
+
 use futures::future::join_all;
 use roost_chunks::PackId;
 use roost_fence::listing::is_mark;
@@ -119,33 +121,78 @@ fn a_living_fork_keeps_of_its_deleted_parent_only_what_it_still_reads() {
     });
 }
 
+/// Forks `last` and deletes it, and so each fork in turn. Returns the one that is left.
+async fn extend_chain(world: &World, mut last: Name, generations: Range<usize>) -> Name {
+    for generation in generations {
+        let child = name(format!("fork{generation}"));
+        fork(world, &last, &child).await;
+        ask(world, Ask::Delete, &std::mem::replace(&mut last, child)).await;
+    }
+    last
+}
+
 /// Builds a chain of deleted forks, and deletes its living end while each call takes `call_ms` longer.
-fn demand_chain_collected(depth: usize, call_ms: u64, extra_ms: u64) {
+fn demand_chain_collected(depth: usize, call_ms: u64) {
     scenario_times(1, Setup { bucket_ms: 2, hiccup_percent: 0, ..hosts(1) }, async |world| {
-        let mut last = populate(world, "m", 1, 0).await.remove(0);
-        ask(world, Ask::Suspend, &last).await;
-        for generation in 0..depth {
-            let child = name(format!("fork{generation}"));
-            fork(world, &last, &child).await;
-            ask(world, Ask::Delete, &std::mem::replace(&mut last, child)).await;
-        }
+        let first = populate(world, "m", 1, 0).await.remove(0);
+        ask(world, Ask::Suspend, &first).await;
+        let last = extend_chain(world, first, 0..depth).await;
         world.pass_ms(30_000).await;
         let _slow = world.break_bucket(bucket(None, Symptom::Delayed(call_ms, 0)));
         ask(world, Ask::Delete, &last).await;
-        world.pass_ms(300_000 + extra_ms).await;
-        assert_eq!(holding(world, "index/", "").len(), 0, "ancestors outlast their time");
+        world.pass_ms(300_000).await;
+        assert_eq!(holding(world, "index/", "").len(), 0, "ancestors outlast the five minutes");
     });
 }
 
 #[test]
 fn a_chain_of_thousands_of_deleted_forks_is_collected_in_time() {
-    demand_chain_collected(3300, 14, 0);
+    demand_chain_collected(3300, 14);
 }
 
-/// Each ancestor is found through the one after it, so it takes ten calls in a row.
 #[test]
-fn a_chain_of_deleted_forks_on_a_slow_bucket_is_collected_at_the_stated_rate() {
-    demand_chain_collected(500, 250, 500 * 10 * 250);
+fn a_chain_of_thousands_of_deleted_forks_is_collected_in_time_on_a_slow_bucket_too() {
+    demand_chain_collected(3300, 250);
+}
+
+#[test]
+fn a_long_chain_keeps_just_what_a_branch_from_its_middle_reads() {
+    scenario_times(3, hosts(2), async |world| {
+        let (first, branch) = (populate(world, "m", 1, 0).await.remove(0), name("branch"));
+        let log = LogName::machine(&branch);
+        let needed = || -> Vec<String> {
+            let packs = world.oracle().tail(&log).expect("it lives").packs(&log);
+            packs.iter().map(PackId::key).collect()
+        };
+        ask(world, Ask::Request(Work::Bulk), &first).await;
+        ask(world, Ask::Flush, &first).await;
+        ask(world, Ask::Request(Work::FillMemory(6)), &first).await;
+        let middle = extend_chain(world, first, 0..400).await;
+        let born_with = fork(world, &middle, &branch).await;
+        ask(world, Ask::Request(Work::Bulk), &middle).await;
+        let last = extend_chain(world, middle, 400..800).await;
+        world.pass_ms(30_000).await;
+
+        let slow = world.break_bucket(bucket(None, Symptom::Delayed(250, 0)));
+        ask(world, Ask::Delete, &last).await;
+        world.pass_ms(300_000).await;
+        assert_eq!(
+            holding(world, "forks/", "").len(),
+            401,
+            "just the branch's line keeps its pins"
+        );
+        world.oracle().check_bucket();
+
+        // The branch replaces the first machine's memory, and goes on reading its disk.
+        ask(world, Ask::Reboot, &branch).await;
+        ask(world, Ask::Suspend, &branch).await;
+        assert!(born_with.iter().any(|key| !needed().contains(key)));
+        demand_no_side_packs_but(world, &needed()).await;
+        drop(slow);
+        change_owner(world, &branch, true).await;
+        world.demand_answers().await;
+        world.oracle().check_bucket();
+    });
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub const SCAVENGE_REST: u32 = 4;
 /// Long passes go on until one has begun this long after the last reason for them.
 pub const SCAVENGE_FOR: Duration = Duration::from_secs(15 * 60);
 /// How far a chain of deleted parents is followed before the rest is left to a task of its own.
-pub const AWAITED_ANCESTORS: usize = 1000;
+pub const AWAITED_ANCESTORS: usize = roost_fence::tuning::FEW_ANCESTORS;
 /// How many missing notes of birth the fleet makes up for in a second. Each is five bucket calls.
 pub const FLEET_LATE_NOTES_PER_S: usize = 200;
 /// For how long one scan does that.
