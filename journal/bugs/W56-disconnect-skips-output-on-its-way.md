@@ -1,6 +1,6 @@
 # W56. An SDK that disconnected over a long round trip skipped output that had not reached its computer
 
-**State:** assumed
+**State:** fixed
 
 **Found by:** a tester of the fix for P17
 
@@ -87,20 +87,31 @@ A client that disconnects from a steady command gets the last 2 s again more oft
 
 The mark can lie beyond the piece by the other streams' frames in the same write. A client that leaves before those have arrived gets the last 2 s again needlessly. That was not seen.
 
-## What is left
+## Output that crossed the reset of its stream
 
 In HTTP/2 the connection outlives the stream. A piece that reaches the client's computer just after the client has reset its stream is thrown away there, and still acknowledged. If that
 acknowledgement comes before the host has acted on the reset, the piece is taken for received. The window is the host's own delay, and no round trip.
 A test showed it, and no try above met it.
 
-The kernel does not say how much the packet with the reset had acknowledged, so TCP cannot settle this. A PING behind each piece could, if every client answered it before its program
-could leave. One that answered later would get again the line that it had just read. That has not been tried, since it is one more guess.
-This is now [an assumption](../decisions/guessing-output.md).
+The kernel does not say how much the packet with the reset had acknowledged, so TCP cannot settle this.
 
-## Known issue
+## A PING behind each piece
 
-In HTTP/2, an SDK that disconnects can miss output that reaches its computer just afterwards, if that is acknowledged
-before its host has acted on the disconnect. The window is as long as the host takes to read a frame.
+A client's answer to a PING and its reset of a stream come in the order in which it sent them. So each piece now has a PING behind it, and a client whose reset comes first is lost.
 
-What comes later is sent again:
-`all_output_is_in_doubt_that_comes_after_its_host_has_read_that_the_client_left`.
+The fear was that SDKs answer too late, and would get again the line that they had just read. Against a mock server, Python's two SDKs and JavaScript's answered first in all 600 tries.
+That needs the PING in the same write as the piece. Our first build wrote it apart, and then 30 of 40 SDKs that left a quiet command got its line again.
+
+These are real hosts with TLS, through the owner and through another host. The crossing client was a script that sent its reset ahead of its answer.
+
+| Client | Right before | Right after |
+| --- | --- | --- |
+| Its reset crosses a line | 0 of 20 | 20 of 20 |
+| Python's or JavaScript's SDK leaves as soon as it has a line | 40 of 40 | 40 of 40 |
+| JavaScript's SDK blocks for 10 s during 3,000 lines | 2 of 2 | 2 of 2 |
+
+The test is `output_that_crosses_the_reset_of_its_stream_is_in_doubt_and_no_other`, in `roost-listener`.
+
+It costs 17 bytes each way for each write of a command's output in HTTP/2, and a copy of that write. A client whose reset crosses a line gets its last 2 s again.
+A connection gets no more PINGs while 256 are unanswered, and is then judged by TCP alone. Output that an SDK has received, and not given to its program, is
+[W3](W03-attaching-skips-output.md).

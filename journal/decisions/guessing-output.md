@@ -9,7 +9,7 @@ E2B's SDKs acknowledge no output, and their `connect` has no offset. So the agen
 ## No guess can be right
 
 Two programs are each sent two lines in one packet, disconnect, and attach again. One has taken both lines from its SDK, and the other only the first. The same bytes have crossed the network at the same times.
-The first must not get the second line again, and the other must. A proxy, or a stream of HTTP/2 that its client has just reset, only moves the place where that line was dropped unseen.
+The first must not get the second line again, and the other must. A proxy only moves the place where that line was dropped unseen.
 
 ## The options
 
@@ -20,5 +20,5 @@ The first must not get the second line again, and the other must. A proxy, or a 
 | Go on mending the guess | The fix for P17 caused a case of W3, and the fix for W56 made repeats common. Each rule is also a protocol that stored guests speak for ever. |
 | Keep the guess, and stop | It is right when a client leaves a quiet command or a fault cuts its stream, and wrong only in the cases that [the reference](../../docs/reference/e2b.md#commands) lists. |
 
-The last was chosen. The guess is in one module of the agent, `crates/guest/agent/src/guessing`, and one of the host, `crates/server/listener/src/connection/guessing`. W3 and W56 are now [an assumption](../../docs/promises.md#assumptions).
+The last was chosen. The guess is in one module of the agent, `crates/guest/agent/src/guessing`, and one of the host, `crates/server/listener/src/connection/guessing`. W3 stays a known issue. The rest of W56 was later fixed with a PING, which is no guess: it shows whether a piece or its stream's reset came first.
 `roost exec` acknowledges what it has written and names its offset, so it gets each byte once or fails.

@@ -23,7 +23,7 @@ use crate::tuning::{
     IDLE_TIMEOUT, MAX_RECEIVED_BYTES, MAX_STREAMS_PER_CONNECTION, OPENING_TIMEOUT,
 };
 
-const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const LONG: Duration = IDLE_TIMEOUT.saturating_mul(5);
 const STRANGER: ClientState = ClientState { is_anonymous: true, is_receiving: false };
 const KEPT: Duration = Duration::from_secs(1);
@@ -105,7 +105,7 @@ impl Client {
     }
 }
 
-fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_be_bytes();
     [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }

@@ -217,7 +217,7 @@ async fn serve_http(
         socket.attach(request.extensions_mut());
         request.extensions_mut().insert(TraceId(next_id.fetch_add(1, Relaxed)));
         let client = guessing::is_for_output(request.uri().path())
-            .then(|| WatchedClient::new(socket.clone()));
+            .then(|| WatchedClient::new(socket.clone(), request.extensions().get().cloned()));
         if let Some(client) = &client {
             request.extensions_mut().insert(Arc::new(client.clone()));
         }

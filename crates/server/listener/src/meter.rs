@@ -13,7 +13,7 @@ use std::sync::Arc;
 use super::header_table::HeaderTable;
 use super::idle::Activity;
 use super::kept_bodies::KeptBodies;
-use super::pings::Pings;
+use super::pings::{Counts, Pings};
 use crate::connection::{BufferAccount, Charge};
 use crate::tuning::{
     HEADER_BLOCK_BYTES, HTTP1_BYTES, HTTP2_BYTES, MAX_HEAD_BYTES, SLOT_BYTES, STREAM_BYTES,
@@ -209,6 +209,8 @@ struct Http2 {
     pings: Arc<Pings>,
     /// The answers to PINGs among the bytes that were read last.
     new_answers: u64,
+    /// As of the latest frame, whether or not hyper has acted on it.
+    ping_counts: Counts,
 }
 
 /// A stream whose response has not been written to its end, or whose body may go on after that.
@@ -216,6 +218,8 @@ struct Http2 {
 struct Stream {
     has_request_ended: bool,
     has_response_ended: bool,
+    /// The number of the first PING behind its latest data.
+    next_ping: Option<u64>,
     bytes: usize,
     /// The position at which its latest frame ended.
     position: usize,
@@ -287,8 +291,16 @@ impl Http2 {
                 self.stream_bytes += bytes;
                 self.data_frames += 1;
             }
-            (RST_STREAM, _) => self.close(id),
-            (PING, _) if flags & ACK != 0 => self.new_answers += 1,
+            (RST_STREAM, stream) => {
+                let unanswered = self.ping_counts.answered..self.ping_counts.sent;
+                let ping = stream.and_then(|it| it.next_ping).filter(|it| unanswered.contains(it));
+                ping.into_iter().for_each(|number| self.pings.note_crossed(number));
+                self.close(id);
+            }
+            (PING, _) if flags & ACK != 0 => {
+                self.new_answers += 1;
+                self.ping_counts.answered += 1;
+            }
             _ => {}
         }
         self.most_slots = self.most_slots.max(self.streams.len() + self.data_frames);
@@ -316,7 +328,11 @@ impl Http2 {
                 self.resets += 1;
                 self.close(id);
             }
-            (PING, _) if flags & ACK == 0 => self.pings.note_sent(),
+            (DATA, Some(stream)) => stream.next_ping = Some(self.ping_counts.sent),
+            (PING, _) if flags & ACK == 0 => {
+                self.ping_counts.sent += 1;
+                self.pings.note_sent();
+            }
             (CONTINUATION, _) => self.has_sent_long_head = true,
             (WINDOW_UPDATE, Some(stream)) => {
                 let padding = stream.padding.min(increment);

@@ -1,13 +1,19 @@
-//! Finds out whether a client of HTTP/2 has more to say, by a PING's round trip.
+//! Finds out, by a PING's round trip, whether a client of HTTP/2 has more to say, and whether output
+//! reached it before it reset its stream.
 //!
 //! hyper has no call that sends a PING, so the frame is written between hyper's own. hyper ignores
 //! the acknowledgement.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::Waker;
 
 use futures::task::AtomicWaker;
+use parking_lot::Mutex;
 use tokio::sync::watch;
+
+use crate::tuning::{MAX_STREAMS_PER_CONNECTION, MAX_UNANSWERED_PINGS};
 
 pub const FRAME: &[u8] = b"\0\0\x08\x06\0\0\0\0\0any more";
 
@@ -28,6 +34,10 @@ pub struct Pings {
     is_wanted: AtomicBool,
     writer: AtomicWaker,
     counts: watch::Sender<Counts>,
+    /// Each piece that is to have a PING behind it holds a copy.
+    pieces: Arc<()>,
+    /// The numbers of the latest PINGs that were unanswered when the stream just ahead of them was reset.
+    crossed: Mutex<BTreeSet<u64>>,
 }
 
 impl Pings {
@@ -48,6 +58,39 @@ impl Pings {
     pub(super) fn send(&self) {
         self.is_wanted.store(true, SeqCst);
         self.writer.wake();
+    }
+
+    /// While this is kept, hyper's writes wait for its flush, so that a PING can go with them. One that
+    /// came in a packet of its own might find that its client had read the piece and left.
+    pub(super) fn expect_piece(&self) -> Arc<()> {
+        self.pieces.clone()
+    }
+
+    pub(super) fn may_follow(&self) -> bool {
+        Arc::strong_count(&self.pieces) > 1 || self.is_wanted.load(SeqCst)
+    }
+
+    /// Has a PING written behind what hyper is writing, unless too many are out. Returns the next one's
+    /// number.
+    pub(super) fn follow_piece(&self) -> u64 {
+        let Counts { sent, answered } = *self.counts.borrow();
+        if sent < answered + MAX_UNANSWERED_PINGS {
+            self.send();
+        }
+        sent
+    }
+
+    /// Whether the client had reset a stream before the data just ahead of this PING reached it.
+    pub(super) fn has_crossed(&self, number: u64) -> bool {
+        self.crossed.lock().contains(&number)
+    }
+
+    pub(super) fn note_crossed(&self, number: u64) {
+        let mut crossed = self.crossed.lock();
+        crossed.insert(number);
+        if crossed.len() > MAX_STREAMS_PER_CONNECTION as usize {
+            crossed.pop_first();
+        }
     }
 
     /// Whether to write a PING now. `writer` is woken when the next is wanted.

@@ -32,6 +32,7 @@ use super::idle::ClientState;
 use super::meter::Meter;
 use super::{goaway, pings};
 use crate::connection::AccountedBody;
+use crate::guessing::is_for_output;
 use crate::tuning::{
     CONNECTION_WINDOW_BYTES, HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES,
     MAX_STREAMS_PER_CONNECTION, STREAM_WINDOW_BYTES,
@@ -60,7 +61,7 @@ pub async fn serve<I, F>(
         io,
         meter,
         unread: Bytes::new(),
-        ping: &[],
+        ping: BytesMut::new(),
         kept_back: BytesMut::new(),
         progress: progress.clone(),
     };
@@ -108,7 +109,9 @@ async fn serve_http2<F>(
     let pings = stream.meter.pings().cloned().expect("HTTP/2 has begun");
     let service = service_fn(|mut request: Request<Incoming>| {
         // Only where no length is stated can a body that is cut short pass for a whole one.
-        if request.method() != Method::GET && !request.headers().contains_key(CONTENT_LENGTH) {
+        let may_be_cut =
+            request.method() != Method::GET && !request.headers().contains_key(CONTENT_LENGTH);
+        if may_be_cut || is_for_output(request.uri().path()) {
             request.extensions_mut().insert(pings.clone());
         }
         respond(request)
@@ -220,8 +223,8 @@ struct Stream<I> {
     io: I,
     meter: Meter,
     unread: Bytes,
-    /// What is left to write of a PING that is not hyper's.
-    ping: &'static [u8],
+    /// What is left to write of a PING that is not hyper's, and of hyper's bytes that go with it.
+    ping: BytesMut,
     /// hyper's latest bytes, while they may be those which a GOAWAY is to go with.
     kept_back: BytesMut,
     progress: Arc<Progress>,
@@ -292,10 +295,10 @@ impl<I: AsyncWrite + Unpin> Stream<I> {
             self.kept_back.advance(count);
         }
         while !self.ping.is_empty() {
-            let count = ready!(write(self.ping))?;
-            self.meter.wrote(&[IoSlice::new(self.ping)], count);
-            self.ping = &self.ping[count..];
+            let count = ready!(write(&self.ping))?;
+            self.ping.advance(count);
         }
+        self.ping = BytesMut::new();
         Poll::Ready(Ok(()))
     }
 }
@@ -316,6 +319,9 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
         {
             slices.iter().for_each(|slice| self.kept_back.extend_from_slice(slice));
             slices.iter().map(|slice| slice.len()).sum()
+        } else if self.meter.pings().is_some_and(|pings| pings.may_follow()) {
+            slices.iter().for_each(|slice| self.ping.extend_from_slice(slice));
+            slices.iter().map(|slice| slice.len()).sum()
         } else {
             ready!(Pin::new(&mut self.io).poll_write_vectored(context, slices))?
         };
@@ -328,12 +334,17 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        ready!(self.poll_catch_up_unless_ending(context))?;
-        // hyper flushes whenever it is polled, once it has written whole frames and header blocks.
-        if self.meter.pings().is_some_and(|pings| pings.take_wanted(context.waker())) {
-            self.ping = pings::FRAME;
+        // PINGs must not pile up here for a client that reads nothing.
+        if self.ping.ends_with(pings::FRAME) {
             ready!(self.poll_catch_up(context))?;
         }
+        // hyper flushes whenever it is polled, once it has written whole frames and header blocks.
+        if self.meter.pings().is_some_and(|pings| pings.take_wanted(context.waker())) {
+            self.ping.extend_from_slice(pings::FRAME);
+            self.meter.wrote(&[IoSlice::new(pings::FRAME)], pings::FRAME.len());
+            ready!(self.poll_catch_up(context))?;
+        }
+        ready!(self.poll_catch_up_unless_ending(context))?;
         ready!(Pin::new(&mut self.io).poll_flush(context))?;
         self.progress.is_unflushed.store(false, Relaxed);
         Poll::Ready(Ok(()))

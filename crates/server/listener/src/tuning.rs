@@ -142,3 +142,5 @@ const _: () = assert!(2 * (ALL_STREAM_WINDOWS as usize) < MAX_RECEIVED_BYTES);
 
 // hyper counts a small frame as up to 256 bytes.
 const _: () = assert!(MAX_RECEIVED_BYTES / SLOT_BYTES < CONNECTION_WINDOW_BYTES as usize / 2 / 256);
+/// Output gets no PING while so many are unanswered, since a client takes a thousand for a flood.
+pub const MAX_UNANSWERED_PINGS: u64 = 256;

@@ -1,4 +1,7 @@
 //! Tells from TCP whether a command's output reaches a client that acknowledges none itself.
+//!
+//! In HTTP/2 the connection outlives a stream, and so TCP also acknowledges what came after the client
+//! had left. There a PING behind each piece shows which came first.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -13,6 +16,7 @@ use roost_peer::{Broken, Recipient};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{sleep, timeout};
 
+use crate::Pings;
 use crate::connection::Connection;
 use crate::tuning::{ACK_CHECK_INTERVAL, CONFIRM_TIMEOUT};
 
@@ -21,6 +25,7 @@ use crate::tuning::{ACK_CHECK_INTERVAL, CONFIRM_TIMEOUT};
 pub struct WatchedClient {
     connection: Arc<Connection>,
     pieces: Arc<Mutex<Pieces>>,
+    pings: Option<Arc<Pings>>,
 }
 
 /// The pieces of a response's body that hyper has been given.
@@ -31,6 +36,8 @@ pub struct Pieces {
     flushed: u64,
     /// How far into the connection the flush went that had the last of those.
     end_bytes: u64,
+    /// The number of the PING behind the last that hyper has read.
+    ping: Option<u64>,
 }
 
 /// Has an entry for each piece that hyper has read to its end, and that is not yet in the socket.
@@ -40,13 +47,15 @@ pub type Unflushed = Vec<Arc<Mutex<Pieces>>>;
 pub struct WatchedPiece {
     bytes: Bytes,
     client: Option<WatchedClient>,
+    _expected: Option<Arc<()>>,
 }
 
 impl WatchedPiece {
     pub fn new(bytes: Bytes, client: Option<&WatchedClient>) -> Self {
         let client = client.filter(|_| !bytes.is_empty()).cloned();
         client.iter().for_each(|it| it.pieces.lock().given += 1);
-        Self { bytes, client }
+        let _expected = client.as_ref().and_then(|it| Some(it.pings.as_ref()?.expect_piece()));
+        Self { bytes, client, _expected }
     }
 }
 
@@ -62,6 +71,7 @@ impl Buf for WatchedPiece {
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
         if let Some(client) = self.client.take_if(|_| self.bytes.is_empty()) {
+            client.pieces.lock().ping = client.pings.map(|pings| pings.follow_piece());
             client.connection.unflushed.lock().push(client.pieces);
         }
     }
@@ -138,9 +148,9 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for WatchedStream<I> {
 }
 
 impl WatchedClient {
-    /// Watches one stream of output on this connection.
-    pub fn new(connection: Arc<Connection>) -> Self {
-        Self { connection, pieces: Arc::default() }
+    /// Watches one stream of output on this connection, which has `pings` if it is in HTTP/2.
+    pub fn new(connection: Arc<Connection>, pings: Option<Arc<Pings>>) -> Self {
+        Self { connection, pieces: Arc::default(), pings }
     }
 
     fn tcp_info(&self) -> Option<libc::tcp_info> {
@@ -170,8 +180,9 @@ impl Recipient for WatchedClient {
     /// A client that closes its socket with something unread resets the connection. Any other way of
     /// leaving acknowledges all that its computer has by then, so it will never read the rest.
     fn is_lost(&self) -> bool {
-        let Pieces { given, flushed, end_bytes } = *self.pieces.lock();
+        let Pieces { given, flushed, end_bytes, ping } = *self.pieces.lock();
         flushed < given
+            || self.pings.as_ref().zip(ping).is_some_and(|(pings, ping)| pings.has_crossed(ping))
             || self.connection.with_socket(|socket| socket.peer_addr().is_err()) == Some(true)
             || self.tcp_info().is_some_and(|info| info.tcpi_bytes_acked < end_bytes)
     }
@@ -184,15 +195,24 @@ fn written_bytes(info: &libc::tcp_info) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use std::convert::Infallible;
+    use std::future::pending;
+
+    use futures::{FutureExt, StreamExt, stream};
     use http::Response;
-    use http_body_util::BodyExt;
+    use http_body::Frame;
+    use http_body_util::{BodyExt, StreamBody};
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex, sink};
     use tokio::net::{TcpListener, TcpStream};
+    use tokio_util::io::InspectWriter;
 
     use super::*;
-    use crate::body::whole;
-    use crate::connection::{Connections, SEND_BUFFERS};
+    use crate::body::{boxed, whole};
+    use crate::connection::{Connections, RECEIVE_BUFFERS, SEND_BUFFERS};
+    use crate::http2_tests::{PREFACE, frame};
+    use crate::idle::ClientState;
+    use crate::meter::Meter;
+    use crate::{pings, protocols};
 
     async fn connect() -> (TcpStream, Arc<Connection>, WatchedClient) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -200,7 +220,7 @@ mod tests {
         let (stream, _) = listener.accept().await.unwrap();
         stream.writable().await.unwrap();
         let connection = Connections::new(1).admit(stream);
-        let watched = WatchedClient::new(connection.clone());
+        let watched = WatchedClient::new(connection.clone(), None);
         (client, connection, watched)
     }
 
@@ -262,7 +282,7 @@ mod tests {
             let (client, connection, watched) = connect().await;
             let overtaken = piece(&watched).await;
             send(&connection);
-            while WatchedClient::new(connection.clone()).confirm().await.is_err() {}
+            while WatchedClient::new(connection.clone(), None).confirm().await.is_err() {}
             let drop_all = [socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
             socket2::SockRef::from(&client).attach_filter(&drop_all).unwrap();
             if is_written {
@@ -275,8 +295,49 @@ mod tests {
         }
     }
 
-    /// In HTTP/2 the connection goes on, and so do its acknowledgements. So what crosses a client's
-    /// reset of its stream looks like what that client has read, and only that much can be skipped.
+    /// Serves one line in HTTP/2, which TCP acknowledges. Its client then sends these `frames` together.
+    async fn is_lost_after(line: Bytes, frames: &[&[u8]]) -> bool {
+        let (_client, connection, _) = connect().await;
+        let (mut far, near) = duplex(64 << 10);
+        let (wrote, mut writes) = tokio::sync::mpsc::unbounded_channel();
+        let near = InspectWriter::new(near, move |bytes| drop(wrote.send(bytes.to_vec())));
+        let stream = WatchedStream::new(near, connection.clone());
+        let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), SEND_BUFFERS.open_account());
+        let (made, mut watched) = tokio::sync::mpsc::unbounded_channel();
+        let expected = [&line[..], pings::FRAME].concat();
+        let respond = move |request: http::Request<_>| {
+            let client =
+                WatchedClient::new(connection.clone(), request.extensions().get().cloned());
+            made.send(client.clone()).unwrap();
+            let lines = stream::iter([Ok::<_, Infallible>(Frame::data(line.clone()))]);
+            let body = boxed(StreamBody::new(lines.chain(stream::pending())));
+            let mut response = SEND_BUFFERS.open_account().track(Response::new(body));
+            response.body_mut().report_to(Some(client));
+            async { Ok(response) }
+        };
+        tokio::spawn(protocols::serve(stream, meter, ClientState::default, respond, pending()));
+        let start = frame(1, 5, 1, b"\x83\x86\x04\x16/process.Process/Start\x01\x01x");
+        far.write_all(&[PREFACE, &start].concat()).await.unwrap();
+        let one_write = async { while !writes.recv().await.unwrap().ends_with(&expected) {} };
+        timeout(CONFIRM_TIMEOUT, one_write).await.expect("no PING was written with the line");
+        far.write_all(&frames.concat()).await.unwrap();
+        let watched = watched.recv().await.unwrap();
+        while watched.confirm().await.is_err() {}
+        watched.is_lost()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn output_that_crosses_the_reset_of_its_stream_is_in_doubt_and_no_other() {
+        let (reset, answer) = (frame(3, 0, 1, &[0, 0, 0, 8]), frame(6, 1, 0, b"any more"));
+        // hyper copies a short piece, and writes a long one from where it is.
+        for line in ["short".to_owned(), "long".repeat(2000)].map(Bytes::from) {
+            assert!(is_lost_after(line.clone(), &[&reset, &answer]).await, "it is skipped");
+            assert!(!is_lost_after(line, &[&answer, &reset]).await, "it comes twice");
+        }
+    }
+
+    /// In HTTP/2 the connection goes on, and so do its acknowledgements. So without a PING, what crosses
+    /// a client's reset of its stream looks like what that client has read.
     #[tokio::test]
     async fn all_output_is_in_doubt_that_comes_after_its_host_has_read_that_the_client_left() {
         const RST_STREAM: &[u8] = b"\0\0\x04\x03\0\0\0\0\x01\0\0\0\x08";
