@@ -49,7 +49,9 @@ Shortening the accept queue to 16 while the host sheds was tried, and undone. Of
 a core, it left only 13 and 77 late in two runs, but some of those were *served*, after 13 or 27 s. Those are the
 times at which TCP sends again. So the kernel had probably answered a burst of SYNs and then had no room, and their requests
 arrived late and looked new. Keeping the queue short for longer made over 1,200 late. A late refusal is the lesser
-harm. A filter that drops only SYNs would avoid that, and has not been tried.
+harm. A filter that drops only SYNs avoids that, but only moves the wait. It was tried on plain sockets, not in a host, with 2,000 requests at 200 a second
+for a server that answers 40. Without it 1,517 took over 10 s. With it none did once connected, but 1,291 did from their first SYN, and 284 had no connection after 45 s. It would also
+keep out health checks and quiet machines' clients, so it was not built.
 
 **The stage still demands only `safety`,** because it did not meet `limits` every time. The hosts take most of their two
 cores before any fault, and the kernel shares those equally, so the hosts of popular machines fall behind.
@@ -159,7 +161,7 @@ its own task again. The figures above for API calls were measured with it, and h
 
 On `6fecece0` a tester of the core saw a starved host answer after 18.8 s. On `00a83900` the check from outside saw one refusal after 16.8 s.
 
-## What no system can do
+## Known issue
 
 A fleet that is short of CPU no longer collapses at a fault, but while it lasts a cut-off host's machines can move late.
 A host whose tasks wait seconds for their turn can answer requests and API calls late (up to 19 s was seen), mostly
@@ -167,6 +169,7 @@ those that came just as it began to starve. It can be as late to break off a Web
 stopped or been cut off. A host with too little CPU even to refuse what it is sent, such as 200 requests a second on
 under 1% of a core, answers late or never.
 
-A refusal needs CPU too, so a process that does not run meets no deadline. So this is among [the assumptions](../../docs/promises.md#assumptions).
+A refusal needs CPU too, so a process that does not run meets no deadline.
 
-The expected failures that are named above have given way to tests of what does hold: `a_host_that_lags_beyond_the_deadline_gives_a_retryable_refusal_once_it_runs` and `a_starved_host_ends_its_streams_to_a_stopped_peer_after_as_many_turns_as_any_host`.
+`known_bug_a_host_refuses_in_time_however_it_lags` and `known_bug_a_starved_host_ends_its_streams_to_a_stopped_peer_in_time` show it.
+What does hold is tested by `a_host_that_lags_beyond_the_deadline_gives_a_retryable_refusal_once_it_runs` and `a_starved_host_ends_its_streams_to_a_stopped_peer_after_as_many_turns_as_any_host`.

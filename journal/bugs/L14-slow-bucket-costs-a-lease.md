@@ -120,11 +120,12 @@ ending take 5.6 s, and reading and ending the lease 2.4 s, so even a wait of one
 **Changed tests.** `holder/tests.rs` only follows a renamed method, and `tests/fence/main.rs` only gains a fault.
 The excuse in `oracle/leases.rs` is narrower than before: it still needs a hindered call, and now enough of them.
 
-## What no system can do
+## Known issue
 
 While every call to the bucket takes over 1 s, a failover takes more than 10 s: about 16 s at 1.2 s a call, and 20 s in the worst of eight schedules. No memory is
 lost.
 
-A fenced takeover is several calls to the bucket in a row, so some latency of those calls defeats any fixed time. So this is among [the assumptions](../../docs/promises.md#assumptions).
+A fenced takeover is several calls to the bucket in a row, so some latency of those calls defeats any fixed time.
 
-The expected failures that are named above have given way to tests of what does hold: `a_failover_is_in_time_while_every_call_to_the_bucket_takes_800_ms` and `a_failover_on_a_still_slower_bucket_is_only_late`.
+`known_bug_a_failover_is_late_while_every_call_takes_over_a_second` shows it.
+What does hold is tested by `a_failover_is_in_time_while_every_call_to_the_bucket_takes_800_ms` and `a_failover_on_a_still_slower_bucket_is_only_late`.

@@ -71,7 +71,7 @@ the bound is not sharp. The reproduction holds on a quiet computer, and may not 
 - `a_host_that_is_about_to_count_as_deadlocked_asks_for_no_longer_wait`
 - `a_host_without_priority_keeps_its_lease_through_waits_of_more_than_a_term`, in the simulator
 - `a_host_without_priority_is_still_replaced_in_time` guards the fix itself: the host is killed, restarted or frozen.
-- `a_host_without_priority_loses_no_memory_however_starved` is expected to fail, and shows what remains.
+- `known_bug_a_host_without_priority_loses_no_memory_however_starved` is expected to fail, and shows what remains.
 
 The simulator used to excuse a lost lease once a thread waited 625 ms for a core. Now nearly half its
 seeds give hosts the priority, and then no starvation excuses anything. In the others the wait must be
@@ -141,11 +141,12 @@ Only a refused connection or a successor now shows that the holder is gone. `a_h
 The cost is that a host without `CAP_SYS_NICE` whose computer loses its power or its network is replaced after about 7 s, like one that is frozen, and no longer after 3 s.
 `a_host_without_priority_is_still_replaced_in_time` has gained that case. A host whose process dies is replaced as soon as before, and so is any host with the capability.
 
-## What no system can do
+## Known issue
 
 A host without `CAP_SYS_NICE` that is starved of CPU can lose its lease and its guests' memory, though its witnesses
 wait about 7 s for it, and may not get a new lease while that lasts.
 
-A process that gets no CPU sends what a stopped one sends, and a stopped one must be replaced in bounded time. So this is among [the assumptions](../../docs/promises.md#assumptions).
+A process that gets no CPU sends what a stopped one sends, and a stopped one must be replaced in bounded time.
 
-The expected failures that are named above have given way to tests of what does hold: `a_host_without_priority_that_gets_no_cpu_loses_no_more_than_a_crash_would`.
+`known_bug_a_host_without_priority_loses_no_memory_however_starved` shows it.
+What does hold is tested by `a_host_without_priority_that_gets_no_cpu_loses_no_more_than_a_crash_would`.

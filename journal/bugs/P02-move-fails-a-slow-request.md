@@ -65,11 +65,12 @@ fails one. Each choice breaks a promise, and a longer wait only moves the limit,
   failed, but the attempts held 70 of 6,413 short ones for over 1 s, and for up to 3 s. The test is
   `long_requests::known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request`.
 
-## What no system can do
+## Known issue
 
 A request that is still in a guest 45 s into a drain or a SIGTERM gets 502, and an answer that has begun is broken off,
 after 15 s if it has no stated length. A host that joins gets no machine that always has a long request in flight.
 
-A request may never end, and a host that exits must, so one of the two is cut. The balancer is in no hurry, and cuts none. So this is among [the assumptions](../../docs/promises.md#assumptions).
+A request may never end, and a host that exits must, so one of the two is cut. The balancer is in no hurry, and cuts none.
 
-The expected failures that are named above have given way to tests of what does hold: `a_request_that_outlasts_an_exit_is_cut_off_after_45_s_and_its_machine_keeps_its_memory` and `a_joiner_takes_its_share_of_machines_once_their_requests_have_ended`.
+`known_bug_a_request_outlasts_a_rolling_restart_however_long_it_takes` and `known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request` show it.
+What does hold is tested by `a_request_that_outlasts_an_exit_is_cut_off_after_45_s_and_its_machine_keeps_its_memory` and `a_joiner_takes_its_share_of_machines_once_their_requests_have_ended`.

@@ -26,18 +26,19 @@ within 9.3 s.
 
 ## Tests
 
-The script in `testing/blackbox/known-bugs` still fails. In the simulator,
+In the simulator,
 `refusals::requests_are_refused_in_time_while_a_failover_waits_for_a_slow_boot` checks the refusals.
 
 ## Cost
 
 None.
 
-## What no system can do
+## Known issue
 
-A failover that needs a boot can take over 10 s under emulation. No fix exists when the boots need more CPU than the
+A failover that needs a boot can take over 10 s under emulation, and 19 s has been seen. No fix exists when the boots need more CPU than the
 other hosts have. Requests get a retryable refusal in time meanwhile.
 
-Boots that each need c seconds of a core cannot end, n of them on k cores, in under nc/k seconds. So this is among [the assumptions](../../docs/promises.md#assumptions).
+Boots that each need c seconds of a core cannot end, n of them on k cores, in under nc/k seconds.
 
-The expected failures that are named above have given way to tests of what does hold: `a_failover_whose_boots_take_over_10_s_refuses_in_time_and_then_serves`.
+`known_bug_a_failover_is_in_time_however_long_its_boots_take` shows it.
+What does hold is tested by `a_failover_whose_boots_take_over_10_s_refuses_in_time_and_then_serves`.

@@ -4,8 +4,8 @@ Directed faults found the first hundred or so of these in `8c13f9e`. Testers, th
 Each has a file, which says who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
-[The known issues](../../docs/known-issues.md) describe what is left, and name its tests. A bug is *assumed* if no system could
-prevent it. The last column says whether the fix has been attacked, separately from its making. The bug's file or
+[The known issues](../../docs/known-issues.md) describe what is left, and name its tests. A bug is *assumed* if we hold that no system could
+prevent it. It is a known issue all the same. The last column says whether the fix has been attacked, separately from its making. The bug's file or
 [the reviews](../reviews.md) say how.
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->

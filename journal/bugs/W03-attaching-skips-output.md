@@ -94,12 +94,19 @@ steady output again. The first was not safe then either. It lost all output that
 connection. The longer margin was therefore not brought back. Nor was it brought back for requests that name a proxy in a header: that would give P17 back to every
 client of such a load balancer, and a TCP proxy adds no header.
 
+## A second look
+
+Skipping is a choice over repeating, but one of the two must happen. [A PING behind each line](W56-disconnect-skips-output-on-its-way.md#a-ping-behind-each-piece) does not settle it:
+with two lines close together, Python's SDK answered the second line's PING, and left without that line, in 58 tries of 400. Counting output beyond 32 KiB as read would only turn
+those repeats into gaps. Nothing was changed.
+
 ## Known issue
 
 E2B's SDKs do not say which output they have read. One that disconnects does not get again what had reached its
 computer, or a proxy, and was still unread. One that loses its network behind a proxy shortly before a pause or a move
 likewise misses what the proxy took, but for the last 2 s. No fix is possible, since the hosts see the same as when it
-was read, and programs that disconnect or pause on purpose must not get everything again.
+was read, and programs that disconnect or pause on purpose must not get everything again. Where hosts are in doubt, [output comes twice](../../docs/reference/e2b.md#commands).
+`known_bug_a_client_that_acknowledges_nothing_gets_each_byte_once` shows it.
 
 `roost exec` gives its offset, and gets each byte once:
 `linux::silent_clients::output_that_a_client_left_unread_is_given_exactly_to_one_that_names_its_offset`.

@@ -119,11 +119,12 @@ for as long as the proxy kept the connection.
 Between two chunks, the next byte is either a zero, which some clients take for the end, or another digit, which promises data that may never come. So no byte of the stream is safe
 in every case, and a proxy need pass on nothing else. A late half-close in a quiet stream therefore cannot be fixed in full without keeping abandoned streams open.
 
-## What no system can do
+## Known issue
 
 A client of HTTP/1.1 that shuts down its sending half after an answer of no stated length has begun is taken to have
 hung up. So is any client of a command's output. The answer is visibly broken off.
 
-A close and a half-close send the same FIN, and a quiet stream has no harmless byte to test it with. To wait instead would keep the machine of every client that has gone awake. So this is among [the assumptions](../../docs/promises.md#assumptions).
+A close and a half-close send the same FIN, and a quiet stream has no harmless byte to test it with. To wait instead would keep the machine of every client that has gone awake.
 
-The expected failures that are named above have given way to tests of what does hold: `a_stream_in_chunks_is_visibly_broken_off_when_its_client_shuts_down`.
+`known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest` shows it.
+What does hold is tested by `a_stream_in_chunks_is_visibly_broken_off_when_its_client_shuts_down`.

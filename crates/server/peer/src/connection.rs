@@ -543,21 +543,33 @@ mod tests {
         }
     }
 
-    /// The kernel of a stopped peer goes on answering, so only missed pings show it. Each of those takes
-    /// a turn of this host's, however late that comes.
-    #[tokio::test(start_paused = true)]
-    async fn a_starved_host_ends_its_streams_to_a_stopped_peer_after_as_many_turns_as_any_host() {
+    /// Whether a stream to a stopped peer ends within so many `turns`, which come 2.5 s apart.
+    async fn ends_within(turns: impl Iterator) -> bool {
         let env = Env::new(roost_types::TokioTimeRuntime::seeded(1));
         let connection = Connection::new(env.clone(), Some(PeerClock::new(env.now(), env.now())));
         connection.state.lock().streams = 1;
         let mut failure = std::pin::pin!(connection.keepalive_failure(None));
-        for _ in 0..=MAX_MISSED_PINGS + 1 {
+        for _ in turns {
             if (&mut failure).now_or_never().is_some() {
-                return;
+                return true;
             }
             tokio::time::advance(Duration::from_millis(2500)).await;
         }
-        panic!("the stream is still open");
+        false
+    }
+
+    /// The kernel of a stopped peer goes on answering, so only missed pings show it. Each of those takes
+    /// a turn of this host's, however late that comes.
+    #[tokio::test(start_paused = true)]
+    async fn a_starved_host_ends_its_streams_to_a_stopped_peer_after_as_many_turns_as_any_host() {
+        assert!(ends_within(0..=MAX_MISSED_PINGS + 1).await, "the stream is still open");
+    }
+
+    /// H2.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the stream is still open after 10 s")]
+    async fn known_bug_a_starved_host_ends_its_streams_to_a_stopped_peer_in_time() {
+        assert!(ends_within(0..5).await, "the stream is still open after 10 s");
     }
 
     proptest! {

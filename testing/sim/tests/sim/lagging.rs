@@ -161,16 +161,32 @@ fn a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up() {
     });
 }
 
+/// Sends a request to a host whose tasks wait 12 s. Returns its failure, and how long that took.
+async fn ask_a_swamped_host(world: &World) -> (Result<(), Failure>, Duration) {
+    let (name, host) = (&populate(world, "m", 1, 0).await[0], &world.hosts()[0]);
+    let ask = async {
+        world.pass_ms(1000).await;
+        let began = world.now();
+        (count_at(world, host, name).await.map(drop), world.now() - began)
+    };
+    futures::join!(world.swamp(host, seconds(12), seconds(30)), ask).1
+}
+
+/// H2.
+#[test]
+#[should_panic(expected = "the refusal was late")]
+fn known_bug_a_host_refuses_in_time_however_it_lags() {
+    scenario_times(1, fleet(), async |world| {
+        let (_, took) = ask_a_swamped_host(world).await;
+        assert!(took <= seconds(10), "the refusal was late: {took:?}");
+    });
+}
+
 /// Even a refusal has to wait for its turn, so this one is late.
 #[test]
 fn a_host_that_lags_beyond_the_deadline_gives_a_retryable_refusal_once_it_runs() {
     scenario_times(1, fleet(), async |world| {
-        let (name, host) = (&populate(world, "m", 1, 0).await[0], &world.hosts()[0]);
-        let ask = async {
-            world.pass_ms(1000).await;
-            count_at(world, host, name).await
-        };
-        let ((), outcome) = futures::join!(world.swamp(host, seconds(12), seconds(30)), ask);
+        let (outcome, _) = ask_a_swamped_host(world).await;
         let is_retryable =
             matches!(&outcome, Err(Failure::Error(error)) if error.code.status() == 503);
         assert!(is_retryable, "{outcome:?}");

@@ -162,32 +162,59 @@ fn machines_that_are_kept_for_their_requests_do_not_keep_the_balancer_from_other
     });
 }
 
+/// Has a host exit during a request of 70 s. Returns whether that finished, and when it ended.
+async fn exit_during_a_long_request(world: &World) -> (bool, Duration) {
+    let name = &populate(world, "m", 1, 0).await[0];
+    let (owner, _) = owner_and_others(world, name);
+    let (permit, began) = (enter(&owner, name).await.expect("all is well"), world.now());
+    let request = async { (finishes(world, permit, seconds(70)).await, world.now() - began) };
+    join(request, vacate(world, &owner, name, true)).await.0
+}
+
+/// P2.
+#[test]
+#[should_panic(expected = "the request was cut off")]
+fn known_bug_a_request_outlasts_a_rolling_restart_however_long_it_takes() {
+    scenario_times(1, hosts(2), async |world| {
+        assert!(exit_during_a_long_request(world).await.0, "the request was cut off");
+    });
+}
+
 /// An exit must end, and a connection cannot move with its machine.
 #[test]
 fn a_request_that_outlasts_an_exit_is_cut_off_after_45_s_and_its_machine_keeps_its_memory() {
     scenario_times(1, hosts(2), async |world| {
-        let name = &populate(world, "m", 1, 0).await[0];
-        let (owner, _) = owner_and_others(world, name);
-        let (permit, began) = (enter(&owner, name).await.expect("all is well"), world.now());
-        let request = async { (finishes(world, permit, seconds(70)).await, world.now() - began) };
-        let ((has_finished, took), _) = join(request, vacate(world, &owner, name, true)).await;
+        let (has_finished, took) = exit_during_a_long_request(world).await;
         assert!(!has_finished && took >= seconds(45), "{took:?}");
         world.demand_answers().await;
         assert_eq!(world.oracle().counted("memories lost on living hosts"), 0);
     });
 }
 
-#[test]
-fn a_joiner_takes_its_share_of_machines_once_their_requests_have_ended() {
+/// Adds a host while every machine has a request of 300 s, and demands that it has some `by` then.
+fn demand_a_share_of_busy_machines(by: Duration) {
     scenario_times(1, hosts(1), async |world| {
         let names = populate(world, "m", 20, 0).await;
         let permits = occupy(&world.hosts()[0], &names).await;
         let joiner = world.add_host();
         let has_share = || names.iter().any(|name| is_on(world, name, &joiner));
         let requests = permits.into_iter().map(|permit| finishes(world, permit, seconds(300)));
-        assert!(join_all(requests).await.iter().all(|it| *it), "a request was cut off");
-        assert!(world.until(seconds(120), has_share).await, "the joiner has no share");
+        let (finished, has_share) = join(join_all(requests), world.until(by, has_share)).await;
+        assert!(finished.iter().all(|it| *it), "a request was cut off");
+        assert!(has_share, "the joiner has no share");
     });
+}
+
+#[test]
+fn a_joiner_takes_its_share_of_machines_once_their_requests_have_ended() {
+    demand_a_share_of_busy_machines(seconds(300 + 120));
+}
+
+/// P2.
+#[test]
+#[should_panic(expected = "the joiner has no share")]
+fn known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request() {
+    demand_a_share_of_busy_machines(seconds(290));
 }
 
 /// Shuts `owner` down, and signals it again after 10 s. Returns its complaint, if it has one.

@@ -2,7 +2,7 @@
 //! `examples/faults_at_peak.rs` has the large fleets.
 
 use roost_sim::peak::{Fault, Report, Scenario, fleet};
-use roost_sim::{Hardware, Setup};
+use roost_sim::{Hardware, Setup, World};
 use roost_types::Code;
 use roost_types::tuning::MAX_RIDE_OUT;
 
@@ -194,16 +194,36 @@ fn a_host_without_priority_is_still_replaced_in_time() {
     }
 }
 
-/// Each thread waits 9 s for a core, so to its peers the host is stopped. The oracle checks every answer.
+fn one_core_each() -> Setup {
+    Setup { hardware: Some(Hardware { computers: 3, cores: 1, bucket_servers: 1 }), ..hosts(3) }
+}
+
+/// Each of a host's threads waits 9 s for a core, so to its peers it is stopped. Returns whether it has
+/// kept a machine that was asked for meanwhile.
+async fn starve_an_owner(world: &World) -> bool {
+    let names = populate(world, "m", 3, 0).await;
+    let (owner, others) = owner_and_others(world, &names[0]);
+    let asking = traffic(world, &others[..1], &names, seconds(20));
+    futures::join!(world.starve(&owner, 3000, seconds(20)), asking);
+    is_on(world, &names[0], &owner)
+}
+
+/// L22.
+#[test]
+#[should_panic(expected = "a starved host lost memory")]
+fn known_bug_a_host_without_priority_loses_no_memory_however_starved() {
+    scenario_times(1, one_core_each(), async |world| {
+        starve_an_owner(world).await;
+        let lost = world.oracle().counted("memories lost on living hosts");
+        assert_eq!(lost, 0, "a starved host lost memory");
+    });
+}
+
+/// The oracle checks every answer.
 #[test]
 fn a_host_without_priority_that_gets_no_cpu_loses_no_more_than_a_crash_would() {
-    let hardware = Some(Hardware { computers: 3, cores: 1, bucket_servers: 1 });
-    scenario_times(1, Setup { hardware, ..hosts(3) }, async |world| {
-        let names = populate(world, "m", 3, 0).await;
-        let (owner, others) = owner_and_others(world, &names[0]);
-        let asking = traffic(world, &others[..1], &names, seconds(20));
-        futures::join!(world.starve(&owner, 3000, seconds(20)), asking);
-        assert!(!is_on(world, &names[0], &owner), "it was not taken for stopped");
+    scenario_times(1, one_core_each(), async |world| {
+        assert!(!starve_an_owner(world).await, "it was not taken for stopped");
         world.pass_ms(30_000).await;
         world.demand_answers().await;
         world.oracle().check_bucket();

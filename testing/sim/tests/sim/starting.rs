@@ -1,5 +1,7 @@
 //! Machines that cannot start, while their clients keep asking for them.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use roost_node::Timeout;
 use roost_sim::{Ask, Trouble, World, name};
@@ -80,18 +82,32 @@ fn a_boot_that_a_reboot_cut_short_does_not_count_as_failed() {
     });
 }
 
+/// Kills a host whose machines take 15 s to start, and returns when the last of them has answered.
+async fn fail_over_with_slow_boots(world: &World) -> Duration {
+    let names = populate(world, "m", 10, 0).await;
+    let (owner, others) = owner_and_others(world, &names[0]);
+    let (theirs, _slow) = (owned_by(world, &names, &owner), world.trouble(Trouble::Guest));
+    *world.starts_take.lock() = Some(seconds(15));
+    let death = world.now();
+    world.kill(&owner);
+    join_all(theirs.iter().map(|name| refused_in_time_until_served(world, &others[0], name))).await;
+    world.now() - death
+}
+
+/// P7.
+#[test]
+#[should_panic(expected = "the failover was late")]
+fn known_bug_a_failover_is_in_time_however_long_its_boots_take() {
+    scenario_times(1, hosts(2), async |world| {
+        let took = fail_over_with_slow_boots(world).await;
+        assert!(took <= seconds(10), "the failover was late: {took:?}");
+    });
+}
+
 #[test]
 fn a_failover_whose_boots_take_over_10_s_refuses_in_time_and_then_serves() {
     scenario(hosts(2), async |world| {
-        let names = populate(world, "m", 10, 0).await;
-        let (owner, others) = owner_and_others(world, &names[0]);
-        let (theirs, _slow) = (owned_by(world, &names, &owner), world.trouble(Trouble::Guest));
-        *world.starts_take.lock() = Some(seconds(15));
-        let death = world.now();
-        world.kill(&owner);
-        join_all(theirs.iter().map(|name| refused_in_time_until_served(world, &others[0], name)))
-            .await;
-        let took = world.now() - death;
+        let took = fail_over_with_slow_boots(world).await;
         assert!(took > seconds(15) && took < seconds(60), "{took:?}");
     });
 }

@@ -193,6 +193,18 @@ impl Watched {
     }
 }
 
+/// W3. Both bytes have reached the client's computer, whichever of them its program has taken.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a program that had taken \"1\" did not get each byte once")]
+async fn known_bug_a_client_that_acknowledges_nothing_gets_each_byte_once() {
+    for taken in ["12", "1"] {
+        let mut stream = Watched::new().await;
+        stream.send_to_be_confirmed("12", DELIVERY_TIME / 4).await;
+        let all = taken.to_owned() + &stream.repeated_after(Reset::close);
+        assert_eq!(all, "12", "a program that had taken {taken:?} did not get each byte once");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn output_that_a_host_acknowledged_just_as_it_stalled_comes_again() {
     for end in [Reset::set, Reset::close] {
