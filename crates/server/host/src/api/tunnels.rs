@@ -55,7 +55,7 @@ pub async fn to_port(
 #[utoipa::path(get, path = "/v1/machines/{name}/ssh", operation_id = "open_ssh",
     tag = "machines", params(Named, IfEpoch),
     responses((status = 101, description = "The machine runs, and has started a server"),
-        (status = 422, description = "The request asks for no WebSocket, or the machine's agent is too old", body = ErrorBody)))]
+        (status = 422, description = "The request asks for no WebSocket, or the machine's agent is too old to have a server. `roost ssh` then brings one", body = ErrorBody)))]
 pub async fn to_ssh(
     State(api): State<Arc<Api>>,
     call: MachineCall,

@@ -93,7 +93,8 @@ pub struct Args {
     /// The most memory that paused guests may keep; 0 for none [default: a quarter of the computer's]
     #[arg(long, env = "ROOST_PAUSED_MIB", value_name = "N")]
     pub(crate) paused_mib: Option<u32>,
-    /// For how many seconds this host keeps answering while the bucket is away, at most 55. If it
+    /// For how many seconds this host's lease lasts without the bucket, at most 55. While it has peers, it
+    /// answers through an outage that is somewhat shorter: 5 s by default, and 47 s at the most. If it
     /// dies together with all the peers that watch it, its machines wait about as long
     #[arg(long, env = "ROOST_RIDE_OUT_S", value_name = "N")]
     #[arg(default_value_t = DEFAULT_RIDE_OUT.as_secs(), value_parser = ride_out_s())]

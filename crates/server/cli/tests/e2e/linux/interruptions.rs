@@ -103,6 +103,19 @@ async fn front(client: &Client, marker: &str) -> (String, mpsc::Receiver<oneshot
 }
 
 #[tokio::test]
+async fn megabytes_of_output_that_wait_for_their_reader_follow_a_move() {
+    let lab = lab(2).await;
+    let mut talk = Talk::start(script(&lab, "", "seq -f %0999.0f 8000"));
+    for line in 1..=8000 {
+        assert_eq!(talk.hear().await.unwrap(), format!("{line:0999}"));
+        if line == 1 {
+            drain_owner(&lab).await;
+        }
+    }
+    assert_eq!(talk.end().await.0, 0);
+}
+
+#[tokio::test]
 async fn input_that_is_pending_follows_a_move() {
     let lab = lab(2).await;
     fs::write(lab.dir().join("input"), numbers(60_000)).unwrap();
