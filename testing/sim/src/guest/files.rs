@@ -27,6 +27,8 @@ pub struct FileWriter {
 pub(super) struct Files {
     written_at: Vec<Duration>,
     on_disk_at: Vec<Duration>,
+    /// How many of them a sync has asked for.
+    synced: usize,
 }
 
 impl SimGuest {
@@ -47,7 +49,10 @@ impl SimGuest {
         self.scope.spawn(async move {
             for number in 0..writer.count {
                 let is_due = |at: &Duration| io.world.now() >= *at + writer.lag;
-                while !files.lock().written_at.get(number).is_some_and(is_due) {
+                let goes = |it: &Files| {
+                    number < it.synced || it.written_at.get(number).is_some_and(is_due)
+                };
+                while !goes(&files.lock()) {
                     io.env.sleep(POLL).await;
                 }
                 let (mut state, file) = (state.lock().await, (number % SPREAD_MIB) as u32);
@@ -71,6 +76,10 @@ impl SimGuest {
     /// Waits until the root disk has the files that have been written so far, or the guest is gone.
     pub(super) async fn sync_files(&self) {
         let count = self.files.lock().written_at.len();
+        // A guest that is still at an earlier sync begins no other.
+        if !self.cache.lock().is_syncing {
+            self.files.lock().synced = count;
+        }
         while self.files.lock().on_disk_at.len() < count && self.is_alive() {
             self.io.env.sleep(POLL).await;
         }

@@ -126,11 +126,29 @@ fn known_bug_a_file_gets_over_a_minute_old_in_the_longest_outage_that_is_ridden_
 
 /// L1062.
 #[test]
+fn a_guest_that_is_slow_to_write_its_cache_back_has_its_files_saved_within_the_minute() {
+    write_back_slowly(false);
+}
+
+/// L1062.
+#[test]
 #[should_panic(expected = "it answered, though a file of")]
-fn known_bug_a_guest_that_is_slow_to_write_its_cache_back_answers_with_older_files_unsaved() {
-    scenario_times(1, one_host(), async |world| {
+fn known_bug_a_guest_that_neither_syncs_nor_writes_back_answers_with_older_files_unsaved() {
+    write_back_slowly(true);
+}
+
+fn write_back_slowly(is_sync_hung: bool) {
+    scenario_times(2, one_host(), async |world| {
         let (name, guest) = running_machine(world).await;
-        guest.write_files(FileWriter { count: 1, lag: seconds(90), ..FLOOD });
-        ask_for(world, &name, &guest, seconds(80)).await;
+        if is_sync_hung {
+            guest.cache(Work::Disk, 1, seconds(1_000_000));
+        }
+        guest.write_files(FileWriter {
+            count: 20,
+            interval: seconds(3),
+            lag: seconds(90),
+            ..FLOOD
+        });
+        assert!(!ask_for(world, &name, &guest, seconds(130)).await.contains(&false));
     });
 }

@@ -170,7 +170,14 @@ const _: () = assert!(is_shorter(FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL), 
 pub const WRITE_BACK_LAG: Duration = Duration::from_secs(10);
 /// A guest is asked to sync once its writes have been held back for this long.
 pub const SYNC_BACKLOG_AFTER: Duration = Duration::from_secs(5);
+/// It is asked this often in any case.
+pub const SYNC_INTERVAL: Duration = Duration::from_secs(20);
 
+// The files of a guest that writes nothing back by itself are flushed within the minute.
+const _: () = assert!(is_shorter(
+    SYNC_INTERVAL.saturating_add(MAX_TICK_INTERVAL).saturating_add(FLUSH_ALONE_AFTER),
+    MAX_MEMORY_AGE
+));
 // A guest that is never held back has its files saved well before its machine would stop answering.
 const _: () = assert!(is_shorter(
     FLUSH_ALONE_AFTER.saturating_add(MAX_TICK_INTERVAL).saturating_add(WRITE_BACK_LAG),

@@ -16,7 +16,7 @@ use crate::tuning::machine::{SYNC_BACKLOG_AFTER, WRITE_BACK_LAG};
 pub struct GuestCache {
     env: Env,
     state: Mutex<State>,
-    held_back: Notify,
+    has_changed: Notify,
 }
 
 #[derive(Default)]
@@ -26,6 +26,8 @@ struct State {
     /// How many writes are being held back.
     holds: usize,
     backlog: Option<Backlog>,
+    /// Whether a sync is due whatever the backlog is.
+    is_sync_wanted: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +51,7 @@ impl State {
 
 impl GuestCache {
     pub(super) fn new(env: Env) -> Self {
-        Self { env, state: Mutex::default(), held_back: Notify::new() }
+        Self { env, state: Mutex::default(), has_changed: Notify::new() }
     }
 
     /// Notes that the disk's guest caches its writes.
@@ -69,7 +71,7 @@ impl GuestCache {
                 let mut state = self.0.state.lock();
                 state.note_held(self.0.env.now());
                 state.holds -= 1;
-                self.0.held_back.notify_one();
+                self.0.has_changed.notify_one();
             }
         }
         let mut state = self.state.lock();
@@ -83,11 +85,23 @@ impl GuestCache {
         self.state.lock().backlog(now).map(|it| it.since)
     }
 
-    /// Completes once writes have been held back for so long that only a sync can end the backlog in time.
+    /// Makes a sync due.
+    pub fn want_sync(&self) {
+        self.state.lock().is_sync_wanted = true;
+        self.has_changed.notify_one();
+    }
+
+    /// Completes once a sync is wanted, or writes have been held back for so long that only one can end the
+    /// backlog in time.
     pub async fn sync_due(&self) {
-        let is_due = |it: &mut Backlog| it.held_at >= it.since + SYNC_BACKLOG_AFTER;
-        while !self.state.lock().backlog(self.env.now()).is_some_and(is_due) {
-            self.held_back.notified().await;
+        let is_long = |it: &mut Backlog| it.held_at >= it.since + SYNC_BACKLOG_AFTER;
+        let is_due = || {
+            let mut state = self.state.lock();
+            std::mem::take(&mut state.is_sync_wanted)
+                || state.backlog(self.env.now()).is_some_and(is_long)
+        };
+        while !is_due() {
+            self.has_changed.notified().await;
         }
     }
 

@@ -128,6 +128,7 @@ struct Run {
     is_marked: bool,
     job: keep_running::Job,
     look_for_job_at: Instant,
+    sync_at: Instant,
     /// When a drain or an exit first tried to save it.
     leaving_since: Option<Instant>,
     flushes: FlushSchedule,

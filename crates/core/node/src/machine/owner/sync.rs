@@ -7,14 +7,14 @@
 
 use roost_types::{Instant, Task};
 
-use super::Owner;
 use super::capture::{Save, Uncaptured, abandoned};
 use super::sync_progress::SyncProgress;
+use super::{Guest, Owner};
 use crate::machine::gate::RequestGate;
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
 use crate::tuning::machine::{
     DEPART_UNSYNCED_AFTER, IDLE_PAUSE_TIMEOUT, MAX_SYNCED_CALLS, MOVE_UNSYNCED_AFTER,
-    SYNC_CHECK_INTERVAL, SYNC_STALLED_AFTER,
+    SYNC_CHECK_INTERVAL, SYNC_INTERVAL, SYNC_STALLED_AFTER,
 };
 
 /// How the wait for a sync has ended.
@@ -79,7 +79,17 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// Has a guest that has a cache sync whenever its writes have long been held back, until the task is
+    /// Has the guest sync now and then, since root may have slowed its kernel's write-back. Nothing waits for that.
+    /// In a guest that sleeps while it waits, a sync could pass for work.
+    pub(super) fn sync_if_due(&mut self) {
+        let (Guest::Running(run), now) = (&mut self.guest, self.env.now()) else { return };
+        if now >= run.sync_at && run.work.is_none() {
+            run.sync_at = now + SYNC_INTERVAL;
+            self.spaces.disk.cache.want_sync();
+        }
+    }
+
+    /// Has a guest that has a cache sync whenever that is due or its writes have long been held back, until the task is
     /// dropped. Nothing else shows which of its files have reached the root disk.
     pub(super) fn sync_backlogs(&self, gate: &RequestGate) -> Option<Task> {
         let guest = gate.guest.has_caches().then(|| gate.guest.clone())?;

@@ -23,7 +23,9 @@ use crate::machine::log_writer::{Contents, Edit, preempted};
 use crate::machine::ownership::EgressGate;
 use crate::machine::phase::{Phase, StartStep, WakeFor};
 use crate::tuning::admission::START_PERMIT_TIME;
-use crate::tuning::machine::{MAX_BOOTS_CUT_SHORT, MAX_TICK_INTERVAL, START_TIMEOUT};
+use crate::tuning::machine::{
+    MAX_BOOTS_CUT_SHORT, MAX_TICK_INTERVAL, START_TIMEOUT, SYNC_INTERVAL,
+};
 
 type Woken = Result<Arc<RequestGate>, RouteError>;
 
@@ -238,6 +240,7 @@ impl Owner<'_> {
             is_marked: false,
             job,
             look_for_job_at: gate.opened,
+            sync_at: gate.opened + SYNC_INTERVAL,
             leaving_since: None,
             flushes,
             work: None,
