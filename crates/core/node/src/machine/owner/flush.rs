@@ -80,16 +80,17 @@ impl Owner<'_> {
     /// parks, they wait until that memory is voided or expires.
     async fn replace_unparked_memory(&mut self) -> Step {
         let (now, age) = (self.env.now(), &self.ownership.memory_age);
-        let (Guest::Running(run), true) = (&self.guest, age.could_repeat()) else {
+        let (Guest::Running(run), true) = (&mut self.guest, age.could_repeat()) else {
             return Continue(());
         };
+        run.tick_by(now + MAX_TICK_INTERVAL / 32);
         let commits = &self.context.status.commits;
+        let is_due = run.owes_flush && run.flushes.may_step(now) && !commits.has_urgent_pages();
         // The sleep that saves it may still be on its way.
         if !commits.has_sleeps() && machine_of(&self.record()).saved.resume.is_none() {
             age.note_expired();
             return Continue(());
         }
-        let is_due = run.owes_flush && run.flushes.may_step(now) && !commits.has_urgent_pages();
         let save = self.new_save(SaveFor::Flush, now + REQUEST_DEADLINE);
         let Some(save) = save.filter(|_| is_due) else { return Continue(()) };
         let flushed = self.flush_memory(save, MAX_URGENT_FLUSH_PAGES).await.map(|contents| {
