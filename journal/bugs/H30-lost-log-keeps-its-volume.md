@@ -48,7 +48,10 @@ The rule that frees a volume would free the pin too. It was not applied, because
 which is the mistake above with a worse end. `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` shows the bug.
 
 A fix is possible, so leaving this open is a trade-off. The collector could pad the log with tombstones up to the place of the birth, and then call `abort_birth`, which would free the pin.
-The risk is a log that is put back later: tombstones would stand in its places, and the packs that it names might be gone. Keeping the pin costs only space. That fix has not been built.
+The risk is a log that is put back later: tombstones would stand in its places, and the packs that it names might be gone. Keeping the pin costs only space.
+
+That fix was built, with `Log::pad_past` in `abort_birth`, and not kept. It collected the pin, and so failed `the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept`, but none of the fence's 83 other tests.
+Those two tests ask for opposite things of the same bucket. Only an operator knows whether the log will come back, so no rule can pass both.
 
 What does hold is tested by `the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept` and `fsck_names_the_pin_of_a_fork_that_is_lost_without_a_trace`.
 
