@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_types::{Code, FleetFormat, Incarnation, Instant, Name};
+use roost_fence::wakes::Wake;
+use roost_types::{Code, FleetFormat, Incarnation, IncarnationId, Instant, Name};
 
 use crate::calls::{Answer, Call, Priority, Request, Response, Route, RouteError};
 use crate::local::LocalIncarnation;
@@ -159,12 +160,14 @@ pub(crate) async fn execute(
             read.map(|()| Answer::Done).map_err(RouteError::Failed)
         }
         Call::Absences => Ok(Answer::Absences(local.host.absences.all())),
-        Call::Woken(owner, wake) => {
-            local.fence.wakes().note(owner, wake);
-            Ok(Answer::Done)
-        }
+        Call::Woken(owner, wake) => Ok(note_wake(local, owner, wake)),
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
     }
+}
+
+fn note_wake(local: &LocalIncarnation, owner: IncarnationId, wake: Wake) -> Answer {
+    local.fence.wakes().note(owner, wake);
+    Answer::Done
 }
 
 fn drain(local: &LocalIncarnation, draining: bool) -> Answer {

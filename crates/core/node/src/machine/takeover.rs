@@ -6,7 +6,6 @@ use roost_fence::gc::garbage;
 use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log, Tail, Writer};
 use roost_fence::record::{Machine, Record, Snapshot, State};
-use roost_fence::wakes::Wake;
 use roost_store::{Class, Work};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, EventKind, Incarnation, Instant, LogName, Name, Row, WentBack};
@@ -149,8 +148,7 @@ impl ActorContext {
         }
         let prefetched = self.prefetch_for(message, machine, &saved);
         let may_have_lost = self.may_have_lost_state(machine).await?;
-        let wake = machines.fence.wakes().after(&self.name, last);
-        let state = self.claimed_state(machine, saved, wake, may_have_lost);
+        let state = self.claimed_state(last, machine, saved, may_have_lost);
         // A claim cannot be dropped and made again, and requests may come to wait for it.
         let claimed = log.take_over(vacancy, state, Class::Waiting).await;
         if let Ok(writer) = &claimed {
@@ -192,12 +190,12 @@ impl ActorContext {
         self.machines.host.events.record(kind, &self.name, claim);
     }
 
-    /// What this host's claim says of `machine`, whose last entry a `wake` may have followed.
+    /// What this host's claim says of `machine`, which is in its `last` entry.
     fn claimed_state(
         &self,
+        last: &Record,
         machine: &Machine,
         saved: Snapshot,
-        wake: Option<Wake>,
         may_have_lost: bool,
     ) -> State {
         let now_unix_ms = self.machines.host.parts.bucket.unix_time_ms();
@@ -208,6 +206,7 @@ impl ActorContext {
             held: Vec::new(),
             ..machine.clone()
         });
+        let wake = self.machines.fence.wakes().after(&self.name, last);
         wake.inspect(|it| keep_running(&mut taken, it.drops_timeout));
         if machine.owner.is_none() {
             taken.begin_clock(&here.host, now_unix_ms);

@@ -176,11 +176,10 @@ async fn serve(
     keys_read.await;
     api.open(node.clone(), builds(node.clone()), vault, policy);
 
-    let mut crash_monitor =
-        CrashMonitor::new(&node, &args.bucket, args.bucket_endpoint.as_deref())?;
+    let mut monitor = CrashMonitor::new(&node, &args.bucket, args.bucket_endpoint.as_deref())?;
     let upgrade = tokio::select! {
         biased;
-        never = crash_monitor.keep_running(&env, &node) => match never {},
+        never = monitor.keep_running(&env, &node) => match never {},
         // The host has lost its lease and may not take another, so it has nothing to hand over.
         refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
         () = signals.next() => None,
