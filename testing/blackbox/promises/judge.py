@@ -57,6 +57,8 @@ class Epoch:
         self.name, self.number, self.answers, self.before, self.after = name, number, answers, before, None
         self.first, self.last = min(op.done for op in answers), max(op.sent for op in answers)
         self.opens = before.last if before else -INF  # It began between `opens` and `first`.
+        # The last sign of its owner's life. Checkpoints are listed without one.
+        self.alive = max((op.sent for op in answers if op.op != "checkpoints"), default=self.opens)
         self.visits = [op for op in answers if op.guest]
         self.hosts = {op.host or op.json["host"] for op in answers if op.host or op.state}
         self.start, self.writes, self.own, self.boot, self.counter, self.volume = {}, collections.defaultdict(list), {}, None, None, None
@@ -192,11 +194,11 @@ class Judge:
             return until - since - sum(min(f.end, until) - max(f.start, since) for f in self.during(since, until, {"outage"}))
         host = int(min(old.hosts)[1:]) if old.hosts else None
         claimed = not old.hosts or old.hosts != new.hosts or new.number > old.number + 1
-        found = self.during(old.last, new.first, {"kill", "power"}, host)
-        found += [f for f in self.during(-INF, new.first, {"cache"}, host) if not self.during(f.end, old.last, {"start"}, host)]
-        away = [f for f in self.during(old.last - 1, new.first, {"stop"}, host) if f.end - f.start > LEASE]
-        away += [f for f in self.during(old.last - 3, new.first, {"cut_bucket"}, host) if alone(f.start, f.end) > LEASE]
-        away += [n for n in self.notes["unrenewed"] if host in (None, n.host) and n.end > old.last and n.start < new.first and alone(n.start, n.end) > LEASE
+        found = self.during(old.alive, new.first, {"kill", "power"}, host)
+        found += [f for f in self.during(-INF, new.first, {"cache"}, host) if not self.during(f.end, old.alive, {"start"}, host)]
+        away = [f for f in self.during(old.alive - 1, new.first, {"stop"}, host) if f.end - f.start > LEASE]
+        away += [f for f in self.during(old.alive - 3, new.first, {"cut_bucket"}, host) if alone(f.start, f.end) > LEASE]
+        away += [n for n in self.notes["unrenewed"] if host in (None, n.host) and n.end > old.alive and n.start < new.first and alone(n.start, n.end) > LEASE
                  and any(len(f.hosts) == 1 for f in self.during(n.start, n.start + LEASE, {"flaky", "cut_bucket"}, n.host))]
         asks = [op for op in self.ops if old.name in (op.name, op.parent) and op.op != "status" and op.status not in (0, 401)] if away else []
         return found + [f for f in away if claimed and (new.first - f.start > 20 and self.during(f.end, f.start + 20, STALLS) or f.end - f.start > 17 or any(
@@ -250,7 +252,7 @@ class Judge:
         found = [Origin("settings", [], [], True) if op.op == "create" else self.saved(op, epoch) for op in calls or maybe if op.op != "reboot"]
         if not calls and epoch is not epoch.life[0]:
             old, end = epoch.before, [Window(epoch.before, INF, INF)]
-            unseen = epoch.number > old.number + 1 and self.during(old.last, epoch.first, {"kill", "power", "stop", "cut_bucket", "flaky", "guest_kill"})
+            unseen = epoch.number > old.number + 1 and self.during(old.alive, epoch.first, {"kill", "power", "stop", "cut_bucket", "flaky", "guest_kill"})
             found.append(Origin("back-only-on-crash", end, end, self.blank(old, INF) or unseen and any(
                 op.unknown and op.until > old.last and op.sent < epoch.first for op in self.of(epoch.name, "work", "put"))))
             if any(f.name == epoch.name for f in self.during(max((op.sent for op in old.visits), default=old.opens) - 1, epoch.first, {"guest_kill"})):
