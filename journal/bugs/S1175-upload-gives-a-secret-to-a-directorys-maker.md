@@ -1,24 +1,29 @@
-# S1175. An upload gives a private file to the account that made its directory and its name
+# S1175. An upload gave a private file to the account that had made its directory and its name
 
-**State:** open
+**State:** fixed
 
 **Found by:** reading the fix of S1090.
 
-## How it shows
+## How it showed
 
-`nobody` makes `/volume/keys`, and an empty file in it. `roost cp` of a file of mode 600 onto that name succeeds, and `nobody` can read the copy.
-A copy to a new name there stays private, and on `4f9b157d` this one did too. The fix of W822 brought this, and it is what [S1090](S1090-cp-gives-a-secret-to-whoever-made-the-name.md) has left.
+`nobody` made `/volume/keys`, and an empty file in it. `roost cp` of a file of mode 600 onto that name succeeded, and `nobody` could read the copy.
+On `4f9b157d` it stayed private. The fix of W822 brought this, and [S1090](S1090-cp-gives-a-secret-to-whoever-made-the-name.md) left it.
 
 ## Cause
 
-Every account can make a directory at the top of `/volume`. But `may_be_planted` in `crates/guest/agent/src/files/transfer.rs` trusts the files in it, so the copy keeps their owner.
+Every account can make a directory at the top of `/volume`. The agent took such a directory for a service's data, so the copy kept the old file's owner.
 
-## Why it stays
+## Fix
 
-Such a directory looks like a service's data, whose owner must stay (W822). `a_copy_gives_nothing_to_an_account_that_has_made_its_name` demands that of
-`/volume/service/key`, so a fix must change that test too. None has been tried.
+Nothing tells the two kinds of directory apart, so the source's mode decides. If that does not let all read, the copy keeps no owner but the call's user or root,
+wherever it goes (`stage_over` in `crates/guest/agent/src/files/transfer.rs`).
 
-## Known issue
+A stream has no mode of its own, and neither has MCP's `write_file`. They edit the file that is there, as before. For a stream, `roost cp` now sends no mode, where it sent the old file's.
 
-`roost cp` onto a file in another account's directory under `/volume` leaves that account as its owner, even if the source is private. Any account can make such a directory and file beforehand, and then read the copy.
-`testing/blackbox/known-bugs/run S1175` shows it.
+## Test
+
+`linux::commands::a_copy_gives_nothing_to_an_account_that_has_made_its_name`
+
+## Cost
+
+A private file that is meant for a service needs `--user`, as on `4f9b157d`.

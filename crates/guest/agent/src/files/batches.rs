@@ -18,8 +18,8 @@ use crate::protocol::filesystem::{Batch, Contents, Item, Paths};
 use crate::protocol::{Blob, Code, Empty, RpcError};
 use crate::tuning::FEW_NAMES;
 
-/// Makes each item, durably. A file that is there already keeps its owner, and changes only once its new contents
-/// are on the disk.
+/// Makes each item, durably. A file that is there already is replaced as [`stage`] says, and only once its new
+/// contents are on the disk.
 pub fn write(user: &User, Batch { items }: Batch) -> Result<Empty, RpcError> {
     check_count(items.len())?;
     let (mut disks, mut replacements, mut last_parent) = (BTreeMap::new(), Vec::new(), None);
@@ -35,7 +35,7 @@ pub fn write(user: &User, Batch { items }: Batch) -> Result<Empty, RpcError> {
         match contents {
             Contents::File(Blob(bytes)) => match create(user, &path, mode, &bytes) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                    let mut staged = stage(user, &path)?;
+                    let mut staged = stage(user, &path, Some(mode))?;
                     staged.file.write_all(&bytes).map_err(at(&path))?;
                     // A link may have led to another disk.
                     let file = staged.file.try_clone().map_err(at(&path))?;

@@ -298,8 +298,8 @@ struct Draft {
     compressed: Option<File>,
 }
 
-/// Makes the file that is to take the place of the one at `path`.
-pub(super) fn stage(user: &User, path: &Path) -> Result<Staged, RpcError> {
+/// Makes the file that is to take the place of the one at `path`, and is to have `mode`.
+pub(super) fn stage(user: &User, path: &Path, mode: Option<u32>) -> Result<Staged, RpcError> {
     make_directories(user, path.parent().unwrap_or(path))?;
     let old = match open(&follow(user, path), Staged::open_old) {
         Err(error) if error.code == Code::NotFound => None,
@@ -311,14 +311,25 @@ pub(super) fn stage(user: &User, path: &Path) -> Result<Staged, RpcError> {
     if let Some((directory, name)) = target.parent().zip(target.file_name()) {
         target = reach(directory).join(name);
     }
-    stage_over(user, &target, old).map_err(at(path))
+    let is_private = mode.is_some_and(|mode| mode & 0o004 == 0);
+    stage_over(user, &target, old, is_private).map_err(at(path))
 }
 
 /// Another account may have made the name in order to get what is written there. Such a file passes on
 /// neither its inode, nor its owner, nor its access list, nor any right of others to write.
-fn stage_over(user: &User, target: &Path, old: Option<File>) -> io::Result<Staged> {
+///
+/// Any account might have done so wherever it has a file. So what is private is given to none.
+fn stage_over(
+    user: &User,
+    target: &Path,
+    old: Option<File>,
+    is_private: bool,
+) -> io::Result<Staged> {
     match old.as_ref().map(File::metadata).transpose()? {
-        Some(it) if ![0, user.uid].contains(&it.uid()) && may_be_planted(target, it.uid())? => {
+        Some(it)
+            if ![0, user.uid].contains(&it.uid())
+                && (is_private || may_be_planted(target, it.uid())?) =>
+        {
             let staged = Staged::new(target, None)?;
             staged.file.set_permissions(Permissions::from_mode(it.mode() & 0o755))?;
             Ok(staged)
@@ -341,7 +352,7 @@ fn may_be_planted(file: &Path, owner: u32) -> io::Result<bool> {
 impl Draft {
     fn open(upload: Upload, path: PathBuf) -> Result<Self, RpcError> {
         let path = place_for_file(&upload.user, &path)?;
-        let staged = stage(&upload.user, &path)?;
+        let staged = stage(&upload.user, &path, upload.access.mode)?;
         let compressed = upload.is_gzip.then(|| staged.another_file());
         let compressed = compressed.transpose().map_err(at(&path))?;
         Ok(Self { upload, path, staged, compressed })

@@ -88,18 +88,29 @@ async fn a_copy_gives_nothing_to_an_account_that_has_made_its_name() {
     let lab = Lab::with_linux(1).await;
     lab.client(0).create_volume("data", 64).await.unwrap();
     lab.create_linux("vole", "--volume data").await;
-    let names = "/tmp/key /tmp/linked /tmp/tree/key /volume/key /volume/service/key";
-    let make = format!("mkdir /tmp/tree /volume/service; touch {names}; ln /tmp/linked /tmp/kept");
+    let names = "/tmp/key /tmp/linked /tmp/tree/key /volume/key /volume/own/key /volume/tree/key";
+    let given = "/volume/own/asked /volume/own/public";
+    let make = format!(
+        "mkdir /tmp/tree /volume/own /volume/tree; touch {names} {given}; ln /tmp/linked /tmp/kept"
+    );
     lab.sh("vole", &format!("sudo -u nobody sh -c '{make}'")).await;
     fs::create_dir(lab.dir().join("tree")).unwrap();
     fs::write(lab.dir().join("tree/key"), "secret").unwrap();
     fs::set_permissions(lab.dir().join("tree/key"), Permissions::from_mode(0o600)).unwrap();
     succeeds(&mut lab.cli("cp tree vole:/tmp")).await;
+    succeeds(&mut lab.cli("cp tree vole:/volume")).await;
     for name in names.split(' ').filter(|it| !it.contains("tree")) {
         succeeds(&mut lab.cli(&format!("cp tree/key vole:{name}"))).await;
     }
     assert_eq!(
         lab.sh("vole", &format!("stat -c '%U %a %s' {names}; wc -c </tmp/kept")).await.trim(),
-        "user 600 6\n".repeat(4) + "nobody 600 6\n0"
+        "user 600 6\n".repeat(6) + "0"
     );
+
+    // A service keeps its file if it is named, or if anybody may read the source.
+    succeeds(&mut lab.cli("cp --user nobody tree/key vole:/volume/own/asked")).await;
+    fs::set_permissions(lab.dir().join("tree/key"), Permissions::from_mode(0o644)).unwrap();
+    succeeds(&mut lab.cli("cp tree/key vole:/volume/own/public")).await;
+    let owners = lab.sh("vole", &format!("stat -c '%U %a %s' {given}")).await;
+    assert_eq!(owners, "nobody 600 6\nnobody 644 6");
 }

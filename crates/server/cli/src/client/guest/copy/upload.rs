@@ -26,6 +26,8 @@ pub struct Source {
     pub metadata: Metadata,
     /// The mode that it is to have there.
     mode: u32,
+    /// Whether it takes the mode of the file that it replaces instead.
+    keeps_old_mode: bool,
     pub replaces_link: bool,
 }
 
@@ -47,7 +49,14 @@ fn spool(from: &Path, metadata: &Metadata) -> anyhow::Result<Option<File>> {
 
 impl Source {
     fn new(from: PathBuf, to: PathBuf, metadata: Metadata) -> Self {
-        Self { from, to, mode: metadata.mode(), metadata, replaces_link: false }
+        Self {
+            from,
+            to,
+            mode: metadata.mode(),
+            metadata,
+            keeps_old_mode: false,
+            replaces_link: false,
+        }
     }
 
     /// It as part of a batch, unless it is a file that is too large for that.
@@ -91,9 +100,10 @@ impl Copying<'_> {
             None => Source::new(from.into(), to, metadata),
         };
         // A stream's mode says nothing of its data, so a file that is there keeps its own.
-        if let Some(old) = old.filter(|_| is_stream) {
-            top.mode = self.agent.mode_behind(&old).await?;
-        }
+        top.keeps_old_mode = match old.filter(|_| is_stream).map(|it| it.symlink_target) {
+            Some(Some(target)) => self.agent.entry(target.as_ref()).await?.is_some(),
+            old => old.is_some(),
+        };
         let mut all = self.walk(top)?;
         let (top, rest) = all.split_first_mut().context("there is nothing to copy")?;
         if top.metadata.is_dir() {
@@ -175,7 +185,8 @@ impl Copying<'_> {
             self.skip(from, true);
             return Ok(());
         }
-        let (url, before) = (self.agent.file_url(to, Some(*mode))?, self.progress.position());
+        let mode = (!source.keeps_old_mode).then_some(*mode);
+        let (url, before) = (self.agent.file_url(to, mode)?, self.progress.position());
         let body = || {
             let file = tokio::fs::File::from(File::open(from).with_context(cannot_read(from))?);
             let progress = self.progress.clone().with_position(before);
