@@ -30,6 +30,9 @@ over 8 MiB that does not know its length was cut short. Both now fail.
 - `linux::interruptions::cp_follows_a_move_and_fails_if_the_machine_goes_back` and `cp_sends_again_a_file_that_was_cut_off`
 - `linux::working::cp_copies_a_pipe` and `cp_takes_any_name_as_it_is`
 
+The first reproduction, wrong/cp-succeeds-with-files-missing, waits for the 50th call to `/files`, and small files now go in batches.
+`linux::interruptions::cp_fails_if_the_host_crashes_between_two_of_its_calls` stands in for it, with the same crash between two batches and the same demand.
+
 ## Cost
 
 An upload takes one more call. It fails after a boot even if its files were on a volume and are all there. With the agent of an

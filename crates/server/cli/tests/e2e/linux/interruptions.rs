@@ -240,6 +240,29 @@ async fn cp_follows_a_move_and_fails_if_the_machine_goes_back() {
 }
 
 #[tokio::test]
+async fn cp_fails_if_the_host_crashes_between_two_of_its_calls() {
+    let lab = lab(2).await;
+    fs::create_dir(lab.dir().join("tree")).unwrap();
+    for number in 0..100 {
+        fs::write(lab.dir().join(format!("tree/{number}")), "data").unwrap();
+    }
+    lab.sh("vole", "true").await;
+    succeeds(&mut lab.cli("flush vole")).await;
+    let (url, mut holds) = front(&lab.besides(lab.owner("vole").await), "/WriteBatch").await;
+    let copy = spawn(lab.cli("cp tree vole:").env("ROOST_URL", url));
+    timeout(TEST_TIMEOUT, holds.recv()).await.unwrap();
+    let hold = timeout(TEST_TIMEOUT, holds.recv()).await.unwrap();
+    lab.destroy_owner("vole").await;
+    drop((hold, holds));
+    let (output, complaint) = ended(copy).await;
+    // On a slow computer the host may have flushed the first files by itself.
+    match output.status.success() {
+        true => assert_eq!(lab.sh("vole", "ls tree | wc -l").await, "100"),
+        false => assert!(complaint.contains("gone back"), "{complaint}"),
+    }
+}
+
+#[tokio::test]
 async fn cp_sends_again_a_file_that_was_cut_off() {
     let lab = lab(1).await;
     // The marker is so far in that the request has set off, and so many that no read splits all.
