@@ -1,4 +1,4 @@
-# P1176. A server whose input is a spent pipe delays its command's end by 10 s
+# P1176. A job whose input is a spent pipe delays its command's end by 10 s
 
 **State:** open
 
@@ -6,19 +6,22 @@
 
 ## How it shows
 
-`echo password | server &` takes 10 s to end, if the server holds the output and does not ignore SIGINT. On `4f9b157d` it ended at once.
-The fix of W815 brought this, and it is what [W1092](W1092-mcp-kills-a-server-that-looks-like-a-filter.md) has left.
+`echo password | job &` takes 10 s to end, if the job holds the output. On `4f9b157d` it ended at once. The fixes of W815 and [W1251](W1251-waited-script-loses-its-filters-output.md) brought this.
 
 ## Cause
 
-`unread_by_filter` in `crates/guest/agent/src/commands/drain.rs` knows a job in the background only by its ignoring SIGINT, which any handler undoes.
-So it takes the server for a filter, and waits for its output.
+`crates/guest/agent/src/commands/drain.rs` takes the job for a filter, and waits for its output.
 
-## Why it stays
+## What is fixed
 
-A filter that is slow to begin looks the same by that rule, and a shorter wait would drop its output (W815). No other rule has been tried.
+The wait ends once the job listens on a TCP port, as in `echo password | sudo -S server &`. The test is
+`linux::commands::a_server_is_not_waited_for_though_its_input_is_a_spent_pipe`.
+
+## Why the rest stays
+
+Any other job can be in the very state of a slow filter, as [the decision](../decisions/ending-a-command.md) shows. To drop that filter's output is worse than to wait.
 
 ## Known issue
 
-A command takes 10 s longer to end if it leaves a server whose input is a pipe that has ended, as in `echo password | sudo -S server &`. Redirect the server's output and errors to avoid that.
-`testing/blackbox/known-bugs/run P1176` shows it.
+A command takes up to 10 s longer to end if it leaves a job whose input is a pipe that has ended, and which listens on no TCP port. `cat list | work &` is one, and so is a job that reads a here-document.
+Redirect the job's output and errors to avoid that. `testing/blackbox/known-bugs/run P1176` shows it.

@@ -41,3 +41,15 @@ has a job in the background ignore SIGINT, and not a process substitution. It re
 
 The guess proved wrong for a server that handles SIGINT, or that no shell has started. So it may cost time, but must never lead to a kill
 ([W1092](../bugs/W1092-mcp-kills-a-server-that-looks-like-a-filter.md)).
+
+It also dropped the output of a filter in a script that ran as `./job.sh & wait` ([W1251](../bugs/W1251-waited-script-loses-its-filters-output.md)).
+
+No rule that looks at what is left can be exact. `echo x | program &` and `bash -c 'exec > >(program); echo x' & wait` each leave `program` with the same input,
+output and signals, and with no parent. The first should end at once, and the second should be waited for.
+
+| Sign of a job | Outcome |
+| --- | --- |
+| Nothing is left unread | So it is for `sort`, before it prints. |
+| It is blocked in a sleep, or on a socket | So are `sleep 3; tac`, and a filter that asks a server. |
+| It ignores SIGINT | A filter inherits that. It now only keeps progress from prolonging the wait, or `cat list \| work &` would hold its command for hours. |
+| It listens on a TCP port | Chosen. Everything else that reads a spent pipe is waited for ([P1176](../bugs/P1176-server-with-a-spent-pipe-delays-its-command.md)). |

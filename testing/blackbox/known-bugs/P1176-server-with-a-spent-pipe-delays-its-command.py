@@ -6,7 +6,6 @@ Cause: `unread_by_filter` in crates/guest/agent/src/commands/drain.rs takes that
 
 from rig import Fleet, given, now, verdict
 
-# Like a server that handles SIGINT, the job does not ignore that signal.
 START_SERVER = "echo password | env --default-signal=INT sleep 999 & until grep -qx sleep /proc/$!/comm; do sleep 0.1; done"
 # A busy computer only makes the wait longer, so it cannot hide the bug.
 LIMIT_S = 8

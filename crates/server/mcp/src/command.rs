@@ -209,7 +209,13 @@ impl<'a> Command<'a> {
             }
             if heard.unacknowledged >= ACKNOWLEDGE_BYTES {
                 let (process, offset, client) = (self.which(), heard.offset, Some(self.id));
-                let acknowledge = Acknowledge { process, offset, is_leaving: false, client };
+                let acknowledge = Acknowledge {
+                    process,
+                    offset,
+                    is_leaving: false,
+                    are_broken: [false; 2],
+                    client,
+                };
                 self.tell("Acknowledge", &acknowledge).await?;
                 heard.unacknowledged = 0;
             }

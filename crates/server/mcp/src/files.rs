@@ -35,6 +35,7 @@ impl Files<'_> {
     pub async fn write(&self, path: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
         // An older agent would make a file of that name.
         ensure!(!names_directory(path.as_ref()), "path must name a file, and not a directory");
+        let path = &self.as_it_is_read(path).await?;
         let old = self.behind(path).await?;
         let written = self.post(&self.url_of(path)?, "application/octet-stream", bytes).await?;
         let is_kept = parse::<Value>(&written)?[0]["keptOwner"] == true;
@@ -44,6 +45,17 @@ impl Files<'_> {
             }
             None => Ok(()),
         }
+    }
+
+    /// The agent would take a relative path to the home of `user`, where [`Self::read`] does not look.
+    async fn as_it_is_read(&self, path: &str) -> anyhow::Result<String> {
+        if self.user.is_none() || path.starts_with('/') {
+            return Ok(path.into());
+        }
+        let home = Files { user: None, ..*self }.entry(".").await?;
+        let home = home.context("there is no home directory, so give the whole path")?;
+        let path = Path::new(path).strip_prefix("~").unwrap_or(path.as_ref());
+        Ok(Path::new(&home.path).join(path).display().to_string())
     }
 
     /// An older agent gives a file to the call's user, whatever it is asked.

@@ -3,7 +3,9 @@
 //! Two kinds of process may still hold it. A *filter*, as in `exec > >(tee log)`, has yet to pass on the
 //! command's last lines, and will then end. A server in the background may write for ever.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -91,31 +93,67 @@ impl<F: Fn() -> Option<u64>> Drain<F> {
     }
 }
 
-/// How much input the filters among `processes` have yet to read, if there are any. The command's own input
-/// makes no filter of whatever has inherited it.
+/// How much input the filters among `processes` have yet to read, if there are any. A filter reads a pipe that
+/// has no writer left, unless that is the command's own input, or a server has it too.
 pub fn unread_by_filters(processes: &[u32], input_inode: Option<u64>) -> Option<u64> {
-    let candidates = processes.iter().take(MAX_FILTER_CANDIDATES);
-    candidates.filter_map(|pid| unread_by_filter(*pid, input_inode)).reduce(|a, b| a + b)
+    let mut readers = BTreeMap::<u64, Vec<u32>>::new();
+    for &pid in processes.iter().take(MAX_FILTER_CANDIDATES) {
+        if let Some(pipe) =
+            inode_behind(input_of(pid), "pipe").filter(|it| Some(*it) != input_inode)
+        {
+            readers.entry(pipe).or_default().push(pid);
+        }
+    }
+    readers.values().filter_map(|it| unread_by_filter(it)).reduce(|a, b| a + b)
 }
 
-/// A filter reads a pipe that has no writer left, and is no job in the background.
-fn unread_by_filter(pid: u32, input_inode: Option<u64>) -> Option<u64> {
-    let input = format!("/proc/{pid}/fd/0");
-    let name = fs::read_link(&input).ok()?;
-    let inode = name.to_str()?.strip_prefix("pipe:[")?.strip_suffix(']')?.parse().ok();
-    let status = fs::read(format!("/proc/{pid}/status")).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"))?;
-    // A shell has what it starts with `&` ignore this signal.
-    let is_job = u64::from_str_radix(ignored.trim(), 16).ok()? & 1 << (libc::SIGINT - 1) != 0;
-    if is_job || inode == input_inode {
-        return None;
-    }
+/// `readers` all have the same pipe as their input.
+fn unread_by_filter(readers: &[u32]) -> Option<u64> {
+    let readers = || readers.iter().copied();
+    let unread = readers().find_map(left_in_spent_input).filter(|_| !readers().any(listens))?;
+    // It may be `cat list | work &`, which takes input for hours. So its progress does not prolong the wait.
+    Some(if readers().all(may_be_in_background) { 0 } else { unread })
+}
+
+fn input_of(pid: u32) -> PathBuf {
+    format!("/proc/{pid}/fd/0").into()
+}
+
+fn inode_behind(descriptor: PathBuf, kind: &str) -> Option<u64> {
+    let name = descriptor.read_link().ok()?;
+    name.to_str()?.strip_prefix(kind)?.strip_prefix(":[")?.strip_suffix(']')?.parse().ok()
+}
+
+fn left_in_spent_input(pid: u32) -> Option<u64> {
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-    let pipe = rustix::fs::open(input, flags, Mode::empty()).ok()?;
+    let pipe = rustix::fs::open(input_of(pid), flags, Mode::empty()).ok()?;
     let mut polled = [PollFd::new(&pipe, PollFlags::IN)];
     poll(&mut polled, Some(&Timespec::default())).ok()?;
     polled[0].revents().contains(PollFlags::HUP).then(|| rustix::io::ioctl_fionread(&pipe).ok())?
+}
+
+/// Whether it has a TCP port open for clients.
+fn listens(pid: u32) -> bool {
+    const LISTENING: &str = "0A";
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let own = BTreeSet::from_iter(descriptors.filter_map(|it| inode_behind(it.path(), "socket")));
+    let is_own_listener = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+        [_, _, _, LISTENING, _, _, _, _, _, inode, ..] => {
+            inode.parse().is_ok_and(|it| own.contains(&it))
+        }
+        _ => false,
+    };
+    let table = |name| fs::read_to_string(format!("/proc/{pid}/net/{name}")).unwrap_or_default();
+    !own.is_empty() && ["tcp", "tcp6"].into_iter().any(|it| table(it).lines().any(is_own_listener))
+}
+
+/// A shell has what it starts with `&` ignore SIGINT. But a filter inherits that from a script that is started so.
+fn may_be_in_background(pid: u32) -> bool {
+    let status = fs::read(format!("/proc/{pid}/status")).unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let ignored = ignored.and_then(|it| u64::from_str_radix(it.trim(), 16).ok());
+    ignored.is_none_or(|it| it & 1 << (libc::SIGINT - 1) != 0)
 }
 
 #[cfg(test)]

@@ -68,6 +68,8 @@ struct Command {
     /// When it is killed, if its own process still runs. No filter is waited for after that.
     due: Option<Instant>,
     killed: CancellationToken,
+    /// These close the pipes of its standard output and its standard error.
+    broken: [CancellationToken; 2],
 }
 
 impl Commands {
@@ -103,6 +105,7 @@ impl Commands {
                 .timeout_ms
                 .and_then(|it| Instant::now().checked_add(Duration::from_millis(it))),
             killed: CancellationToken::new(),
+            broken: Default::default(),
         });
         let mut reader = command.output_log.read(None, start.reading, connection)?;
         if start.reading == Reading::Acknowledged {
@@ -176,8 +179,9 @@ impl Commands {
     }
 
     pub fn acknowledge(&self, message: Acknowledge) -> Result<Empty, RpcError> {
-        let Acknowledge { process, offset, is_leaving, client } = message;
+        let Acknowledge { process, offset, is_leaving, are_broken, client } = message;
         let command = self.find(&process, |_| true)?;
+        command.broken.iter().zip(are_broken).filter(|it| it.1).for_each(|it| it.0.cancel());
         command.output_log.acknowledge(Name::of(client, &process), offset, is_leaving);
         Ok(Empty {})
     }
@@ -358,7 +362,15 @@ impl Command {
 
     /// Says whether it has come to the pipe's end.
     async fn copy(&self, channel: Channel, pipe: Pipe) -> bool {
-        while let Some(bytes) = self.exited.run_until_cancelled(pipe.read()).await {
+        let read = || async {
+            let broken = match channel {
+                Channel::Stdout => &self.broken[0],
+                Channel::Stderr => &self.broken[1],
+                Channel::Pty => return pipe.read().await,
+            };
+            broken.run_until_cancelled(pipe.read()).await.unwrap_or_default()
+        };
+        while let Some(bytes) = self.exited.run_until_cancelled(read()).await {
             if bytes.is_empty() {
                 return true;
             }
@@ -369,7 +381,7 @@ impl Command {
             has_time.then(|| unread_by_filters(&self.processes(), self.input_inode))?
         });
         loop {
-            match drain.next(|| pipe.read()).await {
+            match drain.next(read).await {
                 Late::Output(bytes) => self.output_log.write(channel, bytes).await,
                 Late::End => return true,
                 Late::Held => break,

@@ -29,6 +29,7 @@ fn add_with_input(commands: &Commands, pid: u32, input: Option<Pipe>) -> Arc<Com
         input_inode: None,
         due: None,
         killed: CancellationToken::new(),
+        broken: Default::default(),
     });
     commands.known.lock().push_back(command.clone());
     command
@@ -194,7 +195,15 @@ impl Shared {
 
     fn acknowledge(&self, client: u64, offset: u64, is_leaving: bool) {
         let (process, client) = (which(client), self.name(client));
-        self.commands.acknowledge(Acknowledge { process, offset, is_leaving, client }).unwrap();
+        self.commands
+            .acknowledge(Acknowledge {
+                process,
+                offset,
+                is_leaving,
+                are_broken: [false; 2],
+                client,
+            })
+            .unwrap();
     }
 
     /// Writes more than is kept, and says whether the command could go on.

@@ -76,7 +76,7 @@ pub fn make_directory(user: &User, At { path, raw, mode, .. }: At) -> Result<Fou
 /// It keeps the set-group-id bit that its parent may have given it.
 fn set_directory_mode(path: &Path, mode: u32) -> Result<(), RpcError> {
     let inherited = path.metadata().map_err(at(path))?.permissions().mode() & 0o2000;
-    fs::set_permissions(path, fs::Permissions::from_mode(inherited | mode & 0o777))
+    fs::set_permissions(path, fs::Permissions::from_mode(inherited | mode & 0o1777))
         .map_err(at(path))
 }
 

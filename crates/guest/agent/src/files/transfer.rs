@@ -169,6 +169,9 @@ pub async fn upload(
             written.push(upload.clone().save(path.into(), field.map_err(bad)).await?);
         }
     }
+    if written.is_empty() {
+        return Err(bad("the form has no field named file"));
+    }
     Ok(written)
 }
 

@@ -142,6 +142,9 @@ pub struct Acknowledge {
     pub offset: u64,
     /// Whether the client is going for good, so that the command need not wait for it.
     pub is_leaving: bool,
+    /// Whether standard output and standard error have lost their readers, so that a write to them is to fail.
+    #[serde(default)]
+    pub are_broken: [bool; 2],
     /// As in [`Start`].
     pub client: Option<u64>,
 }

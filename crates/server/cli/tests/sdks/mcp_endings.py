@@ -106,6 +106,12 @@ async def a_name_that_anybody_could_make_gives_no_file_away():
     assert await sh("stat -c %U /tmp/key /tmp/made/key") == "user\nuser"
 
 
+async def a_relative_path_is_the_same_whoever_is_to_own_its_file():
+    async with over_http(TOKEN) as client:
+        await use(client, "write_file", machine="vole", path="roots", content="text", user="root")
+    assert await sh("stat -c %U ~/roots") == "root"
+
+
 async def a_clock_that_is_set_forward_brings_no_timeout_nearer():
     await sh("sleep 3; sudo date -s '+5 minutes'; sleep 3")
 
@@ -116,6 +122,7 @@ async def main():
     await a_command_does_not_outlive_roost_mcp()
     await a_written_file_keeps_its_owner()
     await a_name_that_anybody_could_make_gives_no_file_away()
+    await a_relative_path_is_the_same_whoever_is_to_own_its_file()
     await a_timeout_spares_what_a_command_that_has_exited_has_left()
     await a_clock_that_is_set_forward_brings_no_timeout_nearer()
 

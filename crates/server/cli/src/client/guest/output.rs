@@ -7,7 +7,7 @@ use std::sync::mpsc;
 
 use anyhow::anyhow;
 use roost_agent::protocol::process::PIECE_OVERHEAD_BYTES;
-use rustix::event::PollFlags;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::watch;
 
 use super::terminal::when_ready;
@@ -22,6 +22,12 @@ pub struct Progress {
     /// The same, for those that have been written.
     pub written: usize,
     failure: Option<io::Error>,
+}
+
+/// Whether it is a pipe or a socket whose reader has gone.
+pub fn is_broken(fd: BorrowedFd) -> bool {
+    let mut polled = [PollFd::new(&fd, PollFlags::empty())];
+    !rustix::termios::isatty(fd) && poll(&mut polled, Some(&Timespec::default())) == Ok(1)
 }
 
 pub struct Writer {

@@ -21,7 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::output::Writer;
+use super::output::{Writer, is_broken};
 use super::terminal::{self, Raw};
 use super::{Agent, Stream, harmless, is_fault};
 use crate::tuning::{
@@ -223,7 +223,11 @@ impl<'a> Session<'a> {
     async fn acknowledge(&self, is_leaving: bool) -> anyhow::Result<bool> {
         let (process, offset) = (self.which.clone(), self.writer.progress.borrow().offset);
         let client = Some(self.client);
-        self.tell("Acknowledge", &Acknowledge { process, offset, is_leaving, client }).await
+        // A client that has only attached, as in `--attach | head`, must not end the command.
+        let is_starter = matches!(self.which, Which::Tag(_));
+        let are_broken = [stdout(), stderr()].map(|it| is_leaving && is_starter && is_broken(it));
+        self.tell("Acknowledge", &Acknowledge { process, offset, is_leaving, are_broken, client })
+            .await
     }
 
     /// Finds out why a stream broke. To attach again would undo a suspend.

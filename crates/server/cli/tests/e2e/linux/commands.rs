@@ -1,7 +1,11 @@
 //! How commands end, and what an upload keeps of the file that it replaces.
 
 use std::fs::{self, File, Permissions};
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+use tokio::io::AsyncReadExt;
 
 use super::*;
 
@@ -35,6 +39,7 @@ async fn output_that_comes_after_a_commands_exit_arrives_or_is_said_to_be_droppe
         ("exec > >(sleep 3; tac | cat); seq 5", 5, false),
         ("exec > >(tac); seq 500000", 500_000, false),
         ("exec > >(sleep 1; cat); exec 2> >(sleep 1; cat); seq 3; seq 4 >&2", 7, false),
+        ("bash -c 'exec > >(sleep 3; cat); seq 4' & wait", 4, false),
         ("seq 3; sleep 999 >/dev/null 2>&1 &", 3, false),
         ("seq 3; sleep 999 &", 3, true),
         ("seq 3; echo | sleep 999 &", 3, true),
@@ -46,6 +51,69 @@ async fn output_that_comes_after_a_commands_exit_arrives_or_is_said_to_be_droppe
         assert_eq!(outcome, (Some(0), lines, is_warned), "{script}: {said}");
     }
     assert_eq!(lab.sh("vole", "pgrep -cfx 'sleep 999'").await.trim(), "3");
+}
+
+#[tokio::test]
+async fn a_server_is_not_waited_for_though_its_input_is_a_spent_pipe() {
+    let lab = with_vole(1).await;
+    // A wait for a filter would outlast its silence.
+    let server = "import socket, time; it = socket.create_server((str(), 7000)); open('listens', 'w').close(); \
+                  time.sleep(9); print('late')";
+    let script = format!(
+        "mkfifo listens; echo password | sudo -S env --default-signal python3 -c \"{server}\" & : <listens"
+    );
+    assert_eq!(lab.sh("vole", &script).await, "");
+}
+
+#[tokio::test]
+async fn a_command_loses_its_output_with_the_reader_of_its_own_exec_and_of_no_other() {
+    let lab = with_vole(1).await;
+    let read_one_byte = async |exec: &mut tokio::process::Command| {
+        let mut exec = exec.stdin(Stdio::null()).stdout(Stdio::piped()).spawn().unwrap();
+        exec.stdout.take().unwrap().read_u8().await.unwrap();
+        assert_eq!(exec.wait().await.unwrap().code(), Some(1));
+    };
+    let status = "touch left; timeout 60 sh -c 'until [ -s status ]; do sleep 0.1; done'; cat status; rm status left";
+    read_one_byte(lab.cli("exec vole -- sh -c").arg("yes; code=$?; echo >&2; echo $code >status"))
+        .await;
+    assert_eq!(lab.sh("vole", status).await, "141");
+
+    let job = "until [ -e left ]; do echo; sleep 0.1; done; echo; echo $? >status";
+    let pid = succeeds(lab.cli("exec vole --detach -- sh -c").arg(job)).await;
+    read_one_byte(&mut lab.cli(&format!("exec vole --attach {}", pid.trim()))).await;
+    assert_eq!(lab.sh("vole", status).await, "0");
+}
+
+#[tokio::test]
+async fn a_copy_keeps_a_sticky_bit_and_adds_to_a_stream() {
+    let lab = with_vole(1).await;
+    fs::create_dir_all(lab.dir().join("top/inner")).unwrap();
+    fs::write(lab.dir().join("top/file"), "two ").unwrap();
+    for name in ["top", "top/inner"] {
+        fs::set_permissions(lab.dir().join(name), Permissions::from_mode(0o1777)).unwrap();
+    }
+    succeeds(&mut lab.cli("cp top vole:")).await;
+    assert_eq!(lab.sh("vole", "stat -c %a top top/inner").await, "1777\n1777");
+
+    let mut log = File::create(lab.dir().join("log")).unwrap();
+    log.write_all(b"one ").unwrap();
+    let mut copy = lab.cli("cp vole:top/file /dev/stdout");
+    assert!(copy.stdout(log.try_clone().unwrap()).status().await.unwrap().success());
+    log.write_all(b"three").unwrap();
+    assert_eq!(fs::read_to_string(lab.dir().join("log")).unwrap(), "one two three");
+}
+
+#[tokio::test]
+async fn an_upload_whose_form_has_no_file_is_refused() {
+    let lab = with_vole(1).await;
+    for (field, status) in [("upload", 400), ("file", 200)] {
+        let form = format!(
+            "--b\r\nContent-Disposition: form-data; name=\"{field}\"\r\n\r\ntext\r\n--b--\r\n"
+        );
+        let upload = Request::machine("49983-vole", Method::POST, "/files?path=new");
+        let upload = upload.header("content-type", "multipart/form-data; boundary=b").body(form);
+        assert_eq!(lab.client(0).send(&upload).await.unwrap().status, status);
+    }
 }
 
 #[tokio::test]

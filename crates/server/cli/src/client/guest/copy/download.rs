@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -66,6 +66,17 @@ fn plain(name: &Path) -> anyhow::Result<&Path> {
     Ok(name)
 }
 
+/// A stream is added to. Standard output is not opened again, since whoever writes there next shares its position.
+fn open_descriptor(path: &Path) -> io::Result<File> {
+    let output = File::from(rustix::stdio::stdout().try_clone_to_owned()?);
+    let [named, own] = [path.metadata()?, output.metadata()?].map(|it| (it.dev(), it.ino()));
+    if named == own && path.is_file() {
+        Ok(output)
+    } else {
+        File::options().append(true).open(path)
+    }
+}
+
 /// Where a download is written.
 enum Sink {
     /// A new file, a device or a pipe.
@@ -97,6 +108,9 @@ impl Sink {
 
     /// The same for a file that may break off, of which no part must then be left.
     fn for_stream(path: &Path, mode: u32) -> io::Result<Self> {
+        if is_descriptor(path) {
+            return open_descriptor(path).map(Self::Direct);
+        }
         if path.try_exists()? {
             return Self::open(path, mode);
         }
@@ -242,8 +256,6 @@ impl Copying<'_> {
             self.progress.inc(piece.len() as u64);
         }
         self.count_file();
-        let own = wanted.to.metadata().ok().filter(|_| is_descriptor(&wanted.to));
-        let mode = own.map_or(mode, |it| it.permissions().mode());
         sink.finish(mode).with_context(wanted.cannot_write())
     }
 }
