@@ -20,7 +20,7 @@ server = http.client.HTTPSConnection("api.test")
 server.request("GET", "/last")
 print(server.getresponse().read() + (server.sock.recv(1) if server.sock else b""))'"#;
 
-fn set_headers(name: &str) -> Request {
+pub fn set_headers(name: &str) -> Request {
     let header = json!({"Authorization": "Bearer ${secret.key}"});
     let headers = json!({"api.test": header, "*.wild.test": header, "forged.test": header});
     update(name, json!({"egress": {"allow": ["*.test"], "headers": headers}}))

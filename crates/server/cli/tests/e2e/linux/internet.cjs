@@ -84,7 +84,7 @@ net.createServer(resolveAll).listen(53, "0.0.0.0");
 http.createServer(answer).listen(80, "0.0.0.0");
 http.createServer(answer).listen(8080, "0.0.0.0");
 const secure = http2.createSecureServer(tls, answer).on("upgrade", upgrade);
-secure.on("connection", (socket) => bare.set(socket.remotePort, socket)).listen(443, "0.0.0.0");
+secure.on("connection", (socket) => bare.set(socket.remotePort, socket)).listen(Number(process.env.HTTPS_PORT ?? 443), "0.0.0.0");
 net.createServer(echo).listen(8000, "0.0.0.0");
 // The test can kill only the script that started Node.
 process.stdin.resume().on("end", () => process.exit());

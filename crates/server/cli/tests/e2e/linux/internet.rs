@@ -19,8 +19,9 @@ pub async fn is_inside_namespaces() -> bool {
     let mut again = Command::new("unshare");
     again.args(["--map-root-user", "--net", "--mount"]).arg(std::env::current_exe().unwrap());
     again.args(["--exact", std::thread::current().name().unwrap()]).env(INSIDE, "");
-    let report = String::from_utf8(again.output().await.unwrap().stdout).unwrap();
-    assert!(report.contains(" 1 passed"), "{report}");
+    let output = again.output().await.unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert!(report.contains(" 1 passed"), "{report}{}", String::from_utf8_lossy(&output.stderr));
     false
 }
 
@@ -45,11 +46,25 @@ pub async fn start_far(server: &mut Command, networks: &str) -> Child {
 /// The servers of `internet.cjs`. Every name is at 203.0.113.2, but for the few that it lists.
 pub struct Internet {
     dir: TempDir,
-    _servers: Child,
+    servers: Child,
 }
 
 impl Internet {
     pub async fn start() -> Self {
+        Self::with_https_at("443").await
+    }
+
+    /// Leaves port 443 to a server of the test's own.
+    pub async fn without_https() -> Self {
+        Self::with_https_at("0").await
+    }
+
+    /// For such a server: a process in this network namespace, and the directory of `cert.pem` and `key.pem`.
+    pub fn whereabouts(&self) -> [String; 2] {
+        [self.servers.id().unwrap().to_string(), self.dir.path().display().to_string()]
+    }
+
+    async fn with_https_at(port: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let names = ["good.test", "evil.test", "api.test", "*.wild.test"].map(String::from);
         let made = rcgen::generate_simple_self_signed(names).unwrap();
@@ -65,8 +80,8 @@ impl Internet {
             "-e",
             include_str!("internet.cjs"),
         ]);
-        servers.stdin(std::process::Stdio::piped());
-        Self { _servers: start_far(servers.current_dir(&dir), "203.0.113 10.2.0").await, dir }
+        servers.env("HTTPS_PORT", port).stdin(std::process::Stdio::piped());
+        Self { servers: start_far(servers.current_dir(&dir), "203.0.113 10.2.0").await, dir }
     }
 
     /// A fleet with the image `base`, whose hosts trust this internet's certificate.

@@ -6,6 +6,7 @@ mod careless_servers;
 pub mod commands;
 mod console;
 mod copies;
+mod cuts;
 mod dashboard;
 mod e2b;
 mod e2b_control;
