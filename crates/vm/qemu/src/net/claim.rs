@@ -7,6 +7,7 @@
 use roost_types::egress::Domain;
 use rustls::server::Acceptor;
 
+use super::outline::{Outline, may_be_space};
 use crate::tuning::MAX_CLAIM_BYTES;
 
 /// The first bytes of TLS's records.
@@ -60,6 +61,8 @@ enum State {
     Opening,
     Hello(Box<Acceptor>),
     RequestLine,
+    /// The first line is too long to keep, and only its end shows whether it is a request's.
+    LongLine(Outline),
     Headers,
     ChunkSize,
     ChunkEnd,
@@ -105,9 +108,10 @@ impl ClaimReader {
 
     /// Some servers take the end of the data for the end of a head.
     fn end(&self) -> Read {
-        match self.state {
+        match &self.state {
             State::Headers => Err(MALFORMED),
-            State::RequestLine if may_be_request(&self.line) => Err(MALFORMED),
+            State::RequestLine if Outline::of(&self.line).may_be_request() => Err(MALFORMED),
+            State::LongLine(outline) if outline.may_be_request() => Err(MALFORMED),
             _ => Ok(()),
         }
     }
@@ -129,6 +133,11 @@ impl ClaimReader {
                     });
                 }
             }
+            State::LongLine(outline) => match bytes.split_off_first() {
+                Some(&byte) if byte != b'\n' => outline.push(byte),
+                _ if outline.may_be_request() => return Err(MALFORMED),
+                _ => self.settle(Claim::Nameless),
+            },
             _ if self.skip_bytes > 0 => {
                 let count = self.skip_bytes.min(bytes.len() as u64);
                 (*bytes, self.skip_bytes) = (&bytes[count as usize..], self.skip_bytes - count);
@@ -178,15 +187,15 @@ impl ClaimReader {
     fn extend_line(&mut self, bytes: &mut &[u8]) -> Read {
         let _ = std::io::BufRead::read_until(bytes, b'\n', &mut self.line);
         if self.line.len() > MAX_CLAIM_BYTES {
-            let mut after_method = self.line.iter().skip_while(|it| it.is_ascii_alphabetic());
-            return match after_method.next().is_some_and(|it| b" \t".contains(it)) {
-                true => Err(MALFORMED),
-                false => self.meet_other_protocol(),
-            };
-        }
-        if self.line.ends_with(b"\n") {
+            if !matches!((&self.state, &self.claim), (State::RequestLine, Claim::NothingYet)) {
+                return Err(MALFORMED);
+            }
+            (self.claim, self.state) = (Claim::Nameless, State::LongLine(Outline::default()));
             let line = std::mem::take(&mut self.line);
-            if matches!(self.state, State::RequestLine) && !may_be_request(&line) {
+            self.read(&line);
+        } else if self.line.ends_with(b"\n") {
+            let line = std::mem::take(&mut self.line);
+            if matches!(self.state, State::RequestLine) && !Outline::of(&line).may_be_request() {
                 return self.meet_other_protocol();
             }
             // Servers disagree on where a line ends, if it has a bare CR or LF.
@@ -302,20 +311,6 @@ fn may_be_hello(mut records: &[u8]) -> Option<bool> {
     Some(false)
 }
 
-/// Whether a lenient server might skip `byte` before a request.
-fn may_be_space(byte: u8) -> bool {
-    char::from(byte).is_whitespace() || (0x1c..0x20).contains(&byte)
-}
-
-/// Whether a lenient server might take `line` for the start of a request that can name a host.
-fn may_be_request(line: &[u8]) -> bool {
-    let letter = |&it: &u8| if may_be_space(it) { ' ' } else { it.to_ascii_lowercase().into() };
-    let line = String::from_iter(line.iter().map(letter));
-    let words = Vec::from_iter(line.split_whitespace());
-    matches!(words[..], [_, .., last] if last.starts_with("http/"))
-        || matches!(words[..], ["get", target] if target.contains("://"))
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -424,6 +419,49 @@ mod tests {
         for start in ["SSH-2.0-OpenSSH_9.2\r\n", "\0\0\0\x08", "GET key\n", &"x".repeat(1 << 17)] {
             assert_eq!(claim_of(start), Claim::Nameless);
         }
+    }
+
+    /// S1316.
+    #[test]
+    fn no_request_hides_behind_a_long_line_or_an_odd_method() {
+        let long = "a".repeat(MAX_CLAIM_BYTES);
+        for request in [
+            EVIL.replace("Host", &format!("X: {long}\r\nHost")),
+            EVIL.replace("GET /", &format!("M-SEARCH /{long}")),
+            EVIL.replace("GET /", &format!("GET\x0b/{long}")),
+            EVIL.replace("GET", &long),
+            EVIL.replace("1.1", &format!("1.{long}")),
+            format!("GET /{long} HTTP/1.0"),
+            format!("GET http://evil.test/{long}\r\n"),
+            EVIL.replace("GET", "<13>web: GET"),
+            EVIL.replace("GET", "<13>web: GET").replace("\r\n", "\r") + "\n",
+            "<13>web: GET / HTTP/1.1\nA: b\r hOST : evil.test".into(),
+            "<13>web: GET / HTTP/1.0\r\n\r\n".into(),
+            "<13>web: GET http://evil.test/ HTTP/1.0\n".into(),
+            "<13> / HTTP/1.0\n".into(),
+        ] {
+            assert!(matches!(claim_of(&request), Claim::Unclear(_)), "{request:.60}");
+        }
+    }
+
+    /// P1317.
+    #[test]
+    fn a_long_first_line_that_is_no_request_names_nothing() {
+        assert_eq!(claim_of(format!("SET k {}\r\n", "x".repeat(200_000))), Claim::Nameless);
+    }
+
+    /// P1318.
+    #[test]
+    #[should_panic(expected = "it is taken for HTTP")]
+    fn known_bug_a_line_of_syslog_that_ends_like_a_request_names_nothing() {
+        assert_eq!(claim_of("<13>web: GET /a HTTP/1.1\n"), Claim::Nameless, "it is taken for HTTP");
+    }
+
+    /// P1318.
+    #[test]
+    #[should_panic(expected = "it is taken for HTTP")]
+    fn known_bug_memcacheds_get_of_a_url_names_nothing() {
+        assert_eq!(claim_of("get https://a.test/\r\n"), Claim::Nameless, "it is taken for HTTP");
     }
 
     #[test]

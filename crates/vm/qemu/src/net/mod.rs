@@ -18,6 +18,7 @@ mod lookups;
 mod names;
 mod orphan;
 mod outlet;
+mod outline;
 mod policy;
 mod relay;
 mod shared_stack;
