@@ -131,7 +131,13 @@ impl Interception {
         let authority = outlet.policy.secrets().await.authority(&rules).await;
         let mut config = authority.map_err(|why| self.clearance.refuse(why))?.server_for(name)?;
         config.alpn_protocols.extend(far.get_ref().1.alpn_protocol().map(Vec::from));
-        Ok((End::new(hello.into_stream(config.into()).await?.into()), End::new(far)))
+        let guest = hello.into_stream(config.into()).await.map_err(|why| match why.kind() {
+            io::ErrorKind::InvalidData => {
+                self.clearance.refuse(format_args!("its TLS with its host failed: {why}"))
+            }
+            _ => why,
+        })?;
+        Ok((End::new(guest.into()), End::new(far)))
     }
 
     /// Gives its headers to a request that has passed [`request::check`].

@@ -53,30 +53,70 @@ impl Gate for Host {
 
 type Tls = TlsStream<DuplexStream>;
 
-/// The guest's end of a connection, and the server's.
-async fn connect(is_intercepted: bool, protocol: &[u8]) -> (Tls, Tls) {
-    let host = Arc::new(Host(Authority::generate().unwrap().into()));
-    let roots = || {
+impl Host {
+    fn new() -> Arc<Self> {
+        Arc::new(Self(Authority::generate().unwrap().into()))
+    }
+
+    fn roots(&self) -> Roots {
         let mut store = RootCertStore::empty();
-        store.add(pem::parse(&host.0.certificate).unwrap().into_contents().into()).unwrap();
+        store.add(pem::parse(&self.0.certificate).unwrap().into_contents().into()).unwrap();
         Roots { certificates: Vec::new(), store: store.into() }
-    };
-    let (guest, mut server) = duplex(4096);
-    if is_intercepted {
-        let (policy, (far, behind)) = (Policy::default(), duplex(4096));
-        policy.set_secrets(host.clone());
-        assert!(policy.roots.set(roots()).is_ok());
-        let outlet = Outlet::new(policy.into(), host.clone(), Console::default());
+    }
+
+    /// Stands in for the server towards `guest`, and gives that server's end.
+    fn intercept(self: &Arc<Self>, guest: DuplexStream, console: Console) -> DuplexStream {
+        let (policy, (far, server)) = (Policy::default(), duplex(4096));
+        policy.set_secrets(self.clone());
+        assert!(policy.roots.set(self.roots()).is_ok());
+        let outlet = Outlet::new(policy.into(), self.clone(), console);
         let own =
             Interception::new(Clearance::new(outlet, NAME_SERVER).into(), NAME.parse().unwrap());
-        tokio::spawn(own.serve(std::mem::replace(&mut server, behind), far));
+        tokio::spawn(own.serve(guest, far));
+        server
+    }
+}
+
+/// The guest's end of a connection, and the server's.
+async fn connect(is_intercepted: bool, protocol: &[u8]) -> (Tls, Tls) {
+    let (host, (guest, mut server)) = (Host::new(), duplex(4096));
+    if is_intercepted {
+        server = host.intercept(server, Console::default());
     }
     let mut config = host.0.server_for(NAME).unwrap();
     config.alpn_protocols = vec![protocol.into()];
-    let (roots, offered) = (roots(), config.alpn_protocols.clone());
+    let (roots, offered) = (host.roots(), config.alpn_protocols.clone());
     let accepting = TlsAcceptor::from(Arc::new(config)).accept(server);
     let (guest, server) = tokio::join!(roots.connect(NAME, offered, guest), accepting);
     (guest.unwrap(), server.unwrap().into())
+}
+
+/// Whether a guest that offers only `curve` gets a server's hello, and how many refusals that counts.
+async fn offer_only(curve: u8) -> (bool, u64) {
+    let (host, console, (mut guest, near)) = (Host::new(), Console::default(), duplex(4096));
+    let acceptor = TlsAcceptor::from(Arc::new(host.0.server_for(NAME).unwrap()));
+    let _server = tokio::spawn(acceptor.accept(host.intercept(near, console.clone())));
+    // A hello of TLS 1.2 needs no key. It has one suite, one curve and three kinds of signature.
+    let (start, suites) = ([22, 3, 1, 0, 67, 1, 0, 0, 63, 3, 3], [0, 0, 2, 0xc0, 0x2b, 1, 0]);
+    let extensions = [0, 20, 0, 10, 0, 4, 0, 2, 0, curve, 0, 13, 0, 8, 0, 6, 4, 3, 5, 3, 8, 7];
+    guest.write_all(&[&start[..], &[7; 32], &suites, &extensions].concat()).await.unwrap();
+    (matches!(guest.read_u8().await, Ok(22)), console.refusals().total)
+}
+
+const P_384: u8 = 24;
+const P_521: u8 = 25;
+
+#[tokio::test]
+async fn a_handshake_that_the_host_refuses_is_counted() {
+    let unassigned = 200;
+    assert_eq!([offer_only(P_384).await, offer_only(unassigned).await], [(true, 0), (false, 1)]);
+}
+
+/// P1319.
+#[tokio::test]
+#[should_panic(expected = "P-521 is refused")]
+async fn known_bug_a_guest_may_offer_only_p_521() {
+    assert!(offer_only(P_521).await.0, "P-521 is refused");
 }
 
 /// What one side got, and whether that ended with `close_notify`.
