@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,15 @@ impl Egress {
     pub fn parse(allow: Option<&[String]>, deny: &[String]) -> Result<Self> {
         let allow = allow.map(|list| parse_list("allow", list)).transpose()?;
         Ok(Self { allow, deny: parse_list("deny", deny)?, ..Self::default() })
+    }
+
+    /// The rules that say the same as a machine's `outbound` and its own `rules` together.
+    pub fn in_effect(outbound: bool, rules: Option<Arc<Self>>) -> Option<Arc<Self>> {
+        if outbound {
+            rules
+        } else {
+            Some(Self { allow: Some(Vec::new()), ..Self::default() }.into())
+        }
     }
 
     /// Whether these are no rules at all.
@@ -142,6 +152,11 @@ pub struct AddressRange {
 }
 
 impl AddressRange {
+    /// Whether it holds all that a guest could reach.
+    pub fn is_everywhere(&self) -> bool {
+        is_everywhere(std::iter::once(self))
+    }
+
     fn v4(&self) -> Option<Ipv4Net> {
         let IpAddr::V4(address) = self.address else { return None };
         Ipv4Net::new(address, self.bits.unwrap_or(32)).ok()

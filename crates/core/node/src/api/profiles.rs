@@ -1,6 +1,7 @@
 //! Giving a machine labels, an environment and a timeout.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use roost_types::egress::Egress;
 use roost_types::{
@@ -32,12 +33,15 @@ pub struct Extras {
     pub service: Option<String>,
     /// Makes every port public, or none, as E2B does.
     pub public: Option<bool>,
-    /// Replaces [`Settings::outbound`].
+    /// Replaces [`Settings::outbound`]. True also lifts a parent's denial of everything.
     pub outbound: Option<bool>,
-    /// Replaces a parent's rules, unless it is empty. Headers alone replace only its headers.
+    /// Replaces all of a parent's rules, if it has a list.
     /// The caller tells a repeat by the rules that it was sent.
     #[serde(skip)]
     pub egress: Egress,
+    /// Whether the headers in `egress` replace a parent's, even if there are none.
+    #[serde(skip)]
+    pub replaces_headers: bool,
     /// For a fork, the name of a new volume that is to be a copy of its parent's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub volume: Option<Name>,
@@ -54,6 +58,21 @@ pub struct Extras {
 }
 
 impl Extras {
+    fn rules_over(&self, parent: &Profile) -> Option<Arc<Egress>> {
+        let (own, inherited) = (&self.egress, parent.egress.as_deref());
+        if own.allow.is_some() || !own.deny.is_empty() {
+            return Some(own.clone().into());
+        }
+        let mut rules = inherited.cloned().unwrap_or_default();
+        if self.replaces_headers || !own.headers.is_empty() {
+            rules.headers.clone_from(&own.headers);
+        }
+        if self.outbound == Some(true) && rules.allow.is_none() {
+            rules.deny.retain(|range| !range.is_everywhere());
+        }
+        (!rules.is_empty()).then(|| rules.into())
+    }
+
     /// The new machine's profile, with `settings` made to agree.
     pub(crate) fn apply(
         &self,
@@ -75,13 +94,7 @@ impl Extras {
             timeout_unix_ms: self.timeout_s.and_then(|s| Timeout::In(s).apply(None, now_unix_ms)),
             on_timeout: self.on_timeout.or(inherited).unwrap_or_default(),
             service: self.service.clone().or_else(|| parent.service.clone()),
-            egress: match (&self.egress, &parent.egress) {
-                (own, inherited) if own.is_empty() => inherited.clone(),
-                (Egress { allow: None, deny, headers }, Some(inherited)) if deny.is_empty() => {
-                    Some(Egress { headers: headers.clone(), ..Egress::clone(inherited) }.into())
-                }
-                (own, _) => Some(own.clone().into()),
-            },
+            egress: self.rules_over(parent),
             sleep_while_waiting: self.sleep_while_waiting.unwrap_or(parent.sleep_while_waiting),
             wake_every_s: self.wake_every_s.unwrap_or(parent.wake_every_s),
             ..parent.clone()

@@ -4,6 +4,8 @@ import unittest
 
 from e2b import ALL_TRAFFIC, Sandbox, SandboxException, Secret, SecretException
 
+HEADERS = {"rules": {"api.test": [{"transform": {"headers": {"A": "b"}}}]}}
+
 
 def reached(sandbox):
     script = "for name in good evil; do curl -sfo /dev/null http://$name.test && echo $name; done; true"
@@ -29,8 +31,6 @@ class Rules(unittest.TestCase):
             self.assertEqual(reached(sandbox), expected, network)
 
     def test_nothing_widens_what_a_sandbox_reaches_unless_it_is_told_to(self):
-        headers = {"rules": {"api.test": [{"transform": {"headers": {"A": "b"}}}]}}
-
         def check(sandbox, expected, *case):
             self.assertEqual(reached(sandbox), expected, case)
             sandbox.kill()
@@ -42,16 +42,42 @@ class Rules(unittest.TestCase):
         ]:
             sandbox = Sandbox.create(**shut)
             snapshot = sandbox.create_snapshot().snapshot_id
-            for network in [None, headers] + ([] if expected else [{"deny_out": ["203.0.113.99"]}]):
+            for network in [None, HEADERS] + ([] if expected else [{"deny_out": ["203.0.113.99"]}]):
                 check(Sandbox.create(snapshot, network=network), expected, shut, network)
             check(Sandbox.create(snapshot, network={"allow_out": ["evil.test"]}), ["evil"], shut)
-            sandbox.update_network(headers)
-            self.assertEqual(sandbox.get_info().network["rules"], headers["rules"])
+            sandbox.update_network(HEADERS)
+            self.assertEqual(sandbox.get_info().network["rules"], HEADERS["rules"])
             check(sandbox.fork()[0], expected, shut, "a fork")
             sandbox.update_network({"rules": {}})
             self.assertFalse(sandbox.get_info().network.get("rules"))
             sandbox.pause()
             check(sandbox.connect(), expected, shut, "a resume")
+
+    def test_an_empty_list_beside_rules_opens_nothing(self):
+        sandbox = Sandbox.create(allow_internet_access=False)
+        for empty in ["allow_out", "deny_out"]:
+            sandbox.update_network({**HEADERS, empty: []})
+            self.assertEqual(reached(sandbox), [], empty)
+        sandbox.kill()
+
+    def test_a_snapshot_that_denies_all_is_opened_on_request_and_keeps_its_other_denials(self):
+        first = Sandbox.create(network={"deny_out": [ALL_TRAFFIC, "203.0.113.2"]})
+        snapshot = first.create_snapshot().snapshot_id
+        first.kill()
+        for network in [None, HEADERS]:
+            sandbox = Sandbox.create(snapshot, allow_internet_access=True, network=network)
+            self.assertEqual(reached(sandbox), ["evil"], network)
+            sandbox.kill()
+
+    def test_empty_rules_take_away_a_snapshots_headers_and_nothing_else(self):
+        first = Sandbox.create(network={**HEADERS, "allow_out": ["good.test"]})
+        snapshot = first.create_snapshot().snapshot_id
+        first.kill()
+        for network, keeps in [(None, True), ({"rules": {}}, False)]:
+            sandbox = Sandbox.create(snapshot, network=network)
+            shown = sandbox.get_info().network
+            self.assertEqual((bool(shown.get("rules")), shown["allow_out"]), (keeps, ["good.test"]))
+            sandbox.kill()
 
 
 class Secrets(unittest.TestCase):

@@ -73,7 +73,7 @@ pub struct Access {
 }
 
 impl Network {
-    /// As in E2B, an allowance beats a denial, and an empty list is none.
+    /// As in E2B, an allowance beats a denial.
     pub fn access(&self, has_internet: Option<bool>) -> Result<Access> {
         let is_blank = |value: &Value| match value {
             Value::Array(items) => items.is_empty(),
@@ -86,8 +86,7 @@ impl Network {
             (other.is_some(), other.as_deref().unwrap_or_default()),
             (self.expose_localhost_ports == Some(false), "hiding the ports on localhost"),
         ])?;
-        let [allow, deny] =
-            [&self.allow_out, &self.deny_out].map(|it| it.clone().filter(|it| !it.is_empty()));
+        let [allow, deny] = self.lists();
         let has_all = |list: &Option<Vec<String>>| list.iter().flatten().any(|it| it == EVERYWHERE);
         let has_internet = has_internet.or(self.has_internet);
         let is_allowance = allow.is_some() || has_internet == Some(true);
@@ -104,9 +103,18 @@ impl Network {
         Ok(Access { outbound, is_allowance, needed, redundant })
     }
 
+    /// What it allows and what it denies. As in E2B, an empty list is none.
+    fn lists(&self) -> [Option<Vec<String>>; 2] {
+        [&self.allow_out, &self.deny_out].map(|it| it.clone().filter(|it| !it.is_empty()))
+    }
+
+    /// Whether it says which headers to set, even if that is none.
+    pub fn has_rules(&self) -> bool {
+        self.rules.is_some()
+    }
+
     fn has_only_headers(&self) -> bool {
-        let has_lists = self.allow_out.is_some() || self.deny_out.is_some();
-        self.rules.is_some() && !has_lists && self.has_internet.is_none()
+        self.has_rules() && self.lists() == [None, None] && self.has_internet.is_none()
     }
 }
 

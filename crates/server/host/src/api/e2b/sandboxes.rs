@@ -95,6 +95,7 @@ impl NewSandbox {
                 self.network.as_ref().is_some_and(|it| it.allow_public_traffic == Some(true)),
             ),
             outbound: Some(outbound),
+            replaces_headers: self.network.as_ref().is_some_and(Network::has_rules),
             ..Extras::default()
         }
     }
