@@ -217,6 +217,8 @@ tagged! {
         /// What it holds.
         pub snapshot: Snapshot,
     } tagged {
+        /// Its machine's when it was made. Later calls did not mean the service's processes in it.
+        ignorable service_counts: roost_types::ServiceCounts,
     }
 }
 

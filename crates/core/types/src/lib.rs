@@ -35,7 +35,7 @@ pub use name::{HostName, Name, Zone};
 pub use network::{CallError, MAX_DATAGRAM_BYTES, Network, Service};
 pub use packed_map::PackedMap;
 pub use platform::{Conflict, Platform};
-pub use profile::{OnTimeout, Pairs, Profile, Purpose, Sketch};
+pub use profile::{OnTimeout, Pairs, Profile, Purpose, ServiceCounts, Sketch};
 pub use rate_limit::{Rate, RateLimit};
 pub use row::{MachineRow, Row, Value};
 #[cfg(feature = "test-hooks")]

@@ -46,6 +46,29 @@ tagged! {
         // and a guest with it can keep itself awake by working. Turn it on for an agent that runs inside its
         // machine. See journal/decisions/sleeping-while-waiting.md.
         required sleep_while_waiting: bool,
+        /// What has been asked of its service, besides the command that it has now.
+        ignorable service_counts: ServiceCounts,
+    }
+}
+
+/// Counts the calls that a service's command does not show. A guest is saved with the counts that it has
+/// acted on, so it acts once on each, however long it has slept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceCounts {
+    /// How often a service was removed or replaced.
+    pub stops: u64,
+    /// How often one was set to the command that it had.
+    pub repeats: u64,
+}
+
+impl ServiceCounts {
+    /// Counts a call that gives the service `new` in place of `old`.
+    pub fn count(&mut self, old: Option<&str>, new: Option<&str>) {
+        match old {
+            None => {}
+            _ if old == new => self.repeats += 1,
+            _ => self.stops += 1,
+        }
     }
 }
 

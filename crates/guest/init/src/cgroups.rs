@@ -32,7 +32,8 @@ use crate::tuning::{
 pub(crate) const MACHINE: &str = "/sys/fs/cgroup/machine";
 const AGENT: &str = "/sys/fs/cgroup/machine/agent";
 pub(crate) const COMMANDS: &str = "/sys/fs/cgroup/machine/commands";
-pub(crate) const SERVICE: &str = "/sys/fs/cgroup/machine/commands/service";
+/// It holds every process that the machine's service has started.
+pub const SERVICE: &str = "/sys/fs/cgroup/machine/commands/service";
 
 /// The highest process id that the kernel allows, so that the cgroups' limits are the ones that
 /// count.

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use roost_chunks::{PageRun, ReadError, Space};
 use roost_types::egress::Egress;
-use roost_types::{Drivers, Name, Platform, Settings};
+use roost_types::{Drivers, Name, Platform, ServiceCounts, Settings};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::Console;
@@ -59,6 +59,12 @@ pub trait Gate: Send + Sync + 'static {
     /// The machine's rules for that traffic, if it has any. They can change too.
     fn rules(&self) -> Option<Arc<Egress>> {
         None
+    }
+
+    /// The [rules in effect](Egress::in_effect) for what outlasts a guest. Unlike the two above, this
+    /// follows a machine that has left the host. A deleted one keeps its last.
+    async fn lasting_rules(&self) -> Option<Arc<Egress>> {
+        Egress::in_effect(self.is_allowed(), self.rules())
     }
 
     /// The project whose secrets those rules mean, unless they mean the operator's.
@@ -235,7 +241,7 @@ pub trait Guest: Any + Send + Sync {
 
     /// Has the guest keep this shell command running from now on, in place of any other. This is
     /// called at every wake, so it must cost next to nothing if the guest knows already.
-    fn declare_service(&self, _command: Option<&str>) {}
+    fn declare_service(&self, _command: Option<&str>, _counts: ServiceCounts) {}
 
     /// Begins whatever its machine's egress rules need inside the guest. This too is called at every wake.
     fn follow_rules(&self) {}

@@ -22,6 +22,7 @@ mod disposition;
 mod dormant;
 mod fetch_ahead;
 mod gate;
+mod last_rules;
 mod log_writer;
 mod long_calls;
 mod mailbox;

@@ -1,8 +1,8 @@
 //! This host's right to answer for a machine, which is checked before any of its bytes leave.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -15,7 +15,9 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Env, Epoch, Instant, Life, Name, Profile, Settings};
 
 use super::disks::RootDisk;
+use super::last_rules::LastRules;
 use super::memory_age::MemoryAge;
+use crate::host::Host;
 use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, MAX_MEMORY_AGE, OVERDUE_AFTER, WRITE_BACK_LAG};
 
 /// A machine's last commit, for as long as this host owns it.
@@ -114,24 +116,39 @@ impl Ownership {
 
 /// Holds back a guest's outbound traffic whenever its answers would be held back. That traffic
 /// names no epoch, so unlike an answer it can wait for the machine to be claimed again.
-pub(super) struct EgressGate(pub Arc<Ownership>, pub Arc<RootDisk>);
+pub(super) struct EgressGate {
+    pub ownership: Arc<Ownership>,
+    /// An upload that outlasts its guest must not keep this.
+    pub disk: Weak<RootDisk>,
+    pub name: Name,
+    pub host: Arc<Host>,
+    pub last_rules: Arc<LastRules>,
+}
 
 #[async_trait]
 impl Gate for EgressGate {
     fn is_allowed(&self) -> bool {
-        self.0.with_settings(|settings| settings.outbound) == Some(true)
+        self.ownership.with_settings(|settings| settings.outbound) == Some(true)
     }
 
     fn rules(&self) -> Option<Arc<Egress>> {
-        self.0.record.lock().as_ref()?.machine()?.profile.egress.clone()
+        self.ownership.record.lock().as_ref()?.machine()?.profile.egress.clone()
+    }
+
+    async fn lasting_rules(&self) -> Option<Arc<Egress>> {
+        // The board that hears of commits may be another, once this ownership is over.
+        if self.ownership.is_over.load(SeqCst) || self.ownership.record.lock().is_none() {
+            self.last_rules.catch_up(&self.name, &self.host.replica, &self.ownership.env).await;
+        }
+        self.last_rules.get()
     }
 
     fn project(&self) -> Option<&Name> {
-        self.0.profile.project.as_ref()
+        self.ownership.profile.project.as_ref()
     }
 
     async fn cleared(&self) -> bool {
-        let Self(ownership, disk) = self;
+        let (ownership, Some(disk)) = (&self.ownership, &self.disk.upgrade()) else { return false };
         while !ownership.cleared(&ownership.claim(), disk).await {
             if ownership.is_over.load(SeqCst) {
                 return false;

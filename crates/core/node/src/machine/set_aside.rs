@@ -28,7 +28,9 @@ pub fn memory(machine: &mut Machine, epoch: Epoch, now_unix_ms: u64) {
     {
         checkpoints.remove(oldest);
     }
-    checkpoints.push(Checkpoint::new(format!("{ID_PREFIX}{epoch}"), now_unix_ms, epoch, snapshot));
+    let mut made = Checkpoint::new(format!("{ID_PREFIX}{epoch}"), now_unix_ms, epoch, snapshot);
+    made.service_counts = machine.profile.service_counts;
+    checkpoints.push(made);
 }
 
 /// The id of the newest such checkpoint.

@@ -5,12 +5,13 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use roost_driver::Console;
 use roost_fence::record::{Machine, Record};
-use roost_types::{Epoch, EventKind, IncarnationId, Instant, LogName, Name};
+use roost_types::{Epoch, EventKind, IncarnationId, Instant, Life, LogName, Name};
 use tokio::sync::Notify;
 
 use super::copy_rounds::CopyAhead;
 use super::disks::Volume;
 use super::gate::RequestGate;
+use super::last_rules::LastRules;
 use super::long_calls::LongCalls;
 use super::ownership::LastCommit;
 use super::phase::{Phase, SaveStep};
@@ -57,6 +58,7 @@ pub(super) struct StatusBoard {
     status: Mutex<Status>,
     /// The status's record, for the checks that each answer of the guest passes.
     pub last_commit: LastCommit,
+    last_rules: Mutex<Weak<LastRules>>,
     /// Notified when a commit has changed the machine's settings or its service, and when a move wants
     /// its memory copied ahead.
     pub updated: Notify,
@@ -75,6 +77,7 @@ impl StatusBoard {
         Self {
             status: Mutex::default(),
             last_commit: Arc::default(),
+            last_rules: Mutex::default(),
             updated: Notify::new(),
             lease_is_at_risk: Notify::new(),
             commits,
@@ -115,7 +118,21 @@ impl StatusBoard {
             status.guest = Some(Arc::downgrade(&gate.guest));
         }
         self.last_commit.lock().clone_from(&status.record);
+        if let (Some(rules), Some(record)) = (self.last_rules.lock().upgrade(), &status.record) {
+            rules.note(record);
+        }
         outcome
+    }
+
+    /// The rules of the machine that has this `life` now, as they change.
+    pub fn last_rules(&self, life: Life) -> Arc<LastRules> {
+        self.update(|_| {
+            let mut shared = self.last_rules.lock();
+            let rules = shared.upgrade().filter(|it| it.life == life);
+            let rules = rules.unwrap_or_else(|| LastRules::new(life).into());
+            *shared = Arc::downgrade(&rules);
+            rules
+        })
     }
 }
 

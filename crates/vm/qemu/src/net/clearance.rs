@@ -96,6 +96,12 @@ impl Clearance {
         self.outlet.gate.is_allowed().then_some(()).ok_or(io::ErrorKind::PermissionDenied.into())
     }
 
+    /// Like [`Self::check`] for an upload that has ended, which needs no machine on this host.
+    pub async fn check_orphan(&self) -> io::Result<()> {
+        let Some(rules) = self.outlet.gate.lasting_rules().await else { return Ok(()) };
+        self.judge(&rules, &self.claim()).await.map_err(|reason| self.refuse(reason))
+    }
+
     /// Notes why the connection is refused, and gives the error that ends it.
     pub fn refuse(&self, reason: impl std::fmt::Display) -> io::Error {
         let host = self.claim().name().map_or(self.to.ip().to_string(), Domain::to_string);

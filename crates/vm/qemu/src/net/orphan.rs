@@ -5,35 +5,79 @@
 
 use std::io;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
-use bytes::BytesMut;
-use rustix::net::sockopt::set_socket_linger;
+use bytes::{Buf, BytesMut};
+use rustix::net::sockopt::{set_socket_linger, socket_linger};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::TaskTracker;
 
-use super::descriptors::Descriptors;
+use super::clearance::Clearance;
 use crate::sys::unsent_bytes;
 use crate::tuning::{ORPHAN_GRACE, ORPHAN_LIFETIME, ORPHAN_POLL_INTERVAL};
 
+/// A relay's connection to its server. However the relay ends, the rest of an upload that the guest has
+/// ended becomes an [`Orphan`]. Left to the host's kernel, it would be sent whatever the rules said.
+pub struct Far {
+    stream: Option<TcpStream>,
+    clearance: Arc<Clearance>,
+    /// It has a task for as long as the orphan needs the guest's place.
+    place: TaskTracker,
+}
+
+impl Far {
+    pub fn new(stream: TcpStream, clearance: Arc<Clearance>, place: TaskTracker) -> Self {
+        Self { stream: Some(stream), clearance, place }
+    }
+
+    pub fn stream(&mut self) -> &mut TcpStream {
+        self.stream.as_mut().expect("it is there until the end")
+    }
+
+    /// Has `rest` sent too, and then the end of the data.
+    pub fn end_with(mut self, rest: BytesMut) {
+        self.leave_orphan(rest);
+    }
+
+    fn leave_orphan(&mut self, rest: BytesMut) {
+        if let (Some(far), Ok(runtime)) = (self.stream.take(), Handle::try_current())
+            && far.set_zero_linger().is_ok()
+        {
+            let orphan = Orphan { far, rest, clearance: self.clearance.clone() };
+            self.place.spawn_on(orphan.finish(), &runtime);
+        }
+    }
+}
+
+impl Drop for Far {
+    fn drop(&mut self) {
+        // Its linger is zero until the guest has ended its data.
+        if let Some(stream) = &self.stream
+            && socket_linger(stream) == Ok(None)
+            && unsent_bytes(stream.as_raw_fd()).is_ok_and(|count| count > 0)
+        {
+            self.leave_orphan(BytesMut::new());
+        }
+    }
+}
+
 /// Dropping it resets the connection, so that the server does not take a part for the whole.
-pub struct Orphan {
+struct Orphan {
     far: TcpStream,
     /// What has passed the gate, and is not yet in the socket.
     rest: BytesMut,
+    clearance: Arc<Clearance>,
 }
 
 impl Orphan {
-    pub fn new(far: TcpStream, rest: BytesMut) -> io::Result<Self> {
-        far.set_zero_linger()?;
-        Ok(Self { far, rest })
-    }
-
     /// Sends the rest, and returns as soon as the guest's place is no longer needed. Most servers take
     /// it at once, so only a stalled upload depends on there being room for orphans.
-    pub async fn finish(mut self, descriptors: &Descriptors) {
+    async fn finish(mut self) {
         if timeout(ORPHAN_GRACE, self.send()).await.is_err()
-            && let Some(permit) = descriptors.acquire_for_orphan()
+            && let Some(permit) = self.clearance.outlet.policy.descriptors.acquire_for_orphan()
         {
             tokio::spawn(async move {
                 let _ = timeout(ORPHAN_LIFETIME, self.send()).await;
@@ -42,15 +86,22 @@ impl Orphan {
         }
     }
 
-    /// It can be cancelled, and called again.
+    /// It fails once the rules forbid the connection. It can be cancelled, and called again.
     async fn send(&mut self) -> io::Result<()> {
-        self.far.write_all_buf(&mut self.rest).await?;
+        while !self.rest.is_empty() {
+            let _ = timeout(ORPHAN_POLL_INTERVAL, self.far.writable()).await;
+            self.clearance.check_orphan().await?;
+            match self.far.try_write(&self.rest) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                count => self.rest.advance(count?),
+            }
+        }
         self.far.shutdown().await?;
         while unsent_bytes(self.far.as_raw_fd())? > 0 {
+            self.clearance.check_orphan().await?;
             sleep(ORPHAN_POLL_INTERVAL).await;
-            if let Some(error) = self.far.take_error()? {
-                return Err(error);
-            }
+            // This fails once the connection is over, even if the relay has taken its error.
+            self.far.peer_addr()?;
         }
         Ok(set_socket_linger(&self.far, None)?)
     }

@@ -19,23 +19,34 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::WriteHalf;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::TaskTracker;
 
 use super::claim::Claim;
 use super::clearance::Clearance;
 use super::connection::Connection;
 use super::ethernet::NAME_SERVER;
 use super::interception::Interception;
-use super::orphan::Orphan;
+use super::orphan::Far;
 use super::outlet::{OUT_OF_BOUNDS, Outlet};
 use crate::tuning::{CONNECT_TIMEOUT, LINGER, MAX_CLAIM_BYTES, RELAY_BYTES};
 
 pub struct Relay {
     clearance: Arc<Clearance>,
+    /// Any orphan that still needs the guest's place.
+    orphan: TaskTracker,
+}
+
+/// How a connection has ended in good order.
+#[derive(Debug, PartialEq)]
+enum End {
+    OnBothSides,
+    /// The guest has ended its data, and no longer has the connection.
+    Forgotten,
 }
 
 impl Relay {
     pub fn new(outlet: Arc<Outlet>, to: SocketAddrV4) -> Self {
-        Self { clearance: Clearance::new(outlet, to).into() }
+        Self { clearance: Clearance::new(outlet, to).into(), orphan: TaskTracker::new() }
     }
 
     /// Connects for the guest, and carries bytes until both sides are done.
@@ -45,7 +56,7 @@ impl Relay {
             // A look-up whose answer is too long for a datagram is repeated over TCP.
             if self.clearance.to == NAME_SERVER && outlet.limits_lookups() {
                 timeout(CONNECT_TIMEOUT, guest.answer()).await??;
-                return outlet.answer_all(&mut guest).await.map(|()| None);
+                return outlet.answer_all(&mut guest).await.map(|()| End::OnBothSides);
             }
             let (far, mut unsent) = timeout(CONNECT_TIMEOUT, self.open(&mut guest)).await??;
             self.await_hello(&mut guest, &far, &mut unsent).await?;
@@ -55,13 +66,17 @@ impl Relay {
             }
         };
         match carried.await {
-            Ok(None) => guest.delivered().await,
-            Ok(Some(orphan)) => {
-                drop(guest);
-                orphan.finish(&outlet.policy.descriptors).await;
-            }
+            Ok(End::OnBothSides) => guest.delivered().await,
+            Ok(End::Forgotten) => {}
             Err(_) => guest.abort(),
         }
+        drop(guest);
+        self.keep_place_for_orphan().await;
+    }
+
+    async fn keep_place_for_orphan(&self) {
+        self.orphan.close();
+        self.orphan.wait().await;
     }
 
     /// Makes both handshakes. Gives the far end, and what had to be read from the guest first.
@@ -144,7 +159,7 @@ impl Relay {
         guest: &mut Connection,
         far: TcpStream,
         hello: &[u8],
-    ) -> io::Result<Option<Orphan>> {
+    ) -> io::Result<End> {
         let [(guests_pipe, guests_end), (fars_pipe, fars_end)] =
             [RELAY_BYTES; 2].map(tokio::io::duplex);
         let (forgotten, has_far_broken) = (guest.forgotten().shared(), SetOnce::new());
@@ -175,7 +190,7 @@ impl Relay {
                 }
             };
             // The far end is done with, but what it sent may still be on its way to the guest.
-            if matches!(carried, Ok(None)) || has_far_broken.initialized() {
+            if matches!(carried, Ok(End::OnBothSides)) || has_far_broken.initialized() {
                 answers.as_mut().await;
                 answers.take_output().transpose()?;
             }
@@ -197,7 +212,7 @@ impl Relay {
         guest: &mut Connection,
         far: TcpStream,
         unsent: BytesMut,
-    ) -> io::Result<Option<Orphan>> {
+    ) -> io::Result<End> {
         let forgotten = guest.forgotten();
         self.carry_for(guest, forgotten, far, unsent, &SetOnce::new()).await
     }
@@ -207,13 +222,14 @@ impl Relay {
         &self,
         guest: impl AsyncRead + AsyncWrite,
         forgotten: impl Future<Output = ()>,
-        mut far: TcpStream,
+        far: TcpStream,
         mut unsent: BytesMut,
         has_far_broken: &SetOnce<()>,
-    ) -> io::Result<Option<Orphan>> {
+    ) -> io::Result<End> {
         // Until the guest has ended its data, any close is a reset, even one by this process's death.
         far.set_zero_linger()?;
-        let (mut from_far, mut to_far) = far.split();
+        let mut far = Far::new(far, self.clearance.clone(), self.orphan.clone());
+        let (mut from_far, mut to_far) = far.stream().split();
         let (mut from_guest, mut to_guest) = tokio::io::split(guest);
         let carried = async {
             let outward = async {
@@ -239,14 +255,15 @@ impl Relay {
         tokio::select! {
             biased;
             error = self.cut_off() => return Err(error),
-            carried = carried => return carried.map(|()| None),
+            carried = carried => return carried.map(|()| End::OnBothSides),
             () = has_far_broken.wait().then(|()| sleep(LINGER)) => return Err(io::ErrorKind::TimedOut.into()),
             () = forgotten => {}
         }
         // No more will come, and this fails unless the guest had ended its data.
         while self.read(&mut from_guest, &mut unsent).await? > 0 {}
         self.clearance.cleared().await?;
-        Orphan::new(far, unsent).map(Some)
+        far.end_with(unsent);
+        Ok(End::Forgotten)
     }
 
     /// Carries the guest's data outward, and says whether the far end was there until its end. If it
@@ -417,14 +434,8 @@ mod tests {
             // The test's connection is one to a server in the guest, which a hang-up only closes.
             shared.change(ending);
             shared.change(acknowledge);
-            assert!(
-                timeout(Duration::from_secs(1), carrying)
-                    .await
-                    .unwrap()
-                    .unwrap()
-                    .unwrap()
-                    .is_some()
-            );
+            let end = timeout(Duration::from_secs(1), carrying).await;
+            assert_eq!(end.unwrap().unwrap().unwrap(), End::Forgotten);
             tokio::time::resume();
         }
     }
@@ -452,9 +463,8 @@ mod tests {
             owed += count;
         }
         let place = tokio::spawn(async move {
-            if let Ok(Some(orphan)) = egress.carry(&mut guest, far, BytesMut::new()).await {
-                orphan.finish(&egress.clearance.outlet.policy.descriptors).await;
-            }
+            let _ = egress.carry(&mut guest, far, BytesMut::new()).await;
+            egress.keep_place_for_orphan().await;
         });
         (server, owed, place)
     }
@@ -491,6 +501,36 @@ mod tests {
             timeout(Duration::from_secs(1), place).await.unwrap().unwrap();
             tokio::time::resume();
             assert!(server.read_to_end(&mut Vec::new()).await.is_err());
+        }
+    }
+
+    /// S1312.
+    #[tokio::test]
+    async fn the_rest_of_an_ended_upload_arrives_unless_it_is_forbidden_meanwhile() {
+        for then in ["waits", "forgets", "is dropped", "sees the server's end"] {
+            for is_allowed in [true, false] {
+                let (shared, gate) = (Arc::default(), Arc::new(Switch(true.into())));
+                let egress = relay(Policy::default(), gate.clone());
+                let (mut server, owed, place) = stalled(egress, &shared, false).await;
+                shared.change(end_data);
+                tokio::time::pause();
+                sleep(Duration::from_secs(60)).await;
+                match then {
+                    "forgets" => shared.change(reset),
+                    "is dropped" => place.abort(),
+                    "sees the server's end" => {
+                        server.shutdown().await.unwrap();
+                        place.await.unwrap();
+                    }
+                    _ => {}
+                }
+                sleep(Duration::from_secs(60)).await;
+                gate.0.store(is_allowed, SeqCst);
+                sleep(2 * ACCESS_RECHECK_INTERVAL).await;
+                tokio::time::resume();
+                let read = server.read_to_end(&mut Vec::new()).await;
+                assert_eq!(read.ok(), is_allowed.then_some(owed), "the guest {then}");
+            }
         }
     }
 

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use roost_chunks::prefetch::{History, Surprises};
 use roost_driver::GuestError;
-use roost_types::Platform;
 use roost_types::codec::Format;
 use roost_types::codec::tagged::{self, Tags};
+use roost_types::{Platform, ServiceCounts};
 use serde::{Deserialize, Serialize};
 
 use super::parking::Mailbox;
@@ -55,6 +55,8 @@ roost_types::tagged! {
         ignorable authority: u64,
         /// Whether it has a balloon, through which it reports the memory that it has freed.
         required has_balloon: bool,
+        /// The calls on its service that it has acted on.
+        ignorable service_counts: ServiceCounts,
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod device_state;
 mod flushing;
+mod guest_files;
 mod parking;
 mod passing_on;
 mod refreshing;
@@ -20,7 +21,7 @@ use roost_chunks::Space;
 use roost_chunks::prefetch::WorkingSet;
 use roost_driver::{Guest, GuestError, Launch, Stream, Variables};
 use roost_init::protocol::{Call, FREEZES, PARKS};
-use roost_types::Platform;
+use roost_types::{Platform, ServiceCounts};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -79,7 +80,7 @@ impl Vm {
             catching_up: Mutex::default(),
             default_port: 0,
             memory,
-            service: Declaration::new(saved.service.clone()),
+            service: Declaration::new(saved.service.clone(), saved.hardware.service_counts),
             saved,
             working_set: WorkingSet::default(),
             mailbox: Mutex::default(),
@@ -225,7 +226,8 @@ impl Vm {
             metrics::counter!("roost_linux_unparked_captures_total").increment(1);
         }
         let mut saved = self.saved.clone();
-        (saved.mailbox, saved.service) = (mailbox, self.service.known());
+        saved.mailbox = mailbox;
+        (saved.service, saved.hardware.service_counts) = self.service.known();
         saved.hardware.authority = self.trust.installed();
         saved.set_devices(&devices);
         saved.network = self.qemu.network.state();
@@ -345,8 +347,8 @@ impl Guest for Vm {
         Some(IDLE_CONNECTION_LIMIT)
     }
 
-    fn declare_service(&self, command: Option<&str>) {
-        self.service.declare(&self.qemu.network, &self.trust, command);
+    fn declare_service(&self, command: Option<&str>, counts: ServiceCounts) {
+        self.service.declare(&self.qemu.network, &self.trust, command, counts);
     }
 
     fn follow_rules(&self) {

@@ -7,17 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
-use http::{Method, Request, StatusCode};
-use http_body_util::{BodyExt, Full, Limited};
-use hyper_util::rt::TokioIo;
 use roost_driver::Variables;
-use roost_driver::panics::contain_async;
 use roost_init::defaults::{self, Defaults};
-use roost_types::Settings;
 use tokio::runtime::Handle;
 
+use super::guest_files::{read, write};
 use crate::net::{Authority, Network, Policy};
-use crate::tuning::MAX_BUNDLE_BYTES;
 
 /// Where Debian, Ubuntu, Alpine and Arch have all that they trust. A guest that lacks it is given it.
 const BUNDLE: &str = "/etc/ssl/certs/ca-certificates.crt";
@@ -31,6 +26,8 @@ const OTHER_BUNDLES: [&str; 3] = [
 const LOCAL_AUTHORITIES: &str = "/usr/local/share/ca-certificates";
 /// What Node adds to the roots that are built into it.
 const EXTRAS: &str = "/etc/ssl/roost.pem";
+/// This is there once those files are complete, until the next boot.
+const INSTALLED: &str = "/run/roost/trusted";
 /// These lead the programs that bring roots of their own, as Python's `certifi` does, to those files.
 const VARIABLES: Variables = &[
     ("CURL_CA_BUNDLE", BUNDLE),
@@ -96,15 +93,16 @@ impl Trust {
         )
         .await?;
         for path in OTHER_BUNDLES {
-            if let Some(old) = self.read(path).await? {
+            if let Some(old) = read(&self.network, path).await? {
                 self.add(path, Some(usual_roots.insert(old).clone()), [own.clone()]).await?;
             }
         }
-        let image = self.read(&format!("{}/{}", roost_init::HOME, defaults::FILE)).await?;
+        let image =
+            read(&self.network, &format!("{}/{}", roost_init::HOME, defaults::FILE)).await?;
         let image: Defaults =
             image.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default();
         for path in [BUNDLE, EXTRAS] {
-            let (old, mut parts) = (self.read(path).await?, vec![own.clone()]);
+            let (old, mut parts) = (read(&self.network, path).await?, vec![own.clone()]);
             if old.is_none() && path == BUNDLE {
                 let roots = &policy.roots().await.certificates;
                 let hosts = Vec::from_iter(
@@ -117,12 +115,12 @@ impl Trust {
                 if let Some(replaced) = image.environment.get(*name)
                     && *file == path
                 {
-                    parts.extend(self.read(replaced).await?);
+                    parts.extend(read(&self.network, replaced).await?);
                 }
             }
             self.add(path, old, parts).await?;
         }
-        Ok(())
+        write(&self.network, INSTALLED, Bytes::new()).await
     }
 
     /// Appends those `parts` that a file lacks to what it had.
@@ -141,37 +139,18 @@ impl Trust {
             }
         }
         if text.len() > old_length {
-            let (status, _) = self.call(Method::POST, path, text.into()).await?;
-            anyhow::ensure!(status.is_success(), "writing {path} gave {status}");
+            write(&self.network, path, text.into()).await?;
         }
         Ok(())
     }
+}
 
-    /// The file at `path`, unless there is none.
-    async fn read(&self, path: &str) -> anyhow::Result<Option<Bytes>> {
-        match self.call(Method::GET, path, Bytes::new()).await? {
-            (StatusCode::OK, bytes) => Ok(Some(bytes)),
-            (StatusCode::NOT_FOUND | StatusCode::BAD_REQUEST, _) => Ok(None),
-            (status, _) => anyhow::bail!("reading {path} gave {status}"),
-        }
-    }
-
-    async fn call(
-        &self,
-        method: Method,
-        path: &str,
-        body: Bytes,
-    ) -> anyhow::Result<(StatusCode, Bytes)> {
-        let query = serde_urlencoded::to_string([("path", path), ("username", "root")])?;
-        let request = Request::builder().method(method).uri(format!("/files?{query}"));
-        let request = request.header("host", "agent").body(Full::new(body))?;
-        let agent = TokioIo::new(self.network.connect(Settings::AGENT_PORT).await?);
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(agent).await?;
-        let asking = async move {
-            let (head, body) = sender.send_request(request).await?.into_parts();
-            let body = Limited::new(body, MAX_BUNDLE_BYTES).collect().await;
-            Ok((head.status, body.map_err(anyhow::Error::from_boxed)?.to_bytes()))
-        };
-        contain_async(async { Ok(tokio::join!(asking, connection).0) }).await?
+/// The start of a script that is run many times, so that each run has the variables once they are due.
+/// `given` is what [`Trust::prepare`] gives now.
+pub fn exports(given: Variables) -> String {
+    let pairs = String::from_iter(VARIABLES.iter().map(|(name, value)| format!(" {name}={value}")));
+    match given {
+        [] => format!("[ ! -e {INSTALLED} ] || export{pairs}; "),
+        _ => format!("export{pairs}; "),
     }
 }

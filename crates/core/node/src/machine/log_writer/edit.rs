@@ -5,7 +5,9 @@ use std::sync::Arc;
 use roost_fence::fork::share_of;
 use roost_fence::log::Writer;
 use roost_fence::record::{Checkpoint, Machine, Share, Snapshot};
-use roost_types::{Code, Error, EventKind, Incarnation, LogName, Name, Position, Update, WentBack};
+use roost_types::{
+    Code, Error, EventKind, Incarnation, LogName, Name, Position, Profile, Update, WentBack,
+};
 
 use crate::calls::{CheckpointInfo, Detail, ForkCleanup, Forked};
 use crate::machine::{schedule, set_aside, shares};
@@ -26,7 +28,11 @@ pub enum Edit {
     ForkCleanup(ForkCleanup),
     Timeout(Option<u64>),
     Update(Arc<Updating>),
-    Service(Option<String>),
+    Service {
+        command: Option<String>,
+        /// Formats before 6 have no room for the counts.
+        is_counted: bool,
+    },
     /// Have the next owner wake the machine, should this host crash.
     KeepRunning {
         drops_timeout: bool,
@@ -89,9 +95,10 @@ impl Edit {
             Self::Checkpoint(id) if checkpoint(before, id).is_err() => {
                 Some(EventKind::Checkpointed)
             }
-            Self::Timeout(_) | Self::Update(_) | Self::Service(_) if is_updated() => {
+            Self::Service { command, .. } if *command != before.profile.service => {
                 Some(EventKind::Updated)
             }
+            Self::Timeout(_) | Self::Update(_) if is_updated() => Some(EventKind::Updated),
             Self::RollBack(Some(_)) => Some(EventKind::Restored),
             Self::RollBack(None) | Self::SetMemoryAside => Some(EventKind::WentBack),
             Self::ForgetMemory => Some(EventKind::Rebooted),
@@ -128,8 +135,9 @@ impl Edit {
                 if checkpoint(machine, id).is_err() {
                     check_room_for_checkpoint(machine)?;
                     let snapshot = moment.usable();
-                    let made =
+                    let mut made =
                         Checkpoint::new(id.clone(), now_unix_ms, writer.last().epoch, snapshot);
+                    made.service_counts = machine.profile.service_counts;
                     machine.checkpoints.push(made);
                 }
                 return Ok(Detail::Checkpoints(vec![describe(checkpoint(machine, id)?)]));
@@ -149,14 +157,23 @@ impl Edit {
             Self::StayAsleep { drops_timeout: true } => {
                 Arc::make_mut(&mut machine.profile).timeout_unix_ms = None;
             }
-            Self::Service(command) => Arc::make_mut(&mut machine.profile).service = command.clone(),
+            Self::Service { command, is_counted } => {
+                let profile = Arc::make_mut(&mut machine.profile);
+                if *is_counted {
+                    profile.service_counts.count(profile.service.as_deref(), command.as_deref());
+                }
+                profile.service.clone_from(command);
+            }
             Self::Update(updating) => apply_update(&updating.update, machine, now_unix_ms)?,
             Self::KeepRunning { drops_timeout } => keep_running(machine, *drops_timeout),
             Self::BeginSchedule => {
                 schedule::set(machine, machine.profile.wake_every_s, now_unix_ms)
             }
             Self::ExpireMemory => machine.saved.resume = None,
-            Self::RollBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
+            Self::RollBack(Some(id)) => {
+                machine.profile = profile_for(machine, Some(id))?;
+                machine.saved = checkpoint(machine, id)?.snapshot.clone();
+            }
             Self::RollBack(None) => machine.saved = machine.saved.usable(),
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
             Self::SetMemoryAside => set_aside::memory(machine, writer.last().epoch, now_unix_ms),
@@ -198,7 +215,7 @@ impl Edit {
         }
         let origin = shares::open(&mut machine.shares, share, machine.birth, writer);
         let forked = Forked { snapshot, origin, parent_epoch: writer.last().epoch };
-        Ok(Detail::Shared(Box::new(forked), machine.profile.clone()))
+        Ok(Detail::Shared(Box::new(forked), profile_for(machine, id)?))
     }
 }
 
@@ -206,6 +223,15 @@ impl Edit {
 pub fn keep_running(machine: &mut Machine, drops_timeout: bool) {
     machine.keeps_running = true;
     Arc::make_mut(&mut machine.profile).timeout_unix_ms.take_if(|_| drops_timeout);
+}
+
+/// The profile of a guest that carries on from the checkpoint `id`, or else from the present.
+fn profile_for(machine: &Machine, id: Option<&str>) -> Result<Arc<Profile>, Error> {
+    let mut profile = machine.profile.clone();
+    if let Some(id) = id {
+        Arc::make_mut(&mut profile).service_counts = checkpoint(machine, id)?.service_counts;
+    }
+    Ok(profile)
 }
 
 fn apply_update(update: &Update, machine: &mut Machine, now_unix_ms: u64) -> Result<(), Error> {

@@ -244,7 +244,7 @@ impl WriterTask {
                 self.services.host.events.record(kind, &self.name, last);
             }
             self.publish(last, is_new_epoch);
-            if matches!(edit, Edit::Service(_) | Edit::Update(_)) {
+            if matches!(edit, Edit::Service { .. } | Edit::Update(_)) {
                 self.status.updated.notify_one();
             }
             metrics::counter!("roost_commits_total", "of" => label).increment(1);

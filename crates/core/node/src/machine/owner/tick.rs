@@ -85,7 +85,8 @@ impl Owner<'_> {
     pub(super) fn declare_service(&self) {
         if let Some(gate) = self.gate() {
             gate.guest.follow_rules();
-            gate.guest.declare_service(machine_of(&self.record()).profile.service.as_deref());
+            let profile = machine_of(&self.record()).profile.clone();
+            gate.guest.declare_service(profile.service.as_deref(), profile.service_counts);
         }
     }
 

@@ -381,7 +381,13 @@ impl Owner<'_> {
             disk: loan.lend(self.spaces.disk.clone()),
             volume: self.spaces.volume.clone().map(|volume| loan.lend(volume)),
             resume,
-            outbound: Some(Arc::new(EgressGate(self.ownership.clone(), self.spaces.disk.clone()))),
+            outbound: Some(Arc::new(EgressGate {
+                ownership: self.ownership.clone(),
+                disk: Arc::downgrade(&self.spaces.disk),
+                name: self.context.name.clone(),
+                host: self.context.machines.services.host.clone(),
+                last_rules: self.context.status.last_rules(self.ownership.life),
+            })),
         }
     }
 

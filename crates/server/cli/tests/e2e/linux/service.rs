@@ -102,3 +102,68 @@ async fn a_daemon_beside_a_running_service_is_asked_to_end_but_only_after_its_su
     until("the daemon is asked", async || states().await.ends_with("term")).await;
     assert_eq!(states().await, "ready ready usr1 ready term");
 }
+
+/// It notes each of its starts, and exits with 0 when it is asked to end.
+const POLITE: &str = r#"trap 'kill $!; wait; exit 0' TERM; sleep 1000 &
+    echo $$ >pid; echo ${NODE_EXTRA_CA_CERTS:-plain} >>starts; wait"#;
+
+async fn set_polite(lab: &Lab) {
+    succeeds(lab.cli("service set vole").arg(POLITE)).await;
+}
+
+/// Waits for so many starts, and then gives one too many the time to show.
+async fn expect_starts(lab: &Lab, name: &str, count: usize) {
+    let starts = async || lab.sh(name, "cat starts; true").await.lines().count();
+    until("it has started", async || starts().await >= count).await;
+    lab.sh(name, "sleep 2").await;
+    assert_eq!(starts().await, count);
+}
+
+/// W1314.
+#[tokio::test]
+async fn a_service_that_is_set_again_starts_only_if_it_was_removed_or_has_ended() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    lab.create_linux("vole", "").await;
+    for _ in 0..2 {
+        set_polite(&lab).await;
+        expect_starts(&lab, "vole", 1).await;
+    }
+    let early: Value = client.call_json(&post("/v1/machines/vole/checkpoints")).await.unwrap();
+    let early = early["id"].as_str().unwrap();
+
+    client.suspend("vole").await.unwrap();
+    succeeds(&mut lab.cli("service rm vole")).await;
+    for _ in 0..2 {
+        set_polite(&lab).await;
+        expect_starts(&lab, "vole", 2).await;
+        client.suspend("vole").await.unwrap();
+    }
+
+    lab.sh("vole", "kill $(cat pid); while [ -e /proc/$(cat pid) ]; do sleep 0.1; done").await;
+    client.suspend("vole").await.unwrap();
+    expect_starts(&lab, "vole", 2).await;
+    set_polite(&lab).await;
+    expect_starts(&lab, "vole", 3).await;
+
+    // What was asked after a checkpoint does not touch the process in it.
+    client.fork("vole", "pup", Some(early)).await.unwrap();
+    client.restore("vole", early).await.unwrap();
+    for name in ["pup", "vole"] {
+        expect_starts(&lab, name, 1).await;
+    }
+}
+
+/// P1315.
+#[tokio::test]
+async fn a_service_has_the_trust_variables_from_its_first_start_after_its_machine_got_headers() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "--allow a.test").await;
+    set_polite(&lab).await;
+    expect_starts(&lab, "vole", 1).await;
+    succeeds(&mut lab.cli("egress set vole --header a.test=X-Key:1")).await;
+    expect_starts(&lab, "vole", 1).await;
+    lab.sh("vole", "kill -9 $(cat pid)").await;
+    expect_starts(&lab, "vole", 2).await;
+    assert_eq!(lab.sh("vole", "xargs <starts").await, "plain /etc/ssl/roost.pem");
+}
