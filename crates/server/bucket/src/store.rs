@@ -18,14 +18,15 @@ mod tests;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 
+use self::compactor::Compactor;
 use self::index::Index;
 
 pub(crate) use self::index::{Entry, Page, Query};
@@ -33,9 +34,12 @@ use self::lane::{Job, Lane};
 use self::locks::{KeyGuard, KeyLocks};
 use self::record::Record;
 pub(crate) use self::record::{Attributes, Content, Meta};
-use self::room::Room;
+use self::room::{Claim, Room};
 use self::segment::{Directory, Segment};
-use crate::tuning::{LARGE_LANES, SMALL_BYTES};
+use crate::tuning::{
+    LARGE_LANES, MIN_SEGMENT_BYTES, MIN_SEGMENTS_PER_DISK, PAGELESS_BYTES, SEGMENT_BYTES,
+    SMALL_BYTES,
+};
 
 /// What must hold for a write to take effect.
 pub(crate) enum Condition {
@@ -74,6 +78,8 @@ impl Object {
 struct Shared {
     directory: Directory,
     index: RwLock<Index>,
+    /// How large a segment may grow on this disk.
+    segment_bytes: u64,
 }
 
 pub(crate) struct Store {
@@ -83,8 +89,7 @@ pub(crate) struct Store {
     room: Room,
     small: Lane,
     large: Lane,
-    /// Dropping the sender stops the compactor.
-    _compactor: mpsc::Sender<()>,
+    compactor: Compactor,
     /// This field is last, so that the threads have been told to stop by the time they are joined.
     _threads: Threads,
 }
@@ -109,10 +114,12 @@ impl Store {
         }
         index.forget_idle_tombstones();
 
-        let shared = Arc::new(Shared { directory, index: RwLock::new(index) });
+        let segment_bytes = (directory.disk_bytes() / MIN_SEGMENTS_PER_DISK)
+            .clamp(MIN_SEGMENT_BYTES, SEGMENT_BYTES);
+        let shared = Arc::new(Shared { directory, index: RwLock::new(index), segment_bytes });
         let (small, mut threads) = Lane::start(&shared, "write-small", 1)?;
         let (large, large_threads) = Lane::start(&shared, "write-large", LARGE_LANES)?;
-        let (compactor, compactor_thread) = compactor::start(&shared)?;
+        let (compactor, compactor_thread) = Compactor::start(&shared)?;
         threads.extend(large_threads.into_iter().chain([compactor_thread]));
         Ok(Self {
             shared,
@@ -121,7 +128,7 @@ impl Store {
             room: Room::default(),
             small,
             large,
-            _compactor: compactor,
+            compactor,
             _threads: Threads(threads),
         })
     }
@@ -149,10 +156,11 @@ impl Store {
         condition: Condition,
     ) -> Result<(), WriteError> {
         let guard = self.locks.lock(key).await;
-        match (condition, self.get(key)) {
+        let current = self.get(key).map(|object| object.meta);
+        match (condition, &current) {
             (Condition::Absent, Some(_)) => return Err(WriteError::Refused),
             (Condition::Present | Condition::Matches(_), None) => return Err(WriteError::Missing),
-            (Condition::Matches(expected), Some(current)) if expected != current.meta.etag => {
+            (Condition::Matches(expected), Some(current)) if expected != current.etag => {
                 return Err(WriteError::Refused);
             }
             _ => {}
@@ -160,12 +168,16 @@ impl Store {
         let modified_unix_ms =
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let (size, crc32) = (content.size(), content.crc32());
-        let admitted = self.room.admit(size, self.shared.directory.free_bytes(), self.totals().1);
-        let _admitted = admitted.map_err(|error| WriteError::Disk(error.into()))?;
+        let claim = match current {
+            _ if size >= PAGELESS_BYTES => Claim::Pages,
+            None => Claim::Record,
+            Some(_) => Claim::Upkeep,
+        };
         let meta = Meta { size, crc32, etag, modified_unix_ms, attributes };
         let record = self.record(key, Some(Arc::new(meta)));
         let lane = if size <= SMALL_BYTES { &self.small } else { &self.large };
-        lane.write(Job { writes: vec![(record, content.into_pieces())], guards: vec![guard] }).await
+        let job = Job { writes: vec![(record, content.into_pieces())], guards: vec![guard] };
+        self.write(lane, claim, job).await
     }
 
     /// Returns once the keys are durably gone.
@@ -181,7 +193,17 @@ impl Store {
                 guards.push(guard);
             }
         }
-        if writes.is_empty() { Ok(()) } else { self.small.write(Job { writes, guards }).await }
+        if writes.is_empty() {
+            return Ok(());
+        }
+        self.write(&self.small, Claim::Upkeep, Job { writes, guards }).await
+    }
+
+    async fn write(&self, lane: &Lane, claim: Claim, job: Job) -> Result<(), WriteError> {
+        let bytes = job.writes.iter().map(|(record, _)| record.disk_bytes()).sum();
+        let admitted = self.room.admit(&self.shared, &self.compactor, claim, bytes).await;
+        let _admitted = admitted.map_err(|error| WriteError::Disk(error.into()))?;
+        lane.write(job).await
     }
 
     /// The caller holds the key's lock, so its records are numbered in the order that they land.

@@ -61,8 +61,11 @@ pub const SMALL_BYTES: u64 = 16 << 10;
 pub const LARGE_LANES: usize = 4;
 /// A group commit takes no more writes once it has this much.
 pub const BATCH_BYTES: u64 = 8 << 20;
-/// A segment is sealed once it has grown past this. The tests want many segments.
+/// Only a segment of one batch is larger than this. The tests want many segments.
 pub const SEGMENT_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 64 << 20 };
+/// On a small disk segments are smaller, since room is kept for a copy of one.
+pub const MIN_SEGMENTS_PER_DISK: u64 = 8;
+pub const MIN_SEGMENT_BYTES: u64 = SEGMENT_BYTES / 64;
 
 // Recovery.
 
@@ -80,8 +83,10 @@ pub const COMPACTION_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 
 pub const MIN_OPEN_GARBAGE_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 256 << 10 };
 /// How many records are handled each time that the index is locked.
 pub const RECORDS_PER_LOCK: usize = 256;
-/// So much of the disk is kept free, for what is live in one segment that is half dead.
-pub const COMPACTION_RESERVE_BYTES: u64 = (SEGMENT_BYTES + BATCH_BYTES) / 2;
+/// The margins of a full disk are counted in such parts of a segment.
+pub const SHARES_PER_SEGMENT: u64 = 32;
+/// This is more than the largest segment and all margins, so with it free no segment need be looked at.
+pub const AMPLE_BYTES: u64 = MAX_OBJECT_BYTES + BATCH_BYTES + 2 * SEGMENT_BYTES;
 /// A smaller body holds no page. Such ones are refused last, since a fleet can delete nothing without
 /// renewing its leases and writing tombstones.
 pub const PAGELESS_BYTES: u64 = 4096;

@@ -1,41 +1,88 @@
-//! Gives space back: copies what is live out of mostly dead segments, and removes them.
+//! Gives space back: copies what is live out of segments, and removes them.
+//!
+//! By itself it takes only those that are mostly dead. For a write that lacks room it takes any.
 
+use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use tokio::sync::oneshot;
+
 use super::Shared;
 use super::index::Usage;
 use super::lane::Writer;
+use super::room::share_bytes;
 use super::segment::Segment;
 use crate::tuning::{BATCH_BYTES, COMPACTION_INTERVAL, MIN_OPEN_GARBAGE_BYTES, RECORDS_PER_LOCK};
 
-/// Runs until the sender is dropped.
-pub(super) fn start(shared: &Arc<Shared>) -> io::Result<(mpsc::Sender<()>, JoinHandle<()>)> {
-    let (keep_going, stop) = mpsc::channel();
-    let (shared, mut writer) = (shared.clone(), Writer::new(shared));
-    let thread = std::thread::Builder::new().name("compact".into()).spawn(move || {
-        let rest = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
-        while rest(COMPACTION_INTERVAL) {
-            for usage in victims(&shared).into_iter().take_while(|_| rest(Duration::ZERO)) {
-                if let Err(error) = compact(&shared, &mut writer, &usage.segment) {
-                    tracing::error!(%error, id = usage.segment.id, "cannot compact a segment");
-                }
-            }
+/// How many free bytes a write needs, and where to say whether a segment has been removed.
+type Request = (u64, oneshot::Sender<bool>);
+
+/// Its thread runs until this is dropped.
+pub(super) struct Compactor(mpsc::Sender<Request>);
+
+impl Compactor {
+    pub fn start(shared: &Arc<Shared>) -> io::Result<(Self, JoinHandle<()>)> {
+        let ((sender, requests), shared) = (mpsc::channel(), shared.clone());
+        let thread = std::thread::Builder::new().name("compact".into());
+        Ok((Self(sender), thread.spawn(move || serve(&shared, &requests))?))
+    }
+
+    /// Has one segment compacted, if that is a step towards `free_bytes`. Returns whether one was.
+    pub async fn make_room(&self, free_bytes: u64) -> bool {
+        let (done, outcome) = oneshot::channel();
+        drop(self.0.send((free_bytes, done)));
+        outcome.await.unwrap_or(false)
+    }
+}
+
+fn serve(shared: &Arc<Shared>, requests: &mpsc::Receiver<Request>) {
+    let (mut writer, mut rest) = (Writer::new(shared), COMPACTION_INTERVAL);
+    loop {
+        let first = match requests.recv_timeout(rest) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            received => received.ok(),
+        };
+        let waiting = Vec::from_iter(first.into_iter().chain(requests.try_iter()));
+        let mut victims = half_dead(shared);
+        if let Some(wanted) = waiting.iter().map(|request| request.0).min() {
+            victims.extend(in_the_way_of(shared, wanted));
         }
-    })?;
-    Ok((keep_going, thread))
+        let has_gained = victims.into_iter().any(|Usage { segment, .. }| {
+            compact(shared, &mut writer, &segment)
+                .inspect_err(
+                    |error| tracing::error!(%error, id = segment.id, "cannot compact a segment"),
+                )
+                .is_ok()
+        });
+        waiting.into_iter().for_each(|(_, done)| _ = done.send(has_gained));
+        rest = if has_gained { Duration::ZERO } else { COMPACTION_INTERVAL };
+    }
+}
+
+/// The segments that have garbage, most first, if without it `wanted` bytes would be free.
+fn in_the_way_of(shared: &Shared, wanted: u64) -> Vec<Usage> {
+    let free = shared.directory.free_bytes();
+    let can_gain = |usage: &&Usage| usage.garbage_bytes() > 0 && usage.live_bytes <= free;
+    let mut victims = Vec::from_iter(shared.index.read().usage().filter(can_gain).cloned());
+    let garbage: u64 = victims.iter().map(Usage::garbage_bytes).sum();
+    if garbage < share_bytes(shared).max(wanted.saturating_sub(free)) {
+        return Vec::new();
+    }
+    victims.sort_by_key(|usage| Reverse(usage.garbage_bytes()));
+    victims
 }
 
 /// Segments that are half dead or more, cheapest first. So the disk holds at most twice what is
 /// live, and no more is ever copied than is freed.
-fn victims(shared: &Shared) -> Vec<Usage> {
+fn half_dead(shared: &Shared) -> Vec<Usage> {
     let half_dead = |usage: &&Usage| usage.live_bytes * 2 <= usage.total_bytes;
     let mut victims: Vec<Usage> = shared.index.read().usage().filter(half_dead).cloned().collect();
     victims.retain(|usage| {
-        usage.total_bytes - usage.live_bytes >= MIN_OPEN_GARBAGE_BYTES
+        usage.garbage_bytes() >= MIN_OPEN_GARBAGE_BYTES
             || usage.segment.end.try_lock().is_some_and(|end| end.is_none())
     });
     victims.sort_by_key(|usage| usage.live_bytes);

@@ -36,6 +36,12 @@ pub(super) struct Usage {
     pub live_bytes: u64,
 }
 
+impl Usage {
+    pub fn garbage_bytes(&self) -> u64 {
+        self.total_bytes - self.live_bytes
+    }
+}
+
 /// An empty string stands for no prefix, no delimiter, or the beginning.
 pub(crate) struct Query<'a> {
     pub prefix: &'a str,

@@ -12,7 +12,7 @@ use super::locks::KeyGuard;
 use super::record::Record;
 use super::segment::Segment;
 use super::{Shared, WriteError};
-use crate::tuning::{BATCH_BYTES, SEGMENT_BYTES};
+use crate::tuning::BATCH_BYTES;
 
 pub(super) struct Job {
     pub writes: Vec<(Record, Vec<Bytes>)>,
@@ -89,15 +89,17 @@ impl Writer {
 
     /// Makes records durable, and only then visible.
     pub fn commit(&mut self, writes: Vec<(Record, Vec<Bytes>)>) -> io::Result<()> {
+        let bytes: u64 = writes.iter().map(|(record, _)| record.disk_bytes()).sum();
+        let fits = |start: &u64| *start == 0 || start + bytes <= self.shared.segment_bytes;
         loop {
             if let Some(segment) = self.segment.upgrade() {
                 let mut end = segment.end.lock();
                 // The end is taken out, so that an error leaves the segment sealed.
-                if let Some(start) = end.take() {
+                if let Some(start) = end.take().filter(fits) {
                     let placed = segment.append(start, writes)?;
                     let new_end = placed.last().map_or(start, |last| last.extent.end);
                     self.shared.index.write().add(&segment, placed);
-                    *end = (new_end < SEGMENT_BYTES).then_some(new_end);
+                    *end = (new_end < self.shared.segment_bytes).then_some(new_end);
                     return Ok(());
                 }
             }

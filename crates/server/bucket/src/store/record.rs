@@ -80,6 +80,12 @@ impl Place {
 }
 
 impl Record {
+    /// The most that it takes in a segment.
+    pub fn disk_bytes(&self) -> u64 {
+        let head = Head { durable_before: u64::MAX, record: self.clone() };
+        (FRAME_BYTES + head.encode().len()) as u64 + self.body_bytes()
+    }
+
     pub fn body_bytes(&self) -> u64 {
         self.meta.as_ref().map_or(0, |meta| meta.size)
     }

@@ -1,32 +1,88 @@
-//! Refuses objects before they fill the disk, since a delete and a compaction have to write too.
+//! Shares out the last of the disk, so that a full bucket can still replace, delete and compact.
+//!
+//! No write takes the room for a copy of the fullest segment, so all garbage can be reclaimed. A write
+//! that does not fit waits for that, so only live data can use up a margin. Above the room for the copy
+//! lies a margin for each [`Claim`], which the less urgent ones leave alone.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use crate::tuning::{COMPACTION_RESERVE_BYTES, PAGELESS_BYTES};
+use parking_lot::Mutex;
+
+use super::Shared;
+use super::compactor::Compactor;
+use crate::tuning::{AMPLE_BYTES, MIN_SEGMENT_BYTES, SHARES_PER_SEGMENT};
+
+/// What a write is for. Its number is how many [shares](share_bytes) it leaves free.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Claim {
+    /// A delete, or a small object in another's place, such as a lease. It is never refused.
+    Upkeep = 2,
+    /// A new small object. A fleet writes one to delete a machine.
+    Record = 4,
+    Pages = 12,
+}
 
 #[derive(Default)]
 pub(super) struct Room {
-    /// The bytes of the objects that are being written.
-    pending_bytes: AtomicU64,
+    /// The bytes of the records that are being written.
+    pending_bytes: Mutex<u64>,
     has_warned: AtomicBool,
 }
 
-/// Counts an object as being written, until it is dropped.
+/// Counts records as being written, until it is dropped.
 pub(super) struct Admitted<'a>(&'a Room, u64);
 
+/// The unit of the margins. Less garbage than this is not worth a compaction, and uses up no margin.
+pub(super) fn share_bytes(shared: &Shared) -> u64 {
+    next_segment_bytes(shared).max(MIN_SEGMENT_BYTES) / SHARES_PER_SEGMENT
+}
+
+/// The most that compactions and replacements can gather in one segment.
+fn next_segment_bytes(shared: &Shared) -> u64 {
+    let live_bytes: u64 = shared.index.read().usage().map(|it| it.live_bytes).sum();
+    live_bytes.min(shared.segment_bytes)
+}
+
+/// How much must be free if `pending` bytes are to be written, the last of them for `claim`.
+fn needed_bytes(shared: &Shared, claim: Claim, pending: u64) -> u64 {
+    let fullest = shared.index.read().usage().map(|it| it.live_bytes).max().unwrap_or(0);
+    let next = (next_segment_bytes(shared) + pending).min(shared.segment_bytes);
+    let for_copy = fullest.max(next).max(pending);
+    // For a moment pages are both pending and on the disk, which must not keep a small write out.
+    let for_writes = if claim == Claim::Pages { 2 * pending } else { pending };
+    for_writes + for_copy + claim as u64 * share_bytes(shared)
+}
+
 impl Room {
-    /// Admits an object of `size`, if that leaves the reserve free. What is `free` may be unknown.
-    pub fn admit(&self, size: u64, free: Option<u64>, stored: u64) -> io::Result<Admitted<'_>> {
-        let (pending, admitted) =
-            (self.pending_bytes.fetch_add(size, SeqCst), Admitted(self, size));
-        // A compaction copies no more than has been deleted.
-        let for_compaction = COMPACTION_RESERVE_BYTES.min(stored / 2);
-        let reserve = for_compaction + if size < PAGELESS_BYTES { 0 } else { for_compaction / 8 };
-        if free.is_none_or(|free| pending + size + reserve <= free) {
-            return Ok(admitted);
+    /// Admits records of `bytes`, after as many compactions as that takes.
+    pub async fn admit(
+        &self,
+        shared: &Shared,
+        compactor: &Compactor,
+        claim: Claim,
+        bytes: u64,
+    ) -> io::Result<Admitted<'_>> {
+        let mut may_gain = true;
+        loop {
+            let needed = {
+                let mut pending = self.pending_bytes.lock();
+                let free = shared.directory.free_bytes();
+                let is_ample = free >= AMPLE_BYTES + 3 * (*pending + bytes);
+                let needed =
+                    if is_ample { 0 } else { needed_bytes(shared, claim, *pending + bytes) };
+                if needed <= free || claim == Claim::Upkeep && !may_gain {
+                    *pending += bytes;
+                    return Ok(Admitted(self, bytes));
+                }
+                needed
+            };
+            if !may_gain {
+                break;
+            }
+            may_gain = compactor.make_room(if claim == Claim::Upkeep { 0 } else { needed }).await;
         }
-        if !self.has_warned.swap(true, SeqCst) {
+        if !self.has_warned.swap(true, Relaxed) {
             tracing::error!("the disk is nearly full, so writes are refused until there is room");
         }
         Err(rustix::io::Errno::NOSPC.into())
@@ -35,6 +91,6 @@ impl Room {
 
 impl Drop for Admitted<'_> {
     fn drop(&mut self) {
-        self.0.pending_bytes.fetch_sub(self.1, SeqCst);
+        *self.0.pending_bytes.lock() -= self.1;
     }
 }

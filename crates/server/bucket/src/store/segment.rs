@@ -78,12 +78,20 @@ impl Directory {
         Ok(directory)
     }
 
-    /// How much more this user may write, if the file system says.
-    pub fn free_bytes(&self) -> Option<u64> {
-        let disk = rustix::fs::fstatvfs(&self.handle).ok().filter(|it| it.f_blocks > 0)?;
-        let blocks =
-            if rustix::process::geteuid().is_root() { disk.f_bfree } else { disk.f_bavail };
-        Some(blocks.saturating_mul(disk.f_frsize))
+    /// How much more this user may write. It is boundless if the file system does not say.
+    pub fn free_bytes(&self) -> u64 {
+        let is_root = rustix::process::geteuid().is_root();
+        self.measure(|disk| if is_root { disk.f_bfree } else { disk.f_bavail })
+    }
+
+    /// The size of the file system, likewise.
+    pub fn disk_bytes(&self) -> u64 {
+        self.measure(|disk| disk.f_blocks)
+    }
+
+    fn measure(&self, blocks: impl Fn(&rustix::fs::StatVfs) -> u64) -> u64 {
+        let disk = rustix::fs::fstatvfs(&self.handle).ok().filter(|it| it.f_blocks > 0);
+        disk.map_or(u64::MAX, |disk| blocks(&disk).saturating_mul(disk.f_frsize))
     }
 
     fn path_of(&self, id: u64) -> PathBuf {

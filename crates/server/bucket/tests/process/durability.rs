@@ -150,3 +150,56 @@ async fn a_disk_that_the_bucket_has_filled_has_room_again_after_deletes() {
         assert!(read(&store, &key).await == Some(body));
     }
 }
+
+/// H1330. The garbage lies among small objects that stay, so no segment comes to be half dead.
+#[tokio::test]
+async fn a_full_disk_takes_small_writes_for_ever_and_gives_back_the_room_of_a_few_deletes() {
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::on_disk_of(dir.path(), 16);
+    let store = server.client();
+    let put = async |key: &str, body| store.put(key, vec![body], Condition::None).await;
+    let mut objects = Vec::new();
+    while let body = noise(if objects.len() < 1000 { 4000 } else { 64 << 10 })
+        && let key = format!("k{}", objects.len())
+        && put(&key, body.clone()).await.is_ok()
+    {
+        objects.push((key, body));
+    }
+    // Together they write more than the disk holds.
+    let body = noise(4000);
+    let host = async |host: usize| {
+        for turn in 0..300 {
+            put(&format!("lease{host}"), body.clone()).await.expect("a renewal was refused");
+            let record = format!("log{host}/{turn}");
+            put(&record, body.clone()).await.expect("a record was refused");
+            store.delete(&[record]).await.unwrap();
+        }
+    };
+    join_all((0..8).map(host)).await;
+
+    let (doomed, kept): (Vec<_>, Vec<_>) =
+        objects.into_iter().enumerate().partition(|it| it.0 % 5 == 0);
+    store.delete(&Vec::from_iter(doomed.into_iter().map(|(_, (key, _))| key))).await.unwrap();
+    for number in 0..20 {
+        put(&format!("new{number}"), noise(64 << 10)).await.expect("no room came back");
+    }
+    for (_, (key, body)) in kept {
+        assert!(read(&store, &key).await == Some(body));
+    }
+}
+
+#[tokio::test]
+async fn a_disk_that_small_objects_have_filled_still_takes_renewals() {
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::on_disk_of(dir.path(), 4);
+    let (store, body) = (server.client(), noise(4000));
+    let put =
+        async |n: usize| store.put(&format!("k{n}"), vec![body.clone()], Condition::None).await;
+    let mut count = 0;
+    while put(count).await.is_ok() {
+        count += 1;
+    }
+    for turn in 0..1100 {
+        put(turn * 97 % count).await.expect("a renewal was refused");
+    }
+}
