@@ -11,10 +11,18 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::SECRET_CALLS_AT_ONCE;
-use crate::{Fence, FenceError, fleet, json, project, tallies, usage, webhooks};
+use crate::{Fence, FenceError, fleet, json, project, sources, tallies, usage, webhooks};
 
 /// The key of a document's mark is this, and then the document's own key.
 pub const MARKS: &str = "written/";
+
+/// The key of the mark of the document at `key`.
+pub fn mark_of(key: &str) -> String {
+    match key.strip_prefix(sources::PREFIX) {
+        Some(project) => format!("{}{project}", sources::MARKS),
+        None => format!("{MARKS}{key}"),
+    }
+}
 
 /// The versions that [`Fence::protect_documents`] has dealt with.
 #[derive(Default)]
@@ -81,10 +89,17 @@ impl Fence {
     }
 
     async fn mark(&self, key: &str, class: Class) -> Result<(), StoreError> {
-        self.bucket
-            .put(&format!("{MARKS}{key}"), Vec::new(), Condition::None, class)
-            .await
-            .map(drop)
+        self.bucket.put(&mark_of(key), Vec::new(), Condition::None, class).await.map(drop)
+    }
+
+    /// The keys of the documents that have marks.
+    pub async fn marked_documents(&self, class: Class) -> Result<BTreeSet<String>, StoreError> {
+        let mut keys = BTreeSet::new();
+        for (marks, documents) in [(MARKS, ""), (sources::MARKS, sources::PREFIX)] {
+            let listed = self.bucket.list_all(marks, class).await?;
+            keys.extend(listed.iter().map(|mark| mark.key.replacen(marks, documents, 1)));
+        }
+        Ok(keys)
     }
 
     /// Gives a checksum and a mark to each lasting document that an earlier build has left without.
@@ -92,20 +107,26 @@ impl Fence {
     pub async fn protect_documents(&self, seen: &mut SeenDocuments) -> Result<(), StoreError> {
         let class = Class::Background;
         let mut listed = Vec::new();
-        for prefix in
-            ["secrets/", project::PREFIX, tallies::PREFIX, usage::PREFIX, webhooks::PREFIX]
-        {
+        for prefix in [
+            "secrets/",
+            project::PREFIX,
+            sources::PREFIX,
+            tallies::PREFIX,
+            usage::PREFIX,
+            webhooks::PREFIX,
+        ] {
             listed.extend(self.bucket.list_all(prefix, class).await?);
         }
+        listed.retain(|it| !it.key.starts_with(sources::MARKS));
         listed.retain(|it| it.etag.is_none() || seen.0.get(&it.key) != it.etag.as_ref());
         let mut marks = BTreeSet::new();
         if !listed.is_empty() {
-            marks.extend(self.bucket.list_all(MARKS, class).await?.into_iter().map(|it| it.key));
+            marks = self.marked_documents(class).await?;
         }
         let marks = &marks;
         let protect = |Listed { key, etag, .. }| async move {
             let is_sound = self.add_checksum::<Versioned<IgnoredAny>>(&key, 2).await?;
-            if is_sound && !marks.contains(&format!("{MARKS}{key}")) {
+            if is_sound && !marks.contains(&key) {
                 self.mark(&key, class).await?;
             }
             Ok(etag.map(|etag| (key, etag)))

@@ -133,6 +133,12 @@ pub enum FenceError {
         /// What is wrong with it.
         cause: DecodeError,
     },
+    /// A document's mark shows that it was written, and it is never removed.
+    #[error("{key} is missing")]
+    Missing {
+        /// The document.
+        key: String,
+    },
     /// The bucket shows that the log had objects which it no longer has.
     #[error("{log} has lost data: {evidence}")]
     Incomplete {
@@ -148,6 +154,7 @@ impl From<FenceError> for roost_types::Error {
         match error {
             FenceError::Store(StoreError::Busy) => Code::Overloaded.because(error),
             FenceError::Unreadable { cause: DecodeError::Malformed(_), .. }
+            | FenceError::Missing { .. }
             | FenceError::Incomplete { .. } => Code::Damaged.because(format!(
                 "{error}. The bucket is damaged, and `roost fsck` says what to do"
             )),

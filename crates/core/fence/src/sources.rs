@@ -4,19 +4,22 @@
 //! beside a host of an earlier release, and which had not ended before the credential could exist.
 //!
 //! This is an object of its own, since such a host drops the fields that it does not know from a project's
-//! record. It has no mark, which that release's `roost fsck` would take for a sign of loss.
+//! record. Without it ended credentials would work again, so its loss counts as damage.
 
 use std::collections::BTreeMap;
 
-use roost_store::{Class, ETag, StoreError};
+use roost_store::{Class, ETag, Part, StoreError};
 use roost_types::Name;
 use serde::{Deserialize, Serialize};
 
+use crate::document::mark_of;
 use crate::tuning::CLAIM_ATTEMPTS;
 use crate::{Fence, FenceError};
 
 /// What the keys of these records begin with.
 pub const PREFIX: &str = "sources/";
+/// Their marks lie apart from the others, where that release's `roost fsck` would take each for a loss.
+pub const MARKS: &str = "sources/_written/";
 
 /// A credential that does not name the token which it was derived from.
 #[derive(Clone, Copy, Debug)]
@@ -126,15 +129,24 @@ impl Sources {
 }
 
 impl Fence {
-    /// The record of `project`, and its version. It is empty if there is none.
+    /// The record of `project`, and its version. It is empty if there has never been one.
     pub async fn read_sources(
         &self,
         project: &Name,
         class: Class,
     ) -> Result<(Sources, Option<ETag>), FenceError> {
-        let read = self.read_document(format!("{PREFIX}{project}"), "a list of tokens", class);
-        let (sources, etag) = read.await?.unzip();
-        Ok((sources.unwrap_or_default(), etag))
+        let key = format!("{PREFIX}{project}");
+        let read = || self.read_document(key.clone(), "a list of tokens", class);
+        if let Some((sources, etag)) = read().await? {
+            return Ok((sources, Some(etag)));
+        }
+        match self.bucket.get(&mark_of(&key), Part::Whole, class).await {
+            Err(StoreError::NotFound) => return Ok(Default::default()),
+            mark => mark?,
+        };
+        // Both may have been written since the first read.
+        let (sources, etag) = read().await?.ok_or(FenceError::Missing { key })?;
+        Ok((sources, Some(etag)))
     }
 
     /// Replaces the version that was `read`. After any error the write may have landed.
@@ -145,7 +157,7 @@ impl Fence {
         read: Option<ETag>,
         class: Class,
     ) -> Result<(), StoreError> {
-        self.put_document(&format!("{PREFIX}{project}"), sources, read, class).await.map(drop)
+        self.write_document(format!("{PREFIX}{project}"), sources, read, class).await.map(drop)
     }
 
     /// Notes when a key of `project` ends. Call it before writing the tombstone, which has no date.

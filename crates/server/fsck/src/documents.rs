@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use roost_fence::document::MARKS;
+use roost_fence::document::mark_of;
 use roost_fence::fork::parse_pin;
 use roost_fence::shard_snapshot::ShardSnapshot;
 use roost_fence::{
@@ -22,6 +22,10 @@ const BUILDS: &str = "builds/";
 const UPLOADS: &str = "builds/files/";
 /// The bytes of uploads, which are checked together with their records.
 const PARTS: &str = "builds/parts/";
+
+const ADVICE_ON_SOURCES: &str = "Put back a copy. Or delete it and its mark in sources/_written/, \
+    and at once revoke one of the project's tokens, which ends all that an earlier release has \
+    derived from any of them.";
 
 /// Each data key that something is encrypted under, and what that is.
 #[derive(Default)]
@@ -63,7 +67,7 @@ pub async fn findings(
     class: Class,
 ) -> Result<Vec<String>, FenceError> {
     // A mark is written after its document, and so is listed before it.
-    let marks = bucket.list_all(MARKS, class).await?;
+    let marked = fence.marked_documents(class).await?;
     let mut keys = BTreeSet::new();
     for prefix in [
         lease::PREFIX,
@@ -82,14 +86,17 @@ pub async fn findings(
     ] {
         keys.extend(bucket.list_all(prefix, class).await?.into_iter().map(|object| object.key));
     }
-    let marked = marks.iter().filter_map(|mark| mark.key.strip_prefix(MARKS));
-    let lost = Vec::from_iter(marked.filter(|key| !keys.contains(*key)).map(|key| {
+    let lost = Vec::from_iter(marked.difference(&keys).map(|key| {
+        if key.starts_with(sources::PREFIX) {
+            return format!("{key} is missing. {ADVICE_ON_SOURCES}");
+        }
         format!(
             "{key} is missing. Put back a copy, or create again what it held. To do without it, \
-             delete {MARKS}{key}."
+             delete {}.",
+            mark_of(key)
         )
     }));
-    keys.retain(|key| !key.starts_with(PARTS));
+    keys.retain(|key| !key.starts_with(PARTS) && !key.starts_with(sources::MARKS));
     let checks = stream::iter(keys).map(|key| check(bucket, fence, needed, key, class));
     let found: Vec<_> = checks.buffered(CONCURRENCY).try_collect().await?;
     Ok(found.into_iter().flatten().chain(lost).collect())
@@ -200,9 +207,7 @@ async fn read_document(
         return Some((fence.read_project(&name, class).await.map(drop), advice));
     }
     if let Some(Ok(name)) = key.strip_prefix(sources::PREFIX).map(str::parse) {
-        let advice = "Put back a copy. Or delete it and revoke one of the project's tokens, which \
-            ends all that an earlier release has derived from any of them.";
-        return Some((fence.read_sources(&name, class).await.map(drop), advice));
+        return Some((fence.read_sources(&name, class).await.map(drop), ADVICE_ON_SOURCES));
     }
     if key == data_keys::KEY {
         let advice = "Put back a copy. Or move it aside, and restart no host for 5 minutes, in which \

@@ -491,3 +491,21 @@ async fn a_pin_that_came_too_late_is_removed_once_its_fork_cannot_be_born() {
     sleep(Duration::from_secs(100)).await;
     assert_eq!(pins().await, 0);
 }
+
+/// S1336.
+#[tokio::test(start_paused = true)]
+async fn a_lost_record_of_sources_is_neither_taken_for_empty_nor_begun_again() {
+    let [host] = hosts();
+    let (project, key) = ("acme".parse().unwrap(), "key".parse().unwrap());
+    let read = async || host.fence.read_sources(&project, CLASS).await;
+    let delete = async |key: &str| host.link.delete(&[key.into()]).await.unwrap();
+    assert_eq!(read().await, Ok(Default::default()));
+    host.fence.note_end_of_key(&project, &key, 20, CLASS).await.unwrap();
+    // A host may die between the record and its mark.
+    delete("sources/_written/acme").await;
+    host.fence.protect_documents(&mut Default::default()).await.unwrap();
+
+    delete("sources/acme").await;
+    host.fence.note_end_of_key(&project, &key, 30, CLASS).await.unwrap();
+    assert_eq!(read().await, Err(FenceError::Missing { key: "sources/acme".into() }));
+}

@@ -40,19 +40,19 @@ const IN_A_FLEET: &[Kind] = &[
     ("usage/", NamesItsKey, NamesItsKey),
     ("webhooks/", NamesItsKey, NamesItsKey),
     ("tallies/", NamesItsKey, NamesItsKey),
+    ("sources/", NamesItsKey, NamesItsKey),
     // Hosts delete these themselves, and so expect them to be gone.
     ("leases/", NamesItsKey, Harmless),
     ("builds/", NamesItsKey, Harmless),
     ("builds/parts/", NamesItsKey, Harmless),
     ("undelivered/", NamesItsKey, Harmless),
-    // The release before would take its mark for a sign of loss.
-    ("sources/", NamesItsKey, Harmless),
     // These hold nothing that is not elsewhere.
     ("usage-copies/", NamesItsKey, Harmless),
     ("holdings/", NamesItsKey, Harmless),
     ("registers/", NamesItsKey, Harmless),
     ("notices/", Harmless, Harmless),
     ("written/", Harmless, Harmless),
+    ("sources/_written/", Harmless, Harmless),
 ];
 
 const IN_A_BACKUP: &[Kind] = &[
