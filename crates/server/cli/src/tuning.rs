@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// How often a command looks again at a process or a machine that it is waiting for.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The hosts of a `roost dev` that was killed die after it, and hold their ports until then.
+pub const PORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `roost dev` gives a process to become ready, or a host to put its machines to sleep.
 pub const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
 /// How much of its log is shown for a process that did not become ready.

@@ -8,6 +8,7 @@ mod process;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
@@ -16,6 +17,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 pub use self::discovery::DevFleet;
 use self::fleet::{Fleet, say};
 use self::home::Home;
+use crate::tuning::{POLL_INTERVAL, PORT_TIMEOUT};
 
 const HOSTS_HELP: &str = "\
 The hosts also take every ROOST_<FLAG> of `roost host` from the environment, such as
@@ -73,7 +75,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let given_token = std::env::var("ROOST_TOKEN").ok().filter(|token| !token.is_empty());
     // The token is also a key for E2B's tools, so it has the shape that they expect.
     let token = given_token.clone().map_or_else(|| home.secret("token", "e2b_"), Ok)?;
-    let addresses = addresses(&args)?;
+    let addresses = addresses(&args).await?;
     let mut fleet = tokio::select! {
         fleet = Fleet::start(&home, &addresses, &token, args.host_flags()) => fleet?,
         () = stop.next() => return Ok(()),
@@ -104,17 +106,23 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 }
 
 /// Where the hosts are to listen.
-fn addresses(args: &Args) -> anyhow::Result<Vec<SocketAddr>> {
-    let address = |index| {
+async fn addresses(args: &Args) -> anyhow::Result<Vec<SocketAddr>> {
+    let (mut addresses, give_up) = (Vec::new(), Instant::now() + PORT_TIMEOUT);
+    for index in 0..args.hosts {
         let port = args.port.checked_add(index).context("--port plus --hosts is past 65535")?;
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         // The ports are tried now, or another fleet's host on one of them could pass for this
         // fleet's.
-        TcpListener::bind(address)
-            .with_context(|| format!("cannot listen on port {port}; choose another --port"))?;
-        Ok(address)
-    };
-    (0..args.hosts).map(address).collect()
+        while let Err(error) = TcpListener::bind(address) {
+            ensure!(
+                error.kind() == io::ErrorKind::AddrInUse && Instant::now() < give_up,
+                "cannot listen on port {port}; choose another --port: {error}"
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        addresses.push(address);
+    }
+    Ok(addresses)
 }
 
 /// The `curl` lines name the machine in a header, as `*.localhost` does not resolve everywhere. The

@@ -204,3 +204,17 @@ async fn dev_overwrites_no_file_that_was_in_its_folder() {
     assert_eq!(fs::read(dir.join("lock")).unwrap(), b"not Roost's");
     assert_eq!(fs::read(dir.join("cluster-key")).unwrap(), b"\n");
 }
+
+/// P1335.
+#[tokio::test]
+async fn it_waits_for_a_port_that_a_dying_host_still_holds() {
+    let (scratch, (_claim, port)) = (TempDir::new().unwrap(), claim_ports());
+    let held = TcpListener::bind(("127.0.0.1", port + 1)).unwrap();
+    let release = async {
+        until("it has its token", async || scratch.path().join("fleet/token").exists()).await;
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        drop(held);
+    };
+    let mut command = dev(scratch.path(), "fleet", port);
+    tokio::join!(Dev::start(&mut command), release).0.press_ctrl_c().await;
+}
