@@ -2,12 +2,15 @@
 
 use std::io::IsTerminal;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 use crate::tuning::MAX_WAITING_LINES;
+
+const DEFAULT_FILTER: &str = "warn,roost=info";
 
 /// How much to log, and in what form.
 #[derive(clap::Args)]
@@ -16,7 +19,7 @@ use crate::tuning::MAX_WAITING_LINES;
 pub struct Args {
     /// What to log: a level, or a list such as `warn,roost_node=debug`
     #[arg(long = "log", id = "log", env = "ROOST_LOG", global = true, value_name = "FILTER")]
-    #[arg(default_value = "warn,roost=info")]
+    #[arg(default_value = DEFAULT_FILTER)]
     filter: String,
     /// How to write each line
     #[arg(long = "log-format", id = "log-format", env = "ROOST_LOG_FORMAT", global = true)]
@@ -35,8 +38,8 @@ enum Format {
 /// Unless they go to a file, a server's lines are written by a thread of their own: a host that
 /// waited for whoever reads its log would lose its lease.
 pub fn start(args: &Args, is_server: bool) -> anyhow::Result<Option<WorkerGuard>> {
-    let filter = EnvFilter::try_new(&args.filter)
-        .with_context(|| format!("`{}` is not a log filter", args.filter))?;
+    let filter = parse_filter(&args.filter)
+        .with_context(|| format!("`{}` is not a log filter (--log, ROOST_LOG)", args.filter))?;
     // It warns of every file operation that a guest's QEMU tries and has no need of, and calls it
     // an error to answer a QEMU that has just been killed.
     let filter = filter.add_directive("fuser=error".parse()?);
@@ -59,4 +62,42 @@ pub fn start(args: &Args, is_server: bool) -> anyhow::Result<Option<WorkerGuard>
         Format::Json => logger.json().flatten_event(true).init(),
     }
     Ok(flusher)
+}
+
+/// The library takes any word that is no level for a module's name, and silences every module that a
+/// filter does not name. So here a lone word must be a level, and other modules keep their warnings.
+fn parse_filter(text: &str) -> anyhow::Result<EnvFilter> {
+    let text = if text.trim().is_empty() { DEFAULT_FILTER } else { text };
+    let mut filter = EnvFilter::new("warn");
+    for directive in text.split(',').map(str::trim).filter(|it| !it.is_empty()) {
+        let level = directive.rsplit_once('=').map_or(directive, |(_, level)| level);
+        ensure!(
+            !level.is_empty() && level.parse::<LevelFilter>().is_ok(),
+            "`{level}` is none of the levels off, error, warn, info, debug and trace"
+        );
+        filter = filter.add_directive(directive.parse()?);
+    }
+    Ok(filter)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_slip_in_a_filter_silences_the_log() {
+        let parsed = |text| parse_filter(text).map(|filter| filter.to_string()).ok();
+        for wrong in ["warning", "info # usual", "\"info\"", "warn,roost", "roost=", "roost=all"] {
+            assert_eq!(parsed(wrong), None, "{wrong}");
+        }
+        for (text, meant) in [
+            (" ", "roost=info,warn"),
+            ("INFO ", "info"),
+            ("error, roost=debug,", "roost=debug,error"),
+            ("rost=debug", "rost=debug,warn"),
+            ("off", "off"),
+        ] {
+            assert_eq!(parsed(text).unwrap(), meant);
+        }
+    }
 }
