@@ -33,7 +33,9 @@ pub use conditions::ConditionsError;
 pub use limiter::{Class, Limiter, LinkState, Overloaded, Permit, Speculative, Work};
 pub use memory::MemoryBackend;
 pub use relay::{Relay, Reply, Request, Response};
-pub use s3::{ConnectError, KeySource, Keys, S3Backend, is_address_of, prefix_of, servers_of};
+pub use s3::{
+    ConnectError, KeySource, Keys, S3Backend, has_stray_text, is_address_of, prefix_of, servers_of,
+};
 pub use tuning::{LEASE_CALL_TIMEOUT, MAX_PREFETCH_BYTES, SLOW_CALL};
 
 /// Makes a client for an `s3://` URL at an endpoint, or at Amazon's if none is given.

@@ -221,6 +221,12 @@ pub fn prefix_of(url: &str) -> Result<String, ConnectError> {
     parse_url(url).map(|(_, prefix)| prefix).ok_or_else(|| ConnectError::Url(url.to_owned()))
 }
 
+/// Whether `url` has what a file of settings may leave in a value: a comment, or a space around a part.
+pub fn has_stray_text(url: &str) -> bool {
+    url.split('/').any(|part| part != part.trim())
+        || url.split_whitespace().any(|word| word.starts_with('#'))
+}
+
 /// The hosts of the endpoints that are given for `url`, in `endpoints` or else in the AWS environment.
 pub fn servers_of(url: &str, endpoints: Option<&str>) -> Result<Vec<String>, ConnectError> {
     servers_in(&AmazonS3Builder::from_env(), url, endpoints)

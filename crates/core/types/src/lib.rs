@@ -50,6 +50,13 @@ pub fn one_line(text: &str) -> &str {
     text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n'])
 }
 
+/// A PEM file without what hides a line from its parser: byte order marks, which `cat` may have put
+/// anywhere, and spaces around a line.
+pub fn pem_text(file: &[u8]) -> Vec<u8> {
+    let text = String::from_utf8_lossy(file).replace('\u{feff}', "");
+    Vec::from_iter(text.lines().map(str::trim)).join("\n").into()
+}
+
 /// The size of a page of memory or disk, and so of a chunk.
 pub const PAGE_BYTES: usize = 4096;
 

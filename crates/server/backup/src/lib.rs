@@ -129,7 +129,10 @@ pub fn import(args: ImportArgs) -> anyhow::Result<()> {
             )?;
             println!("export {}: {}; every chunk is sound", catalog.number, item::count(&items));
         } else {
-            import::run(&env, common.fleet_bucket(&env)?, &backup, &catalog, &items).await?;
+            let bucket = common.fleet_bucket(&env)?;
+            let fence = roost_fence::Fence::new(env.clone(), bucket.clone());
+            fence.check_prefix(common.fleet_url()?).await.context("cannot use the bucket")?;
+            import::run(&env, bucket, &backup, &catalog, &items).await?;
         }
         Ok(())
     })
@@ -146,8 +149,12 @@ impl Common {
         anyhow::anyhow!("cannot use {}: {why}", self.backup)
     }
 
+    fn fleet_url(&self) -> anyhow::Result<&str> {
+        self.bucket.as_deref().context("give the fleet's --bucket")
+    }
+
     fn fleet_bucket(&self, env: &Env) -> anyhow::Result<Bucket> {
-        let url = self.bucket.as_deref().context("give the fleet's --bucket")?;
+        let url = self.fleet_url()?;
         Ok(Bucket::new(
             env.clone(),
             roost_store::connect(env, url, self.bucket_endpoint.as_deref())?,

@@ -29,6 +29,8 @@ pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 pub const EXIT_GRACE: Duration = Duration::from_millis(500);
 /// The same before a restart in place, when requests are waiting for the new binary.
 pub const RESTART_GRACE: Duration = Duration::from_millis(150);
+/// Before a restart in place, the port closes once all requests in flight have ended within this time.
+pub const BRIEF_REQUEST: Duration = Duration::from_millis(100);
 /// An answer of no stated length gets 15 s before a restart in place. The wait for all clients is the rest.
 pub const HEAD_START_FOR_STREAMS: Duration = Duration::from_secs(15).saturating_sub(PROMISED_WAIT);
 /// How long a new binary may take to show that it runs.

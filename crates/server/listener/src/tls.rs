@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use parking_lot::RwLock;
-use roost_types::Env;
+use roost_types::{Env, pem_text};
 use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -50,13 +50,14 @@ fn read(chain_file: &Path, key_file: &Path) -> anyhow::Result<Arc<CertifiedKey>>
     let pem =
         std::fs::read(key_file).with_context(|| format!("cannot read {key_name} (--tls-key)"))?;
     // The parser's own complaint would quote the key.
-    let key = PrivateKeyDer::from_pem_slice(&pem).ok();
+    let key = PrivateKeyDer::from_pem_slice(&pem_text(&pem)).ok();
     let key = key.with_context(|| format!("{key_name} (--tls-key) holds no PEM private key"))?;
     let certified = CertifiedKey::from_der(chain, key, &provider());
     Ok(certified.with_context(|| format!("{key_name} is not the key of {chain_name}"))?.into())
 }
 
 fn parse_chain(pem: &[u8]) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let pem = &pem_text(pem);
     // The parser takes the first few bytes of a `BEGIN` line for a comment.
     let last = pem.trim_ascii_end().rsplit(|byte| *byte == b'\n').next().unwrap_or_default();
     ensure!(last.is_empty() || !b"-----BEGIN ".starts_with(last), "it is cut short");
@@ -94,6 +95,14 @@ impl ResolvesServerCert for Certificate {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_certificate_is_lost_to_a_byte_order_mark_or_an_indent() {
+        let one = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n";
+        for other in [format!("\u{feff}{one}"), format!("  {}", one.replace('\n', " \r\n  "))] {
+            assert_eq!(parse_chain([one, &other].concat().as_bytes()).unwrap().len(), 2);
+        }
+    }
 
     #[test]
     fn a_chain_that_is_cut_anywhere_in_its_second_certificate_is_refused() {

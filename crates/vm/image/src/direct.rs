@@ -125,6 +125,7 @@ impl Direct {
         let env = Env::new(SystemRuntime::current()).with_max_format(self.flags.max_format);
         let bucket = Bucket::new(env.clone(), destination.connect(&env)?);
         let fence = Fence::new(env.clone(), bucket.clone());
+        fence.check_prefix(&destination.url).await.context("cannot use the bucket")?;
         if let Some(fleet_id) = fleet_id {
             let fleet = fence.read_fleet(Class::Waiting).await.context("cannot use the bucket")?;
             ensure!(

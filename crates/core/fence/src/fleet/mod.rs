@@ -40,6 +40,8 @@ pub struct FleetRecord {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages are the documentation")]
 pub enum FleetError {
+    #[error("{0:?} holds no fleet, and has a stray space or a comment in it. Check --bucket")]
+    StrayText(String),
     #[error(transparent)]
     Fence(#[from] FenceError),
     #[error("there is no {KEY} here, so no fleet has used this prefix. Check --bucket")]
@@ -126,6 +128,15 @@ impl FleetRecord {
 }
 
 impl Fence {
+    /// Refuses a bucket's `url` under which a slip would found a second fleet beside the one that was
+    /// meant. A fleet that lives there already is accepted.
+    pub async fn check_prefix(&self, url: &str) -> Result<(), FleetError> {
+        if roost_store::has_stray_text(url) && self.check_fleet(|_| Vec::new()).await?.is_none() {
+            return Err(FleetError::StrayText(url.into()));
+        }
+        Ok(())
+    }
+
     /// The fleet record. None means that no fleet has used this prefix.
     pub async fn read_fleet(&self, class: Class) -> Result<Option<FleetRecord>, FenceError> {
         Ok(self.read_tagged_fleet(class).await?.map(|(record, _)| record))

@@ -437,6 +437,31 @@ mod tests {
         assert_eq!(api.current.get(), 1);
     }
 
+    #[tokio::test]
+    async fn a_connection_that_is_dropped_in_its_handshake_is_tried_again() {
+        let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let authority = tempfile::NamedTempFile::new().unwrap();
+        let made = rcgen::generate_simple_self_signed(["roost".into()]).unwrap();
+        std::fs::write(&authority, made.cert.pem()).unwrap();
+        let url = format!("https://{}", balancer.local_addr().unwrap());
+        // With some of the greeting unread, a close is a reset.
+        for read_bytes in [1, 4096] {
+            let hosts = Entrance::resolve(&url, Some(authority.path())).unwrap();
+            let (current, has_answered, token) = Default::default();
+            let api = Api { hosts, current, has_answered, token, retry_timeout: Duration::MAX };
+            let drop_two = async {
+                for _ in 0..2 {
+                    let (mut stream, _) = balancer.accept().await.unwrap();
+                    drop(stream.read(&mut vec![0; read_bytes]).await);
+                }
+            };
+            tokio::select! {
+                outcome = api.call(Method::POST, "/", None) => panic!("it gave up: {outcome:?}"),
+                () = drop_two => {}
+            }
+        }
+    }
+
     #[test]
     fn a_doubtful_save_names_the_forks_or_the_checkpoint_that_it_has_made() {
         assert_eq!(names_in(&json!({"machines": [{"name": "a"}, {"name": "b"}]})), "a, b");

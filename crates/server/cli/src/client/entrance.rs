@@ -142,7 +142,16 @@ pub fn is_unsent(error: &anyhow::Error) -> bool {
 
 /// Whether it failed because the host, or the way to it, is down for now.
 pub fn is_unreachable(error: &anyhow::Error) -> bool {
-    error.chain().filter_map(|cause| cause.downcast_ref()).any(is_silence)
+    error.chain().filter_map(|cause| cause.downcast_ref()).any(|it| is_silence(it) || is_drop(it))
+}
+
+/// A balancer that has no host accepts a connection, and then ends it without a word.
+fn is_drop(error: &io::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, UnexpectedEof};
+    // A handshake's error is wrapped in another, whose `source` skips it.
+    let wrapped = error.get_ref().and_then(|inner| inner.downcast_ref());
+    matches!(error.kind(), UnexpectedEof | ConnectionReset | ConnectionAborted | BrokenPipe)
+        || wrapped.is_some_and(is_drop)
 }
 
 fn is_silence(error: &io::Error) -> bool {
@@ -152,7 +161,8 @@ fn is_silence(error: &io::Error) -> bool {
 
 fn authorities(file: &Path) -> anyhow::Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(file)? {
+    for certificate in CertificateDer::pem_slice_iter(&roost_types::pem_text(&std::fs::read(file)?))
+    {
         roots.add(certificate?)?;
     }
     ensure!(!roots.is_empty(), "it holds no PEM certificate");

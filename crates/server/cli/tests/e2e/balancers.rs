@@ -66,10 +66,16 @@ impl Site {
     }
 
     async fn await_all_up(&self) {
-        until("HAProxy finds every host healthy", async || {
+        self.await_all(",UP,", "L7OK,").await;
+    }
+
+    async fn await_all(&self, state: &str, check: &str) {
+        until("HAProxy finds every host in that state", async || {
             let Ok(table) = self.stats.send(&get("/;csv")).await else { return false };
-            let is_up = |row: &&str| row.contains(",UP,") && row.contains("L7OK");
-            String::from_utf8_lossy(&table.body).lines().filter(is_up).count() == 3
+            let is_so = |row: &&str| {
+                row.starts_with("roost,") && row.contains(state) && row.contains(check)
+            };
+            String::from_utf8_lossy(&table.body).lines().filter(is_so).count() == 3
         })
         .await;
     }
@@ -116,6 +122,19 @@ async fn haproxy_with_the_guides_settings_gives_hosts_each_clients_own_connectio
         ids.push(u64::from_str_radix(answer.header("roost-request-id").unwrap(), 16).unwrap());
     }
     assert_eq!(ids, Vec::from_iter((0..4).map(|turn| ids[0].wrapping_add(turn))));
+}
+
+/// P1333.
+#[tokio::test]
+async fn haproxy_with_the_guides_settings_passes_on_the_503_when_no_host_is_healthy() {
+    let site = Site::start().await;
+    site.await_all_up().await;
+    site.fleet.signal(Member::Bucket, Signal::STOP);
+    site.await_all(",NOLB,", "L7OKC,").await;
+    let create = post("/v1/machines").json(&json!({"name": "vole"}));
+    let answer = site.front.send(&create).await.unwrap();
+    assert_eq!(answer.status, 503);
+    assert!(answer.header("roost-error").is_some() && answer.header("retry-after").is_some());
 }
 
 async fn answering_host(client: &Client) -> Result<String, CallError> {

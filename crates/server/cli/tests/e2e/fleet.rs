@@ -219,3 +219,32 @@ async fn no_fleet_is_founded_around_one_that_lies_in_a_folder_which_it_would_use
         lab.store.delete(&[inner]).await.unwrap();
     }
 }
+
+/// W1331.
+#[tokio::test]
+async fn a_stray_space_or_comment_in_the_prefix_founds_no_fleet_but_one_that_is_there_opens() {
+    let lab = Lab::start(1).await;
+    let ((endpoint, url), spec) = (lab.bucket_location(), lab.spec());
+    let record = lab.store.get(RECORD, Part::Whole).await.unwrap().bytes;
+    let host = "host --name other --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 --cache other";
+    for prefix in ["fleet ", " fleet", "fleet/ ", "fleet # ours"] {
+        let url = format!("{url}/{prefix}");
+        let with_url = |words| {
+            let mut command = tool(&lab, words, &spec.cluster_key);
+            command.env("ROOST_BUCKET", &url).kill_on_drop(true);
+            command
+        };
+        let report = with_url("doctor").output().await.unwrap();
+        assert!(String::from_utf8_lossy(&report.stdout).contains("stray space"), "{report:?}");
+        assert!(fails(&mut with_url(host)).await.contains("stray space"));
+        let (id, secret) = (&spec.access_key_id, &spec.secret_access_key);
+        let store = S3Backend::connect_with_keys(&url, Some(&endpoint), id, secret).unwrap();
+        let count = async |prefix| store.list(prefix, None).await.unwrap().objects.len();
+        assert_eq!(count("").await, 0);
+
+        store.put(RECORD, vec![record.clone()], Condition::None).await.unwrap();
+        let mut running = with_url(host).spawn().unwrap();
+        until("it has joined", async || count("leases/").await > 0).await;
+        running.kill().await.unwrap();
+    }
+}

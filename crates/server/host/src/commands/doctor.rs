@@ -322,12 +322,12 @@ async fn bucket(url: &str, endpoint: Option<&str>, max_format: FleetFormat) -> F
     }
     let env = Env::new(SystemRuntime::current()).with_max_format(max_format);
     match roost_store::connect(&env, url, endpoint) {
-        Ok(backend) => examine_bucket(&env, Bucket::new(env.clone(), backend)).await,
+        Ok(backend) => examine_bucket(&env, Bucket::new(env.clone(), backend), url).await,
         Err(error) => Broken.because(error),
     }
 }
 
-async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
+async fn examine_bucket(env: &Env, bucket: Bucket, url: &str) -> Finding {
     let key = format!("selftest/{:016x}", env.random());
     let (cluster_key, is_fleet_read) = (ClusterKey::from_environment().ok(), Cell::new(false));
     let examined = async {
@@ -338,7 +338,11 @@ async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
             None => None,
         };
         let fingerprints = |id: &str| keys.iter().flat_map(|keys| keys.fingerprints(id)).collect();
-        let fleet = fence.check_fleet(fingerprints).await;
+        let check_fleet = async || {
+            fence.check_prefix(url).await?;
+            fence.check_fleet(fingerprints).await
+        };
+        let fleet = check_fleet().await;
         is_fleet_read.set(fleet.is_ok());
         let format = fleet.as_ref().ok().and_then(|fleet| Some(fleet.as_ref()?.format));
         // If it is the bucket that failed, the checks below say more about why.
@@ -365,7 +369,7 @@ async fn examine_bucket(env: &Env, bucket: Bucket) -> Finding {
             return Err(unreadable("leases/", &error));
         }
         if !is_fleet_read.get() {
-            match fence.check_fleet(fingerprints).await {
+            match check_fleet().await {
                 Err(error) if error.is_transient() => return Err(unreadable("fleet.json", &error)),
                 fleet => fleet.map_err(|refusal| Broken.because(refusal))?,
             };
@@ -493,7 +497,7 @@ mod tests {
         let store = FakeBackend::new(&env, &objects);
         store
             .set_latency(|leg, _, _| Duration::from_millis(if leg == Leg::Out { 1400 } else { 0 }));
-        let finding = examine_bucket(&env, store.bucket()).await;
+        let finding = examine_bucket(&env, store.bucket(), "s3://roost").await;
         assert!(finding.what.contains("leases may lapse"), "{}", finding.what);
         assert_eq!(objects.list("", None).await.unwrap().objects, []);
     }

@@ -1,6 +1,7 @@
 //! Gives each request to the ingress if it is for a machine's address, and otherwise to the API.
 
 mod contained_body;
+mod late_requests;
 mod own_host;
 mod request_log;
 
@@ -22,6 +23,7 @@ use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
 use self::contained_body::ContainedBody;
+pub use self::late_requests::LateRequests;
 pub use self::own_host::OwnHost;
 pub use self::request_log::RequestLog;
 use self::request_log::Subject;
@@ -46,6 +48,8 @@ pub struct Dispatcher {
     pub is_leaving: Arc<AtomicBool>,
     /// Counts the requests in flight, except those whose responses may be endless.
     pub finite_requests: TaskTracker,
+    /// Counts every request in flight that has begun since the host began to leave.
+    pub late_requests: LateRequests,
     /// Counts the uploads that have outlived their responses.
     pub uploads: TaskTracker,
     pub ingress: OnceLock<Arc<Ingress>>,
@@ -81,9 +85,13 @@ impl Handler for Dispatcher {
         let is_tool =
             request.uri().path() == MCP_PATH && machine_addressed(&request, &self.domain).is_none();
         let counted = self.finite_requests.token();
+        let late = self.is_leaving().then(|| self.late_requests.count());
         let mut response = self.dispatch(request, self.entrance.client_at(from), arrived).await;
         if is_tool || !is_open_ended(&response) {
             response = keep_until_end(response, counted);
+        }
+        if let Some(late) = late {
+            response = keep_until_end(response, late);
         }
         if response.extensions().get::<Reason>().is_some() {
             // This header lets a client tell a slow refusal from a slow network.
@@ -284,6 +292,7 @@ mod tests {
             api: Router::new(),
             is_leaving: Arc::default(),
             finite_requests: TaskTracker::new(),
+            late_requests: LateRequests::default(),
             uploads: TaskTracker::new(),
             ingress: OnceLock::new(),
         }

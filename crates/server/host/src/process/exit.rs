@@ -11,7 +11,7 @@ use super::in_place::Binary;
 use super::signals::Signals;
 use crate::api::Api;
 use crate::dispatch::Dispatcher;
-use crate::tuning::{EXIT_GRACE, HEAD_START_FOR_STREAMS, RESTART_GRACE};
+use crate::tuning::{BRIEF_REQUEST, EXIT_GRACE, HEAD_START_FOR_STREAMS, RESTART_GRACE};
 
 /// A host whose `/healthz` has just turned 503.
 pub struct Exit<'a> {
@@ -26,7 +26,7 @@ pub struct Exit<'a> {
     pub serving: Shared<BoxFuture<'static, ()>>,
 }
 
-impl<'a> Exit<'a> {
+impl Exit<'_> {
     /// The machines go first, since a supervisor may not wait for long. The lease ends last.
     pub async fn leave(mut self) -> Result<(), Unsaved> {
         tracing::info!("handing over every machine");
@@ -35,8 +35,7 @@ impl<'a> Exit<'a> {
         tokio::join!(self.node.write_last_usage(), env.sleep(EXIT_GRACE));
         let signalled = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN);
         let _ = env.timeout_at(began + self.linger, signalled).await;
-        let port = if self.linger.is_zero() { Port::ClosesFirst } else { Port::ClosesLast };
-        self.stop_serving(env.now().min(began + self.linger), port).await;
+        self.stop_serving(env.now().min(began + self.linger)).await;
         self.node.end_lease().await;
         // Peers send calls here until they hear of that.
         env.sleep(EXIT_GRACE).await;
@@ -52,12 +51,14 @@ impl<'a> Exit<'a> {
         let (env, node, api) = (&self.dispatcher.env, self.node, self.api);
         // As in an exit, busy clients are told to go before a close could cross with their requests.
         let due = env.now() + self.linger.max(EXIT_GRACE);
-        let clients_gone = self.stop_serving(due, Port::ClosesLast);
         let ready = async {
             env.sleep_until(due).await;
             api.end_of_following.cancel();
+            // The requests so far are waited for with their connections.
+            self.dispatcher.late_requests.take();
             let _ = env.timeout(HEAD_START_FOR_STREAMS, self.closing.finish_connections()).await;
-            clients_gone.await;
+            let_finish(self.dispatcher, self.closing.finish_connections(), due).await;
+            close_after_late_clients(self.dispatcher, &self.closing, self.serving.clone()).await;
             node.write_last_usage().await;
             node.promise_to_restart().await;
         };
@@ -87,28 +88,50 @@ impl<'a> Exit<'a> {
     }
 
     /// Takes no more requests from clients once it is `due`, and lets the others finish.
-    fn stop_serving(&self, mut due: Instant, port: Port) -> impl Future<Output = ()> + use<'a> {
-        let (dispatcher, closing, serving) =
-            (self.dispatcher, self.closing.clone(), self.serving.clone());
-        async move {
-            if port == Port::ClosesLast {
-                let_finish(dispatcher, closing.finish_connections(), due).await;
-                due = dispatcher.env.now();
-            }
-            closing.close_port();
-            let_finish(dispatcher, serving, due).await;
+    async fn stop_serving(&self, mut due: Instant) {
+        // A balancer would take a closed port for a lost host, and cut its clients' requests. Where none
+        // checks the host, a refused connection is what sends a client to another.
+        if !self.linger.is_zero() {
+            let_finish(self.dispatcher, self.closing.finish_connections(), due).await;
+            due = self.dispatcher.env.now();
         }
+        self.closing.close_port();
+        let_finish(self.dispatcher, self.serving.clone(), due).await;
     }
 }
 
-/// When the port closes, beside the wait for the clients that the host has.
-#[derive(Clone, Copy, PartialEq)]
-enum Port {
-    /// Where no balancer checks the host, a refused connection is what sends a client to another.
-    ClosesFirst,
-    /// A balancer would take a closed port for a lost host, and cut those clients' requests. And a host
-    /// that restarts in place still has its machines, to which it may be the only way.
-    ClosesLast,
+/// A host that restarts in place still has its machines, and may be the only way to them. So it keeps its
+/// port open while it waits for the requests that began during its last wait, and then for those that
+/// began during this one, until a wait is brief or they have held it up for too long.
+async fn close_after_late_clients(
+    dispatcher: &Dispatcher,
+    closing: &Closing,
+    serving: impl Future,
+) {
+    let (env, late) = (&dispatcher.env, &dispatcher.late_requests);
+    let (give_up, mut has_overdue) = (env.now() + FINISH_REQUESTS_FOR, false);
+    loop {
+        let (began, requests) = (env.now(), late.take());
+        let_finish(dispatcher, requests.wait(), began).await;
+        has_overdue |= !requests.is_empty();
+        if env.now() < began + BRIEF_REQUEST || env.now() >= give_up {
+            break;
+        }
+    }
+    closing.close_port();
+    // The connection of a request that has had its time may never end, so only the others are waited for.
+    let others_answered = async {
+        env.sleep(EXIT_GRACE).await;
+        late.take().wait().await;
+        env.sleep(EXIT_GRACE).await;
+    };
+    let finished = async {
+        tokio::select! {
+            _ = serving => {}
+            () = others_answered, if has_overdue => {}
+        }
+    };
+    let_finish(dispatcher, finished, env.now()).await;
 }
 
 /// Waits for `connections` that were told to finish at `since`, for as long as their requests may take.

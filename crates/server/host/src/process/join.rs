@@ -15,13 +15,14 @@ use crate::tuning::BUCKET_STARTUP_TIMEOUT;
 pub async fn join<'a>(
     env: &Env,
     bucket: &Bucket,
+    url: &str,
     key: &'a ClusterKey,
     is_store_tested: bool,
 ) -> anyhow::Result<(FleetMember, &'a Keys)> {
     let give_up = env.now() + BUCKET_STARTUP_TIMEOUT;
     let mut has_warned = false;
     loop {
-        let error = match try_join(env, bucket, key, is_store_tested).await {
+        let error = match try_join(env, bucket, url, key, is_store_tested).await {
             Ok(joined) => return Ok(joined),
             Err(error) => error,
         };
@@ -40,10 +41,12 @@ pub async fn join<'a>(
 async fn try_join<'a>(
     env: &Env,
     bucket: &Bucket,
+    url: &str,
     key: &'a ClusterKey,
     is_store_tested: bool,
 ) -> anyhow::Result<(FleetMember, &'a Keys)> {
     let fence = Fence::new(env.clone(), bucket.clone());
+    fence.check_prefix(url).await.map_err(with_advice)?;
     let keys = key.for_joining(&fence).await.map_err(|error| with_advice(error.into()))?;
     fence.check_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)?;
     if !is_store_tested {

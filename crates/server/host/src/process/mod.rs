@@ -46,7 +46,7 @@ use self::in_place::{Binary, Step, Upgrades};
 use self::join::join;
 use self::signals::Signals;
 use crate::api::{self, Api};
-use crate::dispatch::{Dispatcher, OwnHost, RequestLog};
+use crate::dispatch::{Dispatcher, LateRequests, OwnHost, RequestLog};
 use crate::ingress::{Entrance, Ingress};
 use crate::tuning::{
     DEFAULT_THREADS, LINUX_STARTS_PER_CORE, MAINTENANCE_INTERVAL, MAX_STARTS_AT_ONCE,
@@ -143,7 +143,7 @@ async fn serve(
 
     let unusable = || format!("cannot use {}", args.bucket);
     let (fleet, keys) = tokio::select! {
-        joined = join(&env, &bucket, &secrets.key, args.restart_step.is_some()) => joined.with_context(unusable)?,
+        joined = join(&env, &bucket, &args.bucket, &secrets.key, args.restart_step.is_some()) => joined.with_context(unusable)?,
         () = signals.next() => return Ok(None),
     };
     let prefix = roost_store::prefix_of(&args.bucket)?;
@@ -219,6 +219,7 @@ fn dispatcher(
         api: api::router(api.clone()),
         is_leaving: api.is_leaving.clone(),
         finite_requests: TaskTracker::new(),
+        late_requests: LateRequests::default(),
         uploads: TaskTracker::new(),
         ingress: OnceLock::new(),
     })

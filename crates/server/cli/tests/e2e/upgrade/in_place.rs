@@ -91,3 +91,70 @@ async fn no_stray_signal_kills_a_host_between_two_binaries() {
     }
     lab.client(0).check_mark("vole", 1).await;
 }
+
+/// P1334. Each upload begins before the one before it ends.
+#[tokio::test]
+async fn clients_that_come_during_a_restart_in_place_do_not_shut_the_host() {
+    let lab = with_a_running_machine(&[]).await;
+    let begin_upload = async || {
+        let mut socket = TcpStream::connect(lab.client(0).addr()).await.expect("it is shut");
+        let head = format!(
+            "POST /work HTTP/1.1\r\nHost: vole.localhost\r\nRoost-Token: {}\r\n\
+             Expect: 100-continue\r\nContent-Length: 2\r\n\r\n",
+            lab.spec().token
+        );
+        socket.write_all(head.as_bytes()).await.unwrap();
+        socket.read_u8().await.unwrap();
+        socket.write_all(b"{").await.unwrap();
+        socket
+    };
+    let finish = async |mut socket: TcpStream| {
+        socket.write_all(b"}").await.unwrap();
+        let mut text = String::new();
+        socket.read_to_string(&mut text).await.unwrap();
+        assert!(text.contains("HTTP/1.1 200"), "{text}");
+    };
+    let mut upload = begin_upload().await;
+    let clients = async {
+        until("it has begun", async || lab.times_logged(0, "restarting in place") > 0).await;
+        for _ in 0..3 {
+            tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+            finish(std::mem::replace(&mut upload, begin_upload().await)).await;
+        }
+        finish(upload).await;
+    };
+    tokio::join!(lab.restart_in_place(0), clients);
+    lab.client(0).check_mark("vole", 1).await;
+}
+
+/// P1334. A third wait would be one with the port closed.
+#[tokio::test]
+async fn a_command_that_is_attached_during_a_restart_in_place_does_not_shut_the_host() {
+    let lab = Lab::with_linux(1).await;
+    lab.make_upgradable().await;
+    lab.create_linux("vole", "").await;
+    let attach = async || {
+        let mut exec = lab.cli("exec vole -- sh -c");
+        exec.arg("echo; sleep 3600").stdout(std::process::Stdio::piped()).kill_on_drop(true);
+        let mut exec = exec.spawn().unwrap();
+        exec.stdout.as_mut().unwrap().read_u8().await.unwrap();
+        exec
+    };
+    let waits = || lab.times_logged(0, "cutting off unfinished responses");
+    let _early = attach().await;
+    let watch = async {
+        until("it has begun", async || lab.times_logged(0, "restarting in place") > 0).await;
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        let late = attach().await;
+        until("it has waited long enough for both", async || {
+            let (socket, has_waited) =
+                (TcpStream::connect(lab.client(0).addr()).await, waits() > 1);
+            assert!(has_waited || socket.is_ok(), "it was shut while it waited: {socket:?}");
+            has_waited
+        })
+        .await;
+        late
+    };
+    let _late = tokio::join!(lab.restart_in_place(0), watch);
+    assert_eq!(waits(), 2);
+}
