@@ -273,3 +273,22 @@ fn a_minority_goes_on_sending_its_clients_away_when_one_of_a_much_larger_group_d
         });
     }
 }
+
+/// P1337.
+#[test]
+#[should_panic(expected = "it takes clients beside a larger group")]
+fn known_bug_a_minority_soon_sends_its_clients_away_again_when_the_larger_groups_caller_restarts() {
+    for victim in 1..3 {
+        scenario_times(10, hosts(3), async |world| {
+            let mut hosts = world.hosts();
+            world.pass_ms(3000).await;
+            let _cut = split(world, &hosts[..1], &hosts[1..]);
+            world.pass_ms(30_000).await;
+            assert!(world.kill(&hosts[victim]));
+            hosts[victim] = world.restart(&hosts[victim]);
+            let _cut = split(world, &hosts[..1], &hosts[1..]);
+            world.pass_ms(15_000).await;
+            assert_eq!(in_minority(&hosts), 1, "it takes clients beside a larger group");
+        });
+    }
+}
