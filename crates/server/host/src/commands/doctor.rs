@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use roost_driver::ProbeDriver;
+use roost_fence::fleet::{FleetError, FleetRecord};
 use roost_fence::{Fence, FenceError};
 use roost_qemu::{Accel, Policy, QemuDriver};
 use roost_store::{
@@ -327,6 +328,15 @@ async fn bucket(url: &str, endpoint: Option<&str>, max_format: FleetFormat) -> F
     }
 }
 
+async fn check_fleet(
+    fence: &Fence,
+    url: &str,
+    fingerprints: impl Fn(&str) -> Vec<String>,
+) -> Result<Option<FleetRecord>, FleetError> {
+    fence.check_prefix(url).await?;
+    fence.check_fleet(fingerprints).await
+}
+
 async fn examine_bucket(env: &Env, bucket: Bucket, url: &str) -> Finding {
     let key = format!("selftest/{:016x}", env.random());
     let (cluster_key, is_fleet_read) = (ClusterKey::from_environment().ok(), Cell::new(false));
@@ -338,11 +348,7 @@ async fn examine_bucket(env: &Env, bucket: Bucket, url: &str) -> Finding {
             None => None,
         };
         let fingerprints = |id: &str| keys.iter().flat_map(|keys| keys.fingerprints(id)).collect();
-        let check_fleet = async || {
-            fence.check_prefix(url).await?;
-            fence.check_fleet(fingerprints).await
-        };
-        let fleet = check_fleet().await;
+        let fleet = check_fleet(&fence, url, fingerprints).await;
         is_fleet_read.set(fleet.is_ok());
         let format = fleet.as_ref().ok().and_then(|fleet| Some(fleet.as_ref()?.format));
         // If it is the bucket that failed, the checks below say more about why.
@@ -369,7 +375,7 @@ async fn examine_bucket(env: &Env, bucket: Bucket, url: &str) -> Finding {
             return Err(unreadable("leases/", &error));
         }
         if !is_fleet_read.get() {
-            match check_fleet().await {
+            match check_fleet(&fence, url, fingerprints).await {
                 Err(error) if error.is_transient() => return Err(unreadable("fleet.json", &error)),
                 fleet => fleet.map_err(|refusal| Broken.because(refusal))?,
             };
