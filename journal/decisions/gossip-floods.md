@@ -77,3 +77,27 @@ One guess was that peers copied such a host's rows by calls, which have no rate 
 for 40 s, and resigned, while each host's gossip was counted by the second. The most that any host sent in a second came at the healing: 140 kB with 100 hosts, 125 kB with 10% loss besides,
 and 366 kB with 200 hosts and 5% loss. Copies were about a third of that, and it was a host that had not resigned. A run with 400 hosts was too slow to reach the healing.
 So the guess is not confirmed, and the figure is still unexplained. A network that fails and recovers again and again was not tried.
+
+## The 18 MB/s
+
+[That run's report](../runs/scale/faults-ab91bc7.txt) has more to go by. In its eighth phase, of 20 s, twelve hosts resigned, and the busiest host sent 70 MB. The fleet wrote 121,000 rows,
+and had only 6,400 cold wakes. So most were rows that had been written again, as they are by a host that sees few peers and ranks first for too much.
+Such rows wait for the rate limit. But a host that resigned sent its whole queue at once, to each of 16 to 64 relays. At 20 bytes a row, 70 MB are 110,000 rows for 32 relays.
+We think that this was it. The logs are gone, so it is not proved.
+
+We first tried failing networks, with gossip alone: 100 hosts after a wipe, 12,000 rows, and 14 hosts that resigned every 20 s or so. Their link flapped, or lost three packets in four,
+or held packets for 15 or 20 s in four ways. No host sent over 620 kB in a second, and there was no loop. But the worst seconds were full of answers, which grew with the questions that had been held.
+Those runs queue no rows, since rescues are not part of gossip. So we read the code for whatever had no limit, and staged each:
+
+| the most that one host sent in a second | before | after |
+| --- | --- | --- |
+| It resigns with 20,000 rows queued, among 16 hosts. | 3.6 MB | under 1 MB |
+| It has 90,000 rows that its 13 neighbours lack. | 1.7 MB | 0.7 MB |
+| 500 rounds' questions arrive together. | 4.4 MB | under 1 MB |
+
+The first two grow with the rows, and the first also with the fleet.
+
+**Pages are limited at their source.** A limit at each copier would still add up over 13 neighbours. And a source that shared its rate among them would keep all of them waiting, so it serves one and declines
+the rest, which soon find that one to be ahead too. A newcomer is spared, or every start would take seconds longer.
+
+**Two things still have no limit in bytes.** A process that exits sends its whole queue, once, because nobody else will. And a relay passes on whatever it is given, which its authors have limited.

@@ -13,6 +13,7 @@ use roost_types::{Env, Incarnation, IncarnationId, Instant, Network, Row, Servic
 use tokio::sync::Notify;
 
 use crate::compression::{bundle, unbundle};
+use crate::copy_pace::CopyPace;
 use crate::message::{Delta, Fleet, Id, Reply, Request, Seq, size_of};
 use crate::meters::Meters;
 use crate::protocol::Protocol;
@@ -33,6 +34,7 @@ pub struct Driver {
     network: Arc<dyn Network>,
     state: RwLock<State>,
     sooner: Notify,
+    copy_pace: CopyPace,
     pub meters: Meters,
 }
 
@@ -46,6 +48,7 @@ impl Driver {
             network,
             state,
             sooner: Notify::new(),
+            copy_pace: CopyPace::default(),
             meters: Meters::register(),
         });
         driver.env.spawn(driver.clone().run_timers());
@@ -127,14 +130,18 @@ impl Driver {
     pub async fn on_call(self: &Arc<Self>, request: &[u8]) -> Bytes {
         let reply = match Request::decode(request) {
             Ok(Request::Page(versions)) => {
-                let driver = self.clone();
-                self.env.offload(move || driver.page(&versions).compress()).await
+                let (driver, (rows, ..)) = (self.clone(), self.read().replica.sizes());
+                match self.copy_pace.admit(&self.env, &versions, rows).await {
+                    true => self.env.offload(move || driver.page(&versions).compress()).await,
+                    false => Reply::Declined,
+                }
             }
             Ok(Request::LocalRows(after)) => {
                 let rows = self.read().replica.local_rows(after);
                 Reply::local_rows(rows)
             }
             Ok(Request::Join(newcomer)) => self.step(|protocol, now| {
+                self.copy_pace.note_newcomer(newcomer.id().incarnation.id, now);
                 protocol.on_members(vec![newcomer], now);
                 if protocol.caught_up { Reply::Fleet(protocol.fleet()) } else { Reply::Declined }
             }),

@@ -255,6 +255,13 @@ impl Gossip {
         self.0.read().departures.get(incarnation).is_some()
     }
 
+    /// Since when the member has not seemed alive here.
+    pub fn missed_at(&self, incarnation: IncarnationId) -> Option<roost_types::Instant> {
+        let protocol = self.0.read();
+        let member = protocol.members.get(incarnation)?;
+        (member.status != Status::Alive).then_some(member.missed_at)
+    }
+
     /// When this host first heard that the incarnation has ended.
     pub fn ended_at(&self, incarnation: IncarnationId) -> Option<roost_types::Instant> {
         self.0.read().departures.heard_at(incarnation)
@@ -318,8 +325,8 @@ impl Gossip {
     }
 
     /// Writes rows that were read from the bucket in bulk. If they are more than a push would send at
-    /// once, they are not pushed. Peers then find that they are far behind, and copy them by calls, each
-    /// as fast as it can. This takes time in proportion, so it is no work for a serving thread.
+    /// once, they are not pushed. Peers then find that they are far behind, and copy them by calls.
+    /// This takes time in proportion, so it is no work for a serving thread.
     pub fn publish_many(&self, mut rows: Vec<Row>) {
         if self.0.read().replica.unsent_count() + rows.len() <= BURST_ROWS as usize {
             // An owner's id is nearly half of a compressed row, unless the row before has the same.

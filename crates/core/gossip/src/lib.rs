@@ -30,6 +30,7 @@
 
 mod changes;
 mod compression;
+mod copy_pace;
 mod departures;
 mod driver;
 mod handle;

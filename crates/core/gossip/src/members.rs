@@ -6,6 +6,7 @@ use roost_types::{HostName, Incarnation, IncarnationId, Instant, Zone};
 use serde::{Deserialize, Serialize};
 
 use crate::hash;
+use crate::tuning::LATE_ROW_TIMEOUT;
 
 /// Whether a member seems to be there. It is a hint: healthy hosts are sometimes held to be dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +75,11 @@ pub struct MemberState {
     pub status: Status,
     /// When the status last changed.
     pub since: Instant,
+    /// When it last stopped being alive.
+    pub missed_at: Instant,
+    /// When it died, if it is dead. A return that was too short for its rows to arrive does not count.
+    pub out_of_touch_since: Instant,
+    returned_at: Instant,
     name_hash: u64,
 }
 
@@ -129,11 +135,22 @@ impl MemberList {
             incarnation: incarnation.clone(),
             status: Status::Dead,
             since: now,
+            missed_at: now,
+            out_of_touch_since: now,
+            returned_at: now,
             name_hash: hash::text(incarnation.host.as_str()),
         });
         let (was_live, is_live) = (member.status != Status::Dead, status != Status::Dead);
         if member.status != status {
             tracing::debug!(host = %incarnation.host, incarnation = %incarnation.id, ?status, "a member's status changed");
+            if member.status == Status::Alive {
+                member.missed_at = now;
+            }
+            if !was_live {
+                member.returned_at = now;
+            } else if !is_live && now - member.returned_at >= LATE_ROW_TIMEOUT {
+                member.out_of_touch_since = now;
+            }
             (member.status, member.since) = (status, now);
         }
         self.live = self.live + usize::from(is_live) - usize::from(was_live);

@@ -136,7 +136,7 @@ impl Format for Request {
 /// The answer to a [`Request`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// The host has not caught up itself, or could not read the request.
+    /// The host has not caught up itself, is giving its pages to another, or could not read the request.
     Declined,
     /// Answers a join.
     Fleet(Fleet),

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use roost_types::Rate;
 use roost_types::tuning::{fraction, is_shorter};
 
 // Pushing.
@@ -47,6 +48,8 @@ pub const DIGEST_INTERVAL_PER_HOST: Duration = Duration::from_micros(800);
 pub const SETTLING_TIME: Duration = Duration::from_secs(3);
 /// How many datagrams answer one question. A list of members or of departures may take a third.
 pub const MAX_ANSWER_DATAGRAMS: usize = 24;
+/// How many datagrams of answers a host sends in all. Past that it ignores questions, as if they were lost.
+pub const ANSWERS: Rate = Rate { per_s: 500, burst: 250 };
 /// A host that lacks more entries than this first waits for the push to bring them.
 pub const MAX_EAGER_ENTRIES: u64 = 32;
 /// It waits for so many intervals of the push, since relays are busy too in a mass failover.
@@ -83,6 +86,14 @@ pub const MAX_COPY_ATTEMPTS: usize = 3;
 pub const PAGE_BYTES: usize = 64 << 10;
 /// How many hints and unsent rows one page has, which makes it about as large.
 pub const LOCAL_ROWS_PER_PAGE: usize = 512;
+/// How many pages a host gives its members in a second, which is about a megabyte. A large replica gets
+/// one a second for so many rows, so that no whole copy takes much over 4 s.
+pub const MIN_PAGES_PER_S: usize = 32;
+pub const ROWS_FOR_A_PAGE_PER_S: usize = 5000;
+/// It gives this long's worth of them at once.
+pub const COPY_BURST: Duration = Duration::from_millis(250);
+/// A host that has asked to join is spared that limit, until it has asked for no page for this long.
+pub const NEWCOMER_FOR: Duration = Duration::from_secs(10);
 /// How long one page may take to arrive.
 pub const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most pages in one copy, which is enough for ten million rows with the largest labels.

@@ -3,7 +3,8 @@
 //! In each round a host sends its digest to a random peer. If they agree, that is all. Otherwise
 //! the peer answers with the members and departures that may be missing, with its version vector,
 //! from which the host works out what to ask for, and with checksums of the entries that it still
-//! holds. Every answer is bounded.
+//! holds. Every answer is bounded, and so is the rate of all of them: a network that has held questions
+//! back delivers many at once.
 //!
 //! That takes four datagrams in a row, and under heavy loss most rounds fail. So once a host has
 //! found entries to be missing, it asks for them at the start of each later round, which takes two.
@@ -63,6 +64,11 @@ impl Protocol {
 
     /// Handles the messages that call for an answer.
     pub(super) fn answer(&mut self, peer: SocketAddr, question: Message, now: Instant) {
+        let may_be_long =
+            matches!(question, Message::Digest(_) | Message::Want(_) | Message::Checksums(_));
+        if may_be_long && !self.answers.charge(0, now).is_zero() {
+            return;
+        }
         let answers = match question {
             Message::Digest(theirs) => self.on_digest(&theirs, now),
             Message::Versions(theirs) => self.on_versions(
@@ -88,6 +94,7 @@ impl Protocol {
             }
             _ => Vec::new(),
         };
+        self.answers.charge(answers.len() as u32, now);
         for answer in answers {
             self.send(&[peer], answer);
         }

@@ -28,8 +28,11 @@ impl Protocol {
     pub fn on_members(&mut self, updates: Vec<MemberUpdate>, now: Instant) {
         let is_open =
             |update: &MemberUpdate| self.departures.get(update.id().incarnation.id).is_none();
+        let named: Vec<_> = updates.iter().map(|update| update.id().incarnation.id).collect();
         self.swim.adopt(updates.into_iter().filter(is_open), now);
         self.apply_swim_effects(now);
+        let seems_dead = |&id: &_| self.members.get(id).is_some_and(|it| it.status == Status::Dead);
+        self.alive_elsewhere.extend(named.into_iter().filter(seems_dead));
     }
 
     /// Acts on whatever SWIM has concluded, and sends what it wants sent.
@@ -83,6 +86,9 @@ impl Protocol {
         if self.is_turn_to_contact() {
             self.contact(CONTACTS_PER_ROUND, now);
         }
+        // The others take no turns at a member that they do not miss.
+        let alive_elsewhere = std::mem::take(&mut self.alive_elsewhere);
+        self.contact_among(|id| alive_elsewhere.contains(&id), FIRST_CONTACTS, now);
         let long_dead =
             self.members.dead().filter(|member| now - member.since > DEAD_MEMBER_RETENTION);
         for incarnation in long_dead.map(|member| member.incarnation.id).collect::<Vec<_>>() {
@@ -110,7 +116,16 @@ impl Protocol {
 
     /// Contacts up to `count` of those that may return, at random.
     fn contact(&mut self, count: usize, now: Instant) {
-        let dead: Vec<_> = self.may_return().cloned().collect();
+        self.contact_among(|_| true, count, now);
+    }
+
+    fn contact_among(
+        &mut self,
+        is_meant: impl Fn(IncarnationId) -> bool,
+        count: usize,
+        now: Instant,
+    ) {
+        let dead: Vec<_> = self.may_return().filter(|it| is_meant(it.id)).cloned().collect();
         for incarnation in dead.into_iter().sample(&mut self.random, count) {
             self.swim.contact(incarnation, now);
             self.stay_busy(now);
@@ -142,7 +157,7 @@ impl Protocol {
         if incarnation.id == self.me.id {
             return;
         }
-        self.flush_all(now);
+        self.flush(now);
         self.swim.begin_incarnation(incarnation.clone(), self.random.random(), now);
         let old_incarnation = std::mem::replace(&mut self.me, incarnation);
         self.members.set(&self.me, Status::Alive, now);

@@ -7,7 +7,7 @@ mod anti_entropy;
 mod membership;
 mod push;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use roost_types::codec::Format;
-use roost_types::{Incarnation, IncarnationId, Instant, MAX_DATAGRAM_BYTES};
+use roost_types::{Incarnation, IncarnationId, Instant, MAX_DATAGRAM_BYTES, RateLimit};
 
 use self::anti_entropy::Deferred;
 use self::push::Outbox;
@@ -25,7 +25,7 @@ use crate::message::{Datagram, Delta, Message, Seq};
 use crate::replica::Replica;
 use crate::swim::Swim;
 use crate::tuning::{
-    BUSY_ROUND_INTERVAL, QUIET_ROUND_INTERVAL, SETTLING_TIME, TOMBSTONE_RETENTION,
+    ANSWERS, BUSY_ROUND_INTERVAL, QUIET_ROUND_INTERVAL, SETTLING_TIME, TOMBSTONE_RETENTION,
 };
 use crate::{Member, Stats, Status};
 
@@ -49,6 +49,8 @@ pub struct Protocol {
     pub copying: usize,
     pub skipped: u64,
     swim: Swim,
+    /// The members that seem dead here, and that a peer has called alive since the last round.
+    alive_elsewhere: BTreeSet<IncarnationId>,
     outbox: Outbox,
     effects: Effects,
     random: Xoshiro256PlusPlus,
@@ -59,6 +61,7 @@ pub struct Protocol {
     /// How far peers have got with the authors that this host is behind with, while it is busy.
     wanted: BTreeMap<IncarnationId, Seq>,
     deferred: Option<Deferred>,
+    answers: RateLimit,
     /// Gone rows that were first seen before this time may be dropped.
     gone_horizon: Instant,
 }
@@ -70,6 +73,7 @@ impl Protocol {
         members.set(&me, Status::Alive, now);
         Self {
             swim: Swim::new(me.clone(), random.random()),
+            alive_elsewhere: BTreeSet::new(),
             me,
             members,
             departures: Departures::default(),
@@ -86,6 +90,7 @@ impl Protocol {
             checksum_cursor: IncarnationId(0),
             wanted: BTreeMap::new(),
             deferred: None,
+            answers: ANSWERS.into(),
             gone_horizon: now - TOMBSTONE_RETENTION,
         }
     }
@@ -173,7 +178,8 @@ impl Protocol {
     /// horizon stands still until such a member is back or retired, and then advances slowly enough
     /// for that member's rows to arrive first.
     fn sweep(&mut self, now: Instant) {
-        let in_touch_until = self.members.dead().map(|member| member.since).fold(now, Instant::min);
+        let in_touch_until =
+            self.members.dead().map(|member| member.out_of_touch_since).fold(now, Instant::min);
         self.gone_horizon = (self.gone_horizon + QUIET_ROUND_INTERVAL * 2)
             .min(in_touch_until - TOMBSTONE_RETENTION);
         if self.may_return().next().is_some() {

@@ -218,11 +218,7 @@ impl Protocol {
     /// Sends what is due.
     pub(super) fn push(&mut self, now: Instant) {
         if self.entries_due().is_some_and(|due| due <= now) {
-            let share = FLEET_ROWS_PER_S / f64::from(self.fleet_size());
-            let earned = (now - self.outbox.budget_at).as_secs_f64() * share;
-            let allowed = (self.outbox.budget_rows + earned).min(BURST_ROWS);
-            let spent = self.push_entries(allowed as usize, now);
-            (self.outbox.budget_rows, self.outbox.budget_at) = (allowed - spent as f64, now);
+            self.push_within_budget(now);
         }
         if !self.outbox.relayed.is_empty() && self.outbox.next_relay <= now {
             self.push_relayed(now);
@@ -232,8 +228,23 @@ impl Protocol {
         }
     }
 
-    /// Sends all that this incarnation has written, regardless of the rate limit, because it is
-    /// ending.
+    fn push_within_budget(&mut self, now: Instant) {
+        let share = FLEET_ROWS_PER_S / f64::from(self.fleet_size());
+        let earned = (now - self.outbox.budget_at).as_secs_f64() * share;
+        let allowed = (self.outbox.budget_rows + earned).min(BURST_ROWS);
+        let spent = self.push_entries(allowed as usize, now);
+        (self.outbox.budget_rows, self.outbox.budget_at) = (allowed - spent as f64, now);
+    }
+
+    /// Sends what the rate limit allows, because this incarnation is ending. The next sends the rest.
+    pub(super) fn flush(&mut self, now: Instant) {
+        if !self.departures.is_retired(self.me.id) {
+            self.push_within_budget(now);
+        }
+        self.push_relayed(now);
+    }
+
+    /// Sends all that this host has written, regardless of the rate limit, because it is exiting.
     pub(super) fn flush_all(&mut self, now: Instant) {
         if !self.departures.is_retired(self.me.id) {
             self.push_entries(usize::MAX, now);

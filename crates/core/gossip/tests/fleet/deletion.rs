@@ -168,6 +168,31 @@ async fn memory_levels_off_while_machines_and_hosts_come_and_go() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_deletion_is_kept_for_a_host_that_was_back_only_for_a_moment() {
+    let world = World::settled(8, 2).await;
+    let (absent, other) = (world.host(0), world.host(1).gossip);
+    isolate(&world, 0);
+    world.env.sleep(secs(10)).await;
+    absent.take([1], 1);
+    other.publish(gone(1, 2));
+    world.env.sleep(secs(400)).await;
+
+    // Nothing gets through from the moment at which it is seen to be back.
+    let (watcher, was_seen) = (other.clone(), Arc::new(std::sync::OnceLock::new()));
+    let seen = was_seen.clone();
+    world.cut(move |_, _| {
+        if watcher.stats().live_members == 2 {
+            seen.get_or_init(|| ());
+        }
+        seen.get().is_some()
+    });
+    world.env.sleep(secs(400)).await;
+    assert!(was_seen.get().is_some() && absent.gossip.digest().0 == 1);
+    world.heal();
+    world.until(secs(10), "agreement", || world.agree_on(0)).await;
+}
+
 /// One random step in the life of a fleet. `truth` is what the bucket would hold.
 async fn random_step(world: &Arc<World>, truth: &mut [(u32, bool)], may_fail: bool) {
     let pick = |count: usize| world.env.random() as usize % count;

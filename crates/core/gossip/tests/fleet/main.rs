@@ -1,6 +1,7 @@
 //! Whole fleets of [`roost_gossip::Gossip`] on virtual time. No limit here is one of real time.
 
 mod deletion;
+mod floods;
 mod junk;
 mod members;
 mod rows;
