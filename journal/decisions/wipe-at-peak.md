@@ -100,3 +100,23 @@ every second, long after the rest had recovered.
   From second 10 to 46 the bucket sent 95 GB and took 12, so we estimate 52% for that time.
 - **The hosts' CPU was the limit, and not the bucket.** Their computers were 93% busy for 25 s. Part of that was [holding requests](holding-or-refusing.md#what-a-held-request-costs), and part was [gossip](gossip-floods.md#a-second-try).
 - Warm wakes 15 s after the restart cannot be within twice the steady p99 at this load. The fleet is then still reading its 120 GB, and those wakes queue for the same CPU.
+
+## A limit on the number of wakes
+
+The collapse of the simulated fleet was the limiter's fault, and not only the simulator's. Its lowest limit was in bytes, so it could not protect a store whose calls are slow whatever their size.
+
+    cargo run --release -p roost-sim --example faults_at_peak -- wiped --hosts 40 --machines-per-host 450 --aftermath-s 60 --seed 4
+
+| seeds 1 to 4 | never served | refusals, in thousands |
+| --- | --- | --- |
+| before | 520, 342, 758, **28,644** | 211, 198, 202, 184 |
+| a wake weighs at least 512 KiB | 116, 48, 68, 60 | 157, 125, 140, 144 |
+| **a second limit, on the number of wakes**, and [the pace of rescues](stampede.md) | 169, 85, 516, 78 | 162, 140, 191, 152 |
+
+The least weight did better here, but failed two tests of `roost-chunks`. On a bucket that is short of bytes it made the foretold wait wrong, so wakes were refused after 8 s and not at once. And forks read more of their parent.
+The second limit follows the same law as the first, and leaves weights alone.
+
+As first written it failed `a_stampede_too_large_for_the_bucket_is_served_at_its_pace`, where a machine was taken over and its wake was then shed. A throttled host's calls are slow because they queue at the host,
+where fewer wakes only leave more turns to takeovers. So each request to slow down raises that limit to 64. The table's last row is from before that, and its bucket never throttles.
+
+What is left is [a bucket that is too small](../bugs/P851-large-fleet-leaves-requests-unserved.md): these hosts are asked for up to 300 MB of cold wakes a second, and it can send 200.

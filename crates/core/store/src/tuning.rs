@@ -108,21 +108,39 @@ pub struct Bounds {
     pub initial: u64,
     /// The highest limit.
     pub max: u64,
+    /// Where a second limit begins, on how many units are in flight, if this work has one.
+    pub initial_count: Option<usize>,
 }
 
 /// Transfers of one kind, in bytes. Their progress cannot always be seen, so they must stay far from
 /// their timeout.
-pub const TRANSFERS: Bounds =
-    Bounds { target: SLOW_CALL, min: 1 << 20, initial: 16 << 20, max: 512 << 20 };
+pub const TRANSFERS: Bounds = Bounds {
+    target: SLOW_CALL,
+    min: 1 << 20,
+    initial: 16 << 20,
+    max: 512 << 20,
+    initial_count: None,
+};
 /// The reads of cold wakes, in bytes. A higher maximum would only take memory, and let the wakes
 /// evict each other's chunks from a small cache.
-pub const WAKES: Bounds =
-    Bounds { target: Duration::from_millis(400), min: 1 << 20, initial: 4 << 20, max: 32 << 20 };
+pub const WAKES: Bounds = Bounds {
+    target: Duration::from_millis(400),
+    min: 1 << 20,
+    initial: 4 << 20,
+    max: 32 << 20,
+    initial_count: Some(16),
+};
 /// Takeovers, which are counted. Each is four calls in a row.
-pub const TAKEOVERS: Bounds = Bounds { target: SLOW_CALL, min: 4, initial: 32, max: 256 };
+pub const TAKEOVERS: Bounds =
+    Bounds { target: SLOW_CALL, min: 4, initial: 32, max: 256, initial_count: None };
 /// Creates, which are counted. Each is two writes in a row, with a read between them for a fork.
-pub const CREATES: Bounds =
-    Bounds { target: Duration::from_millis(400), min: 4, initial: 64, max: 384 };
+pub const CREATES: Bounds = Bounds {
+    target: Duration::from_millis(400),
+    min: 4,
+    initial: 64,
+    max: 384,
+    initial_count: None,
+};
 /// How long a create may wait to be admitted. The rest of its time is for its writes, since one that
 /// is still under way at the deadline leaves its client in doubt.
 pub const MAX_CREATE_WAIT: Duration = fraction(MAX_REQUEST_WAIT, 1, 2);

@@ -73,6 +73,9 @@ pub(super) struct ConcurrencyLimit {
     target: Duration,
     /// More work is admitted while less than this weight is in flight.
     limit: f64,
+    /// It must also be fewer units than this. A store may be short of calls and not of bytes, and the
+    /// lowest `limit` has room for dozens of small units.
+    count_limit: f64,
     /// The moving average of the time from admission to completion.
     latency: Duration,
     throughput: Throughput,
@@ -85,12 +88,17 @@ pub(super) struct ConcurrencyLimit {
     link: Link,
 }
 
+fn initial_count_limit(bounds: &Bounds) -> f64 {
+    bounds.initial_count.map_or(f64::INFINITY, |count| count as f64)
+}
+
 impl ConcurrencyLimit {
     pub fn new(bounds: Bounds) -> Self {
         Self {
             bounds,
             target: bounds.target,
             limit: bounds.initial as f64,
+            count_limit: initial_count_limit(&bounds),
             latency: Duration::ZERO,
             throughput: Throughput::default(),
             queue: Queue::default(),
@@ -116,6 +124,10 @@ impl ConcurrencyLimit {
         }
         self.admit();
         self.link.is_paused() && !was_paused
+    }
+
+    pub fn raise_count_limit(&mut self, count: u64) {
+        self.count_limit = self.count_limit.max(count as f64);
     }
 
     pub fn end_pause(&mut self) {
@@ -175,6 +187,7 @@ impl ConcurrencyLimit {
                 // It takes more in flight to keep a distant bucket busy.
                 let scale = self.target.div_duration_f64(self.bounds.target);
                 self.limit = (self.bounds.initial as f64 * scale).min(self.bounds.max as f64);
+                self.count_limit = initial_count_limit(&self.bounds) * scale;
             }
             self.latency = Duration::ZERO;
         }
@@ -232,7 +245,10 @@ impl ConcurrencyLimit {
         let has_room = |load: Load, next: u64| match gives_way {
             _ if self.link.is_paused() => false,
             true => load.count == 0 || (load.weight + next) as f64 <= self.limit,
-            false => load.count < MIN_ADMITTED || (load.weight as f64) < self.limit,
+            false => {
+                load.count < MIN_ADMITTED
+                    || (load.weight as f64) < self.limit && (load.count as f64) < self.count_limit
+            }
         };
         // Work whose turn it is and that does not fit yet is not passed, or it might never fit.
         while let Some(class) = self.shares.next(|class| self.queue.first(class).is_some())
@@ -254,10 +270,15 @@ impl ConcurrencyLimit {
         };
         let [latency_s, target_s] = [latency, target].map(|time| time.as_secs_f64());
         let (min, max) = (self.bounds.min as f64, self.bounds.max as f64);
-        let gain = (target_s - latency_s) / latency_s.max(target_s) + min / 2.0 / self.limit;
+        let slack = (target_s - latency_s) / latency_s.max(target_s);
+        let gain = slack + min / 2.0 / self.limit;
         // A limit that is hardly used has not been tested, so it does not rise.
         if gain < 0.0 || 4.0 * self.queue.admitted().weight as f64 > self.limit {
             self.limit = (self.limit + gain * weight as f64).clamp(min, max);
+        }
+        let gain = slack + MIN_ADMITTED as f64 / 2.0 / self.count_limit;
+        if gain < 0.0 || 4.0 * self.queue.admitted().count as f64 > self.count_limit {
+            self.count_limit = (self.count_limit + gain).max(MIN_ADMITTED as f64);
         }
         if latency < target && self.limit >= WIDE_LINK_BYTES as f64 {
             self.link.record_wide();

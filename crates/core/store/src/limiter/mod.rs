@@ -198,6 +198,17 @@ impl Limiter {
     /// Waits until work that a request needs may start. Fails at once if the wait would be too
     /// long.
     pub async fn admit(&self, work: Work, weight: u64) -> Result<Permit, Overloaded> {
+        self.admit_after(async {}, work, weight).await
+    }
+
+    /// The same for work that must first wait for its `turn` elsewhere. Whether it is shed is decided
+    /// before that wait, so that a refusal is still prompt.
+    pub async fn admit_after(
+        &self,
+        turn: impl Future<Output = ()>,
+        work: Work,
+        weight: u64,
+    ) -> Result<Permit, Overloaded> {
         let should_shed = {
             let (state, now) = self.lock();
             let should_shed = |work| state.work[work as usize].should_shed(MAX_REQUEST_WAIT, now);
@@ -205,8 +216,11 @@ impl Limiter {
             should_shed(work) || work == Work::Takeover && should_shed(Work::Wake)
         };
         let admitted = self.admit_eventually(work, Class::Waiting, weight);
-        if !should_shed && let Ok(permit) = self.0.env.timeout(MAX_REQUEST_WAIT, admitted).await {
-            return Ok(permit);
+        if !should_shed {
+            turn.await;
+            if let Ok(permit) = self.0.env.timeout(MAX_REQUEST_WAIT, admitted).await {
+                return Ok(permit);
+            }
         }
         self.0.state.lock().overloaded_until = self.0.env.now() + OVERLOAD_LASTS;
         metrics::counter!("roost_wakes_refused_total").increment(1);
@@ -284,6 +298,8 @@ impl Limiter {
         let (mut state, now) = self.lock();
         state.calls.rate.advance(now);
         state.calls.rate.decrease(sent);
+        // Calls now queue here, under the rate limit. Fewer wakes would only leave their turns to takeovers.
+        state.work[Work::Wake as usize].raise_count_limit(2 * TAKEOVERS.initial);
     }
 
     /// Records whether the store answered an attempt. While it answers none, the calls that no
@@ -395,6 +411,21 @@ mod tests {
         assert!(time_for_a_burst(&[400; 20]).await < Duration::from_secs(4));
         let once_quick = [[40; 10], [400; 10]].concat();
         assert!(time_for_a_burst(&once_quick).await > Duration::from_secs(20));
+    }
+
+    /// The store serves one call at a time, whatever its size. Writes and takeovers would wait in the same queue.
+    #[tokio::test(start_paused = true)]
+    async fn small_wakes_leave_no_lasting_queue_at_a_store_that_is_short_of_calls() {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        let (limiter, store) = (Limiter::new(env.clone()), tokio::sync::Mutex::new(()));
+        let wake = async |_| {
+            let _permit = limiter.admit_eventually(Work::Wake, Class::Waiting, 16 << 10).await;
+            let (sent, _turn) = (env.now(), store.lock().await);
+            env.sleep(Duration::from_millis(100)).await;
+            env.now() - sent
+        };
+        let slowest = join_all((0..300).map(wake)).await.into_iter().skip(100).max();
+        assert!(slowest < Some(crate::tuning::READ_TIMEOUT), "{slowest:?}");
     }
 
     #[tokio::test(start_paused = true)]
