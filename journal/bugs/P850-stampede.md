@@ -1,10 +1,16 @@
-# P850. A mass rescue slows other machines' wakes
+# P850. A mass rescue slows other machines' wakes where cores are few
 
 **State:** open
 
 **Found by:** the trial `stampede`.
 
+Survivors now [pace their takeovers and starts](../decisions/stampede.md#a-pace-with-deadlines), which removed the bursts. The test of that is
+`a_stampede_on_few_survivors_leaves_their_own_wakes_the_cpu_and_still_ends_in_time`.
+
 ## Known issue
 
-In a mass rescue other machines' warm wakes were up to fifteen times as slow at p99, where twice is allowed. They wait behind the rescued
-machines, which start in bursts. `roost-test trial --scenario stampede` [shows it](../runs/trials.md#the-stampede-on-four-cores).
+If four survivors share six cores, a rescue of 1,000 machines makes other warm wakes two or three times as slow at p99, where twice is allowed.
+With other work filling those cores it was 17 times.
+So `roost-test trial --scenario stampede` [passes only now and then](../decisions/stampede.md#a-pace-with-deadlines) there. And if over about 100 machines
+for each busy survivor are asked for at once, the last miss the 5 s of `quick-failover`.
+`known_bug_a_stampede_leaves_other_wakes_the_cpu_where_four_survivors_share_two_cores` shows the first.

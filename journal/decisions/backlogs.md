@@ -77,4 +77,4 @@ computer whose other 24 ran similar experiments. A cell has the others' p99 duri
 In the third run of the first three columns, the p99 before was twice the usual. Any gap removes the burst at the lease's end. But a longer one leaves more requests to be refused
 at 9 s, and their retries come together a second later. The margin at 8 ms is thin, so the trial is not in CI.
 
-Hosts keep no such gap yet. All these variants were chosen by temporary switches, which are in `7c461fee`.
+Hosts now keep [a gap that gives way to deadlines](stampede.md#a-pace-with-deadlines). All these variants were chosen by temporary switches, which are in `7c461fee`.

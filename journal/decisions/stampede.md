@@ -1,6 +1,6 @@
-# Two more tries at the stampede
+# Pacing the stampede
 
-Neither was kept, so the trial `stampede` still misses its limit. [Backlogs](backlogs.md#the-trial-stampede) has the first try.
+Two tries were not kept, and [a third](#a-pace-with-deadlines) was. [Backlogs](backlogs.md#the-trial-stampede) has the first try.
 
 ## The problem
 
@@ -28,6 +28,37 @@ over 4 s away was refused at a random time, to spread the retries. At 25 ms that
 **A slower release.** This slows only requests that were held, for different machines that were asked for less than 4 ms apart. It removes most of the burst, but
 the slowest wakes then lie all over the rescue, and there is still no margin. It also failed `a_stampede_costs_no_lease_and_holds_up_no_warm_wake`, where one machine was refused
 three times. We did not find out why. A new simulated scenario with five hosts on four cores, which is in that commit, still had a ratio of 4.3. Seeds 0 to 999 passed.
+
+## A pace with deadlines
+
+A fixed gap breaks `failover` when survivors are few: 1,000 takeovers at 20 ms are 20 s. So each takeover has a latest time, and the gap is the longest, up to 20 ms, with which none is late.
+That time is 6.5 s after gossip first missed the dead host, or 2 s before the request's deadline. Nothing is paced unless the survivor's own machines have woken in the last 3 s.
+
+Every finished run of the trial is listed. Each had six cores of a computer whose load was 60 to 290. In the first four, other work had an equal claim on those cores.
+
+| Build | Takeovers | Starts | The others' p99 before, ms | During | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| development | at once | at once | 14.5 | 267 | 18 |
+| | 25 ms apart, all within 1.2 s | at once | 11.3 | 208 | 18 |
+| | the same, within 5.5 s | at once | 11.7 | 262 | 22 |
+| | 50 ms apart | at once | 13.3 | 29 | 2.2 |
+| | 25 ms apart, within 5 s | at once | 9.9 | 26 | 2.7 |
+| | 50 ms apart | at once | 9.0 | 32 | 3.6 |
+| | **as above** | 20 ms apart, but all by the failover's end | 8.2, 6.6, 10.3 | 24, 66, 55 | 2.9, 10, 5.3 (under a profiler) |
+| release | **as above** | **20 ms apart, each within 1 s** | 6.5, 5.4 | 12.3, 16.2 | **1.9**, 3.0 |
+| the same, with tests filling its cores | | | 7.1, 7.2 | 121, 109 | 17, 15 |
+
+The release build still paced before it asked the limiter. One pass is far too few, so the trial is not in CI. It has not run on a quiet computer, or on more cores.
+
+- **Takeovers alone were not enough.** The slowest wakes then came at 9.8 s. Requests that had been refused at their deadlines came back together, found their machines taken over, and started them all at once.
+- **A deadline for all starts made a burst of its own,** at 8.6 s. Each start now has only its own second.
+- **Pacing before the limiter was asked** failed `a_stampede_costs_no_lease_and_holds_up_no_warm_wake`, as the slower release had. The limiter queues a herd whole, but sheds what comes
+  later, once it has seen the bucket slow. It now decides when the request arrives.
+- **What is left is CPU.** In a development build the hosts and the bucket used 3.2 cores at the height of the rescue, beside their guests, with no hot spot. A slower pace would end after the 10 s of `failover`.
+
+In the simulator, with five hosts on eight cores and no limit on the bucket, the others' p99 is 7.8 ms before. During the rescue it was 441 ms, and is now 9.9. All 1,000 machines answer within 10 s.
+
+The price is that a busy survivor needs 2 s for each hundred machines that are asked for at once. Past about that many, the last of them miss the 5 s of `quick-failover`.
 
 ## Reading less in a Linux failover
 

@@ -121,3 +121,36 @@ partitions, outages, stops, kills and starvation on 3 to 8 hosts, each with a fr
   [was replaced](../reviews.md).
 - At a load average of 300, three end-to-end tests of floods and overload failed once, and two of Linux
   guests. Their causes were not looked into. They passed on `21af835`.
+
+## Again, on one computer
+
+These runs have [the pace of rescues](../decisions/stampede.md#a-pace-with-deadlines) and [a fix of the limiter](../decisions/wipe-at-peak.md#a-limit-on-the-number-of-wakes), shortly before their last changes. Each ran once.
+
+**Thirty real hosts,** with 40 probes each, shared six cores with the simulator's tests, which kept those full. It was a release build, with the least weight for wakes. [The report](scale/box-30-hosts.txt) meets the demand `limits`.
+
+    scripts/scale box --host-arg=--threads=1 --however-small --hosts 30 --machines-per-host 40 --phases steady:s=10,freeze:s=90:rest=40,wipe:rest=35
+
+| Fault | Result |
+| --- | --- |
+| frozen for 90 s | Nothing was lost, and the slowest refusal took 9.2 s. 11,028 requests were never served, about as many as were due over 30 s before the thaw. The warm p99 15 s later was 1.46 times steady. The generator fell 1.25 s behind. |
+| all wiped | Every request was served. But first answers took **11.0 s**, the slowest refusal took **10.2 s** at its client, and the warm p99 15 s later was **557 ms**. |
+
+The trial `failover` held on the same build: 186 machines had a p99 of 3.56 s, and no request failed.
+
+**In the simulator,** with the example `faults_at_peak` and seed 1:
+
+| Fault | Before: never served; p99 of the lost machines, and of other wakes | After |
+| --- | --- | --- |
+| `linux-lost` | 0; 3.7 s, 77 ms | 0; 3.7 s, 96 ms |
+| `linux-popular-lost` | 0; 9.7 s, 208 ms | 0; 9.4 s, 102 ms |
+| `linux-busy-lost` | 0; 4.5 s, 242 ms | 0; 4.5 s, 191 ms |
+| `linux-busy-third-lost` | 0; **13.8 s**, 689 ms | 0; 8.5 s, 725 ms |
+| `linux-half-full-lost` | **11; 29.2 s**, 8.6 s | 0; **21.7 s**, 1.6 s |
+
+Those have six hosts. With seed 0 and the pace as first written, the fourth took 15.0 s, so its gain may be luck.
+
+With 100 hosts, `freeze-90` lost no lease and no memory. Its slowest refusal took 9.0 s, and wakes had their usual p99 15 s after the thaw. 411,918 requests were never served, where 450,000 were due over 30 s before the thaw.
+[The wipe of 40 hosts](../decisions/wipe-at-peak.md#a-limit-on-the-number-of-wakes) left 78 to 516 unserved.
+
+**The brief's size was not reached.** `wiped` and `freeze-90` were begun with 400 hosts of 100 machines. They were stopped with no result after 43 and about 28 minutes of CPU, at some 15 GB each.
+No real Linux fleet and no rolling restart was run.

@@ -179,6 +179,52 @@ fn a_stampede_costs_no_lease_and_holds_up_no_warm_wake() {
     });
 }
 
+#[test]
+fn a_stampede_on_few_survivors_leaves_their_own_wakes_the_cpu_and_still_ends_in_time() {
+    stampede_on(8);
+}
+
+/// P850. To end within 10 s, the rescues must use most of so few cores.
+#[test]
+#[should_panic(expected = "p99: ")]
+fn known_bug_a_stampede_leaves_other_wakes_the_cpu_where_four_survivors_share_two_cores() {
+    stampede_on(2);
+}
+
+/// As in the trial `stampede`, but with no limit on the bucket, so that `failover` must hold too.
+fn stampede_on(cores: usize) {
+    let hardware = Some(roost_sim::Hardware { computers: 1, cores, bucket_servers: 32 });
+    let setup = Setup { hardware, has_priority: true, ..roost_sim::peak::fleet(1) };
+    scenario_times(1, setup, async |world| {
+        let orphans = populate(world, "m", 1000, 200).await;
+        let dead = world.hosts().remove(0);
+        (0..4).for_each(|_| drop(world.add_host()));
+        world.gather().await;
+        let bystanders = populate(world, "bystander", 100, 300).await;
+        world.pass_ms(1000).await;
+        assert_eq!(owned_by(world, &orphans, &dead).len(), 1000);
+        let p99 = async || {
+            let wake = async |(nth, name): (u64, _)| {
+                world.pass_ms(25 * nth).await;
+                let began = world.now();
+                count(world, name).await.expect("a bystander is served");
+                world.now() - began
+            };
+            let mut waits = join_all((0..320).zip(bystanders.iter().cycle()).map(wake)).await;
+            waits.sort_unstable();
+            waits[316]
+        };
+        let calm = p99().await;
+        world.kill(&dead);
+        let killed = world.now();
+        let (during, _) =
+            futures::join!(p99(), join_all(orphans.iter().map(|name| insist(world, name))));
+        println!("p99: {calm:?} before, {during:?} during");
+        assert!(during <= 2 * calm, "p99: {calm:?} before, {during:?} during");
+        assert!(world.now() - killed < seconds(10), "{:?}", world.now() - killed);
+    });
+}
+
 /// The bucket needs half a minute for this, so most requests cannot be served in their ten seconds.
 #[test]
 fn a_stampede_too_large_for_the_bucket_is_served_at_its_pace() {

@@ -51,6 +51,15 @@ fn with_the_longest_ride_out_only_writes_to_volumes_notice_a_freeze_of_45_second
     assert!(report.recovered_p99 < 2 * report.calm_p99);
 }
 
+/// P851. The cold wakes that are asked for need more bytes than the bucket can send.
+#[test]
+#[should_panic(expected = "machines answered late")]
+fn known_bug_after_every_host_is_wiped_at_the_peak_machines_answer_within_ten_seconds() {
+    let report =
+        run(&Scenario { load_percent: 140, machines_per_host: 200, ..at_peak(Fault::Wipe, 0, 0) });
+    assert!(report.others_p99 < seconds(10), "machines answered late");
+}
+
 #[test]
 fn an_even_split_refuses_at_once_and_so_serves_every_request_within_its_retries() {
     let report = run(&at_peak(Fault::Cut, 5, 35));

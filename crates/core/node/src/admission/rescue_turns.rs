@@ -37,11 +37,16 @@ impl RescueTurns {
         *self.give_way_until.lock() = now + GIVE_WAY_FOR;
     }
 
+    /// Whether such machines have woken lately.
+    pub fn gives_way(&self, now: Instant) -> bool {
+        now < *self.give_way_until.lock()
+    }
+
     /// Waits for a turn. It ends when it is dropped, or else after a time, since a slow start may be
     /// waiting for the bucket.
     pub async fn take(&self, env: &Env) -> Task {
         let _front = self.front.lock().await;
-        let share = if env.now() < *self.give_way_until.lock() { self.share } else { 1 };
+        let share = if self.gives_way(env.now()) { self.share } else { 1 };
         let places = self.places.clone().acquire_many_owned(share).await;
         let expired = env.sleep(START_PERMIT_TIME);
         env.spawn_owned(async move {

@@ -21,8 +21,8 @@ use super::restore_checks::Checks;
 use super::services::Services;
 use super::status::{Status, StatusBoard};
 use crate::admission::{
-    CommitQueue, FleetSlots, GuestMemory, HostCommits, OrphanCount, RescueTurns, StartPlaces,
-    WakeQueue,
+    CommitQueue, FleetSlots, GuestMemory, HostCommits, OrphanCount, RescuePace, RescueTurns,
+    StartPlaces, WakeQueue,
 };
 use crate::calls::RouteError;
 use crate::host::Host;
@@ -61,6 +61,7 @@ pub(crate) struct Machines {
     /// of wakes.
     pub(super) linux_starts: StartPlaces,
     pub(super) rescue_turns: RescueTurns,
+    pub(super) rescue_pace: RescuePace,
     pub(super) guest_memory: GuestMemory,
     commits: HostCommits,
     /// When this host's moves began to wait for their takers to fetch ahead.
@@ -187,6 +188,7 @@ impl Machines {
                 host.config.starts_at_once,
                 host.config.linux_starts_at_once,
             ),
+            rescue_pace: RescuePace::default(),
             rescue_turns: RescueTurns::new(host.config.linux_starts_at_once),
             linux_starts: StartPlaces::new(host.config.linux_starts_at_once),
             guest_memory: GuestMemory::new(host.parts.env.clone(), host.config.paused_bytes),

@@ -62,17 +62,30 @@ impl ActorContext {
         Ok(matches!(report.detail, Detail::WakeIt).then(|| report.epoch.next()))
     }
 
+    /// Waits for this machine's turn, if its host is lost and this host's own machines are waking.
+    async fn keep_rescue_pace(&self, log: &Log, deadline: Instant) {
+        let (machines, gossip) = (&self.machines, self.machines.gossip());
+        let owner = gossip.get(log.name()).and_then(|row| row.machine()?.owner);
+        let Some(owner) = owner.filter(|&owner| gossip.has_ended(owner)) else { return };
+        if machines.rescue_turns.gives_way(machines.env.now()) {
+            let missed = gossip.missed_at(owner);
+            machines.rescue_pace.before_takeover(&machines.env, missed, deadline).await;
+        }
+    }
+
     pub(super) async fn take_over_when_admitted(
         &self,
         log: &Log,
         message: &Message,
         needs_slot: bool,
     ) -> Result<Result<Takeover, Fenced>, RouteError> {
-        if !matches!(message, Message::Request { .. }) {
+        let Message::Request { access, .. } = message else {
             return self.take_over(log, message, needs_slot).await;
-        }
+        };
         let machines = self.machines.clone();
-        let admitted = machines.host.parts.bucket.limiter().admit(Work::Takeover, 1).await;
+        let turn = self.keep_rescue_pace(log, access.deadline);
+        let admitted =
+            machines.host.parts.bucket.limiter().admit_after(turn, Work::Takeover, 1).await;
         let permit = admitted.map_err(|why| RouteError::Failed(Code::Overloaded.because(why)))?;
         let mut taking = std::pin::pin!(self.take_over(log, message, needs_slot));
         let in_time = machines.env.timeout(MAX_TAKEOVER_PERMIT_TIME, &mut taking).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_types::PAGE_BYTES;
-use roost_types::tuning::{REQUEST_DEADLINE, fraction, is_shorter};
+use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter};
 
 use super::machine::{COMMIT_AT_PAGES, FLUSH_AFTER};
 
@@ -42,6 +42,15 @@ pub const IDLE_START_AFTER: Duration = Duration::from_secs(2);
 /// of the cores. Two may start at once in any case, since a slow bucket leaves the cores idle.
 pub const GIVE_WAY_FOR: Duration = Duration::from_secs(3);
 pub const PLACES_PER_RESCUE: usize = 8;
+/// Meanwhile takeovers for requests are this far apart, and so are rescued probes' starts.
+pub const RESCUE_GAP: Duration = Duration::from_millis(20);
+/// They come closer if a machine would not answer by its request's deadline, or this long after
+/// gossip first missed its host. The rest of a failover's time may have passed before that.
+pub const MISSED_TO_ANSWER: Duration = fraction(PROMISED_WAIT, 17, 20);
+/// How long before that a takeover begins, at the latest.
+pub const RESERVED_FOR_TAKEOVER: Duration = LONGEST_PACED_START.saturating_mul(2);
+/// The longest that a start waits for its gap.
+pub const LONGEST_PACED_START: Duration = Duration::from_secs(1);
 /// For how long an idle Linux guest waits for a permit to go to sleep, and then keeps it.
 pub const SLEEP_PERMIT_TIME: Duration = Duration::from_secs(1);
 /// An overloaded host sheds no request for a machine whose requests are this far apart.

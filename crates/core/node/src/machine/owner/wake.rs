@@ -270,6 +270,9 @@ impl Owner<'_> {
         let _turn =
             OptionFuture::from(gives_way.then(|| machines.rescue_turns.take(&machines.env))).await;
         let (place, mut probes_permit, linux_permit) = if needs == Drivers::NONE {
+            if self.context.is_rescued && machines.rescue_turns.gives_way(machines.env.now()) {
+                machines.rescue_pace.before_start(&machines.env).await;
+            }
             (None, Some(admit(&machines.wake_queue).await?), None)
         } else {
             let places = machines.linux_starts.queue(resume.is_none(), self.has_failed_start);
