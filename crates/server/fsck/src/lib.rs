@@ -17,8 +17,8 @@ pub use walk::{Report, Tally, walk};
 ///
 /// Reads and verifies every lease, every log, and every chunk that a machine, checkpoint or volume
 /// needs, and says what to do about each problem. It is safe beside a running fleet, whose newest
-/// writes may then be counted as garbage. The exit status is 0 unless something is missing or
-/// damaged, or the prefix holds no fleet.
+/// writes may then be counted as garbage. The exit status is 0 unless something is missing,
+/// damaged or could not be checked, or the prefix holds no fleet.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Where the fleet keeps everything: s3://BUCKET[/PREFIX]
@@ -57,6 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         print(&report);
     }
     ensure!(report.problems.is_empty(), "found {} problems", report.problems.len());
+    ensure!(report.unchecked.is_empty(), "could not check {} logs", report.unchecked.len());
     Ok(())
 }
 
@@ -84,7 +85,7 @@ fn print(report: &Report) {
         println!("{what:<14} {:>9} objects  {}", tally.objects, HumanBytes(tally.bytes));
     }
     for log in unchecked {
-        println!("not checked, because it changed too fast: {log}");
+        println!("not checked, because it changed too fast or the bucket was busy: {log}");
     }
     for problem in problems {
         println!("PROBLEM: {problem}");

@@ -41,7 +41,7 @@ pub struct Report {
     pub garbage: Tally,
     /// Empty if all is well. Each says what is wrong, what that means, and what to do.
     pub problems: Vec<String>,
-    /// Logs that changed too fast to be checked.
+    /// Logs that changed too fast to be checked, or that the bucket was too busy to give.
     pub unchecked: Vec<String>,
 }
 

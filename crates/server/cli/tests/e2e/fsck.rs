@@ -114,6 +114,17 @@ async fn a_missing_pack_is_reported_while_its_pages_are_being_overwritten() {
 }
 
 #[tokio::test]
+async fn a_log_that_could_not_be_checked_does_not_pass_for_sound() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    lab.tap.set(Mode::Throttled("machines/vole/"));
+    let output = fsck(&lab).arg("--json").output().await.unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["unchecked"][0], "machine vole", "{report}");
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[tokio::test]
 async fn a_flipped_bit_is_reported_and_never_read() {
     let lab = Lab::start(1).await;
     let key = two_machines(&lab).await;

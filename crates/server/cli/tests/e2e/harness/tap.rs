@@ -47,6 +47,8 @@ pub enum Mode {
     Unreadable(&'static str),
     /// So does every read, but no listing.
     OnlyListable(&'static str),
+    /// Every read and listing under this prefix is told to slow down.
+    Throttled(&'static str),
     /// Every write under this prefix gets 403.
     Unwritable(&'static str),
     /// Every delete gets 403.
@@ -244,6 +246,10 @@ impl Tap {
             && self.state.lock().is_too_large(body.len())
         {
             return Ok(Response::builder().status(500).body(Full::default())?);
+        }
+        if matches!(mode, Mode::Throttled(of) if call.key.starts_with(of) && call.method == Method::GET)
+        {
+            return refusal(503, "<Code>SlowDown</Code>");
         }
         if is_denied(mode, &call) {
             return refusal(403, "<Code>AccessDenied</Code>");
