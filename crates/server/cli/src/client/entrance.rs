@@ -86,24 +86,37 @@ impl Entrance {
 
     /// Sends a request, and never repeats one that has begun to leave.
     pub async fn send(&self, request: Request<Body>) -> anyhow::Result<Response<Incoming>> {
+        let is_read = request.method() == Method::GET;
         tokio::select! {
             biased;
             answer = self.http.request(request) => Ok(answer?),
-            () = self.vanished() => bail!("the host has stopped answering"),
+            () = self.vanished(is_read) => bail!("the host has stopped answering"),
         }
     }
 
     /// Completes once the host's kernel answers no more. TCP sends no keepalive probes while a request
     /// is unacknowledged, and its own timeout for that would also end an upload that a guest is slow
     /// to read. So the probes are new connections, and a refusal is an answer too.
-    async fn vanished(&self) {
+    ///
+    /// The kernel answers for a stopped process too, so a read has the host itself probed. Any other
+    /// call waits, since the host would carry it out on continuing, after its user had gone on.
+    async fn vanished(&self, is_read: bool) {
+        let probe = || async {
+            if is_read {
+                let request = self.request(&Method::GET, "/healthz").body(Body::default())?;
+                self.http.request(request).await?;
+            } else {
+                TcpStream::connect(self.address).await?;
+            }
+            anyhow::Ok(())
+        };
         let mut missed_probes = 0;
         while missed_probes < MAX_MISSED_PROBES {
             if missed_probes == 0 {
                 sleep(PROBE_AFTER).await;
             }
-            missed_probes = match timeout(CONNECT_TIMEOUT, TcpStream::connect(self.address)).await {
-                Ok(Err(error)) if is_silence(&error) => missed_probes + 1,
+            missed_probes = match timeout(CONNECT_TIMEOUT, probe()).await {
+                Ok(Err(error)) if is_unreachable(&error) => missed_probes + 1,
                 Ok(_) => 0,
                 Err(_) => missed_probes + 1,
             };

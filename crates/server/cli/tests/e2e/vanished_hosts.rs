@@ -52,6 +52,17 @@ async fn the_command_line_turns_to_another_host_before_during_and_after_an_answe
 }
 
 #[tokio::test]
+async fn a_read_turns_to_another_host_if_only_the_first_ones_kernel_answers() {
+    let lab = Lab::start(1).await;
+    let stopped = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = format!("http://{},http://{}", stopped.local_addr().unwrap(), lab.client(0).addr());
+    let mut command = lab.cli("ls");
+    let listing = timeout(Duration::from_secs(60), command.env("ROOST_URL", urls).output());
+    let output = listing.await.expect("it hung").unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
 async fn a_call_that_was_given_up_does_not_arrive_once_the_host_is_back() {
     const LOAD_LENGTH: u16 = 0x80;
     const JUMP_IF_GREATER: u16 = 0x25;
