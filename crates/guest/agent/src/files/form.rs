@@ -5,6 +5,8 @@ use http::header::CONTENT_DISPOSITION;
 
 /// Browsers and JavaScript's runtimes escape no backslash. They put these in a form's boundary.
 const LITERAL_MAKERS: [&str; 2] = ["formdata-undici", "formboundary"];
+/// How curl's boundaries begin. Whether it escapes a backslash depends on its version and its flags.
+const CURL_BOUNDARY: &str = "------------------------";
 
 /// The `filename` in the headers of a part, in a form that has this `boundary`.
 pub fn file_name(headers: &HeaderMap, boundary: &str) -> Option<String> {
@@ -31,8 +33,12 @@ pub fn file_name(headers: &HeaderMap, boundary: &str) -> Option<String> {
 }
 
 /// Whether `name` may stand for another. Clients write a quote or a control character as a percent
-/// sign and its code, but do not escape a percent sign.
-pub fn is_ambiguous(name: &str) -> bool {
+/// sign and its code, but do not escape a percent sign. And two backslashes from curl may be one.
+pub fn is_ambiguous(name: &str, headers: &HeaderMap, boundary: &str) -> bool {
+    let sent = headers.get(CONTENT_DISPOSITION).map_or(&[][..], |it| it.as_bytes());
+    if boundary.starts_with(CURL_BOUNDARY) && sent.windows(2).any(|it| it == br"\\") {
+        return true;
+    }
     name.as_bytes()
         .windows(3)
         .any(|it| matches!(it, b"%22" | [b'%', b'0' | b'1', b'0'..=b'9' | b'A'..=b'F']))

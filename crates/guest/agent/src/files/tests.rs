@@ -403,6 +403,19 @@ async fn a_form_from_javascript_keeps_every_backslash() {
 }
 
 #[tokio::test]
+async fn two_backslashes_in_a_form_from_curl_write_no_file_of_another_name() {
+    let (home, boundary) = (Home::new(), "------------------------0123456789abcdef");
+    for (name, is_clear) in [(r"a\\b", false), (r"c\d", true)] {
+        let kind = format!("multipart/form-data; boundary={boundary}").parse().unwrap();
+        let head = format!(r#"Content-Disposition: form-data; name="file"; filename="{name}""#);
+        let form = format!("--{boundary}\r\n{head}\r\n\r\nnew\r\n--{boundary}--\r\n");
+        let sent = home.send(None, HeaderMap::from_iter([(CONTENT_TYPE, kind)]), form.into()).await;
+        assert_eq!(sent.err().map(|it| it.code), (!is_clear).then_some(Code::InvalidArgument));
+    }
+    assert_eq!(home.names(), [r"c\d", "file"]);
+}
+
+#[tokio::test]
 async fn no_file_is_moved_or_uploaded_to_a_path_that_is_spelt_as_a_directory() {
     let home = Home::new();
     let rename = |source: &str, destination: &str| {

@@ -158,7 +158,8 @@ pub async fn upload(
     while let Some(field) = parts.next_field().await.map_err(bad)? {
         if field.name() == Some("file") {
             let name = form::file_name(field.headers(), &boundary);
-            if let Some(name) = name.as_ref().filter(|it| path.is_none() && form::is_ambiguous(it))
+            if let (None, Some(name)) = (path, &name)
+                && form::is_ambiguous(name, field.headers(), &boundary)
             {
                 return Err(bad(format!(
                     "{name} may be an escaped name, so write that file alone"
