@@ -32,4 +32,103 @@ Each is to be fixed, shown not to happen, or kept with an argument and a test th
 
 A separate reading agreed with the arguments for W22 and L1060. It named fixes for W1064, H1059 and L1063, whose files say what came of them.
 
-The other stated limits have not been gone through.
+Below, K is a fault that had no bug of its own, and a bug's "rest" is what its fix had left. Each bug's file names its tests.
+
+## The others that were tried
+
+These were tried on real processes, unless the row names the simulator. No argument here has had a separate check.
+
+| Id | The limit | Outcome |
+| --- | --- | --- |
+| LB1 | Deleting a cache can cost unsaved state. | Not reproduced, and the document is corrected. A Linux guest kept 60 MiB of new memory and files in three runs, one of which truncated the cache first. The test is `deleting_a_cache_costs_a_running_guest_nothing_that_is_unsaved`. |
+| W5's rest | `fsck` passes a log that it has not checked. | Reproduced and fixed (W1370). |
+| H21's rest | The command line waits on a stopped host. | Reproduced, and fixed for reads (H1371). Other calls wait, since they could still take effect. |
+| W8c's rest | Two backslashes from curl are taken as one. | Reproduced and fixed (W1372). |
+| K5 | Five small faults of `cp`, MCP and the dashboard. | The four of `cp` and MCP no longer reproduce. The dashboard's was fixed as P764. |
+| LM27 | A list leaves large labels out with no sign. | There is a sign: `labels` is absent, where a machine without any has `{}`. No promise is broken. Asking each owner would be a new feature. |
+| LM17 | A secret can be read back. | Fixed for one that has `domains` (S701). Reproduced for one that has none, which is open (S1374). |
+| LB10 | A host sees its own writes only until it restarts. | Reproduced, and open (W1373). |
+| H9b's rest | One throttled object is taken for a busy store. | Reproduced, and open (H1375). |
+| LB4, L1's rest | A wrong clock lets an outdated copy answer. | Reproduced in the simulator, and stays (W1377). The stale export of L1 was not tried. |
+| K20 | Some things are never collected. | The unattached volume was reproduced in the simulator, and is open (P1376). A token's two objects fence its name, as `erased` says. Gone hosts' records of usage were not tried. |
+
+## Fixed or listed under another name
+
+These rows come from reading the bugs' files and today's documents. Nothing was run for them.
+
+| Id | The limit | Outcome |
+| --- | --- | --- |
+| LM4, P205 | A lease is lost though a peer could renew it. | Fixed (P205). |
+| L117's rest | A late rescue takes a stopped host's machine. | Fixed (L117). |
+| W57's and W116's rest | A restore that was given up follows a move. | Fixed (L628). |
+| LM8, L8's rest | A kill drops a volume's files. | Fixed for a slow or absent bucket (L620). A guest that makes no progress for 60 s is still ended, as `hangs` requires. |
+| LM26, K3 | E2B's saves mislead after a crash. | A loop of retries no longer saves the older state (L622). Sleepers are still said to have perhaps gone back, since a warm wake writes nothing by which to tell. |
+| LM2, K9 | Derived tokens outlive their source. | Fixed (S532). |
+| LM3 | Guests are emulated by default. | Fixed (S703). |
+| LM13 | Commands run without their variables. | Fixed (W672). |
+| LM14 | The traffic token is the key. | Fixed (S533). |
+| LM15 | A token for a free name opens a project's machine. | Fixed (S534). |
+| LM23, W207 | Usage counts twice. | Fixed (W207, W542, W543). |
+| LM24, K12, W421 | Quotas can be passed. | Fixed for memory (P538) and for keeping awake (W421). `quotas` bounds calls. To refuse a guest's writes, or to bill builds, would be a new feature. |
+| LM20, K13 | Egress rules let more through. | Fixed for `--header` (S700). To see inside all TLS would be a new feature. |
+| W422, W423 | gRPC's codes, and SSH's gone reader. | Fixed under those ids, but for an SSH connection with several sessions. |
+| P11's rest | A machine that must run is left asleep. | Fixed (P825, P1126, P1270), unless its host is lost before a monitor or a witness has heard of the wake. |
+| LM1 | A living host loses its guests' memory. | This is L22 and L24, above. |
+| L26's and L45's rest, K1 | The minute has conditions. | These are LB2 and LB3, above. |
+| W420, K2 | Events are lost. | This is LM10, above. |
+| S8e's rest | Guests outgrow their host. | This is LM5, above. |
+| K21 | Twelve bugs were assumed away. | Each has a row above. |
+| LB5, K6, K7 | Large fleets left requests unserved. | Open (P851). |
+| LB6, P206 | The 10 s need CPU. | Open (P206), and H2 above. |
+| LB7, K18 | The stampede's trial fails. | Open (P850). |
+| K19 | Some calls get 503 for 22 s after a crash. | Open for a host that dies with its crash monitor (P1140). |
+
+## Not tried
+
+Each of these may still be a bug. They were only read, and have no test that is expected to fail. The worst come first.
+
+| Id | The limit | The likeliest fix |
+| --- | --- | --- |
+| LM6 | After an upgrade of QEMU or of microcode, sleepers boot. Their memory is kept as a checkpoint. | Name a processor by default, and run the old QEMU beside the new. A try needs KVM or two QEMUs. |
+| LM7, K28 | A crash after a write to a volume costs the processes. Other ways to lose them are fixed (L623, L624, L627, L629) or open (L853). | Save memory with each write to a volume, at a great cost to each fsync. |
+| L10's and L11's rest | An old image's init mounts a volume with no journal, or formats one whose first page is zeros. | Have the host supply init at each boot. |
+| L40's rest | A host that is signalled twice in an outage can lose memory at the end of its 45 s. | Wait longer than the second signal asks. |
+| L37's rest | `roost bucket` drops its last batch after a power cut, if that batch also rots. | Sync the batch's mark before answering, which doubles the syncs. |
+| K14 | A host that could not be told uses a replaced secret for up to 90 s. | Answer the change with 502 until every host has been told, or that time has passed. |
+| W46's rest | An upload that is cut after an early 2xx is reset with `NO_ERROR`. | Have hyper name another reason. |
+| W51's and W8f's rest, P47's rest | Hosts of format 5 lack those fixes. | None, since the fault is in the old program. |
+| W58's rest | An export takes an equal catalog for its own. Nothing is lost. | Put a random id in each catalog. |
+| P17's rest | An SDK that attaches twice gets output twice. | None is known, for W3's reason. |
+| K4 | A machine that was deleted just before a wipe of over 16 hosts is listed as an orphan. | Answer a delete only once its marker is gone. |
+| LM19, S9, P19 | Deleted pages stay in packs that forks read, in backups, and in a cache that cannot punch holes. | Rewrite shared packs, and write zeros where no hole can be punched. |
+| S2's rest | A panic in shared code ends the host. One in a call or a pull no longer does (H501). | Parse guests' traffic in another process. |
+| H6's rest | A write between a sleep's sync and its stop leaves the guest stopped through an outage. | Resume the guest when a request comes. |
+| H5b's rest | A sync counts other machines' uploads as progress. | Count only its own. |
+| K8 | The agent does not count some of its memory. | Charge watchers, listings and arguments to its budget. |
+| H20's rest | Unread uploads in tiny frames cut their connection. | Join the frames as they come. |
+| H17's rest | An exit cuts the calls of an SDK on an old Node. | None is known, since that client mishandles a GOAWAY. |
+| P45's rest, K24 | A guest that changes memory faster than the link is stopped for its move. | Slow the guest down, or move it before its memory. |
+| LM31 | `--linger-s` is 0, though the guide sets 4. The rest is P2. | Linger by default if something has been asking for `/healthz`. |
+| LB11, W10d's rest | In a partition, some machines and E2B's list get retryable errors. | Relay requests through the bucket. Taking the machines would lose their memory. |
+| P157's rest | With too small a cache, a hot wake reads the bucket. That costs only time. | Pin all of a paused guest's pages. |
+| LB12 | A quota slows a very large project's creates. | Split its ledger. |
+| LB8, K31 | This build has not run at full size, on S3 or on real KVM. | Run it there. There was no such computer. |
+
+## New features
+
+These were only read. Each describes the design, breaks no promise as it is worded, and would take a new feature to change.
+
+| Id | The limit | What it would take |
+| --- | --- | --- |
+| LB9, K25 | An outage of the bucket pauses the fleet after the ride-out, and holds large writes back. Refusals are retryable. | Leases that do not rest on the bucket. |
+| LM12, K30 | A backup has no projects, tokens, secrets or webhooks, and is never pruned. | Exporting and pruning those. |
+| LM16 | Projects can read the operator's images and allowed registries. | Rights for each image and registry. |
+| LM18, K16 | Memory and disks are not encrypted, and each host is trusted with the fleet. | Encrypted packs, and keys for each host. |
+| LM21, K17 | The audit log has no commands or refused tokens, and a slow pipe loses lines. | An audit log in the bucket. |
+| LM22, K15 | Projects share names and a domain. K15's token is LM15. | A domain for each project. |
+| LM30, K11, S8f's rest | One client can use up what others share. Some ways are fixed (H504, P507, S854). | A rate for each client. |
+| LM34, K22 | A guest gets 128 unanswered requests at once. More wait, or get a retryable error. | A setting. |
+| K10 | The jail is weaker than Firecracker's. The default of emulation is LM3. | A namespace of process ids, and a list of allowed calls. |
+| S5's rest | A machine's token sets its timeout and its service. | Narrower tokens. |
+| K23 | Past 10,000 orphans, a sleeper is taken only when it is asked for. | Rescues that cost the bucket less. |
+| K26, K27, K29 | Calls say when they kept no memory, need `force` or must be repeated. A cut set of forks can now be completed (H800). A repeated create makes a second token. | Keys of idempotency for tokens, whose values are not stored. |

@@ -270,6 +270,9 @@ impl Backend for Remote {
             if world.unreadable_prefixes.lock().iter().any(|prefix| owned.starts_with(prefix)) {
                 return Err(StoreError::Unknown("it answered 500".into()));
             }
+            if world.throttled_prefixes.lock().iter().any(|prefix| owned.starts_with(prefix)) {
+                return Err(StoreError::Busy);
+            }
             at_once(world.store.get(&owned, part))
         })
         .await

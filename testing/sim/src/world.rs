@@ -189,6 +189,8 @@ pub struct Shared {
     pub unlisted_lease_percent: Mutex<u64>,
     /// The store fails every read of a key that begins with one of these. This excuses nothing.
     pub unreadable_prefixes: Mutex<Vec<String>>,
+    /// It answers every read of a key that begins with one of these with `SlowDown`. This excuses nothing.
+    pub throttled_prefixes: Mutex<Vec<String>>,
     /// Whether a knock across a cut is refused, as by a firewall that rejects and does not drop.
     pub cuts_reject: Mutex<bool>,
     /// The store fails this log's entries, and takes its side packs. This excuses nothing.
@@ -274,6 +276,7 @@ impl World {
             throttle: Mutex::default(),
             unlisted_lease_percent: Mutex::default(),
             unreadable_prefixes: Mutex::default(),
+            throttled_prefixes: Mutex::default(),
             cuts_reject: Mutex::default(),
             failing_entries: Mutex::default(),
             swallowed_log: Mutex::default(),

@@ -1,7 +1,7 @@
 //! Hosts whose wall clocks are wrong, and what has a date to end on.
 
 use roost_node::{Timeout, TokenInfo};
-use roost_sim::{Setup, World, name};
+use roost_sim::{Setup, Symptom, World, name};
 use roost_types::LogName;
 
 use crate::script::*;
@@ -52,5 +52,22 @@ fn hosts_whose_clocks_jump_ahead_collect_no_token_before_its_time() {
         let is_collected = || !exists(world, &LogName::token(&name("t")));
         assert!(!world.until(seconds(195), is_collected).await);
         assert!(world.until(seconds(100), is_collected).await);
+    });
+}
+
+/// W1377. Some clocks run at a tenth of the true rate, like those of a computer that is often frozen.
+#[test]
+#[should_panic(expected = "answers under an ended lease")]
+fn known_bug_an_outdated_copy_answers_on_a_host_whose_clock_runs_slow() {
+    scenario_times(12, Setup { drift_ppm: 900_000, ..hosts(3) }, async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, machine);
+        let _cut = split(world, std::slice::from_ref(&owner), &others);
+        let _lost = world.break_bucket(bucket(Some(&owner), Symptom::Swallowed));
+        await_lease_end(world, &owner).await;
+        while count_at(world, &others[0], machine).await.is_err() {
+            world.pass_ms(100).await;
+        }
+        assert!(count_at(world, &owner, machine).await.is_err(), "an outdated copy answered");
     });
 }

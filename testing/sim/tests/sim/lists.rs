@@ -265,3 +265,20 @@ fn a_page_of_forty_thousand_images_costs_what_its_own_rows_cost() {
         }
     });
 }
+
+/// W1373. The host crashes before it could gossip, and then copies a peer's replica.
+#[test]
+#[should_panic(expected = "it does not list what it made")]
+fn known_bug_a_restarted_host_does_not_list_what_it_had_just_made() {
+    scenario_times(8, hosts(2), async |world| {
+        let (hosts, machine) = (world.hosts(), &name("m"));
+        let cut = split(world, &hosts[..1], &hosts[1..]);
+        world.pass_ms(6000).await;
+        world.call_at(&hosts[0], create(0).of(machine)).await.expect("it has the bucket");
+        world.kill(&hosts[0]);
+        drop(cut);
+        let host = world.restart(&hosts[0]);
+        assert!(world.until(seconds(60), || host.node().is_some_and(|it| it.is_ready())).await);
+        assert_eq!(node(&host).machines(None, 1).len(), 1, "it does not list what it made");
+    });
+}

@@ -218,3 +218,18 @@ fn until_it_is_fenced_a_suspend_is_refused_and_so_for_a_minute_is_a_delete() {
         world.call(Ask::Delete.of(&machine)).await.expect("a delete is the way out");
     });
 }
+
+/// H1375.
+#[test]
+#[should_panic(expected = "no host is ready")]
+fn known_bug_one_entry_that_the_store_throttles_for_ever_keeps_hosts_from_becoming_ready() {
+    scenario_times(2, hosts(2), async |world| {
+        let names = populate(world, "m", 2, 0).await;
+        let old = world.hosts();
+        old.iter().for_each(|host| assert!(world.kill(host)));
+        world.throttled_prefixes.lock().push(LogName::machine(&names[0]).prefix());
+        let new = Vec::from_iter(old.iter().map(|host| world.restart(host)));
+        let is_ready = || new.iter().any(|host| host.node().is_some_and(|it| it.is_ready()));
+        assert!(world.until(seconds(300), is_ready).await, "no host is ready");
+    });
+}

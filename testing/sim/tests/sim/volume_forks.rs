@@ -190,3 +190,20 @@ fn a_copy_is_made_however_long_its_forks_memory_takes_to_upload() {
         assert!(world.now() - began > seconds(40), "the upload was too quick");
     });
 }
+
+/// P1376.
+#[test]
+#[should_panic(expected = "it keeps the share")]
+fn known_bug_an_unattached_volume_keeps_what_it_kept_for_a_deleted_copy() {
+    scenario_times(2, hosts(2), async |world| {
+        let (parent, child) = (create_with_volume(world).await, name("child"));
+        let shares = || world.oracle().tail(&LogName::volume(&name("v"))).unwrap().shares().len();
+        work(world, Work::Volume, &parent).await;
+        world.call(fork_of(&parent, &child)).await.expect("nothing is wrong");
+        work(world, Work::Volume, &parent).await;
+        ask(world, Ask::Delete, &parent).await;
+        ask(world, Ask::Delete, &child).await;
+        ask(world, Ask::DeleteVolume, &child).await;
+        assert!(world.until(seconds(300), || shares() == 0).await, "it keeps the share");
+    });
+}

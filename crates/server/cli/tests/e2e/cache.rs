@@ -65,6 +65,29 @@ async fn a_cache_may_be_deleted_under_a_running_host() {
 }
 
 #[tokio::test]
+async fn deleting_a_cache_costs_a_running_guest_nothing_that_is_unsaved() {
+    let lab = Lab::start(1).await;
+    let (client, unsaved) = (lab.client(0), PAGES.end..2 * PAGES.end);
+    client.make("vole").await;
+    for space in [Memory, Disk] {
+        client.fill("vole", space, PAGES, 1).await;
+    }
+    client.suspend("vole").await.unwrap();
+    for space in [Memory, Disk] {
+        client.fill("vole", space, unsaved.clone(), 2).await;
+    }
+    harm_files(&lab, |file| file.set_len(0).unwrap());
+    lab.wipe_cache(0).unwrap();
+    for _before_and_after_a_sleep in 0..2 {
+        for space in [Memory, Disk] {
+            client.check("vole", space, PAGES, Some(1)).await;
+            client.check("vole", space, unsaved.clone(), Some(2)).await;
+        }
+        client.suspend("vole").await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_cache_may_be_corrupted_under_a_running_host() {
     survives(|lab| harm_files(lab, corrupt)).await;
 }
