@@ -44,6 +44,7 @@ These were tried on real processes, unless the row names the simulator. No argum
 | W5's rest | `fsck` passes a log that it has not checked. | Reproduced and fixed (W1370). |
 | H21's rest | The command line waits on a stopped host. | Reproduced, and fixed for reads (H1371). Other calls wait, since they could still take effect. |
 | W8c's rest | Two backslashes from curl are taken as one. | Reproduced and fixed (W1372). |
+| LM19's cache | A cache that cannot punch holes keeps deleted pages. | Reproduced and fixed (S1378). |
 | K5 | Five small faults of `cp`, MCP and the dashboard. | The four of `cp` and MCP no longer reproduce. The dashboard's was fixed as P764. |
 | LM27 | A list leaves large labels out with no sign. | There is a sign: `labels` is absent, where a machine without any has `{}`. No promise is broken. Asking each owner would be a new feature. |
 | LM17 | A secret can be read back. | Fixed for one that has `domains` (S701). Reproduced for one that has none, which is open (S1374). |
@@ -100,7 +101,7 @@ Each of these may still be a bug. They were only read, and have no test that is 
 | W58's rest | An export takes an equal catalog for its own. Nothing is lost. | Put a random id in each catalog. |
 | P17's rest | An SDK that attaches twice gets output twice. | None is known, for W3's reason. |
 | K4 | A machine that was deleted just before a wipe of over 16 hosts is listed as an orphan. | Answer a delete only once its marker is gone. |
-| LM19, S9, P19 | Deleted pages stay in packs that forks read, in backups, and in a cache that cannot punch holes. | Rewrite shared packs, and write zeros where no hole can be punched. |
+| LM19, S9, P19 | Deleted pages stay in packs that forks read, and in backups. | Rewrite shared packs. |
 | S2's rest | A panic in shared code ends the host. One in a call or a pull no longer does (H501). | Parse guests' traffic in another process. |
 | H6's rest | A write between a sleep's sync and its stop leaves the guest stopped through an outage. | Resume the guest when a request comes. |
 | H5b's rest | A sync counts other machines' uploads as progress. | Count only its own. |

@@ -160,17 +160,18 @@ impl CacheFile {
         outcome == Ok(bytes.len())
     }
 
-    /// Gives the blocks back to the filesystem.
+    /// Gives the blocks back to the filesystem, or overwrites them if that cannot punch holes.
     pub fn erase(&self, blocks: &[Block]) -> io::Result<()> {
         self.write_labels(blocks, &vec![StoredLabel::default(); blocks.len()]);
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         for (first, run) in runs(blocks) {
-            rustix::fs::fallocate(
-                &self.file,
-                punch,
-                offset(first),
-                (run.len() * PAGE_BYTES) as u64,
-            )?;
+            let (start, bytes) = (offset(first), run.len() * PAGE_BYTES);
+            match rustix::fs::fallocate(&self.file, punch, start, bytes as u64) {
+                Err(rustix::io::Errno::OPNOTSUPP) => {
+                    self.file.write_all_at(&vec![0; bytes], start)?
+                }
+                outcome => outcome?,
+            }
         }
         Ok(())
     }

@@ -239,3 +239,26 @@ async fn by_default_a_cache_leaves_half_of_its_disk_free_and_shrinks_when_others
         client.check(name, Memory, 16..4016, Some(seed)).await;
     }
 }
+
+#[tokio::test]
+async fn a_cache_forgets_a_deleted_machine_though_its_filesystem_punches_no_holes() {
+    let lab = Lab::with_flags(0, &["--cache-mib", "16", "--cache-keep-s", "30"]).await;
+    let dir = lab.cache_dir(0);
+    let mount = r#"mkdir -p "$0" && mount -t ramfs none "$0" && exec "$@""#;
+    let prefix =
+        ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, dir.to_str().unwrap()];
+    let mut host = HostSpec::default();
+    host.process.prefix = prefix.map(String::from).to_vec();
+    let client = lab.client(lab.add_host(host).await.unwrap());
+    let disk = PathBuf::from(format!("/proc/{}/root{}", lab.pid(0).unwrap(), dir.display()));
+
+    client.make("vole").await;
+    client.fill("vole", Disk, 100..101, 1).await;
+    let page = client.get_pages("vole", Disk, 100, 1).await.unwrap().body;
+    let has_page = |path| fs::read(path).unwrap().chunks(page.len()).any(|it| *it == page[..]);
+    let is_kept = || files(&disk).into_iter().any(has_page);
+    client.suspend("vole").await.unwrap();
+    until("the page is cached", async || is_kept()).await;
+    client.delete("vole").await.unwrap();
+    until("the page is erased", async || !is_kept()).await;
+}
