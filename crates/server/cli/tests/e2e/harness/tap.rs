@@ -247,8 +247,7 @@ impl Tap {
         {
             return Ok(Response::builder().status(500).body(Full::default())?);
         }
-        if matches!(mode, Mode::Throttled(of) if call.key.starts_with(of) && call.method == Method::GET)
-        {
+        if is_throttled(mode, &call) {
             return refusal(503, "<Code>SlowDown</Code>");
         }
         if is_denied(mode, &call) {
@@ -360,4 +359,8 @@ fn is_denied(mode: Mode, call: &Call) -> bool {
         || matches!(mode, Mode::OnlyListable(of) if call.key.starts_with(of) && call.key != of && call.method == Method::GET)
         || mode == Mode::Undeletable && [Method::DELETE, Method::POST].contains(&call.method)
         || matches!(mode, Mode::Unwritable(of) if call.key.starts_with(of) && call.method == Method::PUT)
+}
+
+fn is_throttled(mode: Mode, call: &Call) -> bool {
+    matches!(mode, Mode::Throttled(of) if call.key.starts_with(of) && call.method == Method::GET)
 }
