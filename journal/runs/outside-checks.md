@@ -809,3 +809,24 @@ No run lost an acknowledged write to a volume or a saved disk, or had two writer
 
 `selftest.py` caught 120 of 120 spoilings of the histories of `zones`, `restarts` and `in-place`. With `--selftest`, the six new programs caught 60 of 60.
 The verdict on events was changed after that, to follow the guide: an exit now excuses no webhook's loss, and order is judged within an epoch.
+
+## `9a3e77ea`
+
+A release build, on a computer whose cores were all busy with other work.
+
+| Mix | Runs | Verdict |
+| --- | --- | --- |
+| `projects`, `projects-moves`, `schedules`, `flushes`, `zombies`, `bursts`, `tight`, `collected` | 1 each | held |
+| `storm` 7932513, `bucket` 669222818, `long-ride-out` 343095144 | 1 each | **Broken:** `back-only-on-crash`, by the judge's error. It took a list of checkpoints, which now needs no owner, for a sign of life. |
+| `gentle` 564549365 | 1 | **Broken:** three saves got 502 after 12 s on a very slow bucket. |
+| `in-place`, `rolling-crashes` | 8 each | The first five of each held. Then the load rose towards 270, and **five of six broke** `drain` or `all-answer`, two of them the limits on time too. The refusals that were read said "short of CPU". |
+
+### A separate checker's mix of crashes, 31 times
+
+That checker had reported `disk-flushed` in two runs of nine on `4f9b157d`. It took every epoch to begin from saved state, which is not so when a frozen host claims a
+running guest again. With that mended, 29 of 31 runs held, each with about 250,000 checks. The other two records were read, and are lawful:
+
+- **`disk-flushed`, once.** A frozen host claimed its machine again, with the same process, and lost power before any flush. The disk went back 20 s. The first mend
+  had missed this, because other guests of that host were killed meanwhile. It now goes by the process, and the record holds.
+- **`disk-moment`, on one machine.** A flush overlapped a request that writes two runs of pages, and saved the disk between them. After a crash the machine booted from that
+  moment. The checker takes a request's writes to be one.
