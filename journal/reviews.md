@@ -1400,3 +1400,46 @@ The changed tests were read separately, and not run. The four rows after the fir
 | `972c90aa`: two tests of events send the crash monitor | That of webhooks is as strict. **No test now resumes a stream after a kill with no monitor.** |
 
 The replacements of the scripts that left `testing/blackbox/known-bugs` were not compared with those.
+
+## The tests that changed after `9a3e77ea`, and the bugs that stay
+
+These were read separately. Nothing was built or run.
+
+| Change | Verdict |
+| --- | --- |
+| P36's chain, S1175's copy, P1140's late change, and a lost `sources/` | Stricter. |
+| The tests of H2, L22, P2 and P7 that now share code with a known bug's | As strict. Their limits and workloads are the same. |
+| L1062: a sync now cuts short a simulated guest's write-back | As strict. The guest whose sync does not help is still a known bug. |
+| The judge takes no list of checkpoints for a sign of life | The old rule was wrong, since the bucket answers for an orphan. No other call is left out. |
+| A separate checker of requests follows one guest through new leases | As strict. It needs the same host and boot, a rising counter and no wake. Every save in those epochs still binds, and so does the minute. A kill of guests is passed over only for a probe whose process id is the same. |
+| `cp` with a crash between two calls; Dockerfiles' `VOLUME` and `STOPSIGNAL`; ten scenarios that now have relays too | As strict, or stricter. |
+| The oracle's excuses for progress, lost leases, 404 and 507 | Stricter. |
+| The oracle's excuse for 429 | Mostly stricter, but **weaker** in one way. A call that got 429 now counts as holding room, so two wrong refusals can excuse each other. |
+| W1064's replacement | **Weaker.** It reads the record at the first answer, and no longer kills the host. Nothing tests the guest's own traffic. |
+| S1152's replacement | **Weaker.** It races the command line, and no test races E2B's `update_network`. |
+| H2: a unit test of the router stands in for the slow host's reproduction | Its limit is stricter, but it has no real host. Why the slow owner no longer resigns was not traced, and may be a bug. |
+
+| Bug | Does its argument hold? |
+| --- | --- |
+| W3, P7, W1250, P1176, P1318, H30 | Yes. The last three choose the lesser harm. |
+| L1063 | **No.** Only the last bound slows an exit much. That of 48 and 128 MiB mends a fall during one machine's writes, and costs only their speed. |
+| L853 | **Not yet.** The save needs 6 s of its 10, and two of the three failures were not traced. To begin the save earlier, or allow it several steps in flight, is untried. |
+| L1057 | The attempt was real, but a fix exists. Counting each guest's whole `memory_mib` costs only capacity. |
+| W1377 | **A fix exists,** and is untried: to ask a witness before each answer. It costs only speed and availability, so the bug is open. |
+| L24 | It is rightly not assumed. Its guest that runs before a claim is still untried. |
+| L14 | Only in the limit. Reading the log and pages of a machine that is asked for during the wait for the lease is untried. |
+| L22 | Yes. A host could still refuse to join without `CAP_SYS_NICE`. |
+| H2 | Yes for refusals, but not for streams, whose host does run. Timing the pings, while sparing a peer whose heartbeats arrive, is untried. |
+| W4 | It is a trade-off, and no proof. The urgent byte works without a proxy. Behind one, it only keeps a machine awake. |
+| P2 | Yes for an exit. A drain could wait longer, and `roost cp` could repeat a download that was cut. |
+
+| Promise or limit | Verdict |
+| --- | --- |
+| CT4, CT6, CT17 | The stronger words would break another promise, or need the old protocols. |
+| CT11 | It could be kept for a reader that keeps up, if errors had a queue of their own. |
+| CT14 | **It could be kept.** A build could take its room from the cache, and be refused if that is too small. |
+| CT10 | `unforgeable` is a **sixth** promise that says less. That is right, since public ports need it. |
+| K23, K25, K26, K27 | They break no promise only because the promises were cut to fit. They are limits that stay, and not new features. |
+| K29 | `idempotency` makes no exception for tokens. A token's value could be derived from the key, or the key be refused. |
+| LM22, LM30 | Parts need no feature: dropping a guest's cookie for the whole domain, and sharing out the budget for unknown names. A page's script could still set such a cookie. |
+| LB1, LM27 and the other new features | Agreed. |
