@@ -15,6 +15,8 @@ pub enum Rule {
     DeleteAbortsBirths,
     /// A delete writes the record of a secret even if that is empty.
     DeleteRewritesRecords,
+    /// A delete that has had no answer to its mark draws another.
+    RepeatDrawsNewMark,
 }
 
 /// One search.
@@ -27,7 +29,7 @@ pub struct World {
 enum Stage {
     #[default]
     Open,
-    /// With the host that drew the mark.
+    /// With the mark's number.
     Marked(usize),
     Closing,
     Deleted,
@@ -51,6 +53,7 @@ enum Next {
     ReadSecret,
     CheckProject(u8),
     WriteSecret(u8),
+    MarkUnanswered,
     Mark,
     ListIndex(usize),
     Close(usize),
@@ -98,10 +101,12 @@ impl World {
                 (state.has_secret, state.secret_version) = (true, version + 1);
                 Next::Done
             }
-            Next::Mark if !is_closed => {
-                let mark = if let Stage::Marked(mark) = state.stage { mark } else { host };
+            next @ (Next::MarkUnanswered | Next::Mark) if !is_closed => {
+                let is_new = next == Next::Mark && self.has(Rule::RepeatDrawsNewMark);
+                let drawn = 2 * host + usize::from(is_new);
+                let mark = if let Stage::Marked(mark) = state.stage { mark } else { drawn };
                 state.stage = Stage::Marked(mark);
-                Next::ListIndex(mark)
+                if next == Next::Mark { Next::ListIndex(mark) } else { Next::Mark }
             }
             Next::ListIndex(mark) if state.birth != Birth::Landed => {
                 if state.birth == Birth::Pending && self.has(Rule::DeleteAbortsBirths) {
@@ -133,8 +138,9 @@ impl Model for World {
     type Action = usize;
 
     fn init_states(&self) -> Vec<State> {
-        let hosts = [Next::WriteIntent, Next::ReadSecret, Next::Mark, Next::Mark];
-        vec![State { hosts, ..State::default() }]
+        let hosts = |last| [Next::WriteIntent, Next::ReadSecret, Next::Mark, last];
+        let state = |last| State { hosts: hosts(last), ..State::default() };
+        vec![state(Next::Mark), state(Next::MarkUnanswered)]
     }
 
     fn actions(&self, state: &State, hosts: &mut Vec<usize>) {
@@ -172,8 +178,12 @@ mod tests {
 
     #[test]
     fn each_rule_for_deleting_a_project_is_needed() {
-        for rule in [Rule::CreateClearsMark, Rule::DeleteAbortsBirths, Rule::DeleteRewritesRecords]
-        {
+        for rule in [
+            Rule::CreateClearsMark,
+            Rule::DeleteAbortsBirths,
+            Rule::DeleteRewritesRecords,
+            Rule::RepeatDrawsNewMark,
+        ] {
             let search = World { without: Some(rule) }.checker().spawn_bfs().join();
             search.assert_any_discovery("a deleted project has nothing");
         }

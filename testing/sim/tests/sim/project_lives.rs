@@ -1,7 +1,7 @@
 //! A new project has nothing of an earlier one of its name.
 
 use roost_node::{Node, Quotas, TokenInfo, WebhookSettings};
-use roost_sim::{Ask, Host, Symptom, name};
+use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, name};
 use roost_types::{Code, Kind, Name};
 
 use crate::projects::{ask_as, call_as, make, make_project};
@@ -41,6 +41,40 @@ fn of_a_create_and_its_projects_delete_exactly_one_succeeds_even_on_hosts_that_a
                 drop(cut);
             });
         }
+    }
+}
+
+/// S1220. The second delete goes by the first one's mark, and is stopped at each of its steps in turn.
+#[test]
+fn a_delete_that_sends_its_mark_again_does_not_undo_a_create_that_took_the_mark_off() {
+    for stopped_after_ms in (150..700).step_by(100) {
+        scenario_times(2, Setup { bucket_ms: 2, hiccup_percent: 0, ..hosts(3) }, async |world| {
+            let all = world.hosts();
+            make_project(&all[0], "alpha", Quotas::default()).await;
+            let delay_answers = |host: &Host, ms| {
+                let fault = bucket(Some(host), Symptom::Delayed(0, ms));
+                world.break_bucket(BucketFault { spares_leases: true, ..fault })
+            };
+            let create_while_stopped = async {
+                world.pass_ms(stopped_after_ms).await;
+                let _stopped = world.pause(&all[1]);
+                let made = ask_as(world, &all[2], "alpha", Ask::CreateVolume.of(&name("it"))).await;
+                world.pass_ms(1500).await;
+                made
+            };
+            let others = async {
+                // The first delete reads the record twice, and gets no answer to its write.
+                for ms in [100, 30_000] {
+                    let _delayed = delay_answers(&all[0], ms);
+                    world.pass_ms(150).await;
+                }
+                world.pass_ms(2000).await;
+                let _delayed = delay_answers(&all[1], 100);
+                futures::join!(delete_alpha(&all[1]), create_while_stopped)
+            };
+            let (first, (second, made)) = futures::join!(delete_alpha(&all[0]), others);
+            assert_ne!(made.is_ok(), first.is_ok() || second.is_ok());
+        });
     }
 }
 

@@ -157,8 +157,9 @@ impl Node {
         };
         while project.stage == Stage::Open && project.life() == life {
             self.refuse_if_shown_in_use(name).await?;
-            let fresh = Some(self.env().random());
-            let mark = |it: Project| Project { delete_mark: it.delete_mark.or(fresh), ..it };
+            // Each write draws anew. A mark that came back would hide from other deletes that it had been off.
+            let fresh = || Some(self.env().random());
+            let mark = |it: Project| Project { delete_mark: it.delete_mark.or_else(fresh), ..it };
             let marked = self.change_project(name, |last| same(last).map(mark)).await?;
             // A build that ends after this is seen as its image.
             self.in_time(in_use()).await?;
