@@ -178,7 +178,7 @@ impl Log {
     }
 
     /// Has the life that `record` belongs to swept, since its write may have left something.
-    pub(crate) fn sweep_after(&self, record: &Record) {
+    pub fn sweep_after(&self, record: &Record) {
         if let Some(life) = self.life_of(record) {
             self.fence.sweep_later(life.clone());
             if let Some(sweep) = self.fence.sweeps.0.lock().get_mut(&life) {

@@ -488,3 +488,28 @@ fn a_dead_hosts_pack_that_lands_after_the_takeovers_listing_is_collected() {
         demand_gone(world, "machines/", "cut short").await;
     });
 }
+
+/// P1222. The save cannot read what it builds on, so it gives up its packs and begins again.
+#[test]
+fn late_copies_of_the_packs_of_an_abandoned_save_are_collected() {
+    scenario_times(4, Setup { cache_pages: 16, ..hosts(1) }, async |world| {
+        let (name, settings) = (&name("m"), Settings { idle_timeout_ms: 0, ..Settings::default() });
+        ask(world, Ask::Create { settings, is_named: true }, name).await;
+        ask(world, Ask::Request(Work::FillDisk(20)), name).await;
+        world.pass_ms(600_000).await;
+        ask(world, Ask::Request(Work::FillDisk(1)), name).await;
+        ask(world, Ask::Request(Work::FillMemory(6)), name).await;
+        world.hosts()[0].medium.wipe();
+        let late = BucketFault { spares_leases: true, ..bucket(None, Symptom::Late(40_000)) };
+        let late = world.break_bucket(late);
+        world.unreadable_prefixes.lock().push(LogName::machine(name).prefix());
+        let fail = async {
+            world.pass_ms(2000).await;
+            drop(late);
+            world.pass_ms(2000).await;
+            world.unreadable_prefixes.lock().clear();
+        };
+        futures::join!(ask(world, Ask::Suspend, name), fail);
+        world.settle(false).await;
+    });
+}

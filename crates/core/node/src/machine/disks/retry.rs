@@ -62,7 +62,12 @@ pub async fn pack(
             }
             Err(error) => error,
         };
-        services.host.delete_queue.discard(draft.abandon().await);
+        let side_packs = draft.abandon().await;
+        if !side_packs.is_empty() {
+            // A copy that got no answer may land after its pack has been deleted.
+            writer.log().sweep_after(writer.last());
+        }
+        services.host.delete_queue.discard(side_packs);
         if !error.is_retryable() {
             return Err(error.into());
         }
