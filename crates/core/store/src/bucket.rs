@@ -361,6 +361,9 @@ impl Bucket {
                 (call.operation, &outcome)
             {
                 doubt = Some(error.clone());
+                if call.work() == Some(Work::Upload) {
+                    self.await_any_answer(sent + call.timeout(0, 0)).await;
+                }
             }
             let give_up =
                 |outcome: Result<T, _>| outcome.map_err(|error| doubt.clone().unwrap_or(error));
@@ -385,6 +388,14 @@ impl Bucket {
                 return give_up(outcome);
             }
             self.env.sleep_until(retry_at).await;
+        }
+    }
+
+    /// Waits for as long as the bucket answers no call, but only `until` then. An upload that was broken off
+    /// may still lie in the link's buffers, and the lease would wait behind every repeat.
+    async fn await_any_answer(&self, until: Instant) {
+        while self.limiter.link_state().is_silent && self.env.now() < until {
+            self.env.sleep(RETRY_BACKOFF).await;
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use roost_sim::{Ask, Fault, Host, NarrowLink, Queue, Setup, Work, World, name};
+use roost_sim::{Ask, Fault, Host, NarrowLink, Queue, Setup, Symptom, Work, World, name};
 use roost_types::{LogName, Name, Settings};
 
 use crate::script::*;
@@ -182,8 +182,8 @@ fn a_save_whose_packs_vanish_is_refused_in_time_beside_a_neighbours_uploads() {
 }
 
 /// A machine with so much new memory gets a request every 0.2 s, while its host gets SIGTERM.
-fn terminate_under_requests(new_memory_mib: u32) {
-    scenario_times(SCHEDULES, Setup { hosts: 3, ..one_host(20) }, async |world| {
+fn terminate_under_requests(schedules: u64, new_memory_mib: u32) {
+    scenario_times(schedules, Setup { hosts: 3, ..one_host(20) }, async |world| {
         let narrow = |host: &Arc<Host>| world.narrow_link(host, capped_at(8));
         let _narrow: Vec<Fault> = world.hosts().iter().map(narrow).collect();
         let machine = create_large(world, "m", 256, 0).await;
@@ -214,13 +214,20 @@ fn terminate_under_requests(new_memory_mib: u32) {
 
 #[test]
 fn a_sigterm_refuses_no_request_while_a_little_memory_is_uploaded() {
-    terminate_under_requests(8);
+    terminate_under_requests(SCHEDULES, 8);
 }
 
 /// P45.
 #[test]
 fn a_sigterm_refuses_no_request_while_much_memory_is_uploaded() {
-    terminate_under_requests(200);
+    terminate_under_requests(SCHEDULES, 200);
+}
+
+/// P1223.
+#[test]
+#[should_panic(expected = "requests were refused")]
+fn known_bug_a_sigterm_refuses_requests_under_some_schedules() {
+    terminate_under_requests(40, 200);
 }
 
 /// In the middle of a large suspend, a host's link drops to `kib_per_s`, with calls in order of
@@ -289,4 +296,23 @@ fn known_bug_a_link_that_narrows_while_no_peer_can_be_reached_costs_guests_their
 fn in_a_fleet_of_format_5_witnesses_wait_for_a_host_whose_link_narrows_in_a_burst() {
     let setup = Setup { max_format: Some(roost_types::FleetFormat(5)), ..one_host(50) };
     narrow_in_a_burst(setup.without_relays(), 1536, 2, false);
+}
+
+/// L1221. What has been sent stays on the link, though its caller is told at once that it has failed.
+#[test]
+fn a_host_does_not_fill_its_link_with_repeats_of_packs_that_are_broken_off() {
+    with_and_without_relays(6, one_host(20), async |world| {
+        let (host, machine) = (the_host(world), create_large(world, "m", 64, 0).await);
+        let other = world.add_host();
+        world.gather().await;
+        work(world, &machine, Work::FillMemory(40)).await;
+        let _narrow = world.narrow_link(&host, NarrowLink::new(2 << 10, Queue::InOrder));
+        begin(world, &host, Ask::Checkpoint, &machine, PATIENCE);
+        world.pass_ms(world.chance.within(5000..9000)).await;
+        let outage = world.break_bucket(bucket(None, Symptom::AnswerLost));
+        world.pass_ms(8000).await;
+        drop(outage);
+        traffic(world, &[other], &[machine], seconds(20)).await;
+        assert_eq!(leases_given_up(world), 0);
+    });
 }
