@@ -145,8 +145,8 @@ fn hosts_that_lag_rescue_unwanted_orphans_slowly_but_surely() {
     });
 }
 
-#[test]
-fn a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up() {
+/// A call that the bucket holds up is made after 5 s. Its host lags by `lag_ms` from `lags_after_ms` on.
+fn hold_up_a_call(lag_ms: u64, lags_after_ms: u64) {
     scenario_times(2, fleet(), async |world| {
         let (name, host) = (&populate(world, "m", 1, 0).await[0], &world.hosts()[0]);
         let ask = async {
@@ -156,8 +156,12 @@ fn a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up() {
             assert!(world.call_at(host, Ask::CreateVolume.of(name)).await.is_err());
             world.now() - began
         };
-        let ((), took) = futures::join!(world.swamp(host, seconds(1), seconds(30)), ask);
-        assert!(took <= seconds(10), "{took:?}");
+        let lag = async {
+            world.pass_ms(lags_after_ms).await;
+            world.swamp(host, Duration::from_millis(lag_ms), seconds(30)).await;
+        };
+        let ((), took) = futures::join!(lag, ask);
+        assert!(took <= seconds(10), "it was answered after {took:?}");
     });
 }
 
@@ -180,6 +184,18 @@ fn known_bug_a_host_refuses_in_time_however_it_lags() {
         let (_, took) = ask_a_swamped_host(world).await;
         assert!(took <= seconds(10), "the refusal was late: {took:?}");
     });
+}
+
+#[test]
+fn a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up() {
+    hold_up_a_call(1000, 0);
+}
+
+/// P206.
+#[test]
+#[should_panic(expected = "it was answered after")]
+fn known_bug_a_host_that_begins_to_lag_during_a_call_refuses_it_late() {
+    hold_up_a_call(1500, 12_000);
 }
 
 /// Even a refusal has to wait for its turn, so this one is late.
