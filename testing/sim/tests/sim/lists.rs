@@ -111,7 +111,7 @@ fn a_host_that_comes_back_at_another_address_is_listed_once() {
 
 #[test]
 fn a_host_that_returns_after_its_lease_was_removed_lists_what_it_made_and_trusts_no_old_token() {
-    scenario_times(3, hosts(3).without_relays(), async |world| {
+    with_and_without_relays(3, hosts(3), async |world| {
         let (hosts, volume) = (world.hosts(), &name("v"));
         let (away, [kept, revoked]) = (&hosts[0], ["kept", "revoked"].map(name));
         world.call_at(away, Ask::CreateVolume.of(volume)).await.expect("all is well");

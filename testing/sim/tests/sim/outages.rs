@@ -158,11 +158,11 @@ fn a_request_is_held_through_a_short_lapse_and_refused_at_once_in_a_long_one() {
 
 #[test]
 fn a_host_that_can_ask_neither_the_owner_nor_the_bucket_names_no_epoch() {
-    scenario(hosts(3).without_relays(), async |world| {
+    with_and_without_relays(8, hosts(3), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (owner, others) = owner_and_others(world, name);
         world.pass_ms(3000).await;
-        let _away = world.break_bucket(bucket(Some(&others[0]), Symptom::Refused));
+        let _away = keep_from_bucket(world, &others[0], Symptom::Refused);
         world.pass_ms(25_000).await;
         world.call_at(&owner, Ask::Reboot.of(name)).await.expect("the owner has the bucket");
         let node = others[0].node().expect("it is up");

@@ -219,8 +219,9 @@ fn a_deletion_by_a_host_that_the_fleet_had_forgotten_reaches_the_rest() {
 #[test]
 fn a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns() {
     // With a ride-out, the lease would outlast the 3 s whenever it already names a witness.
-    scenario(
-        roost_sim::Setup { ride_out: seconds(0), ..hosts(2).without_relays() },
+    with_and_without_relays(
+        8,
+        roost_sim::Setup { ride_out: seconds(0), ..hosts(2) },
         async |world| {
             let name = &populate(world, "m", 1, 0).await[0];
             let (stale, others) = owner_and_others(world, name);
@@ -256,7 +257,7 @@ fn no_suspicion_outlasts_a_short_partition() {
 /// In some of these the stray copy's connection survives the cut.
 #[test]
 fn a_stray_copy_of_an_answered_create_brings_no_machine_back() {
-    scenario_times(100, hosts(3).without_relays(), async |world| {
+    with_and_without_relays(100, hosts(3), async |world| {
         let hosts = world.hosts();
         let call = Call { key: Some("key".into()), ..create(0).of(&name("m")) };
         // The first attempt goes to host 0, the only one that is willing, and is held up.
@@ -353,7 +354,7 @@ fn a_machine_whose_host_has_just_died_is_called_orphaned_and_not_asleep() {
 /// In some of these the first copy's connection survives the cut.
 #[test]
 fn a_stray_copy_of_an_answered_checkpoint_does_not_bring_it_back() {
-    scenario_times(100, hosts(3).without_relays(), async |world| {
+    with_and_without_relays(100, hosts(3), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (owner, others) = owner_and_others(world, name);
         let cut = NetworkFault::Cut(ways(&others[..1], std::slice::from_ref(&owner)));

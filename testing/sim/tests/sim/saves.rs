@@ -44,7 +44,7 @@ fn a_save_whose_owner_is_lost_under_it_does_not_succeed_on_what_is_left() {
 fn a_save_that_waits_for_an_owner_cut_off_from_the_bucket_does_not_succeed_on_what_is_left() {
     // The second flush waits in the mailbox, or for the lease, and never begins.
     for after_ms in [100, 2900] {
-        scenario(hosts(3).without_relays(), async |world| {
+        with_and_without_relays(8, hosts(3), async |world| {
             let name = &populate(world, "m", 1, 0).await[0];
             let (owner, others) = owner_and_others(world, name);
             world.pass_ms(2000).await;
@@ -53,10 +53,13 @@ fn a_save_that_waits_for_an_owner_cut_off_from_the_bucket_does_not_succeed_on_wh
             let flush = async |after_ms| {
                 world.pass_ms(after_ms).await;
                 let outcome = world.call_at(&others[0], Ask::Flush.of(name)).await;
-                assert!(code(&outcome).is_some_and(Code::is_retryable), "{outcome:?}");
+                match world.setup.has_relays {
+                    true => assert_eq!(outcome.map(|it| it.epoch), Ok(before)),
+                    false => assert!(code(&outcome).is_some_and(Code::is_retryable), "{outcome:?}"),
+                }
             };
             join(flush(0), flush(after_ms)).await;
-            assert!(epoch(world, name) > before);
+            assert_eq!(epoch(world, name) > before, !world.setup.has_relays);
         });
     }
 }

@@ -25,12 +25,14 @@ pub fn scenario(setup: Setup, script: impl AsyncFn(&World)) {
     scenario_times(SCHEDULES, setup, script);
 }
 
-/// Runs `script` on a fleet that has gathered, with the oracle watching.
+/// Runs `script` on a fleet that has gathered, with the oracle watching. `FIRST_SCHEDULE` in the
+/// environment picks other schedules, as any change to the hosts would.
 pub fn scenario_times(schedules: u64, setup: Setup, script: impl AsyncFn(&World)) {
     if std::env::var_os("ROOST_LOG").is_some() {
         roost_sim::print_logs();
     }
-    for seed in 0..schedules {
+    let first = std::env::var("FIRST_SCHEDULE").map_or(0, |it| it.parse().expect("it is a number"));
+    for seed in first..first + schedules {
         println!("schedule {seed}");
         let outcome = World::run(Chance::new(seed), setup.clone(), async |world| {
             world.gather().await;
@@ -167,6 +169,14 @@ pub fn split(world: &World, one: &[Arc<Host>], other: &[Arc<Host>]) -> Fault {
 pub fn bucket(host: Option<&Host>, symptom: Symptom) -> BucketFault {
     let process = host.map(|host| host.process.id());
     BucketFault { process, percent: 100, spares_leases: false, symptom }
+}
+
+/// Gives every call of `host` this `symptom`. If its peers could relay for it, it is cut off from them too.
+pub fn keep_from_bucket(world: &World, host: &Arc<Host>, symptom: Symptom) -> Vec<Fault> {
+    let (alone, peers): (Vec<_>, _) =
+        world.hosts().into_iter().partition(|it| Arc::ptr_eq(it, host));
+    let cut = world.setup.has_relays.then(|| split(world, &alone, &peers));
+    cut.into_iter().chain([world.break_bucket(bucket(Some(host), symptom))]).collect()
 }
 
 /// For `length`, asks every machine through every one of `entries` each second. Returns the

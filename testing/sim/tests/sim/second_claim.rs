@@ -70,7 +70,7 @@ fn only_the_machine_that_was_asked_for_elsewhere_is_lost() {
 
 #[test]
 fn a_sleep_that_was_not_yet_committed_is_kept() {
-    scenario(hosts(3).without_relays(), async |world| {
+    with_and_without_relays(8, hosts(3), async |world| {
         let name = &populate(world, "m", 1, 200).await[0];
         let (host, _) = owner_and_others(world, name);
         let cut = world.break_bucket(bucket(Some(&host), Symptom::Refused));
@@ -180,7 +180,7 @@ fn a_host_that_is_told_to_leave_as_it_finds_its_lease_ended_saves_its_guests() {
 
 #[test]
 fn a_leaving_host_whose_last_sleep_is_fenced_says_that_it_lost_the_machine() {
-    scenario(hosts(3).without_relays(), async |world| {
+    with_and_without_relays(8, hosts(3), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (host, others) = owner_and_others(world, name);
         let away = world.break_bucket(bucket(Some(&host), Symptom::Refused));
@@ -188,6 +188,8 @@ fn a_leaving_host_whose_last_sleep_is_fenced_says_that_it_lost_the_machine() {
         let leaving = host.process.run(async move { node.shut_down().await });
         let (outcome, ()) = futures::join!(leaving, async {
             assert!(world.until(seconds(5), || world.guests().is_empty()).await);
+            let _cut =
+                world.setup.has_relays.then(|| split(world, std::slice::from_ref(&host), &others));
             await_lease_end(world, &host).await;
             count_at(world, &others[0], name).await.expect("another host takes it");
             drop(away);

@@ -100,13 +100,19 @@ fn a_host_whose_bucket_stays_slow_after_an_outage_for_all_keeps_its_lease() {
 
 #[test]
 fn a_host_that_loses_its_lease_to_a_slow_bucket_has_saved_its_guests_first() {
-    scenario_times(3, hosts(3).without_relays(), async |world| {
+    with_and_without_relays(3, hosts(3), async |world| {
         let names = populate(world, "m", 6, 0).await;
         world.pass_ms(3000).await;
         let (owner, others) = owner_and_others(world, &names[0]);
         let _slow = world.break_bucket(bucket(Some(&owner), Symptom::Delayed(500, 30_000)));
         world.pass_ms(3000).await;
-        assert!(world.until(seconds(12), || leases_given_up(world) == 1).await);
+        if world.setup.has_relays {
+            // Its peers keep its lease for it, and it hands its machines over.
+            let is_empty = || !names.iter().any(|name| is_on(world, name, &owner));
+            assert!(world.until(seconds(120), is_empty).await && leases_given_up(world) == 0);
+        } else {
+            assert!(world.until(seconds(12), || leases_given_up(world) == 1).await);
+        }
         traffic(world, &others[..1], &names, seconds(5)).await;
         assert!(!names.iter().any(|name| is_on(world, name, &owner)));
         assert_eq!(memories_lost(world), 0);

@@ -127,12 +127,12 @@ fn a_host_does_not_read_a_token_again_after_each_long_outage() {
 
 #[test]
 fn a_host_that_loses_its_lease_twice_reads_a_token_once_and_misses_no_revocation() {
-    scenario_times(2, hosts(3).without_relays(), async |world| {
+    with_and_without_relays(2, hosts(3), async |world| {
         let all = world.hosts();
         make_tokens(world, &all[1]).await;
         let node = all[0].node().expect("it has started");
         for is_second in [false, true] {
-            let cut = world.break_bucket(bucket(Some(&all[0]), Symptom::Refused));
+            let cut = keep_from_bucket(world, &all[0], Symptom::Refused);
             world.pass_ms(40_000).await;
             if is_second {
                 let revoker = all[2].node().expect("it has started");
