@@ -43,6 +43,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [Running 400 hosts](runs/running-400-hosts.md) | The runs before that one, and what broke in each. |
 | [600 hosts](runs/600-hosts.md) | A run that ended before it measured anything, with its rehearsal and its baseline. |
 | [Wrong digests](runs/wrong-digests.md) | Why the checker judged 1,001 answers wrong on 400 hosts, and why a load generator stalled. |
+| [Fresh seeds](runs/fresh-seeds.md) | How many fresh seeds failed, what the oracle no longer excuses, and scenarios that depend on their schedule. |
 | [Faults at the peak](runs/faults-at-peak.md) | Six runs of 400 hosts through every fault, with witnesses, and what is still open. |
 | [Trials](runs/trials.md) | Every fault trial, with its seed and its verdict. |
 | [Checks from outside](runs/outside-checks.md) | Every run of the check of [the frozen promises](promises.md), and [those added since](promises-added.md), on real processes, with its build, seed and verdict. |

@@ -24,7 +24,7 @@ With that, all eight scripts failed as scenarios in the way that they did on rea
 - **A capture that a later disk has passed need never be the saved state.** A control showed that on the old code already: a suspend that had given way was acknowledged.
 - **`flush-minute`.** Before each entry of a machine's log, and at the end, its oldest unflushed write must be at most 60 s old. Only a fault of its own host or of the bucket excuses that, or a link below the floor. A link is below it if it has less
   than 2 MiB/s, or less than a quarter of the most that it carried in any 2 s of the 6 s before it narrowed. Partitions and hung guests excuse nothing.
-- **What counts as data that moves.** It was a commit of several packs. A step is often one entry, so an entry of 1 MiB counts too. Over a narrow link any upload of over 16 KiB does, since a save may wait for its turn behind those.
+- **What counts as data that moves.** It was a commit of several packs. A step is often one entry, so an entry of 1 MiB counts too. Over a narrow link any upload of over 16 KiB by the same host does, since a save may wait for its turn behind those.
 
 ## Results
 

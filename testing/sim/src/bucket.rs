@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::maybe_done;
+use futures::future::{OptionFuture, maybe_done};
 use roost_chunks::PackId;
 use roost_store::{
     Backend, Condition, ETag, Object, Page, Part, Relay, Reply, Request, StoreError,
@@ -174,6 +174,20 @@ impl Remote {
         }
     }
 
+    /// Says whether a call gets through the link. The oracle is told how long that takes, if it `is_lease`.
+    fn watch_passage(
+        &self,
+        passage: oneshot::Receiver<()>,
+        is_lease: bool,
+    ) -> impl Future<Output = bool> + use<> {
+        let world = self.world.clone();
+        let number = is_lease.then(|| world.oracle().lease_write_waits(self.process));
+        passage.map(move |outcome| {
+            number.inspect(|&number| world.oracle().lease_write_left_link(number));
+            outcome.is_ok()
+        })
+    }
+
     /// Makes a call. Once it is through the host's link, it has effect whatever becomes of its
     /// caller. It weighs `bytes` at the processors, and its real `body_bytes` on the link.
     async fn call<T: Send + 'static>(
@@ -225,10 +239,9 @@ impl Remote {
         let caller = Arc::new(());
         let passage = world.send_over_link(self.process, body_bytes, &caller);
         let waits_for_link = passage.is_some();
+        let passage = passage.map(|it| self.watch_passage(it, is_lease));
         self.world.spawn(async move {
-            if let Some(passage) = passage
-                && passage.await.is_err()
-            {
+            if OptionFuture::from(passage).await == Some(false) {
                 return;
             }
             world.executor.sleep(there + lateness.unwrap_or_default()).await;

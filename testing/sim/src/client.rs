@@ -14,7 +14,7 @@ use crate::world::{Host, World};
 /// How long a client waits before it hangs up.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The size of every volume.
-const VOLUME_MIB: u32 = 8;
+pub(crate) const VOLUME_MIB: u32 = 8;
 
 /// A request or an API call.
 #[derive(Clone, Debug, PartialEq)]

@@ -57,9 +57,9 @@ pub use world::{Fault, Host, Outcome, Setup, World, ways};
 /// The values of `--ride-out-s` that seeds take in turn.
 const RIDE_OUTS_S: [u64; 7] = [6, 0, 6, 55, 6, 3, 20];
 
-/// One of these seeds in ten has large guests and narrow links. Fresh seeds are far higher, and get
-/// them only if asked, since too few have been run to know how often one fails.
-const SEEDS_WITH_LARGE_GUESTS: Range<u64> = 0..1_000_000;
+/// One of these seeds in ten has large guests and narrow links. Fresh seeds are far higher, and one of
+/// those in four has projects.
+const FIXED_SEEDS: Range<u64> = 0..1_000_000;
 
 /// How long a seed lasts that has only leases.
 const LEASES_ARE_TRIED_FOR: Duration = Duration::from_secs(25);
@@ -101,7 +101,7 @@ pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard
     let chance = Chance::new(seed);
     let is_crowded = chance.percent(15);
     let has_large_guests =
-        overrides.has_large_guests || SEEDS_WITH_LARGE_GUESTS.contains(&seed) && seed % 10 == 9;
+        overrides.has_large_guests || FIXED_SEEDS.contains(&seed) && seed % 10 == 9;
     // Large uploads meet each other only if they are on the same host.
     let most_hosts = if has_large_guests { 3 } else { usize::MAX };
     let hosts = overrides.hosts.unwrap_or(draw_fleet_size(&chance).min(most_hosts));
@@ -146,7 +146,7 @@ pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard
     let workload = workload::Workload::draw(&chance, has_large_guests);
     let nemesis = nemesis::Nemesis::draw(&chance, &setup);
     let (length, clear_out) = (chance.millis(10_000..70_000), chance.percent(50));
-    let has_projects = overrides.has_projects;
+    let has_projects = overrides.has_projects || !FIXED_SEEDS.contains(&seed) && seed % 4 == 1;
     World::run(chance, setup, async |world| {
         tracing::info!(seed, setup = ?world.setup, ?workload, ?nemesis, ?length, "the plan");
         world.gather().await;

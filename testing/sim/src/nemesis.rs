@@ -9,6 +9,7 @@ use roost_driver::Guest;
 
 use crate::Chance;
 use crate::bucket::{BucketFault, Symptom};
+use crate::client::Failure;
 use crate::link::{NarrowLink, Queue};
 use crate::network::NetworkFault;
 use crate::oracle::Trouble;
@@ -364,10 +365,13 @@ impl World {
     /// Has `host` give its machines away and take none, or take them again.
     pub async fn drain(&self, host: &Host, draining: bool) {
         let Some(node) = host.node() else { return };
-        self.oracle().set_unwilling(host.process.id(), true);
+        let was_draining = self.oracle().set_unwilling(host.process.id(), true);
         let told = host.process.run(async move { node.drain(node.name(), draining).await }).await;
-        // A host that could not be told to stop draining goes on with it.
-        let has_failed = !matches!(told, Some(Ok(_)));
-        self.oracle().set_unwilling(host.process.id(), draining || has_failed);
+        let may_be_draining = match told.map(|it| it.map_err(Failure::Error)) {
+            Some(Ok(())) => draining,
+            Some(Err(failure)) if failure.is_refusal() => was_draining,
+            _ => draining || was_draining,
+        };
+        self.oracle().set_unwilling(host.process.id(), may_be_draining);
     }
 }

@@ -6,9 +6,9 @@ use futures::future::join_all;
 use roost_node::{Node, Quotas};
 use roost_types::{Code, Kind, Name, Result, Settings};
 
-use crate::client::{Ask, Call, Failure};
+use crate::client::{Ask, Call, Failure, VOLUME_MIB};
 use crate::oracle::demand;
-use crate::workload::name;
+use crate::workload::{guest_mib, name};
 use crate::world::World;
 
 /// After this long, no room is kept for a call whose outcome is not known.
@@ -17,7 +17,7 @@ const RESERVATIONS_END_MS: u64 = 65_000;
 /// One name of a project, and the teams that have it in turn.
 pub struct Tenant {
     project: Name,
-    max_machines: Option<u64>,
+    quotas: Quotas,
     /// The root disk of its next machine. No two creates ask for the same.
     disk_mib: std::cell::Cell<u32>,
 }
@@ -25,13 +25,18 @@ pub struct Tenant {
 impl Tenant {
     /// One with a quota, and one without.
     pub fn draw_two(world: &World) -> [Self; 2] {
-        [("alpha", Some(world.chance.within(1..4)), 20_000), ("beta", None, 30_000)].map(
-            |(project, max_machines, mib)| Self {
-                project: name(project),
-                max_machines,
-                disk_mib: mib.into(),
-            },
-        )
+        let (chance, none) = (&world.chance, Quotas::default());
+        let count = chance.within(1..4);
+        let quotas = chance.one_of([
+            Quotas { machines: Some(count), ..none },
+            Quotas { memory_mib: Some(count * u64::from(guest_mib(world))), ..none },
+            Quotas { machines: Some(3), stored_mib: Some(count * u64::from(VOLUME_MIB)), ..none },
+        ]);
+        [("alpha", quotas, 20_000), ("beta", none, 30_000)].map(|(project, quotas, mib)| Self {
+            project: name(project),
+            quotas,
+            disk_mib: mib.into(),
+        })
     }
 
     /// Makes calls until `end`.
@@ -40,7 +45,7 @@ impl Tenant {
         let soon = || world.executor.sleep(chance.millis(0..chance.one_of([5, 100, 1000])));
         let make = async |_| {
             soon().await;
-            drop(world.call(self.any_making(world)).await);
+            drop(world.call(self.any_call(world)).await);
         };
         while world.now() < end {
             let _ = self.found(world).await;
@@ -62,8 +67,10 @@ impl Tenant {
     pub async fn demand_room_and_deletion(&self, world: &World) {
         self.empty(world).await;
         world.pass_ms(RESERVATIONS_END_MS).await;
-        for _ in 0..self.max_machines.unwrap_or(0) {
-            let outcome = world.call(self.own(self.create(false).of(&self.project))).await;
+        let by_memory = self.quotas.memory_mib.map(|mib| mib / u64::from(guest_mib(world)));
+        for _ in 0..self.quotas.machines.or(by_memory).unwrap_or(0) {
+            let outcome =
+                world.call(self.own(self.create(world, false, None).of(&self.project))).await;
             let has_no_room =
                 matches!(&outcome, Err(Failure::Error(it)) if it.code == Code::QuotaExceeded);
             demand!(world.oracle(), !has_no_room, "quotas", "{}: {outcome:?}", self.project);
@@ -78,23 +85,36 @@ impl Tenant {
         Call { project: Some(self.project.clone()), ..call }
     }
 
-    fn create(&self, is_named: bool) -> Ask {
+    fn create(&self, world: &World, is_named: bool, volume: Option<Name>) -> Ask {
         let disk_mib = self.disk_mib.replace(self.disk_mib.get() + 1);
         Ask::Create {
-            settings: Settings { memory_mib: 8, disk_mib, ..Settings::default() },
+            settings: Settings {
+                memory_mib: guest_mib(world),
+                disk_mib,
+                volume,
+                ..Settings::default()
+            },
             is_named,
         }
     }
 
-    fn any_making(&self, world: &World) -> Call {
+    fn any_call(&self, world: &World) -> Call {
         // Both projects use the same names, which so pass from one to the other.
         let any = || name(format!("t{}", world.chance.within(0..8)));
         let things = world.oracle().things_of(&self.project, u64::MAX);
         let parent = world.chance.pick(things.into_iter().filter(|it| it.kind == Kind::Machine));
-        self.own(match (world.chance.within(0..4), parent) {
-            (0, _) => Ask::CreateVolume.of(&name(format!("w{}", world.chance.within(0..3)))),
-            (1, Some(parent)) => Ask::Fork { child: any(), checkpoint: None }.of(&parent.name),
-            _ => self.create(true).of(&any()),
+        let any_volume = || name(format!("w{}", world.chance.within(0..3)));
+        let fork = || Ask::Fork { child: any(), checkpoint: None };
+        self.own(match (world.chance.within(0..10), parent) {
+            (0..2, _) => Ask::CreateVolume.of(&any_volume()),
+            (2..4, Some(parent)) => fork().of(&parent.name),
+            (4, Some(parent)) => Ask::Checkpoint.of(&parent.name),
+            // The machine may well be the other project's.
+            (5, _) => {
+                let asks = [fork(), Ask::Status, Ask::Suspend, Ask::Reboot, Ask::Delete];
+                world.chance.pick(asks).expect("there are some").of(&any())
+            }
+            _ => self.create(world, true, world.chance.percent(20).then(any_volume)).of(&any()),
         })
     }
 
@@ -107,20 +127,34 @@ impl Tenant {
     }
 
     async fn found(&self, world: &World) -> Result<(), Code> {
-        let (project, quotas) =
-            (self.project.clone(), Quotas { machines: self.max_machines, ..Quotas::default() });
-        as_operator(world, |node| async move { node.create_project(&project, quotas, None).await })
-            .await
+        let (project, quotas, began) = (self.project.clone(), self.quotas, world.now());
+        let create = |node: Node| async move { node.create_project(&project, quotas, None).await };
+        let outcome = as_operator(world, create).await;
+        let oracle = world.oracle();
+        let versions = oracle.project_since(&self.project, began);
+        let is_true = match outcome {
+            Ok(()) => versions.windows(2).any(|it| it[0].is_none() && it[1].is_some()),
+            Err(Code::NameTaken) => versions.iter().any(Option::is_some),
+            Err(code) => code.is_retryable(),
+        };
+        demand!(oracle, is_true, "answer-shape", "making {} got {outcome:?}", self.project);
+        outcome
     }
 
     async fn delete(&self, world: &World) -> Result<(), Code> {
-        let (project, since) = (self.project.clone(), world.oracle().commit_count());
+        let (project, began) = (self.project.clone(), world.now());
+        let commits = world.oracle().commit_count();
         let outcome =
             as_operator(world, |node| async move { node.delete_project(&project).await }).await;
         let oracle = world.oracle();
-        let is_true = outcome != Err(Code::ProjectInUse)
-            || !oracle.things_of(&self.project, since).is_empty();
-        demand!(oracle, is_true, "answer-shape", "{} was empty, and got 409", self.project);
+        let is_true = match outcome {
+            Ok(()) | Err(Code::NotFound) => {
+                oracle.project_since(&self.project, began).contains(&None)
+            }
+            Err(Code::ProjectInUse) => !oracle.things_of(&self.project, commits).is_empty(),
+            Err(code) => code.is_retryable(),
+        };
+        demand!(oracle, is_true, "answer-shape", "deleting {} got {outcome:?}", self.project);
         outcome
     }
 }

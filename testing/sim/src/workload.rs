@@ -55,6 +55,11 @@ pub fn name(text: impl AsRef<str>) -> Name {
     text.as_ref().parse().expect("the name is a DNS label")
 }
 
+/// The memory of every guest. Any of them may be asked to fill that.
+pub(crate) fn guest_mib(world: &World) -> u32 {
+    if world.setup.has_large_guests { LARGE_MIB } else { 8 }
+}
+
 impl Workload {
     /// Leaves out some kinds of call and stresses others: one even mix would hide the bugs that
     /// need, say, many forks and no deletes.
@@ -151,7 +156,7 @@ impl Workload {
             Operation::Request(work) => return Some(Ask::Request(work).of(&target)),
             Operation::Fill(_) => unreachable!("its size has been drawn"),
             Operation::Create => {
-                let mib = if world.setup.has_large_guests { LARGE_MIB } else { 8 };
+                let mib = guest_mib(world);
                 target = any_machine();
                 let settings = Settings {
                     memory_mib: mib,

@@ -33,6 +33,8 @@ pub struct Attempt {
     pub call: Call,
     pub entry: ProcessId,
     pub began: Duration,
+    /// When it was answered, or its host ended.
+    pub ended: Option<Duration>,
     /// The number of commits by then.
     pub commits: u64,
     /// The machine's epoch, and its guest's state in that epoch.
@@ -93,8 +95,9 @@ pub struct Ledger {
     /// Each time that a machine's data moved: its guest did that, or the bucket took a large
     /// entry or one of the packs of a commit that has several, or first told the pack's writer so.
     pub moves: BTreeMap<Name, Vec<Duration>>,
-    /// Each time that the bucket took a pack which had to wait for its turn, of any log.
-    pub uploads: Vec<Duration>,
+    /// Each time that the bucket took a pack which had to wait for its turn, of any log, or that any
+    /// machine's data moved. They are kept by the host that sent them.
+    pub uploads: BTreeMap<ProcessId, Vec<Duration>>,
     /// Those packs whose writers have yet to be told.
     pub unacknowledged: BTreeSet<(PackId, ProcessId)>,
     /// Each checkpoint ever made: machine, id, epoch and contents.
@@ -126,6 +129,7 @@ impl Oracle {
             call: call.clone(),
             entry,
             began: self.now(),
+            ended: None,
             commits: self.commits,
             state: self.owned_epoch(name).and_then(live),
             answered: self.ledger.answered.get(name).copied().unwrap_or_default(),
@@ -227,6 +231,8 @@ impl Oracle {
                 Ask::Create { settings: asked, is_named },
                 Effect::Born { settings, parent, saved },
             ) => {
+                let volume = asked.volume.as_ref().map(|it| it.within(call.project.as_ref()));
+                let asked = &Settings { volume, ..asked.clone() };
                 (!is_named || call.name == *name)
                     && (asked, parent, *saved) == (settings, &None, Saved::default())
             }

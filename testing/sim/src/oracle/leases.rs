@@ -96,18 +96,11 @@ impl Oracle {
                 before.record.number == 0 && !self.logs.values().flatten().any(is_named);
             let was_too_starved =
                 self.troubles.any_since(since, |it| it == Trouble::SlowerThanATerm(holder));
-            // A narrow link alone is no excuse, since a host must not fill it with its own uploads.
-            let had_narrow_link = [Trouble::NarrowLink(holder), Trouble::Unheard(holder)]
-                .into_iter()
-                .all(|trouble| self.troubles.any_since(since, |it| it == trouble));
-            // A link that is below the floor is one, where no peer may relay.
-            let was_below_floor =
-                self.troubles.any_since(since, |it| it == Trouble::BelowFloor(holder));
+            let on_link = self.excused_time_on_link(before);
             // A host that is told to exit does not wait for a lease that it has only just asked for.
             let is_excused = is_unused && (was_too_starved || self.ended_hosts.contains(&holder))
-                || (self.was_kept_from_bucket(before, is_witness) || had_narrow_link)
+                || self.was_kept_from_bucket(before, is_witness, on_link)
                     && !self.had_relay(before)
-                || was_below_floor && !self.has_relays
                 || self.troubles.any_since(since, |it| {
                     it.hinders(holder) && (is_abandoned || !matches!(it, Trouble::Bucket(_)))
                 });
@@ -132,9 +125,34 @@ impl Oracle {
         seen.was_outlasted |= is_taken && !is_witness;
     }
 
+    /// For how long, since this version landed, some write of a lease has been waiting for its holder's link.
+    fn excused_time_on_link(&self, lease: &Seen) -> Duration {
+        let (holder, since) = (lease.holder, lease.changed_at.saturating_sub(AFTERMATH));
+        let had = |trouble| self.troubles.any_since(since, |it| it == trouble);
+        // A narrow link alone is no excuse, since a host must not fill it with its own uploads. One that is
+        // below the floor is, where no peer may relay.
+        let counts = had(Trouble::NarrowLink(holder)) && had(Trouble::Unheard(holder))
+            || had(Trouble::BelowFloor(holder)) && !self.has_relays;
+        if !counts {
+            return Duration::ZERO;
+        }
+        let (mut total, mut counted_until) = (Duration::ZERO, lease.changed_at);
+        for (_, wait) in self.lease_writes_on_links.iter().filter(|it| it.0 == lease.holder) {
+            let end = wait.end.min(self.now());
+            total += end.saturating_sub(wait.start.max(counted_until));
+            counted_until = counted_until.max(end);
+        }
+        total
+    }
+
     /// Whether the bucket has cost the holder all the time that it had to replace this version. A
     /// bucket that is only slow costs it one answer and one write, however many calls it makes.
-    fn was_kept_from_bucket(&self, lease: &Seen, is_ended_by_witness: bool) -> bool {
+    fn was_kept_from_bucket(
+        &self,
+        lease: &Seen,
+        is_ended_by_witness: bool,
+        on_link: Duration,
+    ) -> bool {
         let (mut failures, mut saw_outage) = (0, false);
         let (mut theres, mut backs) = (Vec::new(), Vec::new());
         for &(sent, hindrance) in self.hindered_lease_calls.get(&lease.holder).into_iter().flatten()
@@ -153,7 +171,9 @@ impl Oracle {
         let longest = |legs: Vec<Duration>| legs.into_iter().max().unwrap_or_default();
         // After a failure it may have to be refused and to read the lease, before it can write.
         let slow_calls = if failures > 0 || saw_outage { 3 } else { 1 };
-        let cost = COST_OF_A_FAILURE * failures + (longest(theres) + longest(backs)) * slow_calls;
+        let cost = on_link
+            + COST_OF_A_FAILURE * failures
+            + (longest(theres) + longest(backs)) * slow_calls;
         // An outage may use up the ride-out, which leaves the term that follows it.
         let ride_out = lease.record.ride_out();
         let had = match is_ended_by_witness || saw_outage {
@@ -229,6 +249,21 @@ impl Oracle {
 
     pub(crate) fn host_ended(&mut self, process: ProcessId) {
         self.ended_hosts.insert(process);
+        let now = self.now();
+        for attempt in self.ledger.attempts.iter_mut().filter(|it| it.entry == process) {
+            attempt.ended.get_or_insert(now);
+        }
+    }
+
+    /// Notes that a write of a lease has begun to wait for the link of `host`, and returns its number.
+    pub(crate) fn lease_write_waits(&mut self, host: ProcessId) -> usize {
+        self.lease_writes_on_links.push((host, self.now()..Duration::MAX));
+        self.lease_writes_on_links.len() - 1
+    }
+
+    /// Notes that this write is through the link, or has been dropped from it.
+    pub(crate) fn lease_write_left_link(&mut self, number: usize) {
+        self.lease_writes_on_links[number].1.end = self.now();
     }
 
     /// Notes that the bucket has let down a call on a lease, which has just been sent.

@@ -89,6 +89,7 @@ impl Oracle {
         {
             let now = self.now();
             self.ledger.moves.entry(pack.log.name).or_default().push(now);
+            self.ledger.uploads.entry(writer).or_default().push(now);
         }
     }
 
@@ -102,17 +103,19 @@ impl Oracle {
 
     pub(super) fn object_was_put(&mut self, pack: PackId, bytes: u64, writer: ProcessId) {
         let existed = self.objects.contains_key(&pack);
+        tracing::debug!(%pack, bytes, existed, writer = writer.0, "put");
         self.objects.entry(pack.clone()).or_insert(false);
         let side = |side| PackId { side: Some(side), ..pack.clone() };
         let has_side_packs = self.objects.range(side(0)..=side(u64::MAX)).any(|it| !is_mark(it.0));
-        if bytes > FREE_ENTRY_BYTES && !existed {
-            self.ledger.uploads.push(self.now());
-        }
         let is_large = has_side_packs
             || bytes >= LARGE_ENTRY_BYTES
             || bytes > FREE_ENTRY_BYTES && self.is_step(&pack);
-        if is_large && !is_mark(&pack) && !existed && pack.log.kind == Kind::Machine {
-            let now = self.now();
+        let is_move = is_large && !is_mark(&pack) && pack.log.kind == Kind::Machine;
+        let now = self.now();
+        if (is_move || bytes > FREE_ENTRY_BYTES) && !existed {
+            self.ledger.uploads.entry(writer).or_default().push(now);
+        }
+        if is_move && !existed {
             self.ledger.moves.entry(pack.log.name.clone()).or_default().push(now);
             self.ledger.unacknowledged.insert((pack.clone(), writer));
         }

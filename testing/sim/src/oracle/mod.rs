@@ -25,6 +25,7 @@ mod troubles;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use roost_chunks::PackId;
@@ -95,6 +96,8 @@ pub struct Oracle {
     has_relays: bool,
     leases: BTreeMap<IncarnationId, leases::Seen>,
     hindered_lease_calls: BTreeMap<ProcessId, Vec<(Duration, Hindrance)>>,
+    /// Whose link each write of a lease has waited for, and when.
+    lease_writes_on_links: Vec<(ProcessId, Range<Duration>)>,
     ended_hosts: BTreeSet<ProcessId>,
     /// The entries that extended each log, in order.
     logs: BTreeMap<LogName, Vec<logs::Commit>>,
@@ -130,6 +133,7 @@ impl Oracle {
             has_relays: setup.has_relays,
             leases: BTreeMap::new(),
             hindered_lease_calls: BTreeMap::new(),
+            lease_writes_on_links: Vec::new(),
             ended_hosts: BTreeSet::new(),
             logs: BTreeMap::new(),
             commits: 0,

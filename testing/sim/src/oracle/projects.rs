@@ -1,19 +1,22 @@
 //! Nothing lives in a project that is not open, and no project has more than its quota.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use roost_chunks::Manifest;
 use roost_fence::project::{Project, Stage};
-use roost_fence::record::Record;
-use roost_types::{Code, Kind, LogName, Name};
+use roost_fence::record::{Machine, Record};
+use roost_types::{Kind, LogName, Name, Value};
 
-use super::calls::Attempt;
-use super::{Oracle, demand};
-use crate::client::Ask;
+use super::calls::{Attempt, CallId};
+use super::{Oracle, Trouble, demand};
+use crate::client::{Ask, Call, Failure, VOLUME_MIB};
 use crate::executor::START_UNIX_MS;
 
 /// A birth that lands later than its reservation lasts, less what clocks may be out, may pass a quota.
 const SURELY_RESERVED_FOR_MS: u64 = 56_000;
+/// No reservation outlasts its call by more than this, whatever clocks may be out.
+const RESERVED_AT_MOST: Duration = Duration::from_secs(64);
 
 /// Each version of each project's record, and when it was written.
 pub type Records = BTreeMap<Name, Vec<(Duration, Project)>>;
@@ -23,6 +26,27 @@ fn project_of(log: &LogName, record: &Record) -> Option<Name> {
         Some(machine) => machine.profile.project.clone(),
         None => record.volume().filter(|it| !it.is_provisional).and(log.name.project()),
     }
+}
+
+/// Whether `call` may see what is in this `record` of `log`.
+pub(super) fn is_shown_to(call: &Call, log: &LogName, record: &Record) -> bool {
+    call.project.is_none() || call.project == project_of(log, record)
+}
+
+/// A machine's memory, or a volume's size.
+fn mib_of(log: &LogName, record: &Record) -> u64 {
+    match record.row(log).value {
+        Value::Machine(machine) => machine.most_memory_mib().into(),
+        Value::Volume { size_mib } => size_mib.into(),
+        _ => 0,
+    }
+}
+
+/// What a machine and its checkpoints keep of the packs of its `log`.
+fn saved_bytes(log: &LogName, machine: &Machine) -> u64 {
+    let snapshots = machine.checkpoints.iter().map(|it| &it.snapshot).chain([&machine.saved]);
+    let spaces = snapshots.flat_map(|it| [&it.memory, &it.devices, &it.disk, &it.staged]);
+    Manifest::stored_bytes_in(&Vec::from_iter(spaces), log)
 }
 
 impl Oracle {
@@ -67,9 +91,14 @@ impl Oracle {
                 asked_unix_ms.is_some_and(|it| unix_ms < it + SURELY_RESERVED_FOR_MS)
             })
         };
-        if let Some(most) = project.quotas.machines.filter(|_| log.kind == Kind::Machine) {
-            let count = self.things_of(&name, self.commits).iter().filter(was_in_time).count();
-            demand!(self, count as u64 <= most, "quotas", "{name} has {count} machines of {most}");
+        if log.kind == Kind::Machine {
+            let things = self.things_of(&name, self.commits);
+            let mib = |log: &LogName| Some(mib_of(log, self.tail(log)?));
+            let sizes = Vec::from_iter(things.iter().filter(was_in_time).filter_map(mib));
+            let quotas = project.quotas;
+            let fits = quotas.machines.is_none_or(|most| sizes.len() as u64 <= most)
+                && quotas.memory_mib.is_none_or(|most| sizes.iter().sum::<u64>() <= most);
+            demand!(self, fits, "quotas", "{name} has machines of {sizes:?} MiB, and {quotas:?}");
         }
     }
 
@@ -82,50 +111,122 @@ impl Oracle {
         records.filter_map(copy).map(|name| LogName::volume(&name)).collect()
     }
 
-    /// Whether the caller's project, or the machine that it named, was not there for it at some moment.
-    pub(super) fn was_outside_project(&self, attempt: &Attempt, log: &LogName) -> bool {
-        let Some(name) = &attempt.call.project else { return false };
+    /// Each version that the record of the project `name` has had at `since` or later. None is its absence.
+    pub(crate) fn project_since(&self, name: &Name, since: Duration) -> Vec<Option<&Project>> {
         let versions = self.projects.get(name).map_or(&[][..], Vec::as_slice);
-        let earlier = versions.partition_point(|(at, _)| *at < attempt.began);
-        let mut records = self.records_since(log, attempt.commits).into_iter().flatten();
-        earlier == 0
-            || versions[earlier - 1..].iter().any(|(_, it)| it.stage != Stage::Open)
-            || !matches!(attempt.call.ask, Ask::Create { .. } | Ask::CreateVolume)
-                && records.any(|it| project_of(log, it).as_ref() != Some(name))
+        let (before, after) = versions.split_at(versions.partition_point(|(at, _)| *at < since));
+        let all = std::iter::once(before.last()).chain(after.iter().map(Some));
+        all.map(|it| it.map(|(_, it)| it).filter(|it| it.stage != Stage::Deleted)).collect()
     }
 
-    /// Whether a quota may have been used up, by what its project had or by calls of unknown outcome.
-    pub(super) fn may_have_had_no_room(&self, attempt: &Attempt, log: &LogName) -> bool {
-        let may_use_quota =
-            matches!(attempt.call.ask, Ask::Fork { .. } | Ask::ForkMany { .. } | Ask::Checkpoint);
-        if attempt.call.project.is_none() && !may_use_quota {
-            return false;
+    /// Whether the caller has a project, which was not open at some moment of the attempt.
+    pub(super) fn lacked_its_project(&self, attempt: &Attempt) -> bool {
+        let names = attempt.call.project.iter();
+        let mut versions = names.flat_map(|name| self.project_since(name, attempt.began));
+        versions.any(|it| it.is_none_or(|it| it.stage != Stage::Open))
+    }
+
+    /// A project's call succeeds only on a machine of its own.
+    pub(super) fn check_success_in_project(&self, id: CallId, attempt: &Attempt) {
+        let (call, log) = (&attempt.call, &LogName::machine(&attempt.call.name));
+        if call.project.is_none()
+            || matches!(call.ask, Ask::Create { .. } | Ask::CreateVolume | Ask::DeleteVolume)
+        {
+            return;
         }
-        let records = self.records_since(log, attempt.commits).into_iter().flatten();
-        let mut names =
-            records.filter_map(|it| project_of(log, it)).chain(attempt.call.project.clone());
-        let is_refused = |it: &Attempt| matches!(&it.outcome, Some(Err(crate::Failure::Error(it))) if it.code == Code::QuotaExceeded);
-        let makes = |it: &&Attempt| {
-            matches!(it.call.ask, Ask::Create { .. } | Ask::Fork { .. } | Ask::ForkMany { .. })
-                && !is_refused(it)
+        let first = &self.ledger.attempts[attempt.first.0];
+        // A status may come from a replica that lags.
+        let since = if call.ask == Ask::Status { 0 } else { first.commits };
+        let mut records = self.records_since(log, since).into_iter().flatten();
+        let was_its = records.any(|it| is_shown_to(call, log, it));
+        demand!(self, was_its, "project-scope", "{id:?} {call:?} reached another's machine");
+    }
+
+    /// What the attempt may have reserved of the quotas of `project`, each with its size in MiB.
+    fn reserved_by(&self, attempt: &Attempt, project: &Name) -> Vec<(LogName, u64)> {
+        let (call, parent) = (&attempt.call, &LogName::machine(&attempt.call.name));
+        let records = self.records_since(parent, attempt.commits).into_iter().flatten();
+        let parents = records.filter(|it| project_of(parent, it).as_ref() == Some(project));
+        let parents_mib = parents.map(|it| mib_of(parent, it)).max();
+        // These stand for the names that Roost makes up, which are the same in each repeat.
+        let made_up = |number| crate::name(format!("made-up-{}-{number}", attempt.first.0));
+        let machine = |name: &Name, mib| (LogName::machine(name), mib);
+        let volume =
+            |name: &Name| (LogName::volume(&name.within(Some(project))), VOLUME_MIB.into());
+        match (&call.ask, parents_mib) {
+            (Ask::Fork { child, .. }, Some(mib)) => {
+                call.copy.iter().map(volume).chain([machine(child, mib)]).collect()
+            }
+            (Ask::ForkMany { count, .. }, Some(mib)) => {
+                (0..*count).map(|number| machine(&made_up(number), mib)).collect()
+            }
+            _ if call.project.as_ref() != Some(project) => Vec::new(),
+            (Ask::Create { settings, is_named }, _) => {
+                let name = if *is_named { call.name.clone() } else { made_up(0) };
+                vec![machine(&name, settings.memory_mib.into())]
+            }
+            (Ask::CreateVolume, _) => vec![volume(&call.name)],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether a reservation of the attempt may have stood at `since` or later. It outlasts its call only
+    /// if that had no final answer, or if a fault may have kept its host from ending it.
+    fn may_have_kept_room(&self, attempt: &Attempt, since: Duration) -> bool {
+        let Some(ended) = attempt.ended.filter(|at| *at < since) else { return true };
+        let is_final = match &attempt.outcome {
+            Some(Ok(reply)) => reply.forks.iter().all(Result::is_ok),
+            Some(Err(Failure::Error(error))) => !error.code.is_retryable(),
+            Some(Err(Failure::NoAnswer)) | None => false,
         };
-        names.any(|name| {
-            let is_its = |it: &&Attempt| match &it.call.project {
-                Some(project) => *project == name,
-                None => matches!(it.call.ask, Ask::Fork { .. } | Ask::ForkMany { .. }),
-            };
-            let mut sets = BTreeSet::new();
-            let machines_of = |it: &Attempt| match it.call.ask {
-                Ask::ForkMany { count, .. } if sets.insert(it.first.0) => count.into(),
-                Ask::ForkMany { .. } => 0,
-                _ => 1,
-            };
-            let asked: u64 =
-                self.ledger.attempts.iter().filter(makes).filter(is_its).map(machines_of).sum();
-            self.projects.get(&name).into_iter().flatten().any(|(_, Project { quotas, .. })| {
-                quotas.memory_mib.or(quotas.stored_mib).is_some()
-                    || quotas.machines.is_some_and(|most| asked >= most)
+        let hinders = |it: Trouble| it.hinders(attempt.entry) || it.host() == Some(attempt.entry);
+        since < ended + RESERVED_AT_MOST
+            && (!is_final || self.troubles.any_since(attempt.began, hinders))
+    }
+
+    /// Whether the attempt would pass a quota, together with all that its project has had meanwhile and
+    /// all that other calls may have reserved.
+    pub(super) fn may_have_had_no_room(&self, attempt: &Attempt, log: &LogName) -> bool {
+        let records = self.records_since(log, attempt.commits).into_iter().flatten();
+        let mut projects =
+            records.filter_map(|it| project_of(log, it)).chain(attempt.call.project.clone());
+        projects.any(|project| {
+            let wanted = self.reserved_by(attempt, &project);
+            let wants_machine = wanted.iter().any(|(log, _)| log.kind == Kind::Machine);
+            let stores = !wanted.is_empty() || attempt.call.ask == Ask::Checkpoint;
+            let (machines, memory_mib, stored_mib) = self.most_used(&project, attempt);
+            let passes = |most: Option<u64>, used| most.is_some_and(|most| used > most);
+            self.project_since(&project, attempt.began).into_iter().flatten().any(|it| {
+                wants_machine
+                    && (passes(it.quotas.machines, machines)
+                        || passes(it.quotas.memory_mib, memory_mib))
+                    || stores && passes(it.quotas.stored_mib, stored_mib)
             })
         })
+    }
+
+    /// The most machines, MiB of memory and stored MiB that `project` may have needed for the attempt.
+    fn most_used(&self, project: &Name, attempt: &Attempt) -> (u64, u64, u64) {
+        let calls =
+            self.ledger.attempts.iter().filter(|it| self.may_have_kept_room(it, attempt.began));
+        let mut sizes = Vec::from_iter(calls.flat_map(|it| self.reserved_by(it, project)));
+        for log in self.things_of(project, attempt.commits) {
+            let records = self.records_since(&log, attempt.commits).into_iter().flatten();
+            sizes.extend(records.map(|it| (log.clone(), mib_of(&log, it))));
+        }
+        // Each name counts once, at its largest.
+        sizes.sort_unstable();
+        let sizes = BTreeMap::from_iter(sizes);
+        let of = |kind| sizes.iter().filter(move |it| it.0.kind == kind).map(|(_, mib)| mib);
+        // What a machine stores is counted with a lag, and for as long as its forks read it.
+        let most_saved = |log: &LogName| {
+            let machines = self.logs[log].iter().filter_map(|it| it.record.machine());
+            machines.map(|it| saved_bytes(log, it)).max()
+        };
+        let bytes: u64 = self.things_of(project, 0).iter().filter_map(most_saved).sum();
+        // How much a machine or a checkpoint will store is not known, but it is something.
+        let unknown_mib = u64::from(attempt.call.ask != Ask::CreateVolume);
+        let stored_mib = of(Kind::Volume).sum::<u64>() + (bytes >> 20) + unknown_mib;
+        (of(Kind::Machine).count() as u64, of(Kind::Machine).sum(), stored_mib)
     }
 }

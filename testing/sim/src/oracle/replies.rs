@@ -1,5 +1,6 @@
 //! What a client is told must have been true at some moment of its call.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use roost_fence::lease::LeaseState;
@@ -9,6 +10,7 @@ use roost_types::{Code, Epoch, Error, Kind, LogName, Name};
 
 use super::calls::{Attempt, CallId, Effect, PROMISED_WAIT};
 use super::epoch_state::Saved;
+use super::projects::is_shown_to;
 use super::{Oracle, Trouble, demand};
 use crate::client::{Ask, Call, Failure, Reply};
 use crate::executor::ProcessId;
@@ -21,10 +23,10 @@ const UNASKED_RESCUE: Duration = Duration::from_secs(40);
 impl Oracle {
     /// The longest that a call has stood still, with no write of its guest's sync and none of these
     /// `uploads`. Otherwise it could hang for as long as the bucket does, and be excused by the last.
-    fn time_without_progress(
-        &self,
+    fn time_without_progress<'a>(
+        &'a self,
         attempt: &Attempt,
-        uploads: Option<&Vec<Duration>>,
+        uploads: impl IntoIterator<Item = &'a Vec<Duration>>,
     ) -> Duration {
         let steps = self.ledger.synced_at.get(&attempt.call.name).into_iter().chain(uploads);
         let mut times = Vec::from_iter(steps.flatten().copied().filter(|at| *at > attempt.began));
@@ -33,9 +35,22 @@ impl Oracle {
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
     }
 
+    /// The uploads behind which the attempt's save may have had to wait its turn: those of a host that has
+    /// owned the machine meanwhile, if that host's link was narrow.
+    fn uploads_ahead_of(&self, attempt: &Attempt) -> impl Iterator<Item = &Vec<Duration>> {
+        let records = self.records_since(&LogName::machine(&attempt.call.name), attempt.commits);
+        let owners = records.into_iter().filter_map(|it| it?.machine()?.owner.as_ref());
+        let hosts = BTreeSet::from_iter(owners.map(|it| self.leases[&it.id].holder));
+        let was_narrow = |&host: &ProcessId| {
+            self.troubles.any_since(attempt.began, |it| it == Trouble::NarrowLink(host))
+        };
+        hosts.into_iter().filter(was_narrow).filter_map(|host| self.ledger.uploads.get(&host))
+    }
+
     pub(crate) fn call_ended(&mut self, id: CallId, outcome: &Result<Reply, Failure>) {
         tracing::info!(id = id.0, ?outcome, "answer");
         self.ledger.attempts[id.0].outcome = Some(outcome.clone());
+        self.ledger.attempts[id.0].ended = Some(self.now());
         let attempt = &self.ledger.attempts[id.0];
         let waited = self.now() - attempt.began;
         let was_stopped = self.troubles.any_since(attempt.began, |it| {
@@ -56,16 +71,11 @@ impl Oracle {
         let has_volume = |record: Option<&Record>| {
             record.and_then(Record::machine).is_some_and(|it| it.settings.volume.is_some())
         };
-        let had_narrow_link =
-            self.troubles.any_since(attempt.began, |it| matches!(it, Trouble::NarrowLink(_)));
         let idle = match attempt.call.ask {
-            // Over a narrow link a save may have to wait its turn, for as long as others' data moves.
-            _ if moves_data && had_narrow_link => {
-                let everyones = self.ledger.moves.values().flatten().chain(&self.ledger.uploads);
-                let everyones = Vec::from_iter(everyones.copied());
-                self.time_without_progress(attempt, Some(&everyones))
+            _ if moves_data => {
+                let uploads = self.uploads_ahead_of(attempt).chain(self.ledger.moves.get(name));
+                self.time_without_progress(attempt, uploads)
             }
-            _ if moves_data => self.time_without_progress(attempt, self.ledger.moves.get(name)),
             // These move no data but that of the sync which a volume is owed.
             Ask::Restore(_) | Ask::Delete
                 if self.ever(attempt, &LogName::machine(name), has_volume) =>
@@ -86,6 +96,7 @@ impl Oracle {
             Ok(reply) => {
                 self.check_epoch(id, attempt, reply);
                 self.check_success(id, attempt, reply);
+                self.check_success_in_project(id, attempt);
                 self.note_success(id, reply);
             }
             Err(Failure::Error(error)) => {
@@ -235,29 +246,17 @@ impl Oracle {
             _ => LogName::machine(&call.name),
         };
         let volume = match ask {
-            Ask::Create { settings, .. } => settings.volume.as_ref(),
-            _ => Some(&call.name),
+            Ask::Create { settings, .. } => {
+                settings.volume.as_ref().map(|it| it.within(call.project.as_ref()))
+            }
+            _ => Some(call.name.clone()),
         };
+        let volume = volume.as_ref();
         let is_write = matches!(ask, Ask::Request(work) if !work.is_read());
         let had_effect = is_write && attempt.deliveries > 0 && error.code.status() != 502;
         demand!(self, !had_effect, "refusal-no-effect", "{id:?} reached the guest, got {error:?}");
         let (promise, is_true) = match (error.code, ask) {
-            (Code::NotFound, _) if self.was_outside_project(attempt, &log) => return,
-            (Code::NotFound, Ask::Create { .. }) => {
-                let is_absent =
-                    |name| self.ever(attempt, &LogName::volume(name), |it| it.is_none());
-                ("never-404", volume.is_some_and(is_absent))
-            }
-            (
-                Code::NotFound,
-                Ask::Restore(id) | Ask::DropCheckpoint(id) | Ask::Fork { checkpoint: Some(id), .. },
-            ) => {
-                let has = |it: &Record| {
-                    it.machine().is_some_and(|it| it.checkpoints.iter().any(|it| it.id == *id))
-                };
-                ("never-404", self.ever(attempt, &log, |it| !it.is_some_and(has)))
-            }
-            (Code::NotFound, _) => ("never-404", self.ever(attempt, &log, |it| it.is_none())),
+            (Code::NotFound, _) => ("never-404", self.lacked_something(attempt, &log, volume)),
             (Code::NameTaken, Ask::Fork { child, .. }) => {
                 let mut logs = self
                     .copies_meant_by(attempt, &log)
@@ -300,6 +299,26 @@ impl Oracle {
         demand!(self, is_true, promise, "{id:?} {ask:?} of {} got {error:?}", call.name);
     }
 
+    /// Whether something that the attempt names was not there for it, at some moment.
+    fn lacked_something(&self, attempt: &Attempt, log: &LogName, volume: Option<&Name>) -> bool {
+        let is_shown = |it: &Record| is_shown_to(&attempt.call, log, it);
+        match &attempt.call.ask {
+            Ask::Create { .. } => {
+                let is_absent =
+                    |name| self.ever(attempt, &LogName::volume(name), |it| it.is_none());
+                volume.is_some_and(is_absent) || self.lacked_its_project(attempt)
+            }
+            Ask::CreateVolume => self.lacked_its_project(attempt),
+            Ask::Restore(id) | Ask::DropCheckpoint(id) | Ask::Fork { checkpoint: Some(id), .. } => {
+                let has = |it: &Record| {
+                    it.machine().is_some_and(|it| it.checkpoints.iter().any(|it| it.id == *id))
+                };
+                self.ever(attempt, log, |it| !it.is_some_and(|it| is_shown(it) && has(it)))
+            }
+            _ => self.ever(attempt, log, |it| !it.is_some_and(is_shown)),
+        }
+    }
+
     /// How many slots were free throughout the attempt, on hosts that held a lease and were willing for
     /// all of it. No fault excuses a 507: it is final.
     fn fewest_free_slots(&self, attempt: &Attempt) -> usize {
@@ -309,29 +328,33 @@ impl Oracle {
             .filter(|(_, lease)| lease.state == LeaseState::Held && lease.began_at < attempt.began)
             // Only a listing can show a host that has just joined, so a wrong one hides its slots.
             .filter(|(_, lease)| lease.unlisted_at.is_none_or(|at| at < attempt.began));
-        let free = hosts.map(|(_, lease)| {
-            // A try at a lease that timed out may land later. Its host has no more slots for that.
-            let is_held = |id| {
-                self.leases
-                    .get(&id)
-                    .is_some_and(|it| (it.holder, it.state) == (lease.holder, LeaseState::Held))
-            };
-            let is_its = |it: &Record| {
-                it.machine().and_then(|it| it.owner.as_ref()).is_some_and(|it| is_held(it.id))
-            };
-            let owned =
-                self.logs.keys().filter(|log| self.ever(attempt, log, |it| it.is_some_and(is_its)));
-            let unwilling_until = self.ledger.unwilling.get(&lease.holder);
-            let was_unwilling = unwilling_until.is_some_and(|it| *it >= attempt.began);
-            if was_unwilling { 0 } else { self.slots.saturating_sub(owned.count()) }
-        });
-        free.sum()
+        // A try at a lease that timed out may land later. Its host has no more slots for that.
+        let hosts = BTreeSet::from_iter(hosts.map(|(_, lease)| lease.holder));
+        let was_willing =
+            |host: &ProcessId| self.ledger.unwilling.get(host).is_none_or(|it| *it < attempt.began);
+        let free = |host| self.slots.saturating_sub(self.most_owned_at_once(host, attempt.commits));
+        hosts.into_iter().filter(was_willing).map(free).sum()
+    }
+
+    /// The most machines that `host` has had at one moment since commit number `since`, under a lease
+    /// that it still holds.
+    fn most_owned_at_once(&self, host: ProcessId, since: u64) -> usize {
+        let is_its = |record: &Record| {
+            record.machine().and_then(|it| self.holder(it.owner.as_ref()?.id)) == Some(host)
+        };
+        let owned_after = |number| {
+            let lasts =
+                self.logs.values().filter_map(|it| it.iter().rfind(|it| it.number <= number));
+            lasts.filter(|it| is_its(&it.record)).count()
+        };
+        (since..=self.commits).map(owned_after).max().unwrap_or(0)
     }
 
     /// Notes that `host` is about to be told to take no machines, or has been told to take them
-    /// again.
-    pub(crate) fn set_unwilling(&mut self, host: ProcessId, is_unwilling: bool) {
-        self.ledger.unwilling.insert(host, if is_unwilling { Duration::MAX } else { self.now() });
+    /// again. Returns whether it was unwilling before.
+    pub(crate) fn set_unwilling(&mut self, host: ProcessId, is_unwilling: bool) -> bool {
+        let until = if is_unwilling { Duration::MAX } else { self.now() };
+        self.ledger.unwilling.insert(host, until) == Some(Duration::MAX)
     }
 
     /// Whether a log that the attempt needs has been overloaded at `since` or later.
