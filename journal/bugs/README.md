@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 581: 552 fixed, 19 open, 10 assumed.
+There are 624: 590 fixed, 1 partly fixed, 24 open, 9 assumed.
 
 ## Lost data
 
@@ -44,7 +44,7 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | L22 | [A host that was starved of CPU lost its guests' memory](L22-starved-host-loses-its-lease.md) | assumed | yes |
 | L23a | [A thaw or a resume of over 30 s could lose the memory of a machine with a volume](L23a-slow-thaw-loses-memory.md) | fixed | yes |
 | L23b | [The lease depended on threads that may get no core](L23b-liveness-thread-waits-for-others.md) | fixed | yes |
-| L24 | [A call that was refused took a stopped host's machine, and so ended its guest](L24-refused-call-takes-a-stopped-hosts-machine.md) | assumed |  |
+| L24 | [A call that was refused took a stopped host's machine, and so ended its guest](L24-refused-call-takes-a-stopped-hosts-machine.md) | partly fixed |  |
 | L25 | [A call on the volume of a machine whose log was lost took that volume, and hid the loss](L25-lost-logs-volume-is-taken.md) | fixed | by reading |
 | L26 | [While volume writes filled the link to the bucket, no periodic flush and no suspend landed](L26-busy-volumes-starve-flushes.md) | fixed | yes |
 | L27 | [On a throttling bucket, the commit that tidied up after a fork blocked every save of its machine](L27-fork-cleanup-blocks-saves.md) | fixed | by reading |
@@ -126,6 +126,8 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | L1063 | [A flush is late if a fast link suddenly becomes narrow](L1063-sudden-narrowing-makes-a-flush-late.md) | open |  |
 | L1094 | [The replay of an upload cut off a later write that had been acknowledged](L1094-redo-undoes-an-acknowledged-append.md) | fixed |  |
 | L1165 | [A `connect` undid a later pause, and its timeout destroyed the sandbox](L1165-connect-undoes-a-later-pause.md) | fixed |  |
+| L1221 | [Repeats of packs filled a link during an outage, and cost a healthy host its lease](L1221-repeated-packs-fill-the-link.md) | fixed |  |
+| L1255 | [`roost cp m:file /dev/stdout >> log` emptied the log](L1255-cp-to-stdout-empties-a-log.md) | fixed |  |
 
 ## Security
 
@@ -186,8 +188,16 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | S1111 | [Old credentials outlived a token that expired after the upgrade](S1111-old-tokens-outlive-a-key-that-expires.md) | fixed |  |
 | S1112 | [An old host's create undid a revocation](S1112-old-hosts-create-undoes-a-revocation.md) | fixed |  |
 | S1113 | [An old host that joined revived access tokens that had ended](S1113-old-host-revives-revoked-access-tokens.md) | fixed |  |
-| S1152 | [A change of only a sandbox's headers can undo a change of its lists](S1152-new-headers-undo-a-narrowed-allow-out.md) | open |  |
-| S1175 | [An upload gives a private file to the account that made its directory and its name](S1175-upload-gives-a-secret-to-a-directorys-maker.md) | open |  |
+| S1152 | [A change of only a sandbox's headers could undo a change of its lists](S1152-new-headers-undo-a-narrowed-allow-out.md) | fixed |  |
+| S1175 | [An upload gave a private file to the account that had made its directory and its name](S1175-upload-gives-a-secret-to-a-directorys-maker.md) | fixed |  |
+| S1220 | [Two deletes could close a project that had just been given a machine](S1220-two-deletes-close-a-project-in-use.md) | fixed |  |
+| S1310 | [`rules` beside an empty list opened a closed sandbox](S1310-rules-with-an-empty-list-open-a-sandbox.md) | fixed |  |
+| S1312 | [An upload that its guest had closed went on past a new rule](S1312-closed-upload-goes-on-past-a-new-rule.md) | fixed |  |
+| S1313 | [A sandbox that was given empty `rules` kept its snapshot's headers](S1313-empty-rules-keep-a-snapshots-headers.md) | fixed |  |
+| S1316 | [A long line hid a request's `Host`](S1316-long-line-hides-a-requests-host.md) | fixed |  |
+| S1336 | [The loss of `sources/<project>` revived ended credentials, and `roost fsck` passed](S1336-lost-sources-revive-credentials.md) | fixed |  |
+| S1374 | [A secret that has no `domains` can be read back through a server that echoes it](S1374-secret-without-domains-is-read-back.md) | open |  |
+| S1378 | [A cache on a filesystem without holes kept a deleted machine's pages](S1378-cache-without-holes-keeps-deleted-pages.md) | fixed |  |
 
 ## Wrong answers
 
@@ -253,7 +263,7 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | W53 | [`roost doctor` passed a bucket whose `fleet.json` or leases no host could read](W53-doctor-passes-an-unreadable-fleet.md) | fixed |  |
 | W54 | [A volume whose first claim failed stayed unfenced, and its old owner's write was read back](W54-volume-left-unfenced.md) | fixed | yes |
 | W55 | [In HTTP/2, a pause lost output that was still waiting for the client's window](W55-output-that-waits-for-a-window-is-confirmed.md) | fixed | yes |
-| W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | assumed | yes |
+| W56 | [An SDK that disconnected over a long round trip skipped output that had not reached its computer](W56-disconnect-skips-output-on-its-way.md) | fixed | yes |
 | W57 | [A restore that met a drain or a rescue blamed a call that was never made](W57-restore-blames-a-call-never-made.md) | fixed | yes |
 | W58 | [Two exports that overlapped both reported one number](W58-two-exports-share-a-number.md) | fixed | yes |
 | W59 | [`roost exec` exited with 0 though its input was lost, if another client had attached](W59-viewer-ends-the-input.md) | fixed |  |
@@ -369,7 +379,7 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | W1013 | [A starting host answered from a replica and a membership that were still empty](W1013-starting-host-answers-from-nothing.md) | fixed |  |
 | W1014 | [Usage fell for a moment during an upgrade](W1014-usage-falls-in-an-upgrade.md) | fixed |  |
 | W1055 | [Copies of a guest that was slow to park drew the same random numbers](W1055-copies-of-an-unparked-guest-repeat-numbers.md) | fixed |  |
-| W1064 | [A crash just after the move of a hung guest can repeat its random numbers](W1064-crash-resumes-unparked-memory-again.md) | open |  |
+| W1064 | [A crash just after the move of a hung guest could repeat its random numbers](W1064-crash-resumes-unparked-memory-again.md) | fixed |  |
 | W1071 | [A copied `/etc/passwd` made commands run as root](W1071-copied-passwd-makes-commands-run-as-root.md) | fixed |  |
 | W1072 | [A `groupadd` took away the files of `user`](W1072-groupadd-takes-the-users-files-away.md) | fixed |  |
 | W1092 | [MCP's timeout killed a server whose command had exited in time](W1092-mcp-kills-a-server-that-looks-like-a-filter.md) | fixed |  |
@@ -377,6 +387,19 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | W1127 | [A stream that was resumed after a restart of all hosts brought no gap](W1127-resumed-stream-hid-a-restart.md) | fixed |  |
 | W1128 | [A host of the last release reset a webhook's `given_up`](W1128-old-host-erased-given-up.md) | fixed |  |
 | W1129 | [What machines kept of a deleted image counted for nothing](W1129-deleted-images-bytes-counted-for-nothing.md) | fixed |  |
+| W1202 | [A moment's contact in a long partition brought a deleted machine's row back](W1202-brief-return-brings-back-a-deleted-row.md) | fixed |  |
+| W1250 | [Through a port that SSH forwards, a reset looks like the end of the data](W1250-ssh-forward-hides-a-reset.md) | assumed |  |
+| W1251 | [A script that ran as `./job.sh & wait` lost its filter's output](W1251-waited-script-loses-its-filters-output.md) | fixed |  |
+| W1253 | [`roost cp` dropped a directory's sticky bit](W1253-cp-drops-the-sticky-bit.md) | fixed |  |
+| W1254 | [The `user` of MCP's `write_file` moved a relative path](W1254-mcp-user-moves-a-relative-path.md) | fixed |  |
+| W1256 | [An upload whose form had no field named `file` got 200](W1256-upload-with-no-file-succeeds.md) | fixed |  |
+| W1311 | [A sandbox from a snapshot that `deny_out` had closed could not be opened](W1311-snapshot-closed-by-deny-out-cannot-be-opened.md) | fixed |  |
+| W1314 | [A service that was set again was not started](W1314-service-set-again-starts-nothing.md) | fixed |  |
+| W1331 | [A space after the bucket's prefix founded a second fleet](W1331-space-after-the-prefix-founds-another-fleet.md) | fixed |  |
+| W1370 | [`roost fsck` exited with 0 though it had not checked a log](W1370-fsck-passes-an-unchecked-log.md) | fixed |  |
+| W1372 | [An upload by curl with two backslashes in its name wrote another file](W1372-curls-form-writes-another-name.md) | fixed |  |
+| W1373 | [A restarted host's lists can lack what it did just before its crash](W1373-restarted-host-lacks-its-own-writes.md) | open |  |
+| W1377 | [An outdated copy can answer on a host whose clock stood still or ran slow](W1377-slow-clock-lets-an-outdated-copy-answer.md) | assumed |  |
 
 ## Hangs
 
@@ -447,6 +470,10 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | H1059 | [A guest whose process does not respond holds up a drain](H1059-stopped-process-holds-up-a-drain.md) | open |  |
 | H1093 | [A job under `nohup` hung at `sudo` after a broken SSH connection](H1093-ssh-break-hangs-a-nohup-job-with-sudo.md) | fixed |  |
 | H1096 | [A script never ran its trap after a broken SSH connection](H1096-ssh-break-never-runs-a-scripts-trap.md) | fixed |  |
+| H1252 | [A command ran on for ever after the reader of `roost exec` had gone](H1252-exec-command-outlives-its-reader.md) | fixed |  |
+| H1330 | [Small writes used up the margin of a full `roost bucket`](H1330-small-writes-use-up-the-full-buckets-margin.md) | fixed |  |
+| H1371 | [The command line's reads waited on a stopped host, though it knew of others](H1371-read-waits-on-a-stopped-host.md) | fixed |  |
+| H1375 | [One object that the store throttles for ever keeps a restarted fleet unhealthy](H1375-one-throttled-object-keeps-hosts-unready.md) | open |  |
 
 ## Other broken promises
 
@@ -489,7 +516,7 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | P33 | [An import wrote a sandbox's snapshot into a fleet whose format could not say it](P33-import-writes-a-newer-purpose.md) | fixed | yes |
 | P34 | [An import or a new image founded a fleet above `ROOST_MAX_FORMAT`](P34-tools-found-a-fleet-above-max-format.md) | fixed | yes |
 | P35 | [An export into an empty file left it readable by others](P35-export-keeps-an-empty-files-mode.md) | fixed | yes |
-| P36 | [A long chain of deleted forks outlasted the five minutes of garbage collection](P36-long-chain-of-forks-is-collected-late.md) | assumed | yes |
+| P36 | [A long chain of deleted forks outlasted the five minutes of garbage collection](P36-long-chain-of-forks-is-collected-late.md) | fixed | yes |
 | P37 | [With two hosts in `ROOST_URL`, `roost exec` mostly failed to follow a drain](P37-two-calls-come-round-to-a-dead-host.md) | fixed | yes |
 | P38 | [A save got 502 for a machine that had been born on a host just as that left](P38-save-of-a-newborn-gets-502.md) | fixed | yes |
 | P39 | [A long save got 502 if the host that forwarded it was restarted](P39-left-host-drops-a-long-call.md) | fixed | yes |
@@ -587,9 +614,9 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | P842 | [Of several builds of one name that ran at once, the earlier ones failed](P842-same-template-built-at-once-fails.md) | fixed |  |
 | P843 | [A host that was cut off stayed in the balancer while the others had no room for its machines](P843-cut-off-host-returns-to-the-balancer.md) | fixed |  |
 | P844 | [A host that was cut off stayed unhealthy for up to 12 s after the others had died](P844-every-host-leaves-the-balancer.md) | fixed |  |
-| P850 | [A mass rescue slows other machines' wakes](P850-stampede.md) | open |  |
-| P851 | [A large fleet at peak left requests unserved after a long outage or a wipe](P851-large-fleet-leaves-requests-unserved.md) | open |  |
-| P852 | [Hosts on a failing network gossiped 18 MB/s](P852-gossip-floods-a-failing-network.md) | open |  |
+| P850 | [A mass rescue slows other machines' wakes where cores are few](P850-stampede.md) | open |  |
+| P851 | [A failover is late if the bucket or the survivors are too small for it](P851-large-fleet-leaves-requests-unserved.md) | open |  |
+| P852 | [Hosts on a failing network gossiped 18 MB/s](P852-gossip-floods-a-failing-network.md) | fixed |  |
 | P903 | [Forks with thousands of tiny labels took a megabyte each](P903-tiny-labels-take-a-megabyte-for-each-fork.md) | fixed |  |
 | P904 | [`roost fork` did not name the forks that it made after their parent went back](P904-doubtful-save-does-not-name-its-forks.md) | fixed |  |
 | P917 | [`roost exec` took 30 s to say that a variable could not be decrypted](P917-damage-is-retried-for-30-s.md) | fixed |  |
@@ -616,4 +643,20 @@ There are 581: 552 fixed, 19 open, 10 assumed.
 | P1150 | [A restart in place cut a streamed answer after 10 s](P1150-reload-cuts-a-streamed-answer-early.md) | fixed |  |
 | P1151 | [A host that sent httpx away overflowed its window](P1151-nudge-overflows-httpxs-window.md) | fixed |  |
 | P1166 | [A host of an earlier release that was out of reach stopped creates](P1166-old-host-out-of-reach-stops-creates.md) | fixed |  |
-| P1176 | [A server whose input is a spent pipe delays its command's end by 10 s](P1176-server-with-a-spent-pipe-delays-its-command.md) | open |  |
+| P1176 | [A job whose input is a spent pipe delays its command's end by 10 s](P1176-server-with-a-spent-pipe-delays-its-command.md) | open |  |
+| P1200 | [Small cold wakes could swamp a bucket that was short of calls](P1200-small-wakes-swamp-a-bucket.md) | fixed |  |
+| P1201 | [A host that could not be heard took up to 19 s to find its peers again](P1201-unheard-host-is-slow-to-find-its-peers.md) | fixed |  |
+| P1222 | [A late copy of an abandoned pack was not collected](P1222-late-copy-of-an-abandoned-pack-stays.md) | fixed |  |
+| P1223 | [A leaving host can stop a guest while most of its memory is still to upload](P1223-sigterm-stops-copying-early.md) | open |  |
+| P1270 | [A warm wake of a Linux machine that is never idle waited for the bucket](P1270-warm-wake-waited-for-the-bucket.md) | fixed |  |
+| P1290 | [A URL with a wrong signature can have a host read a project's tokens](P1290-wrong-signature-has-tokens-read.md) | open |  |
+| P1315 | [A restarted service lacked the variables for the fleet's certificate](P1315-restarted-service-lacks-the-trust-variables.md) | fixed |  |
+| P1317 | [A long first line of another protocol was taken for bad HTTP](P1317-long-first-line-is-taken-for-bad-http.md) | fixed |  |
+| P1318 | [Another protocol is reset if its first line is also an HTTP request's](P1318-other-protocol-is-taken-for-bad-http.md) | open |  |
+| P1319 | [A client that offers only P-521 is reset at a domain that has headers](P1319-client-with-only-p-521-is-reset.md) | open |  |
+| P1332 | [A mistyped log level silenced a host](P1332-mistyped-log-level-silences-a-host.md) | fixed |  |
+| P1333 | [Behind the guide's HAProxy, an outage of the bucket gave no error to retry](P1333-outage-behind-haproxy-gives-no-retryable-error.md) | fixed |  |
+| P1334 | [A slow client that came during a restart in place kept the host shut](P1334-late-client-shuts-a-reloading-host.md) | fixed |  |
+| P1335 | [`roost dev` found its port taken right after a `kill -9`](P1335-dev-finds-its-port-taken-after-a-kill.md) | fixed |  |
+| P1337 | [A host that is cut off takes clients for a while after a host of the larger group restarts](P1337-cut-off-host-is-healthy-after-a-restart.md) | open |  |
+| P1376 | [A volume that is not attached keeps the packs of its deleted copies](P1376-unattached-volume-keeps-a-deleted-copys-packs.md) | open |  |
