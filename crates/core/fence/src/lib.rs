@@ -57,6 +57,7 @@ pub mod tallies;
 pub mod tuning;
 pub mod undelivered;
 pub mod usage;
+mod volume_bytes;
 pub mod volume_copy;
 pub mod wakes;
 pub mod watch;
@@ -82,6 +83,7 @@ pub struct Fence {
     least_index_size: Arc<AtomicUsize>,
     recent_intents: Arc<notice::RecentIntents>,
     seen_ends: Arc<takeover::SeenEnds>,
+    volume_ends: Arc<volume_bytes::VolumeEnds>,
     stalled_imports: Arc<scavenge::StalledImports>,
     sweeps: Arc<sweep::Sweeps>,
     wakes: Arc<wakes::Wakes>,
@@ -100,6 +102,7 @@ impl Fence {
             least_index_size: Arc::default(),
             recent_intents: Arc::default(),
             seen_ends: Arc::default(),
+            volume_ends: Arc::default(),
             stalled_imports: Arc::default(),
             sweeps: Arc::default(),
             wakes: Arc::default(),

@@ -240,6 +240,27 @@ impl Log {
         Ok(is_it(&tail.record) || earlier.iter().flatten().any(is_it))
     }
 
+    /// Whether a commit landed that was sent to `position`, and is no fence entry. This waits until the log
+    /// has got so far. Only a fence entry can have taken its place, and none is ever deleted.
+    pub async fn has_had_commit_at(&self, position: Position) -> bool {
+        let settle = || async {
+            if self.tail_from(position, Class::Background).await?.is_none() {
+                return Ok(None);
+            }
+            let found = self.read_stored(position, FIRST_READ_BYTES, Class::Background).await?;
+            Ok::<_, FenceError>(Some(found.is_none_or(|it| !it.is_fence)))
+        };
+        let mut failures = 0;
+        loop {
+            match settle().await {
+                Ok(Some(has_landed)) => return has_landed,
+                Err(error) if error.is_damage() => return false,
+                Ok(None) | Err(_) => self.fence.back_off(failures).await,
+            }
+            failures += 1;
+        }
+    }
+
     /// Becomes the log's writer by writing a fence entry after `last`, the record that was read as
     /// its tail.
     ///

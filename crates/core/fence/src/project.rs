@@ -148,12 +148,16 @@ impl Fence {
         Ok(objects.iter().filter_map(|it| it.key.strip_prefix(PREFIX)?.parse().ok()).collect())
     }
 
-    async fn objects_of(&self, project: &Name, kind: Kind) -> Result<Vec<Listed>, FenceError> {
+    pub(crate) async fn objects_of(
+        &self,
+        project: &Name,
+        kind: Kind,
+    ) -> Result<Vec<Listed>, FenceError> {
         let prefix = format!("{}s/{}", kind.as_str(), project.space());
         Ok(self.bucket.list_all(&prefix, Class::Waiting).await?)
     }
 
-    /// What the volumes, or the tokens, of `project` take up in the bucket.
+    /// What all the logs of one `kind` that `project` has ever had take up in the bucket.
     pub async fn bytes_of(&self, project: &Name, kind: Kind) -> Result<u64, FenceError> {
         Ok(self.objects_of(project, kind).await?.iter().map(|object| object.size).sum())
     }

@@ -142,6 +142,10 @@ const _: () = assert!(is_shorter(GRANT_OVERDUE, MAX_PROBE_GAP));
 /// How many ended leases a host remembers: two restarts of every host in a fleet of 2,000. One that
 /// it has forgotten costs one more read.
 pub const MAX_ENDS_REMEMBERED: usize = 4096;
+/// Of how many volumes a host remembers whether they are deleted, to count what projects store.
+pub const MAX_VOLUME_ENDS_REMEMBERED: usize = 200_000;
+/// For how many of one project's it reads that at once.
+pub const VOLUME_ENDS_READ_AT_ONCE: usize = 64;
 /// For how many of a host's machines its ended lease names the last wake. Only those of its last seconds matter.
 pub const MAX_WAKES_REMEMBERED: usize = 128;
 

@@ -13,6 +13,7 @@
 //! ```
 //!
 //! A refused connection only shows when to read the lease, since a firewall can refuse as a closed port does.
+//! A crash counts whoever has read that lease, since a successor may have the port and refuse nothing.
 //!
 //! No ownership rests on this. A wrong `Gone` costs what a crash does, and a wrong `MayReturn` costs time.
 
@@ -103,11 +104,13 @@ impl Absences {
     pub fn presence(&self, id: IncarnationId) -> Presence {
         let Some(until) = self.awaited_until(id) else { return Presence::Live };
         if until <= self.env.now() || self.known.lock().get(&id).is_some_and(|it| it.has_exited) {
-            Presence::Gone
-        } else if self.has_handed_over(id) {
-            Presence::Resigned
-        } else {
-            Presence::MayReturn
+            return Presence::Gone;
+        }
+        match self.fence.seen_end(id) {
+            Some(end) if end.is_handed_over() => Presence::Resigned,
+            Some(end) if end.is_last() && self.is_restarting(id) => Presence::Resigned,
+            Some(end) if end.is_last() => Presence::Gone,
+            _ => Presence::MayReturn,
         }
     }
 
@@ -179,6 +182,10 @@ impl Absences {
         let has_left = self.env.now() - absence.since > ENDED_LEASE_RETENTION
             && self.has_handed_over(absence.holder.id);
         !(absence.has_exited || absence.has_successor || has_left)
+    }
+
+    fn is_restarting(&self, id: IncarnationId) -> bool {
+        self.gossip.member(id).is_some_and(|it| it.summary.is_restarting())
     }
 
     fn has_handed_over(&self, id: IncarnationId) -> bool {
@@ -253,9 +260,8 @@ impl Absences {
         let knock = self.network.is_refused(holder.address);
         let is_refused = self.env.timeout(KNOCK_TIMEOUT, knock).await == Ok(true);
         // A host that restarts in place closes its port for a moment.
-        let is_restarting =
-            self.gossip.member(holder.id).is_some_and(|it| it.summary.is_restarting());
-        if is_refused && !is_restarting && self.lease_tells_of_exit(holder.id).await {
+        if is_refused && !self.is_restarting(holder.id) && self.lease_tells_of_exit(holder.id).await
+        {
             self.known.lock().entry(holder.id).and_modify(|it| it.has_exited = true);
         }
     }

@@ -332,3 +332,30 @@ fn a_resumed_stream_is_told_of_hosts_that_no_other_has_outlived() {
         });
     }
 }
+
+/// L1350.
+#[test]
+fn a_change_is_told_if_it_landed_though_its_writer_was_superseded_before_it_heard() {
+    let changes = [(Ask::Checkpoint, Checkpointed), (Ask::Reboot, Rebooted), (Ask::Suspend, Slept)];
+    for ((change, kind), lands) in changes.iter().flat_map(|it| [(it, true), (it, false)]) {
+        scenario_times(4, hosts(3).without_relays(), async |world| {
+            let vole = &populate(world, "vole", 1, 0).await[0];
+            let (owner, others) = owner_and_others(world, vole);
+            let heard = follow(&others[0], 0);
+            world.pass_ms(60_000).await;
+            let symptom = if lands { Symptom::Delayed(0, 60_000) } else { Symptom::Swallowed };
+            let fault = world.break_bucket(bucket(Some(&owner), symptom));
+            let cut = split(world, std::slice::from_ref(&owner), &others);
+            world.call_at(&owner, change.clone().of(vole)).await.expect_err("no answer comes");
+            refused_in_time_until_served(world, &others[0], vole).await;
+            drop(cut);
+            world.pass_ms(20_000).await;
+            drop(fault);
+            world.pass_ms(90_000).await;
+            let heard = heard.lock();
+            let told = heard.events.iter().filter(|it| it.kind == *kind && it.host == owner.name);
+            let ids = std::collections::BTreeSet::from_iter(told.map(|it| it.id()));
+            assert_eq!(ids.len(), usize::from(lands), "{kind:?}");
+        });
+    }
+}

@@ -258,3 +258,25 @@ fn the_format_waits_for_a_stopped_host_and_not_for_one_that_is_gone() {
         });
     }
 }
+
+/// P1351.
+#[test]
+fn a_change_does_not_wait_for_a_crashed_host_whose_successor_has_its_port() {
+    scenario_times(4, hosts(1), async |world| {
+        let machines = populate(world, "m", 6, 2000).await;
+        let all = [world.hosts().remove(0), world.add_host(), world.add_host()];
+        world.pass_ms(5000).await;
+        all.iter().for_each(|host| assert!(world.kill(host)));
+        for host in &all {
+            world.send_crash_monitor(host).await;
+        }
+        let (began, all) = (world.now(), all.map(|host| world.restart(&host)));
+        world.pass_ms(3000).await;
+        for machine in machines {
+            let [(_, change)] = calls![node, it: node.update(it, period(3600))];
+            let change = change(all[1].node().expect("it has started"), machine);
+            all[1].process.run(change).await.expect("it lives").expect("its host is gone");
+        }
+        assert!(world.now() - began < seconds(10));
+    });
+}

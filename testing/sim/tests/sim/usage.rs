@@ -326,3 +326,22 @@ fn a_quota_goes_by_the_sum_of_a_host_that_is_out_of_reach_and_keeps_no_list() {
         }
     });
 }
+
+/// W1352.
+#[test]
+fn a_deleted_volume_counts_for_nothing_and_nor_do_the_earlier_lives_of_its_name() {
+    scenario_times(2, hosts(1), async |world| {
+        let (host, mut first) = (world.hosts().remove(0), None);
+        make_project(&host, "alpha", Quotas::default()).await;
+        let stored_after = async |ask: Ask| {
+            let volume = name("v").within((ask == Ask::DeleteVolume).then_some(&name("alpha")));
+            ask_as(world, &host, "alpha", ask.of(&volume)).await.expect("all is well");
+            usage(&host).await.expect("all is well").held.stored_bytes
+        };
+        for _ in 0..5 {
+            let bytes = stored_after(Ask::CreateVolume).await;
+            assert!((1..2 * *first.get_or_insert(bytes)).contains(&bytes));
+            assert_eq!(stored_after(Ask::DeleteVolume).await, 0);
+        }
+    });
+}

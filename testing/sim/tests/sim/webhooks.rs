@@ -298,3 +298,21 @@ fn a_count_outlasts_a_write_by_the_last_release_and_does_not_pass_to_a_namesake(
         assert_eq!(pending_and_given_up(&others[0]).await, (0, 0));
     });
 }
+
+/// W1353.
+#[test]
+#[should_panic(expected = "the figures say that nothing was lost")]
+fn known_bug_an_event_that_a_crash_takes_before_its_tally_is_counted_nowhere() {
+    scenario_times(8, hosts(2), async |world| {
+        let (_receiver, vole) = (receive(world), populate(world, "vole", 1, 0).await.remove(0));
+        world.pass_ms(15_000).await;
+        make(&world.hosts()[0], "not for vole0").await;
+        world.call(Ask::Checkpoint.of(&vole)).await.expect("all is well");
+        let (owner, others) = owner_and_others(world, &vole);
+        assert!(world.kill(&owner));
+        world.send_crash_monitor(&owner).await;
+        world.pass_ms(60_000).await;
+        let backlog = call(&others[0], async |node, name| node.webhook_backlog(&name).await).await;
+        assert_ne!(backlog.given_up, 0, "the figures say that nothing was lost");
+    });
+}

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use roost_fence::usage::{Held, Spent};
 use roost_gossip::Query;
-use roost_types::{Code, Kind, LogName, Name, Result, Row};
+use roost_types::{Code, LogName, Name, Result, Row};
 
 use super::Node;
 use super::census::{Census, Shown, Total};
@@ -58,7 +58,7 @@ impl Node {
         let fence = &self.local().fence.clone();
         let complete = |name: Name| async move {
             let mut usage = of_machines.get(&name).copied().unwrap_or_default();
-            let volumes = fence.bytes_of(&name, Kind::Volume).err_into();
+            let volumes = fence.bytes_of_volumes(&name).err_into();
             let (volumes, images) = futures::try_join!(volumes, self.packs_of_images(&name))?;
             usage.held = totals.get(&name).unwrap_or(&Total::default()).with(&images);
             usage.held.stored_bytes += volumes;

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use roost_chunks::{Frozen, Manifest, PackId};
 use roost_fence::record::{Machine, Snapshot, State};
 use roost_store::Class;
-use roost_types::Error;
+use roost_types::{Error, EventKind};
 
+use super::untold::Untold;
 use super::{Capture, Contents, Edit, Job, WriterTask};
 use crate::calls::Detail;
 use crate::machine::disks::{self, CommitError, DiskPages, FrozenDisk, Packed};
@@ -23,6 +24,8 @@ struct Entry {
     disk: Option<Manifest>,
     class: Class,
     upload: Upload,
+    /// Whether it is the last of a sleep that no wake has followed.
+    ends_sleep: bool,
     /// It is kept until the entry has landed.
     _turn: Option<Turn>,
 }
@@ -145,6 +148,8 @@ impl WriterTask {
             saved.resume = None;
         }
         if capture.is_sleep {
+            let status = self.status.get();
+            entry.ends_sleep = status.is_announced_awake && status.gate.is_none();
             entry.machine.keeps_running = capture.keeps_running;
             schedule::note_kept(&mut entry.machine, &self.name, capture.kept_alarms_unix_ms);
             if capture.drops_timeout {
@@ -210,7 +215,7 @@ impl WriterTask {
         if let Some(wake) = self.last_wake.lock().take().filter(|it| it.after == last) {
             super::keep_running(&mut machine, wake.drops_timeout);
         }
-        Ok(Entry { machine, packed, disk, class, upload, _turn: turn })
+        Ok(Entry { machine, packed, disk, class, upload, ends_sleep: false, _turn: turn })
     }
 
     /// Writes an entry whose record has had `edit`, unless it would change nothing.
@@ -220,7 +225,7 @@ impl WriterTask {
         edit: &Edit,
         label: &'static str,
     ) -> Result<(), CommitError> {
-        let Entry { mut machine, packed, disk, class, upload, _turn } = entry;
+        let Entry { mut machine, packed, disk, class, upload, ends_sleep, _turn } = entry;
         let run = self.run.as_ref().filter(|_| !edit.ends_run());
         let manifests = run.map(|run| run.disk.manifests(disk.as_ref())).unwrap_or_default();
         machine.held = match self.can_hold {
@@ -235,7 +240,11 @@ impl WriterTask {
             let bytes = packed.body.iter().map(bytes::Bytes::len).sum();
             let event = edit.event(self.machine(), &machine);
             let state = State::Machine(machine.into());
+            let untold = event
+                .or(ends_sleep.then_some(EventKind::Slept))
+                .map(|kind| Untold::new(&self.services, &self.writer, kind, epoch, state.clone()));
             let dropped = self.writer.append(packed.body, epoch, state, class).await?;
+            untold.into_iter().for_each(Untold::dismiss);
             packed.staged.into_iter().for_each(roost_chunks::Staged::committed);
             upload.landed(bytes);
             let last = self.writer.last();

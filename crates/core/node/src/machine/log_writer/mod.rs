@@ -7,6 +7,7 @@ mod edit;
 mod entry;
 mod jobs;
 mod steps;
+mod untold;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
