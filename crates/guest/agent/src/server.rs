@@ -198,12 +198,18 @@ impl Agent {
         Ok(match call {
             "Start" => {
                 let start = self.only(body).await?;
-                let events =
-                    commands.start(start, &user(headers)?, &environment(headers), connection)?;
+                let events = commands.start(
+                    start,
+                    &user(headers)?,
+                    &environment(headers),
+                    connection,
+                    deadline(headers),
+                )?;
                 reports.begin_stream(headers, streamed(headers, events, idle))
             }
             "Connect" => {
-                let events = commands.attach(self.only(body).await?, connection).await?;
+                let events =
+                    commands.attach(self.only(body).await?, connection, deadline(headers)).await?;
                 reports.begin_stream(headers, streamed(headers, events, idle))
             }
             "Acknowledge" => json(&commands.acknowledge(self.unary(body).await?)?),
@@ -384,17 +390,25 @@ fn pieces_of(body: Incoming) -> impl Stream<Item = Result<Bytes, RpcError>> {
     body.into_data_stream().map_err(|error| Code::InvalidArgument.because(error))
 }
 
+fn number(headers: &HeaderMap, name: &str) -> Option<u32> {
+    headers.get(name)?.to_str().ok()?.parse().ok().filter(|n| *n > 0)
+}
+
+fn deadline(headers: &HeaderMap) -> Option<Instant> {
+    number(headers, "connect-timeout-ms")
+        .map(|ms| Instant::now() + Duration::from_millis(ms.into()))
+}
+
 /// Sends `messages` until they end, fail, or outlast the client's timeout; and `idle` in silences.
 fn streamed<T: Serialize + 'static>(
     headers: &HeaderMap,
     messages: impl Stream<Item = Result<T, RpcError>> + Send + 'static,
     idle: fn() -> T,
 ) -> Answer {
-    let number = |name| headers.get(name)?.to_str().ok()?.parse::<u32>().ok().filter(|n| *n > 0);
-    let silence =
-        Duration::from_secs(number("keepalive-ping-interval").unwrap_or(KEEPALIVE_S).into());
-    let deadline =
-        number("connect-timeout-ms").map(|ms| Instant::now() + Duration::from_millis(ms.into()));
+    let silence = Duration::from_secs(
+        number(headers, "keepalive-ping-interval").unwrap_or(KEEPALIVE_S).into(),
+    );
+    let deadline = deadline(headers);
     let envelopes = stream::unfold(Some(messages.boxed()), move |messages| async move {
         let mut messages = messages?;
         let now = Instant::now();

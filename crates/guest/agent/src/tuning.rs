@@ -83,7 +83,11 @@ pub const DRAIN_SILENCE: Duration = Duration::from_millis(250);
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same, silent or not, while a filter has yet to finish. It counts from when that last took input.
 pub const FILTER_TIMEOUT: Duration = Duration::from_secs(10);
-/// How much is read from the pipe for such a filter.
+/// The same, filter or not, if the call that waits for the command's end is about to time out.
+pub const URGENT_DRAIN_TIMEOUT: Duration = DRAIN_SILENCE.saturating_mul(2);
+/// How long before its deadline that is. The client's clock has started earlier, and the end has yet to reach it.
+pub const DEADLINE_MARGIN: Duration = Duration::from_secs(1);
+/// How much is read from the pipe for a filter.
 pub const MAX_FILTERED_BYTES: usize = 256 << 20;
 /// Among how many of a command's processes filters are looked for.
 pub const MAX_FILTER_CANDIDATES: usize = 64;

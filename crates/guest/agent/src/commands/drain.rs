@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::tuning::{
     DRAIN_SILENCE, DRAIN_TIMEOUT, FILTER_TIMEOUT, MAX_FILTER_CANDIDATES, MAX_FILTERED_BYTES,
-    MAX_OUTPUT_BYTES,
+    MAX_OUTPUT_BYTES, URGENT_DRAIN_TIMEOUT,
 };
 
 /// One pipe of a command that has exited.
@@ -24,8 +24,12 @@ pub struct Drain<F> {
     unread_bytes: Option<u64>,
     /// The least that it has been. Only a new low is progress, since that cannot go on for ever.
     least_unread_bytes: u64,
-    /// Only waits for the pipe count, so a slow client costs no output.
+    /// The time spent in [`Self::next`]. No other counts, so a slow client costs no output.
     waited: Duration,
+    /// What `waited` was at the last progress.
+    progress_at: Duration,
+    /// What it will be at the next look, if output keeps coming. A look costs far more than a read.
+    look_at: Duration,
     bytes: usize,
     /// How many of them had come when a filter was last seen.
     filtered_bytes: usize,
@@ -41,24 +45,34 @@ pub enum Late {
 
 impl<F: Fn() -> Option<u64>> Drain<F> {
     pub fn new(look: F) -> Self {
+        let unread_bytes = look();
         Self {
             look,
-            unread_bytes: None,
-            least_unread_bytes: u64::MAX,
+            unread_bytes,
+            least_unread_bytes: unread_bytes.unwrap_or(u64::MAX),
             waited: Duration::ZERO,
+            progress_at: Duration::ZERO,
+            look_at: DRAIN_TIMEOUT,
             bytes: 0,
             filtered_bytes: 0,
         }
     }
 
     /// `read` gives nothing at the pipe's end.
-    pub async fn next<R: Future<Output = Vec<u8>>>(&mut self, read: impl Fn() -> R) -> Late {
+    pub async fn next<R: Future<Output = Vec<u8>>>(
+        &mut self,
+        read: impl Fn() -> R,
+        is_urgent: impl Fn() -> bool,
+    ) -> Late {
         let mut is_silent = false;
         while self.goes_on(is_silent) {
+            // What the command itself has left in the pipe is read in any case.
+            if (is_silent || self.waited >= URGENT_DRAIN_TIMEOUT) && is_urgent() {
+                break;
+            }
             let began = Instant::now();
             let outcome = timeout(DRAIN_SILENCE, read()).await;
-            // After a longer wait the whole guest has stood still.
-            self.waited += began.elapsed().min(DRAIN_SILENCE);
+            self.count_since(began);
             match outcome {
                 Ok(bytes) if bytes.is_empty() => return Late::End,
                 Ok(bytes) => {
@@ -71,24 +85,28 @@ impl<F: Fn() -> Option<u64>> Drain<F> {
         Late::Held
     }
 
+    fn count_since(&mut self, began: Instant) {
+        // After a longer wait the whole guest has stood still.
+        self.waited += began.elapsed().min(DRAIN_SILENCE);
+    }
+
     fn goes_on(&mut self, is_silent: bool) -> bool {
-        let is_first = self.bytes == 0 && !is_silent;
         let has_room = self.bytes - self.filtered_bytes < MAX_OUTPUT_BYTES;
-        if is_first {
-            self.unread_bytes = (self.look)();
-            self.least_unread_bytes = self.unread_bytes.unwrap_or(u64::MAX);
-        }
-        if !is_silent && has_room && self.waited < DRAIN_TIMEOUT {
+        if !is_silent && has_room && self.waited < self.look_at {
             return true;
         }
+        let began = Instant::now();
         let before = std::mem::replace(&mut self.unread_bytes, (self.look)());
+        self.count_since(began);
         self.filtered_bytes = self.bytes;
         if let Some(least) = self.unread_bytes.filter(|it| *it < self.least_unread_bytes) {
-            (self.least_unread_bytes, self.waited) = (least, Duration::ZERO);
+            (self.least_unread_bytes, self.progress_at) = (least, self.waited);
         }
+        let [soonest, end] = [DRAIN_TIMEOUT, FILTER_TIMEOUT].map(|it| self.progress_at + it);
+        self.look_at = (self.waited + DRAIN_SILENCE).clamp(soonest, end);
         // The last lines of a filter that has just ended may still be in the pipe.
         before.or(self.unread_bytes).is_some()
-            && self.waited < FILTER_TIMEOUT
+            && self.waited < end
             && self.bytes < MAX_FILTERED_BYTES
     }
 }
@@ -160,6 +178,8 @@ fn may_be_in_background(pid: u32) -> bool {
 mod tests {
     use std::cell::Cell;
 
+    use futures::FutureExt;
+
     use super::*;
 
     /// How many of `count` pieces of 32 KiB, which come `gap_ms` apart, are passed on, and what follows them.
@@ -177,11 +197,50 @@ mod tests {
         };
         let mut drain = Drain::new(|| look(count - sent.get()));
         loop {
-            match drain.next(read).await {
+            match drain.next(read, || false).await {
                 Late::Output(_) => {}
                 last => return (sent.get(), last),
             }
         }
+    }
+
+    /// How long a job that is like a filter, and prints every `gap_ms`, is waited for. A look takes 20 ms.
+    async fn held_ms(gap_ms: u64, urgent_from_ms: u128) -> u128 {
+        let (began, sent) = (Instant::now(), Cell::new(0));
+        let read = || async {
+            tokio::time::sleep_until(began + Duration::from_millis((sent.get() + 1) * gap_ms))
+                .await;
+            sent.update(|it| it + 1);
+            vec![0; 1 << 10]
+        };
+        let mut drain = Drain::new(|| {
+            tokio::time::advance(Duration::from_millis(20)).now_or_never();
+            Some(0)
+        });
+        let is_urgent = || began.elapsed().as_millis() >= urgent_from_ms;
+        while drain.next(read, is_urgent).await != Late::Held {}
+        began.elapsed().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_job_gets_ten_seconds_in_all_however_often_it_prints() {
+        for gap_ms in [1, 100, 99_000] {
+            let held = held_ms(gap_ms, u128::MAX).await;
+            assert!((10_000..10_400).contains(&held), "{gap_ms}: {held}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_urgent_end_waits_for_no_job_but_takes_what_is_in_the_pipe() {
+        for gap_ms in [1, 100, 99_000] {
+            let held = held_ms(gap_ms, 1000).await;
+            assert!((1000..1300).contains(&held), "{gap_ms}: {held}");
+        }
+        let mut drain = Drain::new(|| None);
+        for _ in 0..3 {
+            assert_eq!(drain.next(|| async { vec![1] }, || true).await, Late::Output(vec![1]));
+        }
+        assert_eq!(drain.next(|| async { Vec::new() }, || true).await, Late::End);
     }
 
     #[tokio::test(start_paused = true)]

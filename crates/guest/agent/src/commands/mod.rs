@@ -2,6 +2,7 @@
 //! runs on when that client leaves, and sleeps and wakes with the machine.
 
 mod clients;
+mod deadlines;
 mod drain;
 mod input;
 mod output_log;
@@ -30,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::clients::{Arrival, Clients, Name, Predecessor};
+use self::deadlines::Deadlines;
 use self::drain::{Drain, Late, unread_by_filters};
 use self::input::Inlet;
 use self::output_log::{OutputLog, Reader};
@@ -67,6 +69,7 @@ struct Command {
     input_inode: Option<u64>,
     /// When it is killed, if its own process still runs. No filter is waited for after that.
     due: Option<Instant>,
+    deadlines: Deadlines,
     killed: CancellationToken,
     /// These close the pipes of its standard output and its standard error.
     broken: [CancellationToken; 2],
@@ -85,6 +88,7 @@ impl Commands {
         user: &User,
         environment: &Pairs,
         connection: &Connection,
+        deadline: Option<Instant>,
     ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
         self.make_room()?;
         let wish = start.process.envs.get(KEEP_AWAKE).or(environment.get(KEEP_AWAKE));
@@ -104,6 +108,7 @@ impl Commands {
             due: start
                 .timeout_ms
                 .and_then(|it| Instant::now().checked_add(Duration::from_millis(it))),
+            deadlines: Deadlines::default(),
             killed: CancellationToken::new(),
             broken: Default::default(),
         });
@@ -112,7 +117,7 @@ impl Commands {
             let name = Name::of(start.client, &which);
             reader.serve(Arrival { name, is_starter: true, has_input: true, replaces: None });
         }
-        let events = command.events(reader, 0, start.reading);
+        let events = command.events(reader, 0, start.reading, deadline);
         self.known.lock().push_back(command.clone());
         tokio::spawn(async move {
             command.attend(child, pipes.outputs).await;
@@ -154,6 +159,7 @@ impl Commands {
         &self,
         attach: Attach,
         connection: &Connection,
+        deadline: Option<Instant>,
     ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
         let Attach { process, offset, input, reading, has_input, .. } = attach;
         let command = self.find(&process, |c| offset.is_some() || !c.output_log.is_told())?;
@@ -175,7 +181,7 @@ impl Commands {
                 replaces: named.or(is_successor.then_some(Predecessor::Starter)),
             });
         }
-        Ok(command.events(reader, checksum, reading))
+        Ok(command.events(reader, checksum, reading, deadline))
     }
 
     pub fn acknowledge(&self, message: Acknowledge) -> Result<Empty, RpcError> {
@@ -340,6 +346,7 @@ impl Command {
         reader: Reader,
         checksum: u32,
         reading: Reading,
+        deadline: Option<Instant>,
     ) -> impl Stream<Item = Result<EventMessage, RpcError>> + use<> {
         let Reader { offset, dropped, .. } = reader;
         let (pid, has_timeout) = (self.listed.pid, self.due.is_some());
@@ -349,13 +356,14 @@ impl Command {
             let text = format!("roost: {dropped} bytes of earlier output are no longer kept\r\n");
             Event::Data(self.remarks.carrying(text.into()))
         });
-        let rest =
-            stream::unfold((reading != Reading::Detached).then_some(reader), async |reader| {
-                let mut reader = reader?;
-                let event = reader.next().await;
-                let reader = matches!(event, Ok(Event::Data(_))).then_some(reader);
-                Some((event, reader))
-            });
+        let following =
+            (reading != Reading::Detached).then(|| (reader, self.deadlines.add(deadline)));
+        let rest = stream::unfold(following, async |following| {
+            let (mut reader, call) = following?;
+            let event = reader.next().await;
+            let following = matches!(event, Ok(Event::Data(_))).then_some((reader, call));
+            Some((event, following))
+        });
         let first = stream::iter([start].into_iter().chain(remark)).map(Ok);
         first.chain(rest).map_ok(|event| EventMessage { event })
     }
@@ -381,7 +389,7 @@ impl Command {
             has_time.then(|| unread_by_filters(&self.processes(), self.input_inode))?
         });
         loop {
-            match drain.next(read).await {
+            match drain.next(read, || self.deadlines.is_near()).await {
                 Late::Output(bytes) => self.output_log.write(channel, bytes).await,
                 Late::End => return true,
                 Late::Held => break,

@@ -28,6 +28,7 @@ fn add_with_input(commands: &Commands, pid: u32, input: Option<Pipe>) -> Arc<Com
         cgroup: None,
         input_inode: None,
         due: None,
+        deadlines: Deadlines::default(),
         killed: CancellationToken::new(),
         broken: Default::default(),
     });
@@ -80,7 +81,7 @@ async fn an_end_that_was_sent_behind_much_output_is_sent_again() {
     let commands = Commands::default();
     let attach = async |pid: u32| {
         let message = serde_json::from_value(serde_json::json!({"process": {"pid": pid}}));
-        commands.attach(message.unwrap(), &Connection::default()).await
+        commands.attach(message.unwrap(), &Connection::default(), None).await
     };
     end_after(&add(&commands, 1), 10, true).await;
     end_after(&add(&commands, 2), 2 * CLIENT_BUFFER_BYTES, true).await;
@@ -175,7 +176,7 @@ impl Shared {
         message["client"] = json!(self.name(client));
         let (attach, connection) =
             (serde_json::from_value(message).unwrap(), Connection::default());
-        let attaching = unconstrained(self.commands.attach(attach, &connection));
+        let attaching = unconstrained(self.commands.attach(attach, &connection, None));
         attaching.now_or_never().unwrap().map(StreamExt::boxed)
     }
 

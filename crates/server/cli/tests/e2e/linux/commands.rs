@@ -54,6 +54,21 @@ async fn output_that_comes_after_a_commands_exit_arrives_or_is_said_to_be_droppe
 }
 
 #[tokio::test]
+async fn a_command_that_has_exited_does_not_time_out_for_the_job_that_it_leaves() {
+    use roost_agent::protocol::{STREAM_TYPE, envelope};
+
+    let lab = with_vole(1).await;
+    lab.sh("vole", "true").await;
+    let start =
+        json!({"process": {"cmd": "/bin/sh", "args": ["-c", "echo | sleep 999 & sleep 1"]}});
+    let call = Request::machine("49983-vole", Method::POST, "/process.Process/Start");
+    let call = call.header("content-type", STREAM_TYPE).header("connect-timeout-ms", "9000");
+    let answer = lab.client(0).send(&call.body(envelope(&start))).await.unwrap();
+    let events = String::from_utf8_lossy(&answer.body);
+    assert!(events.contains("exit status: 0") && !events.contains("deadline_exceeded"), "{events}");
+}
+
+#[tokio::test]
 async fn a_server_is_not_waited_for_though_its_input_is_a_spent_pipe() {
     let lab = with_vole(1).await;
     // A wait for a filter would outlast its silence.
@@ -101,6 +116,17 @@ async fn a_copy_keeps_a_sticky_bit_and_adds_to_a_stream() {
     assert!(copy.stdout(log.try_clone().unwrap()).status().await.unwrap().success());
     log.write_all(b"three").unwrap();
     assert_eq!(fs::read_to_string(lab.dir().join("log")).unwrap(), "one two three");
+
+    let mut copy = lab.cli("cp vole:top/file /dev/stderr");
+    assert!(copy.stderr(log.try_clone().unwrap()).status().await.unwrap().success());
+    log.write_all(b"four").unwrap();
+    assert_eq!(fs::read_to_string(lab.dir().join("log")).unwrap(), "one two threetwo four");
+
+    let (near, far) = std::os::unix::net::UnixStream::pair().unwrap();
+    let mut copy = lab.cli("cp vole:top/file /dev/stdout");
+    assert!(copy.stdout(std::os::fd::OwnedFd::from(far)).status().await.unwrap().success());
+    drop(copy);
+    assert_eq!(std::io::read_to_string(near).unwrap(), "two ");
 }
 
 #[tokio::test]

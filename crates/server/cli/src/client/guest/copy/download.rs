@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -66,15 +66,20 @@ fn plain(name: &Path) -> anyhow::Result<&Path> {
     Ok(name)
 }
 
-/// A stream is added to. Standard output is not opened again, since whoever writes there next shares its position.
+/// A stream is added to. Standard output and standard error are not opened again: whoever writes to such a
+/// file next shares its position, and a socket cannot be opened.
 fn open_descriptor(path: &Path) -> io::Result<File> {
-    let output = File::from(rustix::stdio::stdout().try_clone_to_owned()?);
-    let [named, own] = [path.metadata()?, output.metadata()?].map(|it| (it.dev(), it.ino()));
-    if named == own && path.is_file() {
-        Ok(output)
-    } else {
-        File::options().append(true).open(path)
+    let named = path.metadata()?;
+    if named.is_file() || named.file_type().is_socket() {
+        for output in [rustix::stdio::stdout(), rustix::stdio::stderr()] {
+            let output = File::from(output.try_clone_to_owned()?);
+            let own = output.metadata()?;
+            if (own.dev(), own.ino()) == (named.dev(), named.ino()) {
+                return Ok(output);
+            }
+        }
     }
+    File::options().append(true).open(path)
 }
 
 /// Where a download is written.
