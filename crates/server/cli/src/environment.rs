@@ -47,7 +47,10 @@ fn tidied<'a>(name: &str, value: &'a str) -> anyhow::Result<&'a str> {
             "{name} has a line break or another control character in it"
         );
         // Neither systemd nor Docker drops one, so `ROOST_TOKEN_ALSO= # none` would be a token.
-        ensure!(!secret.split(' ').any(|word| word == "#"), "{name} has a `#` comment in it");
+        ensure!(
+            !secret.split(' ').any(|word| word.starts_with('#')),
+            "{name} has a `#` comment in it"
+        );
         Ok(secret)
     } else if name != CLUSTER_KEY && (name.starts_with("ROOST_") || name.starts_with("AWS_")) {
         Ok(roost_types::one_line(value))
@@ -74,10 +77,10 @@ mod tests {
 
     #[test]
     fn a_comment_is_not_taken_for_a_secret_or_a_part_of_one() {
-        for value in [" # none", "# none", "abc # ours"] {
+        for value in [" # none", "# none", "abc # ours", " #none", "#none", "abc #ours"] {
             assert!(tidied("ROOST_TOKEN_ALSO", value).is_err(), "{value}");
         }
-        assert_eq!(tidied("ROOST_TOKEN", "#a#b").unwrap(), "#a#b");
+        assert_eq!(tidied("ROOST_TOKEN", "a#b#").unwrap(), "a#b#");
     }
 
     #[test]
