@@ -1,6 +1,7 @@
 //! What a container image says of the programs that run in it: its `ENV`, `WORKDIR`, `USER`,
 //! `ENTRYPOINT` and `CMD`.
 
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -40,6 +41,12 @@ pub struct Defaults {
     /// Whether it has an `ONBUILD` for those.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_triggers: bool,
+    /// The directories that its `VOLUME`s name. As in Docker, a build's steps do not find them made.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub volumes: BTreeSet<String>,
+    /// The number of its `STOPSIGNAL`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stop_signal: Option<i32>,
 }
 
 impl Defaults {

@@ -60,7 +60,10 @@ impl Supervisor {
             let wait = start_at.map_or(Duration::MAX, |at: Instant| at - Instant::now());
             let failure = match (events.recv_timeout(wait), running) {
                 (Ok(Event::Declared(command)), _) if command != wanted => {
-                    ask_to_end(running.take().map(|(leader, _)| leader));
+                    ask_to_end(
+                        running.take().map(|(leader, _)| leader),
+                        stop_signal(wanted.as_deref()),
+                    );
                     stop();
                     start_at = command.is_some().then(Instant::now);
                     (wanted, delay) = (command, MIN_RESTART_DELAY);
@@ -122,11 +125,18 @@ fn stop() {
     await_their_end();
 }
 
-/// Sends SIGTERM to the group of the service's `leader`, which may want to end the others in its own way.
-/// Those outside that group get it only once they would otherwise be killed. If the leader is lost its
-/// number may be another's, and they all get it at once.
-fn ask_to_end(leader: Option<Pid>) {
-    let asked = leader.filter(|it| rustix::process::kill_process_group(*it, Signal::TERM).is_ok());
+/// An image's `STOPSIGNAL` is meant for its own program.
+fn stop_signal(script: Option<&str>) -> i32 {
+    let own = format!("{}/{}", crate::HOME, crate::programs::ENTRYPOINT);
+    let runs_own = script.filter(|it| it.contains(&own));
+    runs_own.and_then(|_| Defaults::read().stop_signal).unwrap_or(libc::SIGTERM)
+}
+
+/// Sends `signal` to the group of the service's `leader`, which may want to end the others in its own way.
+/// Those outside that group get SIGTERM only once they would otherwise be killed. If the leader is lost its
+/// number may be another's, and they all get that at once.
+fn ask_to_end(leader: Option<Pid>, signal: i32) {
+    let asked = leader.filter(|it| crate::sys::signal_group(*it, signal).is_ok());
     if asked.is_some() {
         await_their_end();
     }

@@ -19,6 +19,15 @@ const RNDADDENTROPY: libc::Ioctl = 0x4008_5203;
 const RNDRESEEDCRNG: libc::Ioctl = 0x5207;
 const EXT4_IOC_RESIZE_FS: libc::Ioctl = 0x4008_6610;
 
+/// `rustix` has no real-time signals.
+pub fn signal_group(group: rustix::process::Pid, signal: i32) -> io::Result<()> {
+    // SAFETY: it takes only numbers.
+    match unsafe { libc::killpg(group.as_raw_nonzero().get(), signal) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 /// # Safety
 /// `argument` must be what `request` takes.
 unsafe fn ioctl<T>(on: &impl AsRawFd, request: libc::Ioctl, argument: &T) -> io::Result<()> {

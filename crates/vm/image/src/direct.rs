@@ -10,13 +10,14 @@ use anyhow::{Context, bail, ensure};
 use roost_chunks::{Cache, Chunks};
 use roost_fence::Fence;
 use roost_fence::record::Image;
+use roost_init::defaults::Defaults;
 use roost_qemu::{Accel, BOOT_AREA_MIB, QemuDriver};
 use roost_store::{Backend, Bucket, Class, S3Backend};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Env, FleetFormat, Name, SystemRuntime};
 use serde::{Deserialize, Serialize};
 
-use crate::build::begin_hidden;
+use crate::build::{begin_hidden, give_defaults};
 use crate::builder::{Builder, Network};
 use crate::debian::{Debian, INTERPRETER, Packages};
 use crate::filesystem::{self, ARCHIVE};
@@ -209,11 +210,15 @@ impl Direct {
     ) -> anyhow::Result<()> {
         let progress = Progress::default();
         let filled = async {
-            self.store_disk(shop, builder, scratch, &progress).await?;
+            let defaults = self.store_disk(shop, builder, scratch, &progress).await?;
             let step = progress.step("Booting");
             // A command does not know which addresses guests must be kept from.
             let guest = builder.boot(Network::Closed).await?;
             builder.note_boot_reads(&*guest).await?;
+            if !defaults.volumes.is_empty() {
+                let log = Arc::new(Log::new(shop.records.new_id(), shop.records.clone()));
+                give_defaults(guest.clone(), log, &defaults).await?;
+            }
             drop(step);
             let _step = progress.step("Saving a snapshot");
             builder.save_guest(guest).await
@@ -230,7 +235,7 @@ impl Direct {
         builder: &mut Builder,
         scratch: &Path,
         progress: &Progress,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Defaults> {
         let debian = Debian {
             mirror: self.flags.mirror.as_deref(),
             downloads: self.flags.downloads.as_deref().unwrap_or(scratch),
@@ -260,6 +265,6 @@ impl Direct {
         made.warning.iter().for_each(|warning| step.suspend(|| eprintln!("warning: {warning}")));
         drop(step);
         let _step = progress.step("Storing the root disk");
-        builder.store_filesystem(&boot, made.disk).await
+        builder.store_filesystem(&boot, made.disk).await.map(|()| made.defaults)
     }
 }

@@ -24,6 +24,8 @@ pub(crate) fn add_own_programs(home: &Path, boot: &Boot) -> anyhow::Result<()> {
     let mut supplies = tar::Archive::new(GzDecoder::new(&boot.supplies[..]));
     supplies.unpack(home).context("cannot unpack the kernel's modules")?;
     fs::write(home.join(FILE), program())?;
+    // `steps.sh` tells this init from an earlier release's by this mark.
+    fs::write(home.join("heeds-stop-signal"), "")?;
     for link in LINKS {
         symlink(FILE, home.join(link))?;
     }

@@ -167,6 +167,10 @@ pub enum Effect {
     Entrypoint(Command),
     /// Sets the image's `CMD`.
     Cmd(Command),
+    /// Names directories that the image's machines are to have.
+    Volume(Vec<Word>),
+    /// Sets the signal that asks the image's program to end.
+    StopSignal(Word),
 }
 
 /// A command, in either of a Dockerfile's forms.
@@ -191,6 +195,8 @@ pub struct Copy {
     pub mode: Option<Word>,
     /// Whether tar files are unpacked.
     pub unpacks: bool,
+    /// Whether the way to its destination may lead through a symbolic link.
+    pub follows_links: bool,
 }
 
 /// Who gets the files of a [`Copy`].

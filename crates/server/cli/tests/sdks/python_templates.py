@@ -5,7 +5,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from e2b import BuildException, Sandbox, Template, wait_for_port
+from e2b import BuildException, Sandbox, Template, TemplateBuildStatus, wait_for_port
 
 
 class Templates(unittest.TestCase):
@@ -28,6 +28,8 @@ class Templates(unittest.TestCase):
         self.assertEqual(tags, {("default", built.build_id), ("v1", built.build_id)})
         self.assertEqual([it.names for it in Template.list().next_items()], [["base"], ["my_app"]])
         self.assertEqual(Template.get_info("my_app").template_id, built.template_id)
+        filters = {}, {"tags": ["v1", "v2"]}, {"tags": ["v2"]}, {"statuses": [TemplateBuildStatus.ERROR]}
+        self.assertEqual([len(Template.list_builds("my_app", **it).next_items()) for it in filters], [1, 1, 0, 0])
         Template.remove_tags("my_app", ["v1"])
         self.assertFalse(Template.exists("my_app:v1"))
 

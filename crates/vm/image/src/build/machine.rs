@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Cursor;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -81,6 +82,7 @@ pub struct Placement {
     pub owner: String,
     pub mode: String,
     pub unpacks: bool,
+    pub follows_links: bool,
     pub only: Option<String>,
 }
 
@@ -166,9 +168,15 @@ impl Build {
             }
             Action::Copy { files, placement, .. } => {
                 self.bring(agent, files).await?;
-                let Placement { destination, owner, mode, unpacks, only } = placement;
+                let Placement { destination, owner, mode, unpacks, follows_links, only } =
+                    placement;
                 let (unpacks, only) = (unpacks.to_string(), only.as_deref().unwrap_or_default());
-                agent.own("place", &[destination, owner, mode, &unpacks, only]).await?;
+                agent
+                    .own(
+                        "place",
+                        &[destination, owner, mode, &unpacks, only, &follows_links.to_string()],
+                    )
+                    .await?;
             }
         }
         Ok(Defaults::default())
@@ -181,11 +189,13 @@ impl Build {
                 receive(agent, StreamReader::new(self.shop.read_upload(upload)), false).await
             }
             Incoming::Text(name, text) => {
-                receive(agent, tar_of(name, text.len() as u64, text.as_bytes())?, false).await
+                receive(agent, tar_of(name, text.len() as u64, 0, text.as_bytes())?, false).await
             }
             Incoming::File(name, file) => {
                 let data = tokio::fs::File::from_std(file.try_clone()?);
-                receive(agent, tar_of(name, file.metadata()?.len(), data)?, false).await
+                let metadata = file.metadata()?;
+                let date = metadata.modified()?.duration_since(UNIX_EPOCH)?.as_secs();
+                receive(agent, tar_of(name, metadata.len(), date, data)?, true).await
             }
             Incoming::Stage(from, patterns) => {
                 // This fork is never finished. It keeps that disk's packs while they are read.
@@ -205,13 +215,16 @@ impl Build {
 }
 
 /// A tar file of one file, in a numbered directory.
-fn tar_of(name: &str, size: u64, data: impl AsyncRead) -> anyhow::Result<impl AsyncBufRead> {
+fn tar_of(
+    name: &str,
+    size: u64,
+    unix_date: u64,
+    data: impl AsyncRead,
+) -> anyhow::Result<impl AsyncBufRead> {
     let mut start = tar::Builder::new(Vec::new());
-    start.append_data(
-        &mut header(EntryType::Regular, 0o644, size),
-        format!("0/{name}"),
-        &[][..],
-    )?;
+    let mut header = header(EntryType::Regular, 0o644, size);
+    header.set_mtime(unix_date);
+    start.append_data(&mut header, format!("0/{name}"), &[][..])?;
     let start = Cursor::new(Bytes::from(start.get_ref().clone()));
     let end = tokio::io::repeat(0).take(size.wrapping_neg() % BLOCK_BYTES + 2 * BLOCK_BYTES);
     Ok(BufReader::with_capacity(READ_BYTES as usize, start.chain(data).chain(end)))

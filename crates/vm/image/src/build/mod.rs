@@ -18,6 +18,7 @@ mod start;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use roost_driver::Guest;
 use roost_fence::image::{HIDDEN, NotBegun};
 use roost_fence::record::Image;
 use roost_types::Shape;
@@ -57,6 +58,22 @@ pub async fn begin_hidden(
     first: &Image,
 ) -> anyhow::Result<Builder> {
     Builder::begin(shop, &format!("{}{number}", start_of_hidden(build)).parse()?, first).await
+}
+
+/// Gives the guest that is to be saved its defaults, and the directories of their `VOLUME`s.
+pub async fn give_defaults(
+    guest: Arc<dyn Guest>,
+    log: Arc<Log>,
+    defaults: &Defaults,
+) -> anyhow::Result<()> {
+    let agent = Agent { guest, log };
+    if !defaults.volumes.is_empty() {
+        agent.own("make_volumes", &Vec::from_iter(defaults.volumes.iter().map(|it| &**it))).await?;
+    }
+    if defaults.stop_signal.is_some() && agent.own("heeds_stop_signal", &[]).await? != b"yes" {
+        agent.log.say("warning: STOPSIGNAL does nothing on an image that an earlier Roost made");
+    }
+    agent.own("set_defaults", &[&machine::json_of(defaults)?]).await.map(drop)
 }
 
 impl Build {
@@ -164,8 +181,8 @@ impl Build {
         if let Some(Start { script: Some(script), .. }) = &self.recipe.start {
             (end.defaults.entrypoint, end.defaults.command) = (Vec::new(), in_login_shell(script));
         }
-        if !self.is_plain() {
-            agent.own("set_defaults", &[&machine::json_of(&end.defaults)?]).await?;
+        if !self.is_plain() || !end.defaults.volumes.is_empty() {
+            give_defaults(guest.clone(), self.log.clone(), &end.defaults).await?;
         }
         if let Some(launch) = &self.launch_in(&agent, end.defaults, of_source).await? {
             builder.during(launch.run(&agent)).await?;

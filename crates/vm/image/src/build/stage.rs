@@ -60,12 +60,12 @@ impl Point {
 
     /// Pays for the settings that a stage has from its source, and that are kept until the build ends.
     fn pay(&self, budget: &Budget) -> anyhow::Result<()> {
-        let Defaults { environment, entrypoint, command, directory, user, shell, .. } =
+        let Defaults { environment, entrypoint, command, directory, user, shell, volumes, .. } =
             &self.defaults;
         budget.spend_on_pairs(environment)?;
         budget.spend_on_pairs(&self.arguments)?;
         budget.spend(directory.as_ref().map_or(0, |it| it.as_os_str().len()))?;
-        budget.spend_on(shell.iter().chain(entrypoint).chain(command).chain(user))
+        budget.spend_on(shell.iter().chain(entrypoint).chain(command).chain(user).chain(volumes))
     }
 
     fn expand(&self, word: &Word, recipe: &Recipe) -> anyhow::Result<String> {
@@ -242,6 +242,17 @@ impl Build {
                 }
             }
             Effect::User(user) => point.defaults.user = Some(point.expand(user, recipe)?),
+            Effect::Volume(paths) => {
+                for path in paths {
+                    point.defaults.volumes.insert(point.expand(path, recipe)?);
+                }
+            }
+            Effect::StopSignal(signal) => {
+                let signal = point.expand(signal, recipe)?;
+                let unknown = || format!("{signal:?} is no signal");
+                point.defaults.stop_signal =
+                    Some(crate::oci::signal_number(&signal).with_context(unknown)?);
+            }
             Effect::Shell(shell) => point.defaults.shell.clone_from(shell),
             Effect::Entrypoint(command) => {
                 point.defaults.entrypoint = crate::oci::entrypoint(point.words(command));
@@ -275,8 +286,9 @@ impl Build {
         };
         let mode =
             copy.mode.as_ref().map_or(Ok(String::new()), |mode| point.expand(mode, recipe))?;
+        let Copy { unpacks, follows_links, .. } = *copy;
         let mut placement =
-            Placement { destination, owner, mode, unpacks: copy.unpacks, only: None };
+            Placement { destination, owner, mode, unpacks, follows_links, only: None };
         let (identity, files) = match &copy.files {
             Files::Within { upload, heading, .. } => {
                 let (upload, hash) = self.checked_upload(upload, heading, point.shape).await?;
@@ -296,7 +308,11 @@ impl Build {
                 let text = point.expand(text, recipe)?;
                 (Key::default().then(&(name, &text)), Incoming::Text(name.clone(), text))
             }
-            Files::Url(url) => self.download(&point.expand(url, recipe)?, point.shape).await?,
+            Files::Url(url) => {
+                let url = point.expand(url, recipe)?;
+                self.download(&url, file_name_in(&url, &placement.destination)?, point.shape)
+                    .await?
+            }
         };
         if let Files::Within { path, .. } = &copy.files {
             placement.only = Some(Path::new(".").join(normal(path.as_ref())).display().to_string());
@@ -305,10 +321,13 @@ impl Build {
     }
 
     /// What is at a URL may change, so a step is known by its contents.
-    async fn download(&self, url: &str, shape: Shape) -> anyhow::Result<(Key, Incoming)> {
-        let parsed: reqwest::Url = url.parse().context("its URL is malformed")?;
-        let name = parsed.path().rsplit('/').next().filter(|name| !name.is_empty());
-        let (name, scratch) = (name.unwrap_or("download").to_owned(), self.shop.scratch()?);
+    async fn download(
+        &self,
+        url: &str,
+        name: String,
+        shape: Shape,
+    ) -> anyhow::Result<(Key, Incoming)> {
+        let scratch = self.shop.scratch()?;
         let file = scratch.path.join("download");
         let fetch = registry::fetch(&self.rules, url, u64::from(shape.disk_mib) << 20, &file);
         while_there_is_room(&scratch.path, fetch).await?;
@@ -316,5 +335,28 @@ impl Build {
         let hash = move || blake3::Hasher::new().update_reader(to_hash).map(|it| it.finalize());
         let hash = tokio::task::spawn_blocking(hash).await??;
         Ok((Key::default().then(&(&name, hash.as_bytes())), Incoming::File(name, file)))
+    }
+}
+
+/// The name that the file at `url` gets if its `destination` is a directory.
+fn file_name_in(url: &str, destination: &str) -> anyhow::Result<String> {
+    let url: reqwest::Url = url.parse().context("its URL is malformed")?;
+    let path = percent_encoding::percent_decode_str(url.path()).decode_utf8_lossy();
+    let name = Path::new(&*path).file_name().and_then(|it| it.to_str());
+    let name = name.or((!destination.ends_with('/')).then_some("download"));
+    Ok(name.context("its URL names no file, so its destination must")?.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_download_is_named_for_the_end_of_its_urls_path() {
+        let name = |path, to| file_name_in(&format!("http://127.0.0.1{path}"), to).ok();
+        for path in ["/a/b%20c?d", "/a/b%20c/", "/..%2Fb%20c"] {
+            assert_eq!(name(path, "/").as_deref(), Some("b c"));
+        }
+        assert!(name("", "/").is_none() && name("", "/file").is_some());
     }
 }

@@ -105,6 +105,21 @@ set_defaults() {
     exec /.roost/set-defaults "$1"
 }
 
+# If a file or a link is in the way of a VOLUME, the image keeps that.
+make_volumes() {
+    local path found
+    for path; do
+        found=/$path
+        until [[ -e ${found:-/} || -L $found ]]; do found=${found%/*}; done
+        [[ ! -d ${found:-/} ]] || mkdir -p "/$path"
+    done
+}
+
+# An image keeps the init that it was made with.
+heeds_stop_signal() {
+    [[ ! -e /.roost/heeds-stop-signal ]] || printf yes
+}
+
 show_defaults() {
     if [[ -e /.roost/defaults.json ]]; then exec cat /.roost/defaults.json; else echo '{}'; fi
 }
@@ -181,6 +196,8 @@ send() {
     # This guest's disk is not saved.
     rm -rf $caches
     for pattern; do
+        # In Docker only a caret negates a class.
+        pattern=${pattern//'[!'/'[\!'}
         for path in /$pattern; do
             [[ -e $path ]] || fail "there is no $pattern to copy"
             printf -v place '%s/%08d' "$stage" $((count++))
@@ -199,6 +216,12 @@ receive() {
     exec nc -l -p "$1" -e /.roost/archive unpack $staging "$2"
 }
 
+# For `--link`, Docker would put a directory in place of the link "$1", and so hide all that it leads to.
+check_link() {
+    [[ $follows_links = true || ! -L $1 || ! -d $1 ]] ||
+        fail "--link cannot copy through the link $1: leave the flag out, or copy to $(realpath "$1")"
+}
+
 # Moves what the directory "$1" holds into the directory "$2", which keeps what it has besides. Each
 # directory that both have is added to `merged`, and its namesake to `existing`.
 merge() {
@@ -208,6 +231,7 @@ merge() {
         if [[ $target -ef /.roost || $target =~ ^/(dev|proc|sys)$ ]]; then
             continue
         elif [[ -d $entry && ! -L $entry && -d $target ]]; then
+            check_link "$target"
             [[ -L $target || -n ${unlisted[$entry]-} ]] || { merged+=("$entry") && existing+=("$target"); }
             merge "$entry" "$target"
             continue
@@ -215,6 +239,8 @@ merge() {
             # Init has made this directory, in an image that had none.
             rm "$modules"
             rmdir /lib/modules /lib
+        elif [[ -d $entry && ! -L $entry && -f $target && ! -L $target && $keeps_files = true ]]; then
+            fail "cannot copy a directory onto the file $target"
         elif [[ -d $entry && (-e $target || -L $target) ]]; then
             rm "$target"
         fi
@@ -257,21 +283,29 @@ unpack() {
 # Puts what was received at the destination "$1", with any owner "$2" and any mode "$3". If "$4" is
 # true, tar files are unpacked. "$5" is the one path to take, or else each numbered directory has one.
 # That path is a template's, and E2B's rules then hold in place of Docker's.
-# A destination that begins with ~USER is in that user's home.
+# A destination that begins with ~USER is in that user's home. "$6" is true if links may be followed.
 place() {
     local destination=$1 owner=$2 mode=$3 unpacks=$4 source sources=("$staging"/*/*)
-    local merged existing resolver=''
+    local merged existing keeps_files received way resolver='' follows_links=$6
     local -A unlisted=()
     [[ ! -f /etc/resolv.conf ]] || resolver=$(</etc/resolv.conf)
     if [[ $destination =~ ^~([^/]*)(.*) ]]; then
         destination=$(home_of "${BASH_REMATCH[1]}")${BASH_REMATCH[2]}
     fi
+    way=$destination
+    while [[ $way = */* ]]; do
+        check_link "$way"
+        way=${way%/*}
+    done
     [[ -z ${5-} ]] || sources=("$staging/$5")
     ((${#sources[@]} <= 1)) || [[ $destination = */ || -d $destination ]] ||
         fail "with several sources, the destination must end in a slash"
     for source in "${sources[@]}"; do
         [[ -e $source || -L $source ]] || fail "the upload has no ${5-}"
+        received=$source keeps_files=$follows_links
         [[ $unpacks != true || ! -f $source ]] || unpack
+        # A directory replaces a file only if it is a tar file's or a template's, or has `--link`.
+        [[ $source = "$received" && -z ${5-} ]] || keeps_files=false
         [[ -z $owner ]] || { look_up "$owner" && /.roost/archive chown "${ids%:*}" "${ids#*:}" "$source"; }
         [[ -z $mode || -L $source ]] || chmod -R -- "$mode" "$source"
         if [[ -d $source && ! -L $source ]]; then

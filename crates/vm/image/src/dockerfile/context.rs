@@ -6,21 +6,15 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
-use glob::{MatchOptions, Pattern};
 use tar::{EntryType, Header};
 
+use super::patterns::Pattern;
 use super::read_text;
 use crate::tuning::MAX_LINKS_FOLLOWED;
-
-const WITHIN_NAMES: MatchOptions = MatchOptions {
-    case_sensitive: true,
-    require_literal_separator: true,
-    require_literal_leading_dot: false,
-};
 
 /// A directory, less what its `.dockerignore` leaves out.
 pub struct Context {
@@ -47,24 +41,6 @@ pub(crate) fn normal(path: &Path) -> PathBuf {
     normal
 }
 
-/// Docker's patterns negate a class with `^`, escape with a backslash, and let `**` touch a name.
-fn pattern(text: &str) -> anyhow::Result<Pattern> {
-    let (mut plain, mut characters) = (String::new(), text.chars());
-    while let Some(character) = characters.next() {
-        match character {
-            '\\' => plain += &Pattern::escape(&String::from_iter(characters.next())),
-            '^' if plain.ends_with('[') => plain.push('!'),
-            _ => plain.push(character),
-        }
-    }
-    let names = plain.split('/').map(|name| match name.strip_prefix("**") {
-        Some("") => name.into(),
-        Some(end) => format!("**/*{}", end.trim_start_matches('*')),
-        None => name.replace("**", "*"),
-    });
-    Pattern::new(&Vec::from_iter(names).join("/")).with_context(|| format!("{text:?}"))
-}
-
 impl Context {
     /// The directory `root`, with the rules that are beside `dockerfile`, or else its own.
     pub fn open(root: &Path, dockerfile: &Path) -> anyhow::Result<Self> {
@@ -77,8 +53,13 @@ impl Context {
                 read_text(File::open(file).with_context(unusable)?).with_context(unusable)?;
             let lines = text.lines().filter(|it| !it.starts_with('#'));
             for line in lines.map(str::trim).filter(|line| !line.is_empty()) {
-                let path = normal(line.strip_prefix('!').unwrap_or(line).trim().as_ref());
-                let pattern = pattern(&path.to_string_lossy()).with_context(unusable)?;
+                let path = Path::new(line.strip_prefix('!').unwrap_or(line).trim());
+                // Such a rule is about files outside the context.
+                if path.starts_with("..") {
+                    continue;
+                }
+                let pattern =
+                    Pattern::parse(&normal(path).to_string_lossy()).with_context(unusable)?;
                 rules.push(Rule { pattern, is_exception: line.starts_with('!') });
             }
         }
@@ -104,7 +85,7 @@ impl Context {
     fn find(&self, text: &str) -> anyhow::Result<Vec<(OsString, PathBuf)>> {
         let mut found = vec![("context".into(), PathBuf::new())];
         for wanted in &normal(text.as_ref()) {
-            let wanted = pattern(&wanted.to_string_lossy().replace("**", "*"))?;
+            let wanted = Pattern::parse(&wanted.to_string_lossy().replace("**", "*"))?;
             for (_, directory) in std::mem::take(&mut found) {
                 for name in self.names_in(&directory)? {
                     let path = directory.join(&name);
@@ -155,13 +136,13 @@ impl Context {
     fn has(&self, path: &Path) -> anyhow::Result<bool> {
         let paths =
             || path.ancestors().filter(|it| it.parent().is_some()).map(Path::to_string_lossy);
-        let applies = |rule: &Rule| paths().any(|it| rule.pattern.matches_with(&it, WITHIN_NAMES));
+        let applies = |rule: &Rule| paths().any(|it| rule.pattern.matches(&it));
         let last = self.rules.iter().rposition(applies).filter(|&at| !self.rules[at].is_exception);
         let Some(last) = last else {
             return Ok(fs::symlink_metadata(self.root.join(path)).is_ok());
         };
         let may_apply_below = |rule: &Rule| {
-            let start = rule.pattern.as_str().split(['*', '?', '[']).next().unwrap_or_default();
+            let start = &rule.pattern.start;
             let directory = format!("{}/", path.display());
             rule.is_exception && (start.starts_with(&directory) || directory.starts_with(start))
         };
@@ -192,7 +173,7 @@ impl Context {
     }
 }
 
-/// Sockets, pipes and devices are left out.
+/// Sockets and devices are left out.
 fn append_one<W: Write>(tar: &mut tar::Builder<W>, file: &Path, to: &Path) -> io::Result<()> {
     let metadata = fs::symlink_metadata(file)?;
     let header = |kind, size| header(kind, metadata.mode() & 0o7777, size);
@@ -200,6 +181,8 @@ fn append_one<W: Write>(tar: &mut tar::Builder<W>, file: &Path, to: &Path) -> io
         tar.append_data(&mut header(EntryType::Directory, 0), to, io::empty())?;
     } else if metadata.is_symlink() {
         tar.append_link(&mut header(EntryType::Symlink, 0), to, fs::read_link(file)?)?;
+    } else if metadata.file_type().is_fifo() {
+        tar.append_data(&mut header(EntryType::Fifo, 0), to, io::empty())?;
     } else if metadata.is_file() {
         let mut data = File::open(file)?.take(metadata.len());
         tar.append_data(&mut header(EntryType::Regular, metadata.len()), to, &mut data)?;

@@ -1,6 +1,7 @@
 //! Cuts a Dockerfile into instructions: its directives, comments, continued lines and here-documents.
 
 use anyhow::{Context, bail, ensure};
+use roost_types::Pairs;
 
 use super::Budget;
 use super::words::Lexer;
@@ -68,13 +69,21 @@ pub fn cut(text: &str, budget: &Budget) -> anyhow::Result<(char, Vec<Instruction
     Ok((escape, instructions))
 }
 
-fn escape_of(text: &str) -> anyhow::Result<char> {
+/// The directives at the top of the file, by their names in lower case.
+pub fn directives(text: &str) -> anyhow::Result<Pairs> {
     let lines = text.lines().map_while(|line| line.trim().strip_prefix('#')?.split_once('='));
-    let lines = lines.map(|(name, value)| (name.trim().to_lowercase(), value));
+    let lines = lines.map(|(name, value)| (name.trim().to_lowercase(), value.trim()));
+    let mut all = Pairs::new();
     // Any other name makes a comment, after which there are no directives.
-    let mut directives = lines.take_while(|it| matches!(&*it.0, "syntax" | "escape" | "check"));
-    let escape = directives.find(|(name, _)| name == "escape");
-    match escape.map(|(_, value)| value.trim()) {
+    for (name, value) in lines.take_while(|it| matches!(&*it.0, "syntax" | "escape" | "check")) {
+        ensure!(!all.contains_key(&name), "it has the directive `{name}` twice");
+        all.insert(name, value.into());
+    }
+    Ok(all)
+}
+
+fn escape_of(text: &str) -> anyhow::Result<char> {
+    match directives(text)?.get("escape").map(String::as_str) {
         None | Some("\\") => Ok('\\'),
         Some("`") => Ok('`'),
         Some(_) => bail!("the directive `escape` takes a backslash or a backtick"),

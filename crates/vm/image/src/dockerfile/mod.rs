@@ -7,6 +7,7 @@ mod budget;
 pub mod context;
 mod lines;
 mod mounts;
+mod patterns;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -30,6 +31,8 @@ use crate::tuning::MAX_SETTINGS_BYTES;
 const UNKNOWN: &str = "\0";
 /// Every step gets these arguments, in both cases, though no `ARG` declares them.
 const PROXIES: [&str; 5] = ["HTTP_PROXY", "HTTPS_PROXY", "FTP_PROXY", "NO_PROXY", "ALL_PROXY"];
+/// With this argument, Docker gives each step a host name.
+const HOSTNAME: &str = "BUILDKIT_SANDBOX_HOSTNAME";
 /// Runs its argument as a file, by the interpreter that its first line names.
 const RUN_AS_FILE: &str =
     r#"file=/dev/shm/script.$$; printf %s "$1" >$file && /.roost/bin/chmod +x $file && exec $file"#;
@@ -37,7 +40,9 @@ const RUN_AS_FILE: &str =
 /// The stage `target`, or else the last, with the stages that it needs. `arguments` are for `ARG`.
 pub fn parse(text: &str, arguments: &Pairs, target: Option<&str>) -> anyhow::Result<Recipe> {
     let budget = &Budget::default();
-    let (escape, instructions) = lines::cut(&text::clean(text)?, budget)?;
+    let text = &text::clean(text)?;
+    let (escape, instructions) = lines::cut(text, budget)?;
+    ensure!(!arguments.contains_key(HOSTNAME), "Roost does not support the argument {HOSTNAME}");
     let platform =
         [("PLATFORM", "linux/amd64"), ("OS", "linux"), ("ARCH", "amd64"), ("VARIANT", "")];
     let for_both = |(name, value): (&str, &str)| {
@@ -51,11 +56,12 @@ pub fn parse(text: &str, arguments: &Pairs, target: Option<&str>) -> anyhow::Res
         parser.add(instruction).with_context(place)?;
     }
     parser.done.push(parser.open.take().context("it has no FROM")?);
+    parser.check_order_of_stages()?;
     if let Some(target) = target {
         let last = parser.named(target).with_context(|| format!("it has no stage {target:?}"))?;
         parser.done.truncate(last + 1);
     }
-    let (proxies, warnings) = (proxies(arguments), parser.warnings());
+    let (proxies, warnings) = (proxies(arguments), parser.warnings(lines::directives(text)?));
     let stages = needed(parser.done.into_iter().map(|it| it.stage).collect());
     Ok(Recipe { proxies, warnings, ..Recipe::of_stages(stages) })
 }
@@ -114,18 +120,20 @@ struct Parsed {
     /// Its `ENV` and its `ARG`s so far, as far as the file itself tells.
     environment: Pairs,
     arguments: Pairs,
+    /// Its `ARG`s that have no value.
+    unset: BTreeSet<String>,
 }
 
 impl Parsed {
     fn new(from: Source) -> Self {
-        let (names, environment, arguments) = Default::default();
-        Self { names, stage: Stage::new(from, Vec::new()), environment, arguments }
+        let (names, environment, arguments, unset) = Default::default();
+        Self { names, stage: Stage::new(from, Vec::new()), environment, arguments, unset }
     }
 
     fn foresee(&self, word: &Word, budget: &Budget) -> anyhow::Result<String> {
         let lookup = |name: &str| {
             let value = self.environment.get(name).or(self.arguments.get(name));
-            Some(value.map_or(UNKNOWN, String::as_str).into())
+            value.cloned().or_else(|| (!self.unset.contains(name)).then(|| UNKNOWN.into()))
         };
         word.expand(&lookup, budget)
     }
@@ -170,7 +178,7 @@ impl Parser<'_> {
         let Instruction { keyword, arguments, documents, .. } = instruction;
         let mut words = Lexer::new(arguments, self.escape, self.budget);
         let effects = match &**keyword {
-            "EXPOSE" | "HEALTHCHECK" | "LABEL" | "MAINTAINER" | "STOPSIGNAL" | "VOLUME" => {
+            "EXPOSE" | "HEALTHCHECK" | "LABEL" | "MAINTAINER" => {
                 self.needless.insert(keyword.clone());
                 Vec::new()
             }
@@ -186,9 +194,11 @@ impl Parser<'_> {
                 return Ok(());
             }
             "ARG" => vec![Effect::Arg(self.declare(words)?)],
-            "ENV" => vec![Effect::Env(assignments(words)?)],
+            "ENV" => vec![Effect::Env(self.assignments(words)?)],
             "WORKDIR" => vec![Effect::Workdir(words.whole()?)],
             "USER" => vec![Effect::User(words.whole()?)],
+            "STOPSIGNAL" => vec![Effect::StopSignal(words.word()?)],
+            "VOLUME" => vec![Effect::Volume(self.paths(words, &[], &mut Vec::new())?)],
             "SHELL" => {
                 let shell = list(arguments).filter(|shell| !shell.is_empty());
                 vec![Effect::Shell(shell.context("SHELL takes a list in JSON")?)]
@@ -211,16 +221,32 @@ impl Parser<'_> {
         Ok(())
     }
 
-    fn warnings(&self) -> Vec<String> {
+    fn warnings(&self, mut directives: Pairs) -> Vec<String> {
+        directives.remove("escape");
+        let directives = directives.into_keys().map(|name| format!("`# {name}`")).collect();
         let is_used =
             |it: &String| self.declared.contains(it) || PROXIES.contains(&&*it.to_uppercase());
         let unused = Vec::from_iter(self.arguments.keys().filter(|it| !is_used(it)).cloned());
         let lists = [
             ("a machine has no use for", Vec::from_iter(self.needless.iter().cloned())),
             ("no ARG declares", unused),
+            ("Roost reads the file itself and checks no style, so it has no use for", directives),
         ];
         let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());
         lists.map(|(what, names)| format!("{what} {}", names.join(", "))).collect()
+    }
+
+    /// A `--from` that came before its stage has been taken for an image.
+    fn check_order_of_stages(&self) -> anyhow::Result<()> {
+        for copied in self.done.iter().filter(|it| it.names.is_empty()) {
+            if let Source::ImageOrRegistry(name) = &copied.stage.from
+                && let Some(later) = self.named(name).map(|at| &self.done[at].stage)
+            {
+                let is_that_image = later.from == copied.stage.from && later.steps.is_empty();
+                ensure!(is_that_image, "the stage {name} must come before any that copies from it");
+            }
+        }
+        Ok(())
     }
 
     fn with_globals(&self, word: &Word) -> anyhow::Result<String> {
@@ -243,11 +269,17 @@ impl Parser<'_> {
         let mut parsed = match (self.named(&image), &*image) {
             (_, "") => bail!("FROM names no image"),
             (Some(earlier), _) => {
-                let Parsed { environment, arguments, .. } = &self.done[earlier];
+                let Parsed { environment, arguments, unset, .. } = &self.done[earlier];
+                self.budget.spend_on(unset)?;
                 self.budget.spend_on_pairs(environment)?;
                 self.budget.spend_on_pairs(arguments)?;
                 let (environment, arguments) = (environment.clone(), arguments.clone());
-                Parsed { environment, arguments, ..Parsed::new(Source::Stage(earlier)) }
+                Parsed {
+                    environment,
+                    arguments,
+                    unset: unset.clone(),
+                    ..Parsed::new(Source::Stage(earlier))
+                }
             }
             (None, "scratch") => Parsed::new(Source::Scratch),
             (None, _) => Parsed::new(Source::ImageOrRegistry(image)),
@@ -270,7 +302,7 @@ impl Parser<'_> {
     fn declare(&mut self, mut words: Lexer) -> anyhow::Result<Vec<(String, Word)>> {
         let mut declared = Vec::new();
         while words.has_more() {
-            let name = variable_name(&mut words)?;
+            let name = self.variable_name(&mut words)?;
             let default = words.take("=").then(|| words.word()).transpose()?;
             let given = self.arguments.get(&name).map(Word::literal);
             let value = given.or(default).or_else(|| self.globals.get(&name).map(Word::literal));
@@ -278,11 +310,36 @@ impl Parser<'_> {
             self.declared.insert(name.clone());
             match (value, &mut self.open) {
                 (Some(value), _) => declared.push((name, value)),
-                (None, Some(open)) => drop(open.arguments.entry(name).or_default()),
+                (None, Some(open)) => drop(open.unset.insert(name)),
                 (None, None) => {}
             }
         }
         Ok(declared)
+    }
+
+    fn variable_name(&self, words: &mut Lexer) -> anyhow::Result<String> {
+        let name = match (&self.open, words.name()?) {
+            (Some(open), name) => open.foresee(&name, self.budget)?,
+            (None, name) => self.with_globals(&name)?,
+        };
+        ensure!(!name.contains(UNKNOWN), "a name has a variable that no ARG or ENV sets");
+        ensure!(!name.is_empty(), "a variable has no name");
+        Ok(name)
+    }
+
+    /// `ENV name=value …`, or the older `ENV name value`.
+    fn assignments(&self, mut words: Lexer) -> anyhow::Result<Vec<(String, Word)>> {
+        let mut pairs = Vec::new();
+        while words.has_more() {
+            let name = self.variable_name(&mut words)?;
+            let value = match words.take("=") {
+                true => words.word()?,
+                false if pairs.is_empty() && words.has_more() => words.whole()?,
+                false => bail!("expected {name}=VALUE"),
+            };
+            pairs.push((name, value));
+        }
+        Ok(pairs)
     }
 
     /// The stage that `--from` names. An image becomes a stage of its own.
@@ -306,16 +363,20 @@ impl Parser<'_> {
         documents: &[HereDocument],
     ) -> anyhow::Result<Vec<Effect>> {
         let mut flags = BTreeMap::from_iter(flags(&mut words)?);
-        let (owner, mode, _) = (flags.remove("chown"), flags.remove("chmod"), flags.remove("link"));
+        let (owner, mode) = (flags.remove("chown"), flags.remove("chmod"));
+        let link = flags.remove("link").map(|it| self.with_globals(&it)).transpose()?;
+        let follows_links = match link.map(|it| it.to_lowercase()).as_deref() {
+            None | Some("false") => true,
+            // An owner is looked up in the stage's files, so Docker then makes a usual copy.
+            Some("" | "true") => owner.is_some(),
+            Some(other) => bail!("--link takes true or false, and not {other:?}"),
+        };
         let from = (!is_add).then(|| flags.remove("from")).flatten();
         if let Some((name, _)) = flags.pop_first() {
             bail!("Roost does not support the flag --{name} here");
         }
         let mut all = Vec::new();
-        let mut paths = match list(words.rest) {
-            Some(paths) => paths.iter().map(|it| Word::with_variables(it, self.budget)).collect(),
-            None => paths_and_texts(words, documents, &mut all),
-        }?;
+        let mut paths = self.paths(words, documents, &mut all)?;
         let destination = paths.pop().filter(|_| paths.len() + all.len() > 0);
         let destination = destination.context("it needs a source and a destination")?;
         match from {
@@ -328,9 +389,24 @@ impl Parser<'_> {
             let owner = owner.clone().map_or(Owner::Kept, Owner::Named);
             let unpacks = is_add && matches!(files, Files::Context { .. });
             let (destination, mode) = (destination.clone(), mode.clone());
-            Effect::Copy(Copy { files, destination, owner, mode, unpacks })
+            Effect::Copy(Copy { files, destination, owner, mode, unpacks, follows_links })
         };
         Ok(all.into_iter().map(copy).collect())
+    }
+
+    /// Paths in either form. Any here-documents among them go into `texts`.
+    fn paths(
+        &self,
+        words: Lexer,
+        documents: &[HereDocument],
+        texts: &mut Vec<Files>,
+    ) -> anyhow::Result<Vec<Word>> {
+        match list(words.rest) {
+            Some(all) => {
+                all.iter().map(|it| Lexer::new(it, self.escape, self.budget).unquoted()).collect()
+            }
+            None => paths_and_texts(words, documents, texts),
+        }
     }
 
     fn in_context(
@@ -374,7 +450,7 @@ fn paths_and_texts(
             Some(it) if it.has_variables() => {
                 texts.push(Files::Text(
                     it.name.clone(),
-                    Word::with_variables(&it.text, words.budget)?,
+                    Word::of_here_document(&it.text, words.budget)?,
                 ));
             }
             Some(it) => texts.push(Files::Text(it.name.clone(), Word::literal(&it.text))),
@@ -384,35 +460,22 @@ fn paths_and_texts(
     Ok(paths)
 }
 
+/// Two hyphens alone end them.
 fn flags(words: &mut Lexer) -> anyhow::Result<Flags> {
-    let mut flags = Flags::new();
+    let (mut flags, mut seen) = (Flags::new(), BTreeSet::new());
     while words.has_more() && words.take("--") {
         let name = words.plain(|it| it == '=' || it.is_whitespace());
-        words.take("=");
+        let has_value = words.take("=");
+        if name.is_empty() && !has_value {
+            words.has_more();
+            break;
+        }
+        let needs_value = matches!(name, "chown" | "chmod" | "from" | "platform");
+        ensure!(has_value || !needs_value, "expected --{name}=VALUE");
+        ensure!(name == "mount" || seen.insert(name), "it has the flag --{name} twice");
         flags.push((name.into(), words.word()?));
     }
     Ok(flags)
-}
-
-fn variable_name(words: &mut Lexer) -> anyhow::Result<String> {
-    let name = words.plain(|it| it == '=' || it.is_whitespace()).trim_matches(['"', '\'']);
-    ensure!(!name.is_empty(), "a variable has no name");
-    Ok(name.into())
-}
-
-/// `ENV name=value …`, or the older `ENV name value`.
-fn assignments(mut words: Lexer) -> anyhow::Result<Vec<(String, Word)>> {
-    let mut pairs = Vec::new();
-    while words.has_more() {
-        let name = variable_name(&mut words)?;
-        let value = match words.take("=") {
-            true => words.word()?,
-            false if pairs.is_empty() && words.has_more() => words.whole()?,
-            false => bail!("expected {name}=VALUE"),
-        };
-        pairs.push((name, value));
-    }
-    Ok(pairs)
 }
 
 fn list(text: &str) -> Option<Vec<String>> {
@@ -420,6 +483,7 @@ fn list(text: &str) -> Option<Vec<String>> {
 }
 
 fn command(text: &str) -> Command {
+    let text = text.strip_prefix("-- ").map_or(text, str::trim_start);
     list(text).map_or_else(|| Command::Shell(text.into()), Command::Exec)
 }
 

@@ -117,11 +117,23 @@ const REFERENCE: &[(&str, Result<&str, &str>)] = &[
         Ok("linux/amd64\", \"amd64"),
     ),
     ("ARG TARGETVARIANT", Ok("Arg([(\"TARGETVARIANT")),
+    ("ARG A\nCOPY ${A-vole}${A+s} /", Ok("[\"vole\"]")),
+    ("CMD -- --a", Ok("Cmd(Shell(\"--a")),
     ("CMD a b", Ok("Cmd(Shell(\"a b")),
     ("CMD [\"a\"]", Ok("Cmd(Exec([\"a")),
     ("COPY --from=b c /", Ok("Stage(0")),
     ("COPY --chown=vole --chmod=u+x --link a /", Ok("vole\")])), mode: Some(Word([Text(\"u+x")),
     ("COPY <<E /a\nvole\nE", Ok("vole")),
+    ("COPY <<E /a\n\\`b\\` \\c\nE", Ok(r"`b` \\c")),
+    ("COPY -- --a /", Ok("[\"--a\"]")),
+    ("COPY ${HOME:+a}b /", Err("no ARG or ENV sets")),
+    ("COPY --chmod a /", Err("--chmod=VALUE")),
+    ("COPY --chown=a --chown=b c /", Err("--chown twice")),
+    ("COPY --from=b c /\nFROM d AS b", Err("must come before")),
+    ("COPY --from=b c /\nFROM b AS b", Ok("\"b\"")),
+    ("COPY --link a /", Ok("follows_links: false")),
+    ("COPY --link=false a /", Ok("follows_links: true")),
+    ("COPY --link=no a /", Err("true or false")),
     ("COPY --exclude=a . /", Err("--exclude")),
     ("COPY --parents a/b /", Err("--parents")),
     ("COPY https://a/b /", Err("use ADD")),
@@ -129,6 +141,8 @@ const REFERENCE: &[(&str, Result<&str, &str>)] = &[
     ("ENTRYPOINT [\"a\"]", Ok("Entrypoint(Exec([\"a")),
     ("ENV A=1 B=vole", Ok("(\"B\", Word([Text(\"vole")),
     ("ENV A b c", Ok("(\"A\", Word([Text(\"b c")),
+    ("ARG A=VOLE\nENV ${A}_HOME=b", Ok("(\"VOLE_HOME\"")),
+    ("ENV $HOME=b", Err("no ARG or ENV sets")),
     ("ENV --a=b c=d", Err("no flags")),
     ("EXPOSE 80/udp", Ok("no use for EXPOSE")),
     ("FROM --platform=$BUILDPLATFORM b@sha256:0 AS c", Ok("b@sha256:0")),
@@ -153,9 +167,10 @@ const REFERENCE: &[(&str, Result<&str, &str>)] = &[
     ("RUN --security=other a", Err("--security=other")),
     ("SHELL [\"zsh\", \"-c\"]", Ok("Shell([\"zsh")),
     ("SHELL zsh", Err("JSON")),
-    ("STOPSIGNAL 9", Ok("no use for STOPSIGNAL")),
+    ("STOPSIGNAL 9", Ok("StopSignal(Word([Text(\"9")),
     ("USER a:b", Ok("User(Word([Text(\"a:b")),
-    ("VOLUME /a", Ok("no use for VOLUME")),
+    ("VOLUME /a /b", Ok("Volume([Word([Text(\"/a\")]), Word([Text(\"/b")),
+    ("VOLUME [\"/a b\"]", Ok("Volume([Word([Text(\"/a b")),
     ("WORKDIR a b", Ok("Workdir(Word([Text(\"a b")),
 ];
 
@@ -178,6 +193,46 @@ fn a_directive_counts_only_before_the_first_comment() {
     let steps =
         |first| parsed(&format!("{first}\n# escape=`\nFROM a\nRUN b`\nRUN c")).unwrap().steps();
     assert_eq!(["# syntax=a", "#check=skip=all", "# other=a", ""].map(steps), [1, 1, 2, 2]);
+}
+
+#[test]
+fn no_directive_or_built_in_argument_is_dropped_in_silence() {
+    let warnings = parsed("# syntax=a\n# check=error=true\nFROM a").unwrap().warnings.concat();
+    assert!(warnings.contains("no use for `# check`, `# syntax`"), "{warnings}");
+    assert!(parsed("# escape=`\n# ESCAPE=\\\nFROM a").is_err());
+    let mut recipe = parsed("# escape=`\nFROM a\nCOPY [\"`$b\", \"/\"]").unwrap();
+    assert_eq!(recipe.contexts().next().unwrap().0, ["$b"]);
+    assert!(
+        parse("FROM a", &[("BUILDKIT_SANDBOX_HOSTNAME".into(), "b".into())].into(), None).is_err()
+    );
+}
+
+#[test]
+fn each_rule_of_a_dockerignore_leaves_out_what_it_does_in_docker() {
+    let (root, files) = (tempfile::tempdir().unwrap(), ["!", "-", "]", "a", "b", "de/f/g", "de/g"]);
+    std::fs::create_dir_all(root.path().join("de/f")).unwrap();
+    files.iter().for_each(|it| std::fs::write(root.path().join(it), "").unwrap());
+    for (rules, expected) in [
+        ("[!a]", "! a"),
+        ("[^a-b]", "! - ]"),
+        (r"[a\-c]", "- a"),
+        (r"[\]a]", "] a"),
+        (r"\!", "!"),
+        ("de[^a]g\nde?g\nd*g\n.\n../a\n#b", ""),
+        ("a\n!../a", "a"),
+        (" /de/./f/../g/ ", "de/g"),
+        ("*/g", "de/g"),
+        ("d**/g", "de/f/g de/g"),
+        ("**/a\n**g", "a de/f/g de/g"),
+        ("de/**\n!**/f", "de/g"),
+        ("?\n![ab]\nb", "! - ] b"),
+    ] {
+        std::fs::write(root.path().join(".dockerignore"), rules).unwrap();
+        let context = Context::open(root.path(), Path::new("Dockerfile")).unwrap();
+        let left_out =
+            files.into_iter().filter(|&it| context.pack(&[it.into()], Vec::new()).is_err());
+        assert_eq!(Vec::from_iter(left_out).join(" "), expected, "{rules}");
+    }
 }
 
 #[test]

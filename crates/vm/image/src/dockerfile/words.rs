@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 
-use super::Budget;
+use super::{Budget, UNKNOWN};
 use crate::tuning::{COMPARISONS_PER_BYTE, MAX_MATCHED_BYTES, MAX_WORD_DEPTH};
 
 /// Text with variables in it, whose values are known only once a build has got that far.
@@ -33,9 +33,26 @@ impl Word {
         Self(vec![Part::Text(text.into())])
     }
 
-    /// Text in which variables count and quotes do not, as in a here-document.
+    /// Text in which variables count and quotes do not.
     pub fn with_variables(text: &str, budget: &Budget) -> anyhow::Result<Self> {
-        Lexer::new(text, '\\', budget).keep(Quoting::Never, &|_| false)
+        Lexer::new(text, '\\', budget).unquoted()
+    }
+
+    /// The same, but a backtick may be escaped too.
+    pub(super) fn of_here_document(text: &str, budget: &Budget) -> anyhow::Result<Self> {
+        Lexer::new(text, '\\', budget).keep(Quoting::InHereDocument, &|_| false)
+    }
+
+    /// Has a variable that is not set stand for itself, as in the file name `$id.tsx`.
+    pub fn keeping_unset(mut self) -> Self {
+        for part in &mut self.0 {
+            if let Part::Variable { name, operator, operand, .. } = part
+                && operator.is_empty()
+            {
+                (*operator, *operand) = ("-", Self::literal(format!("${name}")));
+            }
+        }
+        self
     }
 
     fn push(&mut self, character: char) {
@@ -82,6 +99,7 @@ fn evaluate(
     let value = value.unwrap_or_default();
     budget.spend(value.len())?;
     match (operator.trim_start_matches(':'), is_set) {
+        ("+", _) if value == UNKNOWN => Ok(value),
         ("-", false) | ("+", true) => operand(),
         ("?", false) => bail!("it is not set. {}", operand()?),
         ("" | "-" | "+" | "?", _) => Ok(value),
@@ -148,6 +166,7 @@ enum Quoting {
     InDoubleQuotes,
     /// Quotes are characters like any other.
     Never,
+    InHereDocument,
 }
 
 /// Reads the words of an instruction.
@@ -195,6 +214,16 @@ impl<'a> Lexer<'a> {
         self.keep(Quoting::Outside, &|_| false)
     }
 
+    /// The same, with quotes as characters like any other.
+    pub fn unquoted(&mut self) -> anyhow::Result<Word> {
+        self.keep(Quoting::Never, &|_| false)
+    }
+
+    /// The word up to an equals sign or white space.
+    pub fn name(&mut self) -> anyhow::Result<Word> {
+        self.keep(Quoting::Outside, &|it| it == '=' || it.is_whitespace())
+    }
+
     fn keep(&mut self, quoting: Quoting, ends: &dyn Fn(char) -> bool) -> anyhow::Result<Word> {
         let word = self.read(quoting, ends)?;
         self.budget.spend(word.bytes()).map(|()| word)
@@ -212,6 +241,7 @@ impl<'a> Lexer<'a> {
             _ if it == '$' || it == escape => false,
             Quoting::Outside => false,
             Quoting::InDoubleQuotes => it != '"',
+            Quoting::InHereDocument => it != '`',
             Quoting::Never => true,
         };
         while let Some(character) = self.next_unless(ends) {

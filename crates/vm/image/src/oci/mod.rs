@@ -6,6 +6,7 @@
 
 mod archive;
 mod layers;
+mod signals;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use serde::Deserialize;
 use self::archive::Archive;
 pub use self::archive::{can_run, is_baseline};
 use self::layers::Layers;
+pub use self::signals::signal_number;
 pub use self::streams::{Allowance, Limited};
 
 /// The name of an image's configuration among its downloaded layers.
@@ -125,5 +127,7 @@ fn defaults(Settings { config, shell, on_build }: Settings) -> anyhow::Result<De
         command: config.cmd().clone().unwrap_or_default(),
         shell: shell.unwrap_or_default(),
         has_triggers: on_build.is_some_and(|it| !it.is_empty()),
+        volumes: config.volumes().iter().flatten().cloned().collect(),
+        stop_signal: config.stop_signal().as_deref().and_then(signal_number),
     })
 }

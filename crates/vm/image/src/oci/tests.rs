@@ -371,6 +371,12 @@ fn an_images_env_workdir_and_user_are_taken_and_an_unknown_user_is_refused() {
         defaults(dockers),
         Defaults { shell: vec!["zsh".into()], has_triggers: true, ..Defaults::default() }
     );
+    let Defaults { volumes, stop_signal, .. } =
+        defaults(json!({"Volumes": {"/data": {}}, "StopSignal": "SIGQUIT"}));
+    assert_eq!((volumes, stop_signal), (["/data".into()].into(), Some(3)));
+    let signals = ["9", "winch", "SIGSYS", "SIGRTMIN+3", "RTMAX", "0", "65", "SIG", "SIGNAL"];
+    let numbers = signals.map(|it| super::signal_number(it).unwrap_or(-1));
+    assert_eq!(numbers, [9, 28, 31, 37, 64, -1, -1, -1, -1]);
     saved(json!({"User": "ghost"})).is_refused("its USER, \"ghost\", is not among its accounts");
     saved(json!({"Env": ["A=\u{0}"]})).is_refused("zero byte");
 }

@@ -213,9 +213,16 @@ pub async fn fetch(rules: &Rules, url: &str, max_bytes: u64, to: &Path) -> anyho
             (anyhow!("the server answers {}", answer.status()), pause_asked_by(&answer));
         ensure!(pause.is_none(), Passing(refusal, pause));
         ensure!(answer.status().is_success(), refusal);
-        save(answer.bytes_stream().map_err(broken), max_bytes, File::create(to).await?).await
+        let date = answer.headers().get(http::header::LAST_MODIFIED);
+        let date = date.and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok());
+        let mut file = File::create(to).await?;
+        save(answer.bytes_stream().map_err(broken), max_bytes, &mut file).await?;
+        if let Some(date) = date {
+            file.into_std().await.set_modified(date)?;
+        }
+        Ok(())
     };
-    retried(&proxy, download).await.map(drop)
+    retried(&proxy, download).await
 }
 
 /// Returns the length of `body`.

@@ -244,3 +244,14 @@ async fn a_download_outlasts_one_busy_cut_or_missing_answer() {
         assert_eq!(std::fs::read_to_string(file).unwrap(), "file");
     }
 }
+
+#[tokio::test]
+async fn a_download_has_the_date_that_its_server_gives() {
+    let answer =
+        |_: &str| "200 OK\r\nlast-modified: Fri, 02 Jan 1970 00:00:00 GMT\r\n\r\nfile".into();
+    let (server, file) = (serve(answer).await.0, tempfile::NamedTempFile::new().unwrap());
+    let rules = Rules { allowed: vec![server.clone()], ..Rules::default() };
+    fetch(&rules, &format!("http://{server}/file"), 99, file.path()).await.unwrap();
+    let date = file.path().metadata().unwrap().modified().unwrap();
+    assert_eq!(date, std::time::UNIX_EPOCH + Duration::from_secs(86_400));
+}

@@ -159,13 +159,53 @@ async fn a_copy_describes_the_directories_that_it_lists_and_leaves_the_machine_i
     assert!(complaint.contains("does not unpack zstd"), "{complaint}");
 }
 
+const VOLUMES_AND_SIGNAL: &str = r#"
+ARG SIGNAL=SIGRTMIN+3 DATA=/srv/data
+VOLUME $DATA /made
+RUN mkdir /made && touch /made/a /made/b
+STOPSIGNAL $SIGNAL
+SHELL ["/.roost/bin/bash", "-c"]
+CMD trap 'touch /tmp/stopped; exit' 37; touch /tmp/started; while :; do sleep 1; done
+FROM empty
+COPY --from=empty /made/[!a] /picked/
+COPY . /picked/
+"#;
+
+#[tokio::test]
+async fn an_image_has_the_directories_of_its_volumes_and_its_program_gets_its_stop_signal() {
+    let lab = lab_with_context("mkfifo pipe").await;
+    let log = build_vole(&lab, VOLUMES_AND_SIGNAL, "").await;
+    assert!(!log.contains("warning"), "{log}");
+    assert_shows(&lab, &[("ls /srv; ls /made; ls -F /picked", "data a b a pipe|")]).await;
+    for (service, file) in [("/.roost/entrypoint", "started"), ("true", "stopped")] {
+        succeeds(&mut lab.cli(&format!("service set vole {service}"))).await;
+        let wait = format!("timeout 60 sh -c 'until ls /tmp/{file}; do sleep 1; done' 2>/dev/null");
+        assert_shows(&lab, &[(&wait, &format!("/tmp/{file}"))]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_copy_does_not_put_a_directory_over_a_file_or_follow_a_link_that_it_must_not() {
+    let lab = lab_with_context("mkdir -p tree/file; tar -C tree -cf tree.tar file").await;
+    let start = "RUN mkdir /real && touch /real/file && ln -s real /link";
+    for (copy, expected) in [
+        ("COPY tree /real", "onto the file /real/file"),
+        ("COPY --link tree /link/new", "through the link /link"),
+    ] {
+        let complaint = fails(&mut build(&lab, &format!("{start}\n{copy}"), "")).await;
+        assert!(complaint.contains(expected), "{complaint}");
+    }
+    succeeds(&mut build(&lab, &format!("{start}\nADD tree.tar /link\nRUN [ -d /real/file ]"), ""))
+        .await;
+}
+
 /// Makes the output of `docker save` for two images with no files.
 const SAVE: &str = r#"echo '[{"Config": "c.json", "Layers": []}]' >manifest.json
     save() {
         echo '{"os": "linux", "architecture": "amd64", "rootfs": {"type": "layers", "diff_ids": []},
             "config": '"$2}" >c.json && tar -cf "../$1.tar" manifest.json c.json
     }
-    save shelled '{"Shell": ["/.roost/bin/env", "WORD=vole", "/.roost/bin/sh", "-c"]}'
+    save shelled '{"Shell": ["/.roost/bin/env", "WORD=vole", "/.roost/bin/sh", "-c"], "Volumes": {"/data": {}}}'
     save triggered '{"OnBuild": ["RUN make"]}'"#;
 
 #[tokio::test]
@@ -175,7 +215,7 @@ async fn a_dockerfile_gets_the_shell_of_its_image_and_refuses_its_triggers() {
         let import = format!("image import {name} {name}.tar --memory-mib 128 --disk-mib 200");
         succeeds(&mut lab.cli(&import)).await;
     }
-    succeeds(&mut build(&lab, "FROM shelled\nRUN [ $WORD = vole ]", "")).await;
+    succeeds(&mut build(&lab, "FROM shelled\nRUN [ $WORD = vole ] && [ -d /data ]", "")).await;
     let complaint = fails(&mut build(&lab, "FROM triggered\nRUN true", "")).await;
     assert!(complaint.contains("has ONBUILD"), "{complaint}");
 }

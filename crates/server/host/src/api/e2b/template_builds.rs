@@ -247,16 +247,17 @@ impl TemplateStep {
                         heading: format!("COPY {source} {destination}"),
                         path: Vec::from_iter(names).join("/"),
                     },
-                    destination: Word::literal(destination),
+                    destination: value(destination).keeping_unset(),
                     owner: given(2)
                         .map_or(Owner::Usual, |owner| Owner::Named(Word::literal(owner))),
                     mode: given(3).map(Word::literal),
                     unpacks: false,
+                    follows_links: true,
                 })
             }
             ("ENV", _, _) if arguments.len().is_multiple_of(2) => Effect::Env(pairs()),
             ("ARG", _, _) if arguments.len().is_multiple_of(2) => Effect::Arg(pairs()),
-            ("WORKDIR", [path], _) => Effect::WorkdirAsInSandbox(Word::literal(path)),
+            ("WORKDIR", [path], _) => Effect::WorkdirAsInSandbox(value(path).keeping_unset()),
             ("USER", [name, ..], _) => Effect::Account {
                 name: name.clone(),
                 is_sudoer: given(1).is_some_and(|it| it == "true"),

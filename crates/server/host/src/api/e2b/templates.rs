@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use chrono::{DateTime, SecondsFormat};
 use futures::{StreamExt, TryStreamExt, stream};
-use http::StatusCode;
+use http::{StatusCode, Uri};
 use roost_image::{DEFAULT_TAG, Phase, Title, Uuid, date_of};
 use roost_node::{ImageInfo, Node};
 use roost_types::{Code, Name, Result};
@@ -139,8 +139,28 @@ pub async fn show(call: ProjectCall, InPath(name): InPath<String>) -> Reply<Json
     Ok(Json(Template::find(&call.node, &Title::parse(&name)?).await?.describe()))
 }
 
-pub async fn builds(call: ProjectCall, InPath(name): InPath<String>) -> Reply<Json<Vec<Value>>> {
-    Ok(Json(Template::find(&call.node, &Title::parse(&name)?).await?.builds()))
+/// Each is a list with commas, of which a build must have one.
+#[derive(Deserialize)]
+struct Filters {
+    statuses: Option<String>,
+    tags: Option<String>,
+}
+
+pub async fn builds(
+    call: ProjectCall,
+    InPath(name): InPath<String>,
+    uri: Uri,
+) -> Reply<Json<Vec<Value>>> {
+    let Query(Filters { statuses, tags }) = Query::try_from_uri(&uri).map_err(bad)?;
+    let allows = |list: &Option<String>, value: &Value| {
+        list.as_ref().is_none_or(|list| list.is_empty() || list.split(',').any(|it| value == it))
+    };
+    let mut builds = Template::find(&call.node, &Title::parse(&name)?).await?.builds();
+    builds.retain(|build| {
+        allows(&statuses, &build["status"])
+            && build["tags"].as_array().into_iter().flatten().any(|tag| allows(&tags, tag))
+    });
+    Ok(Json(builds))
 }
 
 pub async fn exists(call: ProjectCall, InPath(name): InPath<String>) -> Reply<Json<Value>> {

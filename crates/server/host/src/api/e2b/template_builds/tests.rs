@@ -38,6 +38,11 @@ fn each_field_and_step_of_a_template_is_honoured_or_refused() {
         (step("ENV", &["A", r"$(b) `c` \\d"]), Ok(r#"(b) `c` \\\\d""#)),
         (step("ARG", &["A", "b"]), Ok(r#"Arg([("A""#)),
         (step("WORKDIR", &["a"]), Ok("WorkdirAsInSandbox")),
+        (
+            step("WORKDIR", &["$APP"]),
+            Ok(r#"name: "APP", operator: "-", operand: Word([Text("$APP"#),
+        ),
+        (step("COPY", &["a", "${APP}/"]), Ok(r#"destination: Word([Variable { name: "APP""#)),
         (step("USER", &["vole", "true"]), Ok(r#"name: "vole", is_sudoer: true"#)),
         (step("ENV", &["A"]), Err("the step ENV with 1")),
         (step("EXPOSE", &["80"]), Err("the step EXPOSE")),
