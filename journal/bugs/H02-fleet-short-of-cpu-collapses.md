@@ -164,6 +164,10 @@ its own task again. The figures above for API calls were measured with it, and h
 
 On `6fecece0` a tester of the core saw a starved host answer after 18.8 s. On `00a83900` the check from outside saw one refusal after 16.8 s.
 
+## Untried
+
+The host of a late stream does run, so it could time its pings, while sparing a peer whose heartbeats arrive.
+
 ## Known issue
 
 A fleet that is short of CPU no longer collapses at a fault, but while it lasts a cut-off host's machines can move late.

@@ -24,4 +24,4 @@ Putting the largest guest to sleep when no host has room was built too, and not 
 A host cannot tell whether a shortage will end in a kill.
 
 Two remedies could be complete, and neither has been tried. To count each guest's whole `memory_mib` would refuse wakes that succeed today, since most guests use little. To hold up a guest's page faults while the host is short
-would also hold up the sync and the parking by which that guest is saved.
+would also hold up the sync and the parking by which that guest is saved. So a fix exists, since counting each guest's whole `memory_mib` costs only capacity.

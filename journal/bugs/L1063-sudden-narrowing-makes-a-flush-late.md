@@ -24,5 +24,6 @@ The rates are in MiB/s, for a bucket that is 20 and 100 ms away.
 
 Those falls are of one machine alone. Only the last bound is enough for a full host, where the third still allows 96 MiB, or 48 s, ahead of a write that may be 30 s old.
 None was kept. With the last, a host that has 30 s after a SIGTERM could save 270 MiB to a distant bucket, so it would lose more than this bug does.
+That is no argument against the bound of 48 and 128 MiB, a fix that is left to take: it mends a fall during one machine's writes, and costs only their speed.
 
 The documents' quarter is the bound for a host that is full of other saves. One machine alone keeps its minute in a fall from 20 to 2 MiB/s, as `a_write_is_flushed_in_a_minute_though_the_link_suddenly_falls_to_a_tenth` shows.

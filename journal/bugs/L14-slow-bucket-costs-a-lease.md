@@ -120,6 +120,10 @@ ending take 5.6 s, and reading and ending the lease 2.4 s, so even a wait of one
 **Changed tests.** `holder/tests.rs` only follows a renamed method, and `tests/fence/main.rs` only gains a fault.
 The excuse in `oracle/leases.rs` is narrower than before: it still needs a hindered call, and now enough of them.
 
+## Untried
+
+A host could read the log and pages of a machine that is asked for during the wait for the lease.
+
 ## Known issue
 
 While every call to the bucket takes over 1 s, a failover takes more than 10 s: about 16 s at 1.2 s a call, and 20 s in the worst of eight schedules. No memory is

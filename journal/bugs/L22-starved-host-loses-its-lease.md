@@ -141,6 +141,10 @@ Only a refused connection or a successor now shows that the holder is gone. `a_h
 The cost is that a host without `CAP_SYS_NICE` whose computer loses its power or its network is replaced after about 7 s, like one that is frozen, and no longer after 3 s.
 `a_host_without_priority_is_still_replaced_in_time` has gained that case. A host whose process dies is replaced as soon as before, and so is any host with the capability.
 
+## Untried
+
+A host could refuse to join without `CAP_SYS_NICE`.
+
 ## Known issue
 
 A host without `CAP_SYS_NICE` that is starved of CPU can lose its lease and its guests' memory, though its witnesses

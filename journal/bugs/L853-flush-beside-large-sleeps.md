@@ -25,3 +25,4 @@ the machine first had no saved memory, in the simulator, for its changed MiB and
 
 Today's fails in all four too, between 31 and 46 s, and the test's own case failed with each. The first fails because a log has one step in flight, and asks for the next only when that has landed.
 A sleep has taken the turn by then, so the save got 6 MiB through in its 10 s. Why the others fail was not traced. They would also let running guests keep a sleep from ever landing.
+The save needs 6 s of its 10, and to begin it earlier, or allow it several steps in flight, is untried.

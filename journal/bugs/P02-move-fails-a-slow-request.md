@@ -65,6 +65,10 @@ fails one. Each choice breaks a promise, and a longer wait only moves the limit,
   failed, but the attempts held 70 of 6,413 short ones for over 1 s, and for up to 3 s. The test is
   `long_requests::known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request`.
 
+## Untried
+
+An exit must cut a request, but a drain could wait longer, and `roost cp` could repeat a download that was cut.
+
 ## Known issue
 
 A request that is still in a guest 45 s into a drain or a SIGTERM gets 502, and an answer that has begun is broken off,

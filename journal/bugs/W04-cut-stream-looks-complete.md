@@ -119,6 +119,10 @@ for as long as the proxy kept the connection.
 Between two chunks, the next byte is either a zero, which some clients take for the end, or another digit, which promises data that may never come. So no byte of the stream is safe
 in every case, and a proxy need pass on nothing else. A late half-close in a quiet stream therefore cannot be fixed in full without keeping abandoned streams open.
 
+## A fix that is left
+
+An urgent byte could test the connection, which is a trade-off: it works without a proxy, and behind one it only keeps a machine awake.
+
 ## Known issue
 
 A client of HTTP/1.1 that shuts down its sending half after an answer of no stated length has begun is taken to have

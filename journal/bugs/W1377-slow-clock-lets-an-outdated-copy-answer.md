@@ -1,6 +1,6 @@
 # W1377. An outdated copy can answer on a host whose clock stood still or ran slow
 
-**State:** assumed
+**State:** open
 
 **Found by:** trying [the stated limits](../decisions/stated-limits.md).
 
@@ -15,7 +15,7 @@ A host answers for as long as its own clock says that its lease lasts.
 ## Why it stays
 
 A host that is frozen with its clock cannot tell that time has passed, unless it asks someone else before each answer. That puts a round trip to its witnesses, or to the bucket,
-into every request. It was not tried.
+into every request. So a fix exists, and is untried: to ask a witness before each answer, which costs only speed and availability.
 
 ## Known issue
 

@@ -1,7 +1,8 @@
 # Where the documents contradicted each other
 
 A reading of the documents of `4f9b157d` found 21 contradictions. Each was checked against the code, and settled for the stronger promise if that could be kept.
-Most checks were by reading. Five promises now say less than their words did: those of CT4, CT6, CT11, CT14 and CT17. Each takes in a condition that the documents already had elsewhere.
+Most checks were by reading. Four promises now say less than their words did: `memory-resumed` (CT4), `busy-guest` (CT6), `unforgeable` (CT10) and `upgrade` (CT17). Each takes in a condition that the documents already had elsewhere.
+`request-id` (CT11) and `only-cache` (CT14) were cut too. [A separate reading](../reviews.md) named a fix for each, so they have their old words again, and are open bugs.
 
 | Id | Question | Outcome | Why |
 | --- | --- | --- | --- |
@@ -14,11 +15,11 @@ Most checks were by reading. Five promises now say less than their words did: th
 | CT7 | How long is the ride-out? | The flag's help, the README and the limits now agree with `ride-out`. | The flag gives the lease's length. An outage may begin just before a renewal. |
 | CT8 | How soon does a revocation bite? | The guide now agrees with `token-scope`. | A host that is cut off cannot hear of it in a second, unless every request reads the bucket. |
 | CT9 | Can a machine token fork? | SECURITY.md now says that only Roost's own API lets it. | E2B's calls refuse it. The heading on limits now names those that it cannot lift. |
-| CT10 | Does a request with no token wake or read anything? | Both promises stand. One is broken, and is a known issue (P1290). | `unforgeable` is about ports that are not public, as the API's reference says. A signed URL is tried against the replica, and wakes only its own sandbox. |
-| CT11 | Is a request's id logged? | `request-id` now names the level, at which its test has always run. | A line for every request by default would fill the 4,096 that `log-reader` allows, and push out errors. |
+| CT10 | Does a request with no token wake or read anything? | `unforgeable` now says less, since it leaves out public ports. `floods` stands, and its break is a known issue (P1290). | A public port must wake its machine with no token, as the API's reference says. A signed URL is tried against the replica, and wakes only its own sandbox. |
+| CT11 | Is a request's id logged? | `request-id` stands, and its break is a known issue (P1450). | A line for every request by default would fill the 4,096 that `log-reader` allows, and push out errors. To give errors a queue of their own is untried. |
 | CT12 | Is 429 documented? | It is in the table of errors. | It had been left out. |
 | CT13 | Does an old agent have SSH? | Both pages now say who brings the server. | The API gives 422, and `roost ssh` then copies one in. |
-| CT14 | Does a host stay within `--cache-mib`? | `only-cache` now names the room that a build takes. | To count it would refuse any image whose build is larger than the cache. That was not tried. |
+| CT14 | Does a host stay within `--cache-mib`? | `only-cache` stands, and its break is a known issue (P1451). | A build could take its room from the cache, and be refused if that is too small. That is untried. |
 | CT15 | When does the epoch rise? | The guide and the reference now name a new lease too. | A rise alone shows no loss, so the guide points to `went_back_unix_ms`. |
 | CT16 | Where is the API's name? | The guide allows `api` under the domain, and `routing` covers ports' addresses. | The headers had been mended: HAProxy now passes TCP on, and sets none. |
 | CT17 | Can every fleet be upgraded with no failed request? | `upgrade` now says from which formats. | Hosts do not speak the protocols of formats below 5. Their stored data opens. |

@@ -50,7 +50,7 @@ These were tried on real processes, unless the row names the simulator. No argum
 | LM17 | A secret can be read back. | Fixed for one that has `domains` (S701). Reproduced for one that has none, which is open (S1374). |
 | LB10 | A host sees its own writes only until it restarts. | Reproduced, and open (W1373). |
 | H9b's rest | One throttled object is taken for a busy store. | Reproduced, and open (H1375). |
-| LB4, L1's rest | A wrong clock lets an outdated copy answer. | Reproduced in the simulator, and stays (W1377). The stale export of L1 was not tried. |
+| LB4, L1's rest | A wrong clock lets an outdated copy answer. | Reproduced in the simulator, and open (W1377). To ask a witness before each answer is untried. The stale export of L1 was not tried. |
 | K20 | Some things are never collected. | The unattached volume was reproduced in the simulator, and is open (P1376). A token's two objects fence its name, as `erased` says. Gone hosts' records of usage were not tried. |
 
 ## Fixed or listed under another name
@@ -96,6 +96,9 @@ Each of these may still be a bug. They were only read, and have no test that is 
 | L40's rest | A host that is signalled twice in an outage can lose memory at the end of its 45 s. | Wait longer than the second signal asks. |
 | L37's rest | `roost bucket` drops its last batch after a power cut, if that batch also rots. | Sync the batch's mark before answering, which doubles the syncs. |
 | K14 | A host that could not be told uses a replaced secret for up to 90 s. | Answer the change with 502 until every host has been told, or that time has passed. |
+| K29 | A repeated create makes a second token, though `idempotency` makes no exception for tokens. A cut set of forks can now be completed (H800). | Derive the token's value from the key, or refuse the key. |
+| Part of LM22 | A guest's answer can set a cookie for the whole domain. | Drop such a cookie. |
+| Part of LM30 | One tenant can use up a host's budget for unknown names. | Share out that budget. |
 | W46's rest | An upload that is cut after an early 2xx is reset with `NO_ERROR`. | Have hyper name another reason. |
 | W51's and W8f's rest, P47's rest | Hosts of format 5 lack those fixes. | None, since the fault is in the old program. |
 | W58's rest | An export takes an equal catalog for its own. Nothing is lost. | Put a random id in each catalog. |
@@ -115,21 +118,30 @@ Each of these may still be a bug. They were only read, and have no test that is 
 | LB12 | A quota slows a very large project's creates. | Split its ledger. |
 | LB8, K31 | This build has not run at full size, on S3 or on real KVM. | Run it there. There was no such computer. |
 
+## Limits that stay
+
+These were only read. They break no promise only because the promises were cut to fit.
+
+| Id | The limit | The promise that was cut |
+| --- | --- | --- |
+| K23 | Past 10,000 orphans, a sleeper is taken only when it is asked for. | `two-rescuers` |
+| K25 | An outage of the bucket holds large writes back. | `ride-out` |
+| K26 | A restore or a fork may keep no memory, and says so. A hung guest needs `force`. | `restore`, `fork`, `hangs` and `linux-reboot` |
+| K27 | An image's name that is being replaced may give 503. | `images` |
+
 ## New features
 
 These were only read. Each describes the design, breaks no promise as it is worded, and would take a new feature to change.
 
 | Id | The limit | What it would take |
 | --- | --- | --- |
-| LB9, K25 | An outage of the bucket pauses the fleet after the ride-out, and holds large writes back. Refusals are retryable. | Leases that do not rest on the bucket. |
+| LB9 | An outage of the bucket pauses the fleet after the ride-out. Refusals are retryable. | Leases that do not rest on the bucket. |
 | LM12, K30 | A backup has no projects, tokens, secrets or webhooks, and is never pruned. | Exporting and pruning those. |
 | LM16 | Projects can read the operator's images and allowed registries. | Rights for each image and registry. |
 | LM18, K16 | Memory and disks are not encrypted, and each host is trusted with the fleet. | Encrypted packs, and keys for each host. |
 | LM21, K17 | The audit log has no commands or refused tokens, and a slow pipe loses lines. | An audit log in the bucket. |
-| LM22, K15 | Projects share names and a domain. K15's token is LM15. | A domain for each project. |
-| LM30, K11, S8f's rest | One client can use up what others share. Some ways are fixed (H504, P507, S854). | A rate for each client. |
+| LM22's rest, K15 | Projects share names and a domain, for all of which a page's script can set a cookie. K15's token is LM15. | A domain for each project. |
+| LM30's rest, K11, S8f's rest | One client can use up what others share. Some ways are fixed (H504, P507, S854). | A rate for each client. |
 | LM34, K22 | A guest gets 128 unanswered requests at once. More wait, or get a retryable error. | A setting. |
 | K10 | The jail is weaker than Firecracker's. The default of emulation is LM3. | A namespace of process ids, and a list of allowed calls. |
 | S5's rest | A machine's token sets its timeout and its service. | Narrower tokens. |
-| K23 | Past 10,000 orphans, a sleeper is taken only when it is asked for. | Rescues that cost the bucket less. |
-| K26, K27, K29 | Calls say when they kept no memory, need `force` or must be repeated. A cut set of forks can now be completed (H800). A repeated create makes a second token. | Keys of idempotency for tokens, whose values are not stored. |
