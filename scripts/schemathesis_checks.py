@@ -8,11 +8,16 @@ import schemathesis
 
 
 def is_about_its_rules(response, case):
-    """The document says in words what a rule looks like, and that rules need `outbound`."""
+    """The document says in words what a rule looks like, that rules need `outbound`, and that
+    `egress_headers` stands in place of `egress`."""
     rules = case.body.get("egress") if isinstance(case.body, dict) else None
     given = [field for field, value in rules.items() if value is not None] if isinstance(rules, dict) else []
     if response.status_code == 422 and "`egress` narrows" in response.text:
         return bool(given) and case.body.get("outbound") is not True
+    if isinstance(case.body, dict) and case.body.get("egress_headers") is not None:
+        if response.status_code == 422 and "not both" in response.text:
+            return rules is not None
+        given.append("headers")
     return any(f'"in `{field}`, ' in response.text for field in given)
 
 
