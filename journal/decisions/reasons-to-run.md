@@ -32,7 +32,7 @@ The bucket cannot tell that machine from one that is still suspended, and `warm-
 The crash monitor's socket has the wake before the request is let in, so a crash of the process never forgets it. The witnesses are called
 at the same moment, for the loss of a whole computer. The request waits for their answers, since the simulator otherwise lost calls with their host. Every rescuer reads the lease's end anyway.
 
-A wake names the log's last entry, and is void once there is another. That next entry carries the mark, unless it is a sleep. So no message has to take a wake back.
+A wake names the last entry that was built, and is void once there is a later one. That carries the mark, unless it is a later sleep. So no message has to take a wake back.
 
 A wake is still forgotten if nobody who heard of it ends the lease, as when a lone host loses power. Nothing outside that computer has then
 changed, so no design that keeps `warm-wake` could know. A machine with an idle timeout pays nothing. Nor does a probe, which has no work to lose.

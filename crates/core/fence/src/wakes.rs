@@ -4,7 +4,7 @@
 //! crash monitor and its witnesses. Whoever ends the lease writes into it what it was told, and the machine's
 //! next owner has to read that end anyway.
 //!
-//! A wake names the entry that it followed, and counts only while that is the log's last. So none is ever
+//! A wake names the entry that it followed, and counts only while the log has none later. So none is ever
 //! taken back, and none can undo a later suspend.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,7 +22,7 @@ use crate::tuning::{MAX_ENDS_REMEMBERED, MAX_WAKES_REMEMBERED};
 pub struct Wake {
     /// The machine.
     pub name: Name,
-    /// The last entry of its log at that time.
+    /// The last entry that had been built for its log at that time. It may never land.
     pub after: Position,
     /// Whether the timeout in that entry had come already, and so is not that of this run.
     pub drops_timeout: bool,
@@ -75,7 +75,7 @@ impl Wakes {
         known
             .get(&owner.id)?
             .iter()
-            .find(|it| it.after == last.position && it.name == *name)
+            .find(|it| [last.position, last.next()].contains(&it.after) && it.name == *name)
             .cloned()
     }
 }

@@ -1,5 +1,6 @@
 //! A move, a restart or a crash keeps every reason that a machine has to run, and makes none up.
 
+use futures::future::{Either, select};
 use roost_node::{MachineState, Timeout};
 use roost_sim::{Ask, BucketFault, Setup, Symptom, Trouble, World, name};
 use roost_types::{Name, Schedule, Settings, Update};
@@ -171,6 +172,56 @@ fn a_warm_wake_waits_for_no_write_and_yet_outlives_its_host() {
             assert!(is_running(world, &name).await);
         });
     }
+}
+
+/// P1410. The entry that is on its way lands before the crash, or never.
+#[test]
+fn a_wake_beside_a_commit_outlives_its_host_and_undoes_no_later_suspend() {
+    for (lands, is_suspended) in [(false, false), (true, false), (true, true)] {
+        scenario_times(4, Setup { flushes_memory: true, ..hosts(3) }, async |world| {
+            let name = machine_with(world, Reason::Suspended).await;
+            let owner = owner_and_others(world, &name).0;
+            let symptom = if lands { Symptom::Delayed(900, 0) } else { Symptom::NoLogWrites };
+            let fault =
+                world.break_bucket(BucketFault { spares_leases: true, ..bucket(None, symptom) });
+            let node = owner.node().expect("it has started");
+            let update = Update { pause: Some(false), ..Update::default() };
+            let mut updating = Box::pin(node.update((&name).into(), update));
+            let waking = Box::pin(async {
+                world.pass_ms(20).await;
+                count(world, &name).await.expect("it needs no bucket");
+            });
+            let has_waited = matches!(select(&mut updating, waking).await, Either::Left(_));
+            assert!(!has_waited, "the wake waited");
+            if lands {
+                updating.await.expect("all is well");
+            }
+            if is_suspended {
+                world.call(Ask::Suspend.of(&name)).await.expect("all is well");
+            }
+            world.kill(&owner);
+            drop(fault);
+            world.send_crash_monitor(&owner).await;
+            world.pass_ms(60_000).await;
+            assert_eq!(is_running(world, &name).await, !is_suspended, "lands: {lands}");
+        });
+    }
+}
+
+/// P1411. A witness of an earlier build hears of no wake either.
+#[test]
+fn a_wake_that_no_witness_hears_of_is_marked_at_once() {
+    scenario_times(4, Setup { flushes_memory: true, ..hosts(3) }, async |world| {
+        let name = machine_with(world, Reason::Suspended).await;
+        let (owner, others) = owner_and_others(world, &name);
+        let cut = split(world, std::slice::from_ref(&owner), &others);
+        count_at(world, &owner, &name).await.expect("it needs no peer");
+        world.pass_ms(300).await;
+        world.kill(&owner);
+        drop(cut);
+        world.pass_ms(60_000).await;
+        assert!(is_running(world, &name).await);
+    });
 }
 
 #[test]

@@ -115,6 +115,9 @@ impl WriterTask {
         let moment = moment.unwrap_or(&entry.machine.saved).clone();
         let now_unix_ms = self.services.host.parts.bucket.unix_time_ms();
         let detail = job.edit.apply(&mut entry.machine, &moment, &self.writer, now_unix_ms);
+        if let Some(wake) = job.later_wake.get() {
+            super::keep_running(&mut entry.machine, wake.drops_timeout);
+        }
         let edit = if detail.is_ok() { &job.edit } else { &Edit::None };
         self.append(entry, edit, job.contents.label()).await?;
         job.contents.mark_durable();
@@ -211,10 +214,8 @@ impl WriterTask {
             packed = packing => packed?,
         };
         let disk = pages.disk.and(packed.manifests.last()).cloned();
-        let (mut machine, last) = (self.machine().clone(), self.writer.last().position);
-        if let Some(wake) = self.last_wake.lock().take().filter(|it| it.after == last) {
-            super::keep_running(&mut machine, wake.drops_timeout);
-        }
+        let mut machine = self.machine().clone();
+        self.wake_order.lock().pass_mark_to(&mut machine);
         Ok(Entry { machine, packed, disk, class, upload, ends_sleep: false, _turn: turn })
     }
 
@@ -234,7 +235,15 @@ impl WriterTask {
         };
         machine.larger_guest_mib = edit.larger_guest_mib(self.machine(), &machine);
         let (last, is_new_epoch) = (self.writer.last(), edit.begins_epoch());
-        if packed.staged.is_some() || is_new_epoch || machine != *self.machine() {
+        let is_needed = {
+            // The actor may be on another thread, and have woken the machine since this was packed.
+            let mut order = self.wake_order.lock();
+            order.pass_mark_to(&mut machine);
+            let is_needed = packed.staged.is_some() || is_new_epoch || machine != *self.machine();
+            order.last_built = Some(if is_needed { last.next() } else { last.position });
+            is_needed
+        };
+        if is_needed {
             machine.awaits_first_call &= schedule::is_held(self.machine());
             let epoch = if is_new_epoch { last.epoch.next() } else { last.epoch };
             let bytes = packed.body.iter().map(bytes::Bytes::len).sum();

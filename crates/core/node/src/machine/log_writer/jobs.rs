@@ -2,10 +2,11 @@
 //! one that can stand in for it.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use roost_fence::log::PackedWriter;
+use roost_fence::wakes::Wake;
 use roost_types::{Instant, PAGE_BYTES};
 use tokio::sync::{mpsc, oneshot};
 
@@ -24,6 +25,8 @@ pub(super) struct Job {
     /// Whether a caller is waiting for it, though not for its reply.
     pub is_awaited: bool,
     pub is_cancelled: Arc<AtomicBool>,
+    /// The first wake since it was queued. This job must not take that one's mark away.
+    pub later_wake: Arc<OnceLock<Wake>>,
     pub queued: QueuedCommit,
     pub queued_at: Instant,
     /// The last capture before it, if it is to keep that and the saved state may not have it.
@@ -202,6 +205,7 @@ impl Job {
             reply: None,
             is_awaited: false,
             is_cancelled: Arc::default(),
+            later_wake: Arc::default(),
             moment: None,
             dropped: None,
         })

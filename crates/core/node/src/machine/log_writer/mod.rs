@@ -11,7 +11,7 @@ mod untold;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use roost_chunks::Frozen;
@@ -21,7 +21,7 @@ use roost_fence::log::{PackedWriter, Writer};
 use roost_fence::record::{Machine, Record, State};
 use roost_fence::wakes::Wake;
 use roost_store::Class;
-use roost_types::{Code, Env, Error, EventKind, Name, Task};
+use roost_types::{Code, Env, Error, EventKind, Name, Position, Task};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -43,8 +43,22 @@ use crate::uploads::Activity;
 /// Where an actor or its log writer sends an outcome.
 pub type Reply<T> = oneshot::Sender<Result<T, RouteError>>;
 
-/// The entry that follows a wake supersedes it, and so must carry its mark.
-type LastWake = Arc<Mutex<Option<Wake>>>;
+/// Puts wakes and entries in one order.
+#[derive(Default)]
+struct WakeOrder {
+    /// The last entry that can no longer be changed. It may still be on its way.
+    last_built: Option<Position>,
+    /// The wake since then. The next entry supersedes it, and so must carry its mark.
+    wake: Option<Wake>,
+}
+
+impl WakeOrder {
+    fn pass_mark_to(&mut self, machine: &mut Machine) {
+        if let Some(wake) = self.wake.take() {
+            keep_running(machine, wake.drops_timeout);
+        }
+    }
+}
 
 /// What the writer looks after between jobs, from one epoch's saved state until the next's.
 struct Run {
@@ -73,7 +87,9 @@ pub struct LogWriter {
     updates: Mutex<Vec<Weak<Updating>>>,
     /// The last capture that was queued, while any job has it.
     last_moment: Mutex<Weak<Moment>>,
-    last_wake: LastWake,
+    wake_order: Arc<Mutex<WakeOrder>>,
+    /// Shared with every job that has been queued since the last wake.
+    next_wake: Arc<OnceLock<Wake>>,
     /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
     is_cancelled: Arc<AtomicBool>,
     deleting: CancellationToken,
@@ -93,7 +109,7 @@ impl LogWriter {
         let (failures, failure) = mpsc::channel(1);
         let name = writer.log().name().name.clone();
         let commits = status.commits.clone();
-        let (deleting, last_wake) = (CancellationToken::new(), LastWake::default());
+        let (deleting, wake_order) = (CancellationToken::new(), Arc::<Mutex<WakeOrder>>::default());
         let context = WriterTask {
             services: services.clone(),
             name,
@@ -101,7 +117,7 @@ impl LogWriter {
             failures,
             tenure: tenure.clone(),
             deleting: deleting.clone(),
-            last_wake: last_wake.clone(),
+            wake_order: wake_order.clone(),
             writer,
             jobs: Jobs::new(arriving),
             run: None,
@@ -121,7 +137,8 @@ impl LogWriter {
             updates: Mutex::default(),
             drops: Mutex::default(),
             last_moment: Mutex::default(),
-            last_wake,
+            wake_order,
+            next_wake: Arc::default(),
             is_cancelled: Arc::default(),
             deleting,
             failure: failure.into(),
@@ -135,9 +152,13 @@ impl LogWriter {
         drop(self.orders.send(Order::Follow(Run { disk, memory_age })));
     }
 
-    /// Has the next entry mark the machine to keep running, whatever that is written for.
-    pub fn note_wake(&self, wake: Wake) {
-        *self.last_wake.lock() = Some(wake);
+    /// Has the next entry mark the machine to keep running, whatever that is written for. Returns `wake`,
+    /// placed after the entry that is on its way, if one is.
+    pub fn note_wake(&mut self, mut wake: Wake) -> Wake {
+        let mut order = self.wake_order.lock();
+        wake.after = order.last_built.unwrap_or(wake.after);
+        std::mem::take(&mut self.next_wake).get_or_init(|| wake.clone());
+        order.wake.insert(wake).clone()
     }
 
     /// Refuses every job whose last entry has not begun, except a new timeout. Their pages go unsaved, so the
@@ -181,6 +202,7 @@ impl LogWriter {
 
     fn send(&self, mut job: Box<Job>) {
         job.is_cancelled = self.is_cancelled.clone();
+        job.later_wake = self.next_wake.clone();
         // A job names its moment now, since a later root disk may be saved before its turn comes.
         match &job.contents {
             Contents::All(capture) => *self.last_moment.lock() = Arc::downgrade(&capture.moment),
@@ -246,7 +268,7 @@ struct WriterTask {
     tenure: Tenure,
     /// Cancelled once a tombstone is waiting to be written.
     deleting: CancellationToken,
-    last_wake: LastWake,
+    wake_order: Arc<Mutex<WakeOrder>>,
     writer: Writer,
     jobs: Jobs,
     /// There is none from a roll-back until the actor has opened the state that it went back to.

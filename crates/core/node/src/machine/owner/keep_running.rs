@@ -124,15 +124,10 @@ impl Owner<'_> {
         if self.unmarked_gate().is_none() || !self.is_never_idle() {
             return;
         }
-        // The entry that this wake follows has no position yet.
-        if !self.context.status.commits.is_empty() {
-            return self.mark();
-        }
         let ActorContext { machines, lease, name, .. } = &*self.context;
         let (after, drops_timeout) = (self.record().position, self.timer.is_unset());
-        let (me, wake) =
-            (lease.incarnation().id, Wake { name: name.clone(), after, drops_timeout });
-        self.log_writer.note_wake(wake.clone());
+        let wake = self.log_writer.note_wake(Wake { name: name.clone(), after, drops_timeout });
+        let me = lease.incarnation().id;
         machines.fence.wakes().note_own(me, wake.clone());
         let (detector, deadline) = (machines.detector(), self.env.now() + NETWORK_DELAY);
         let peers = Peers(machines.host.parts.network.clone(), self.env.clone());
@@ -140,7 +135,11 @@ impl Owner<'_> {
             let route = Route { owner: witness.address, via: None, incarnation: witness.id };
             peers.call(route, Call::Woken(me, wake.clone()), deadline)
         };
-        join_all(detector.own_observers().into_iter().map(tell)).await;
+        let answers = join_all(detector.own_observers().into_iter().map(tell)).await;
+        // Only the mark can tell one that has not heard. An earlier build never hears.
+        if answers.iter().any(Result::is_err) {
+            self.mark();
+        }
     }
 
     /// Marks a guest that has just booted and is never idle, before its caller is told that it runs.
