@@ -17,7 +17,7 @@ Once a guest had ended its data, closing the host's socket left the rest to the 
 ## Fix
 
 Every such socket with unsent data becomes an orphan, and an orphan is judged twice a second. It goes by `Gate::lasting_rules`.
-Those are read from the bucket once the machine has left the host. A deleted machine keeps the last that the host knew.
+Those are read from the bucket once the machine has left the host. See [S1431](S1431-deleted-machines-upload-goes-on-past-a-rule.md) for when they cannot be read.
 
 | option | why not |
 | --- | --- |

@@ -22,4 +22,4 @@ A long line within a request is refused. A long first line is judged at its end,
 
 ## Cost
 
-None.
+A first line of over 64 KiB whose last word begins with `HTTP/` is now reset, as a short one was. A long line of compact JSON can be one, and it used to pass. See [P1318](P1318-other-protocol-is-taken-for-bad-http.md).

@@ -99,7 +99,7 @@ pub const INIT_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub const PARK_FOR_CAPTURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How soon a call to init is sent again, since a datagram may be lost.
 pub const INIT_RESEND_INTERVAL: Duration = fraction(INIT_CALL_TIMEOUT, 1, 4);
-/// Init replies before it starts a service. It gets this long, before the host looks for a process.
+/// Init replies before it starts a service. The host looks for a process for this long.
 pub const SERVICE_START_TIME: Duration = Duration::from_secs(2);
 /// The first pause while the host waits for a parked guest to empty its mailbox. Later ones grow.
 pub const MAILBOX_POLL_INTERVAL: Duration = Duration::from_micros(100);

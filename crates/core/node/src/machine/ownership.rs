@@ -139,6 +139,7 @@ impl Gate for EgressGate {
         // The board that hears of commits may be another, once this ownership is over.
         if self.ownership.is_over.load(SeqCst) || self.ownership.record.lock().is_none() {
             self.last_rules.catch_up(&self.name, &self.host.replica, &self.ownership.env).await;
+            return self.last_rules.as_read();
         }
         self.last_rules.get()
     }

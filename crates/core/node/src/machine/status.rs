@@ -124,6 +124,13 @@ impl StatusBoard {
         outcome
     }
 
+    /// See [`LastRules::set_final`].
+    pub fn set_rules_final(&self, is_final: bool) {
+        if let Some(rules) = self.last_rules.lock().upgrade() {
+            rules.set_final(is_final);
+        }
+    }
+
     /// The rules of the machine that has this `life` now, as they change.
     pub fn last_rules(&self, life: Life) -> Arc<LastRules> {
         self.update(|_| {

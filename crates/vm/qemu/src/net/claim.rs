@@ -460,6 +460,14 @@ mod tests {
     /// P1318.
     #[test]
     #[should_panic(expected = "it is taken for HTTP")]
+    fn known_bug_a_line_of_json_that_quotes_a_request_names_nothing() {
+        let line = "{\"req\":\"GET / HTTP/1.1\",\"body\":\"x\"}\n";
+        assert_eq!(claim_of(line), Claim::Nameless, "it is taken for HTTP");
+    }
+
+    /// P1318.
+    #[test]
+    #[should_panic(expected = "it is taken for HTTP")]
     fn known_bug_memcacheds_get_of_a_url_names_nothing() {
         assert_eq!(claim_of("get https://a.test/\r\n"), Claim::Nameless, "it is taken for HTTP");
     }

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_init::cgroups;
 use roost_init::protocol::Call;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Profile, ServiceCounts};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::guest_files;
@@ -132,7 +133,17 @@ impl Init {
     /// Whether the service, or anything that it has started, is running.
     async fn has_a_process(&self) -> bool {
         let told_at = self.state.lock().told_at;
-        sleep_until(told_at.map_or_else(Instant::now, |at| at + SERVICE_START_TIME)).await;
+        loop {
+            let may_yet_start = told_at.is_some_and(|at| at.elapsed() < SERVICE_START_TIME);
+            let is_populated = self.is_populated().await;
+            if is_populated || !may_yet_start {
+                return is_populated;
+            }
+            sleep(SHORT_PAUSE).await;
+        }
+    }
+
+    async fn is_populated(&self) -> bool {
         let path = format!("{}/cgroup.events", cgroups::SERVICE);
         loop {
             if let Ok(events) = guest_files::read(&self.network, &path).await {

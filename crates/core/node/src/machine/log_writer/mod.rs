@@ -394,12 +394,15 @@ impl WriterTask {
                 ..machine.clone()
             })),
         };
+        self.status.set_rules_final(matches!(edit, Edit::Delete));
         // Other hosts act on the entry as soon as it lands, however late this host hears of that.
         // So this host stops showing the machine as its own first.
         let last = self.status.update(|it| it.record.take());
         self.tenure.end();
-        let record =
-            self.writer.resign(state, Class::Waiting).await.map_err(|_| RouteError::Unanswered)?;
+        let Ok(record) = self.writer.resign(state, Class::Waiting).await else {
+            self.status.set_rules_final(false);
+            return Err(RouteError::Unanswered);
+        };
         let report = self.status.get().report(&self.name, &record, Detail::None);
         self.services.host.gossip.publish(report.row.clone());
         if let (Edit::Delete, Some(last)) = (edit, last) {

@@ -154,6 +154,20 @@ async fn a_service_that_is_set_again_starts_only_if_it_was_removed_or_has_ended(
     }
 }
 
+/// W1430.
+#[tokio::test]
+async fn a_job_that_is_set_again_just_after_it_began_runs_once() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "mkfifo gate").await;
+    for _ in 0..2 {
+        succeeds(lab.cli("service set vole").arg("echo run >>starts; cat gate")).await;
+        lab.sh("vole", "until [ -s starts ]; do sleep 0.05; done").await;
+    }
+    lab.sh("vole", "sleep 1; echo >gate; sleep 2").await;
+    expect_starts(&lab, "vole", 1).await;
+}
+
 /// P1315.
 #[tokio::test]
 async fn a_service_has_the_trust_variables_from_its_first_start_after_its_machine_got_headers() {
