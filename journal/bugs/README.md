@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 624: 590 fixed, 1 partly fixed, 24 open, 9 assumed.
+There are 646: 606 fixed, 1 partly fixed, 31 open, 8 assumed.
 
 ## Lost data
 
@@ -128,6 +128,7 @@ There are 624: 590 fixed, 1 partly fixed, 24 open, 9 assumed.
 | L1165 | [A `connect` undid a later pause, and its timeout destroyed the sandbox](L1165-connect-undoes-a-later-pause.md) | fixed |  |
 | L1221 | [Repeats of packs filled a link during an outage, and cost a healthy host its lease](L1221-repeated-packs-fill-the-link.md) | fixed |  |
 | L1255 | [`roost cp m:file /dev/stdout >> log` emptied the log](L1255-cp-to-stdout-empties-a-log.md) | fixed |  |
+| L1350 | [A change was never told if its writer was superseded before it heard of the landing](L1350-superseded-writer-never-tells.md) | fixed |  |
 
 ## Security
 
@@ -198,6 +199,8 @@ There are 624: 590 fixed, 1 partly fixed, 24 open, 9 assumed.
 | S1336 | [The loss of `sources/<project>` revived ended credentials, and `roost fsck` passed](S1336-lost-sources-revive-credentials.md) | fixed |  |
 | S1374 | [A secret that has no `domains` can be read back through a server that echoes it](S1374-secret-without-domains-is-read-back.md) | open |  |
 | S1378 | [A cache on a filesystem without holes kept a deleted machine's pages](S1378-cache-without-holes-keeps-deleted-pages.md) | fixed |  |
+| S1431 | [A deleted machine's upload went on past a new rule](S1431-deleted-machines-upload-goes-on-past-a-rule.md) | fixed |  |
+| S1441 | [A comment with no space after its `#` was taken for a token](S1441-comment-without-a-space-is-a-token.md) | fixed |  |
 
 ## Wrong answers
 
@@ -396,10 +399,21 @@ There are 624: 590 fixed, 1 partly fixed, 24 open, 9 assumed.
 | W1311 | [A sandbox from a snapshot that `deny_out` had closed could not be opened](W1311-snapshot-closed-by-deny-out-cannot-be-opened.md) | fixed |  |
 | W1314 | [A service that was set again was not started](W1314-service-set-again-starts-nothing.md) | fixed |  |
 | W1331 | [A space after the bucket's prefix founded a second fleet](W1331-space-after-the-prefix-founds-another-fleet.md) | fixed |  |
+| W1352 | [Deleted volumes were billed for ever](W1352-deleted-volumes-are-billed.md) | fixed |  |
+| W1353 | [Events after a crashed host's last tally are counted nowhere](W1353-events-after-the-last-tally.md) | open |  |
 | W1370 | [`roost fsck` exited with 0 though it had not checked a log](W1370-fsck-passes-an-unchecked-log.md) | fixed |  |
 | W1372 | [An upload by curl with two backslashes in its name wrote another file](W1372-curls-form-writes-another-name.md) | fixed |  |
 | W1373 | [A restarted host's lists can lack what it did just before its crash](W1373-restarted-host-lacks-its-own-writes.md) | open |  |
-| W1377 | [An outdated copy can answer on a host whose clock stood still or ran slow](W1377-slow-clock-lets-an-outdated-copy-answer.md) | assumed |  |
+| W1377 | [An outdated copy can answer on a host whose clock stood still or ran slow](W1377-slow-clock-lets-an-outdated-copy-answer.md) | open |  |
+| W1390 | [`VOLUME` and `STOPSIGNAL` were ignored](W1390-volume-and-stop-signal-are-ignored.md) | fixed |  |
+| W1391 | [Variables in names and in sources came out wrong](W1391-variables-in-names-and-sources.md) | fixed |  |
+| W1392 | [Some patterns matched other files than in Docker](W1392-patterns-are-not-dockers.md) | fixed |  |
+| W1393 | [A copy did something else where Docker refuses it](W1393-copy-accepts-what-docker-refuses.md) | fixed |  |
+| W1394 | [`ADD` of a URL gave the file another name and date](W1394-download-loses-its-name-and-date.md) | fixed |  |
+| W1395 | [A template's paths kept their variables, and its builds were not filtered](W1395-template-ignores-variables-and-filters.md) | fixed |  |
+| W1421 | [A pipeline in the background made its command time out](W1421-background-pipeline-times-its-command-out.md) | fixed |  |
+| W1422 | [A copy to `/dev/stderr` was overwritten, and one to a socket failed](W1422-cp-to-stderr-is-overwritten.md) | fixed |  |
+| W1430 | [A job that was set again while it ran was run twice](W1430-service-set-twice-runs-twice.md) | fixed |  |
 
 ## Hangs
 
@@ -474,6 +488,8 @@ There are 624: 590 fixed, 1 partly fixed, 24 open, 9 assumed.
 | H1330 | [Small writes used up the margin of a full `roost bucket`](H1330-small-writes-use-up-the-full-buckets-margin.md) | fixed |  |
 | H1371 | [The command line's reads waited on a stopped host, though it knew of others](H1371-read-waits-on-a-stopped-host.md) | fixed |  |
 | H1375 | [One object that the store throttles for ever keeps a restarted fleet unhealthy](H1375-one-throttled-object-keeps-hosts-unready.md) | open |  |
+| H1420 | [A job that kept printing held its command for a minute](H1420-printing-job-holds-its-command.md) | fixed |  |
+| H1440 | [A fleet on a nearly full `roost bucket` can be unable to delete machines](H1440-nearly-full-bucket-refuses-deletes.md) | open |  |
 
 ## Other broken promises
 
@@ -659,4 +675,10 @@ There are 624: 590 fixed, 1 partly fixed, 24 open, 9 assumed.
 | P1334 | [A slow client that came during a restart in place kept the host shut](P1334-late-client-shuts-a-reloading-host.md) | fixed |  |
 | P1335 | [`roost dev` found its port taken right after a `kill -9`](P1335-dev-finds-its-port-taken-after-a-kill.md) | fixed |  |
 | P1337 | [A host that is cut off takes clients for a while after a host of the larger group restarts](P1337-cut-off-host-is-healthy-after-a-restart.md) | open |  |
+| P1351 | [A crashed host was awaited for 20 s if its successor had its port](P1351-successor-hides-a-crash.md) | fixed |  |
 | P1376 | [A volume that is not attached keeps the packs of its deleted copies](P1376-unattached-volume-keeps-a-deleted-copys-packs.md) | open |  |
+| P1410 | [A crash forgot a wake that came beside a commit](P1410-wake-beside-a-commit-is-forgotten.md) | fixed |  |
+| P1411 | [During an upgrade, a host of the earlier build may forget a wake](P1411-earlier-build-forgets-a-wake.md) | open |  |
+| P1432 | [A host that is stopped cuts off an upload that its guest had closed](P1432-host-restart-cuts-a-closed-upload.md) | open |  |
+| P1450 | [By default, most requests' ids are in no log](P1450-good-requests-id-is-not-logged.md) | open |  |
+| P1451 | [A host that makes an image goes past `--cache-mib`](P1451-build-outgrows-the-cache.md) | open |  |
