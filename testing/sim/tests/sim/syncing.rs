@@ -373,6 +373,15 @@ fn a_guest_that_a_move_took_unparked_answers_only_once_no_crash_could_resume_tha
                 world.pass_ms(200).await;
             }
             assert_eq!(saved().map(|it| it.is_unparked), parks.then_some(false));
+
+            let resumes = world.oracle().counted("resumes");
+            world.kill(&owner_and_others(world, name).0);
+            let killed = world.now();
+            while count(world, name).await.is_err() {
+                assert!(world.now() - killed < seconds(10), "it does not answer after the crash");
+                world.pass_ms(200).await;
+            }
+            assert_eq!(world.oracle().counted("resumes"), resumes + u64::from(parks));
         });
     }
 }
