@@ -1,7 +1,7 @@
 //! A bucket that keeps what it acknowledges, and is otherwise as unhelpful as it may be.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -120,9 +120,16 @@ impl Relay for NoRelay {
     }
 }
 
+/// A call that a host makes for a peer.
+pub(crate) struct Relayed {
+    pub caller: ProcessId,
+    /// The object that the answer shows to be there. The caller knows that only once the answer reaches it.
+    pub acknowledged: OnceLock<String>,
+}
+
 tokio::task_local! {
-    /// The process whose call this task is answering.
-    pub(crate) static CALLER: ProcessId;
+    /// The call that this task is answering.
+    pub(crate) static RELAYED: Arc<Relayed>;
 }
 
 fn at_once<T>(call: impl Future<Output = T>) -> T {
@@ -136,7 +143,14 @@ fn is_in_a_log(key: &str) -> bool {
 impl Remote {
     /// Whose call this is: the process's own, unless it is relaying a peer's.
     fn author(&self) -> ProcessId {
-        CALLER.try_with(|caller| *caller).unwrap_or(self.process)
+        RELAYED.try_with(|call| call.caller).unwrap_or(self.process)
+    }
+
+    /// Notes that an answer has shown this process that `key` is there.
+    fn acknowledge(&self, key: &str) {
+        if RELAYED.try_with(|call| call.acknowledged.set(key.to_owned())).is_err() {
+            self.world.oracle().was_acknowledged(key, self.process);
+        }
     }
 
     fn symptom_of_logs(&self) -> Option<Symptom> {
@@ -290,7 +304,7 @@ impl Backend for Remote {
         })
         .await
         // A writer whose answer was lost reads its entry back to find out.
-        .inspect(|_| self.world.oracle().was_acknowledged(key, self.author()))
+        .inspect(|_| self.acknowledge(key))
     }
 
     async fn put(
@@ -332,7 +346,7 @@ impl Backend for Remote {
             Ok(etag)
         })
         .await
-        .inspect(|_| self.world.oracle().was_acknowledged(key, writer))
+        .inspect(|_| self.acknowledge(key))
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {

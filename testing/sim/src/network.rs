@@ -11,7 +11,7 @@ use roost_node::Node;
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::{Instant, Network, Runtime, Service};
 
-use crate::bucket::CALLER;
+use crate::bucket::{RELAYED, Relayed};
 use crate::connections::{Peers, Purpose};
 use crate::costs;
 use crate::cpu::charge;
@@ -252,6 +252,8 @@ impl Network for Port {
         deadline: Instant,
     ) -> Result<Bytes, CallError> {
         let caller = self.process.id();
+        let relayed = Arc::new(Relayed { caller, acknowledged: Default::default() });
+        let call = relayed.clone();
         // As on a real host, a call runs to its end even if its caller has gone.
         let serve = move |host: Arc<Host>, node: Node, deadline| async move {
             let (sender, answer) = tokio::sync::oneshot::channel();
@@ -262,7 +264,7 @@ impl Network for Port {
                 let response = match service {
                     Service::Bucket => {
                         world.oracle().count("relayed calls");
-                        CALLER.scope(caller, response).await
+                        RELAYED.scope(call, response).await
                     }
                     Service::Gossip | Service::Node => response.await,
                 };
@@ -281,6 +283,9 @@ impl Network for Port {
             () = self.process.sleep_until(deadline) => None,
         };
         let response: Bytes = outcome.unwrap_or(Err(so_far))?.map_err(|_| Unanswered)?;
+        if let Some(key) = relayed.acknowledged.get() {
+            self.world.oracle().was_acknowledged(key, caller);
+        }
         if service == Service::Gossip {
             charge(costs::gossip(response.len()));
         }

@@ -90,6 +90,7 @@ impl Oracle {
             let now = self.now();
             self.ledger.moves.entry(pack.log.name).or_default().push(now);
             self.ledger.uploads.entry(writer).or_default().push(now);
+            self.count("packs acknowledged");
         }
     }
 

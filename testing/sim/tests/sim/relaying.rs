@@ -3,7 +3,7 @@
 use std::slice::from_ref;
 
 use futures::future::join_all;
-use roost_sim::{Ask, Symptom, Work, World};
+use roost_sim::{Ask, NetworkFault, Symptom, Work, World, ways};
 use roost_types::Name;
 
 use crate::script::*;
@@ -91,6 +91,30 @@ fn a_host_whose_peer_has_no_room_goes_on_committing_through_it() {
             world.pass_ms(2000).await;
         }
         assert!(is_on(world, &machine, &owner) && leases_given_up(world) == 0);
+    });
+}
+
+/// The oracle counts one answer to each pack as a call's progress, so it must be one that the owner gets.
+#[test]
+fn a_relayed_pack_counts_as_acknowledged_only_once_its_writer_hears() {
+    scenario_times(2, roost_sim::Setup { slots: 1, is_crowded: true, ..hosts(2) }, async |world| {
+        let machine = create_with_volume_and_memory(world, 64).await;
+        populate(world, "other", 1, 0).await;
+        let (owner, others) = owner_and_others(world, &machine);
+        let _lost = world.break_bucket(bucket(Some(&owner), Symptom::Swallowed));
+        world.pass_ms(10_000).await;
+        world.call(Ask::Request(Work::FillMemory(20)).of(&machine)).await.expect("all is well");
+        let _slow = world.break_bucket(bucket(Some(&others[0]), Symptom::Delayed(0, 200)));
+        let counted = |what| world.oracle().counted(what);
+        let hold_answers = async {
+            assert!(world.until(seconds(5), || counted("side packs") > 0).await);
+            let _cut = world.break_network(NetworkFault::Cut(ways(&others, from_ref(&owner))));
+            world.pass_ms(600).await;
+            assert_eq!(counted("packs acknowledged"), 0);
+        };
+        let (saved, ()) =
+            futures::join!(world.call_at(&owner, Ask::Suspend.of(&machine)), hold_answers);
+        assert!(saved.is_ok() && counted("packs acknowledged") > 0, "{saved:?}");
     });
 }
 
