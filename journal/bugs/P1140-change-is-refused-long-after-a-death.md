@@ -21,3 +21,17 @@ It now repeats the change. `a_change_that_outlasts_the_wait_for_a_dead_host_is_c
 
 If a host dies together with its crash monitor, changes to its machines that need no guest get 503 for 20 s or somewhat longer. Repeat them.
 `known_bug_a_change_that_begins_over_10_s_after_a_hosts_death_is_refused` shows it.
+
+## Why it stays
+
+Two promises meet here. For 20 s, a host that has died with its crash monitor looks to its peers and in the bucket just like one that is stopped, or cut off by a firewall that rejects.
+`back-only-on-crash` lets nobody claim that host's machine in those 20 s unless its guest is asked for. So a change can succeed sooner only if it needs no claim.
+
+| Option | Why not |
+| --- | --- |
+| Claim for a change that has waited 10 s | A label then costs a stopped host's guest its memory. `no_call_that_needs_no_guest_takes_a_stopped_hosts_machine` forbids that. |
+| Hold the call for the whole wait | It breaks `answer-in-time`. |
+| Claim if the record says that the machine sleeps | A wake writes nothing, so the guest may be running. |
+| Write the change without a claim | The owner's second claim would have to merge another host's entry. `4f9b157d` does not, so this needs a new format. |
+
+Only the last would keep both promises. None of them has been built.
