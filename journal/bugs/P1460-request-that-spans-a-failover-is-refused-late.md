@@ -1,15 +1,35 @@
-# P1460. A request that spans a failover can be refused late
+# P1460. The oracle called a refusal late that came 8 s after a failover
 
-**State:** open
+**State:** fixed
 
 **Found by:** a fresh seed in `scripts/test`, on `967dc1e6`.
 
-## Known issue
+## How it showed
 
-With 39 simulated hosts on one core, in a partition, a request got its 503 after 12.6 s. `testing/blackbox/known-bugs/run P1460` shows it.
+In seed 93331581066933, with 39 simulated hosts on one core, a request got its 503 after 12.6 s.
 
 ## Cause
 
-It is only partly traced, from `roost-sim --trace --seed 93331581066933`. The owner was paused 0.9 s after the request arrived. The request's host claimed the machine 4.6 s in,
-its reads of the bucket then timed out, and it gave the wake up 8 s after the claim. So the request's deadline seems to begin again at a claim, while the oracle's does not.
-The promise counts from when the machine has a live owner, and which of the two is wrong has not been settled. No fix has been tried.
+The request arrived at 65.77 s, and its machine's owner was stopped at 66.70 s. The request's host claimed the machine at 70.39 s. The deadline woke the request's task at 74.77 s, as it should.
+That task then waited 3.64 s for a core, and refused at 78.41 s.
+
+`answer-in-time` counts a request's 10 s from when its machine has a live owner, so it held, with 8.0 s. The oracle counted from the arrival.
+
+Two guesses were wrong. A claim does not begin the deadline again. And the real ingress's `time_to_refuse`, which the simulator's lacks, did not save the seed: the lag was 33 ms at the arrival.
+
+## Fix
+
+The oracle now lets a request's answer come over 10 s after the arrival, if both of these hold:
+
+- It comes within 10 s of the machine's last claim, as is promised.
+- Its task was ready within 10 s of the arrival, and only waited for a core. The executor measures that wait.
+
+So a host that began a deadline again would still be caught. Hosts are unchanged. The same wait with no failover does break the promise, which is [P206](P206-starved-host-refuses-late.md).
+
+## Test
+
+`a_request_that_spans_a_failover_is_refused_within_10_s_of_the_claim_by_a_host_that_lags`
+
+## Cost
+
+None.

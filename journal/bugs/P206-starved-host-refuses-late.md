@@ -7,7 +7,7 @@
 ## Known issue
 
 If a host begins to wait long for a core while it holds a call, its refusal can come after the promised 10 s. With 39 simulated hosts on one core, a create got its 502 after 10.12 s.
-`known_bug_a_host_that_begins_to_lag_during_a_call_refuses_it_late` shows it.
+`known_bug_a_host_that_begins_to_lag_during_a_call_refuses_it_late` shows it, and `known_bug_a_host_that_begins_to_lag_during_a_request_refuses_it_late` shows the same of a request.
 
 ## Cause
 
@@ -16,4 +16,8 @@ Around then the host ran only at 34.53, 35.68 and 36.37 s, and it answered in th
 
 ## Why it stays
 
-No fix has been tried. Working the margin out again during the wait might have saved this seed. It cannot help if the lag begins just before the deadline, since a refusal needs a core too.
+No margin is a fix. A host refuses at some time before the 10 s are over, and that refusal needs a core. A lag that begins just then, and outlasts the margin, looks like no lag until it is too late.
+In [P1460](P1460-request-that-spans-a-failover-is-refused-late.md), a task waited 3.64 s for a core, on a host whose lag had been 33 ms when the request arrived.
+
+Working the margin out again during the wait might have saved this seed. It has not been built: it would only make the bug rarer, and would refuse calls that a short lag now merely delays.
+Refusing from the liveness thread has not been tried either. That thread would have to own clients' connections, and a lease is lost if it waits.

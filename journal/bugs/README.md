@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 647: 606 fixed, 1 partly fixed, 32 open, 8 assumed.
+There are 647: 607 fixed, 1 partly fixed, 31 open, 8 assumed.
 
 ## Lost data
 
@@ -682,4 +682,4 @@ There are 647: 606 fixed, 1 partly fixed, 32 open, 8 assumed.
 | P1432 | [A host that is stopped cuts off an upload that its guest had closed](P1432-host-restart-cuts-a-closed-upload.md) | open |  |
 | P1450 | [By default, most requests' ids are in no log](P1450-good-requests-id-is-not-logged.md) | open |  |
 | P1451 | [A host that makes an image goes past `--cache-mib`](P1451-build-outgrows-the-cache.md) | open |  |
-| P1460 | [A request that spans a failover can be refused late](P1460-request-that-spans-a-failover-is-refused-late.md) | open |  |
+| P1460 | [The oracle called a refusal late that came 8 s after a failover](P1460-request-that-spans-a-failover-is-refused-late.md) | fixed |  |

@@ -13,8 +13,9 @@ The aim was that 200,000 fresh seeds pass, and 20,000 with `--large`. **It has n
 
 Both seeds with projects were [S1220](../bugs/S1220-two-deletes-close-a-project-in-use.md). Two large ones were [L1221](../bugs/L1221-repeated-packs-fill-the-link.md) and [P1222](../bugs/P1222-late-copy-of-an-abandoned-pack-stays.md).
 
-The third, 50036698272039, seems to be the oracle's mistake, which has been left as it is. It counts the first answer to a pack as progress. A relay got that answer in a partition, and
-the owner's own answer, 5 s later, then counted for nothing.
+The third, 50036698272039, seems to have been the oracle's mistake. It counts the first answer to a pack as progress. A relay got that answer in a partition, and
+the owner's own answer, 5 s later, then counted for nothing. Now only an answer that reaches the pack's writer counts, and still only once.
+The seed had stopped failing by then, so `a_relayed_pack_counts_as_acknowledged_only_once_its_writer_hears` tests it.
 
 At 3 in 20,000, CI's 50 fresh large seeds would fail one run in 130, so it has no more yet.
 
@@ -25,6 +26,7 @@ At 3 in 20,000, CI's 50 fresh large seeds would fail one run in 130, so it has n
 | Any host's uploads were progress, if any link was narrow. | Only the owner's are, and only if its own link is narrow. |
 | A narrow link excused a lost lease, if no peer could relay. | It counts only for the time that writes of leases really waited for it. |
 | A 429 was excused by any quota of memory or storage, or by all creates ever asked for. | What the project has, and what calls may still have reserved, must pass a quota. |
+| Calls that got 429 themselves counted as holding room, so two could excuse each other. | They hold none. A 429 is judged again when a call that seemed to explain it gets 429 too. |
 | A 507 was excused by every machine that a host had during the call. | Only those that it had at one moment count. A drain that was refused excuses nothing. |
 | Any 404 was excused while the caller's project was not open. | Only a create's is. The answers to making and deleting a project are checked too. |
 

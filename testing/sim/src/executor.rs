@@ -31,6 +31,7 @@ thread_local! {
     static RUNNING: Cell<(Duration, ProcessId)> = const { Cell::new((Duration::ZERO, ProcessId(0))) };
     /// Whether the task that is being polled has stopped in [`holding_a_core`].
     static HOLDS_A_CORE: Cell<bool> = const { Cell::new(false) };
+    static WAITED_FOR_A_CORE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// Waits for `event` on behalf of a thread that has a core by then. No hiccup follows such a wait,
@@ -48,6 +49,11 @@ pub(crate) async fn holding_a_core<F: Future>(event: F) -> F::Output {
 /// The true time and the process of the task that this thread is running, to label logs with.
 pub fn running() -> (Duration, ProcessId) {
     RUNNING.get()
+}
+
+/// For how long the task that is being polled was ready before it got this turn on a core.
+pub(crate) fn waited_for_a_core() -> Duration {
+    WAITED_FOR_A_CORE.get()
 }
 
 /// Names a process. The first of a simulation is the world's own.
@@ -89,6 +95,8 @@ pub(crate) struct Task {
     future: Mutex<Option<BoxFuture<'static, ()>>>,
     is_queued: AtomicBool,
     holds_a_core: AtomicBool,
+    /// When it joined its pool's queue, if it has a pool.
+    queued_at: Mutex<Option<Duration>>,
 }
 
 impl Wake for Task {
@@ -97,6 +105,7 @@ impl Wake for Task {
             return;
         }
         if let Some(pool) = self.process.pool.clone() {
+            *self.queued_at.lock() = self.process.inner.core.upgrade().map(|it| Executor(it).now());
             pool.push(self);
         } else if let Some(core) = self.process.inner.core.upgrade() {
             core.queues.lock().ready.push(self);
@@ -248,6 +257,8 @@ impl Task {
         }
         drop(tasks);
         self.is_queued.store(false, Relaxed);
+        let waited = self.queued_at.lock().take().map(|at| self.process.executor().now() - at);
+        WAITED_FOR_A_CORE.set(waited.unwrap_or_default());
         let Some(mut future) = self.future.lock().take() else { return };
         if future.as_mut().poll(&mut Context::from_waker(&self.clone().into())).is_pending() {
             self.holds_a_core.store(HOLDS_A_CORE.take(), Relaxed);
@@ -449,7 +460,8 @@ impl Runtime for Process {
         let number = self.executor().0.queues.lock().number();
         let (future, is_queued) = (Mutex::new(Some(future)), AtomicBool::new(false));
         let (process, holds_a_core) = (self.clone(), AtomicBool::new(false));
-        let task = Arc::new(Task { number, process, future, is_queued, holds_a_core });
+        let queued_at = Mutex::default();
+        let task = Arc::new(Task { number, process, future, is_queued, holds_a_core, queued_at });
         self.inner.tasks.lock().all.insert(number, task.clone());
         task.wake();
     }

@@ -151,6 +151,11 @@ impl World {
     /// for each turn. They are polled all the while, as requests and wakes would be.
     pub async fn swamp(&self, host: &Host, delay: Duration, length: Duration) {
         let _trouble = self.trouble(Trouble::Starved(host.process.id()));
+        self.swamp_unexcused(host, delay, length).await;
+    }
+
+    /// The same, but the oracle is not told, as when a fleet's own work is too much for its cores.
+    pub async fn swamp_unexcused(&self, host: &Host, delay: Duration, length: Duration) {
         let count = delay.div_duration_f64(TIME_SLICE) as usize * SERVING_THREADS;
         let work = || async {
             loop {

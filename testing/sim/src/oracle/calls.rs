@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_chunks::PackId;
-use roost_types::{Epoch, LogName, Name, Settings};
+use roost_types::{Code, Epoch, LogName, Name, Settings};
 
 use super::epoch_state::{Moment, Saved};
+use super::projects::Usage;
 use super::{Oracle, demand};
 use crate::client::{Ask, Call, Failure, Reply};
 use crate::executor::ProcessId;
@@ -48,6 +49,21 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    /// The log of the machine or volume that it names.
+    pub fn log(&self) -> LogName {
+        let Call { name, ask, project, .. } = &self.call;
+        match ask {
+            Ask::CreateVolume => LogName::volume(&name.within(project.as_ref())),
+            Ask::DeleteVolume => LogName::volume(name),
+            _ => LogName::machine(name),
+        }
+    }
+
+    /// Whether it has got 429.
+    pub fn lacked_room(&self) -> bool {
+        matches!(&self.outcome, Some(Err(Failure::Error(it))) if it.code == Code::QuotaExceeded)
+    }
+
     /// Whether it may still have effect. One that got a 2xx has had all of that, unless it has a
     /// key.
     fn is_open(&self) -> bool {
@@ -105,6 +121,8 @@ pub struct Ledger {
     pub answered: BTreeMap<Name, Epoch>,
     /// When more was last asked of a name, or of its listing, than can be done in time.
     pub overloaded: BTreeMap<LogName, Duration>,
+    /// The attempts that got 429, with the usage of each project that they may have been in.
+    pub lacked_room: Vec<(CallId, Vec<Usage>)>,
     /// Until when each host was draining or leaving.
     pub unwilling: BTreeMap<ProcessId, Duration>,
     /// What each host has told a client: the epoch, and whether it was deleted in that epoch.

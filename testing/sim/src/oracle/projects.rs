@@ -1,11 +1,12 @@
 //! Nothing lives in a project that is not open, and no project has more than its quota.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_chunks::Manifest;
 use roost_fence::project::{Project, Stage};
 use roost_fence::record::{Machine, Record};
+use roost_node::Quotas;
 use roost_types::{Kind, LogName, Name, Value};
 
 use super::calls::{Attempt, CallId};
@@ -20,6 +21,14 @@ const RESERVED_AT_MOST: Duration = Duration::from_secs(64);
 
 /// Each version of each project's record, and when it was written.
 pub type Records = BTreeMap<Name, Vec<(Duration, Project)>>;
+
+/// What may have counted against a project's quotas during one call. Sizes are in MiB.
+pub struct Usage {
+    quotas: Vec<Quotas>,
+    things: Vec<(LogName, u64)>,
+    reserved: Vec<(CallId, Vec<(LogName, u64)>)>,
+    saved_bytes: u64,
+}
 
 fn project_of(log: &LogName, record: &Record) -> Option<Name> {
     match record.machine() {
@@ -184,49 +193,67 @@ impl Oracle {
             && (!is_final || self.troubles.any_since(attempt.began, hinders))
     }
 
-    /// Whether the attempt would pass a quota, together with all that its project has had meanwhile and
-    /// all that other calls may have reserved.
-    pub(super) fn may_have_had_no_room(&self, attempt: &Attempt, log: &LogName) -> bool {
-        let records = self.records_since(log, attempt.commits).into_iter().flatten();
-        let mut projects =
-            records.filter_map(|it| project_of(log, it)).chain(attempt.call.project.clone());
-        projects.any(|project| {
-            let wanted = self.reserved_by(attempt, &project);
-            let wants_machine = wanted.iter().any(|(log, _)| log.kind == Kind::Machine);
-            let stores = !wanted.is_empty() || attempt.call.ask == Ask::Checkpoint;
-            let (machines, memory_mib, stored_mib) = self.most_used(&project, attempt);
-            let passes = |most: Option<u64>, used| most.is_some_and(|most| used > most);
-            self.project_since(&project, attempt.began).into_iter().flatten().any(|it| {
-                wants_machine
-                    && (passes(it.quotas.machines, machines)
-                        || passes(it.quotas.memory_mib, memory_mib))
-                    || stores && passes(it.quotas.stored_mib, stored_mib)
-            })
-        })
+    /// Checks that the attempt `id`, which has got 429, would pass a quota. It has held no room, so
+    /// the refusals that it seemed to explain are checked again.
+    pub(super) fn check_lack_of_room(&mut self, id: CallId) {
+        let attempt = &self.ledger.attempts[id.0];
+        let records = self.records_since(&attempt.log(), attempt.commits).into_iter().flatten();
+        let projects = records.filter_map(|it| project_of(&attempt.log(), it));
+        let projects = BTreeSet::from_iter(projects.chain(attempt.call.project.clone()));
+        let usages = projects.iter().map(|project| self.most_used(project, attempt)).collect();
+        self.ledger.lacked_room.push((id, usages));
+        for (refused, usages) in &self.ledger.lacked_room {
+            let is_true = usages.iter().any(|usage| self.passes_a_quota(*refused, usage));
+            let Attempt { call, outcome, .. } = &self.ledger.attempts[refused.0];
+            demand!(self, is_true, "quotas", "{refused:?} {call:?} had room, and got {outcome:?}");
+        }
     }
 
-    /// The most machines, MiB of memory and stored MiB that `project` may have needed for the attempt.
-    fn most_used(&self, project: &Name, attempt: &Attempt) -> (u64, u64, u64) {
-        let calls =
-            self.ledger.attempts.iter().filter(|it| self.may_have_kept_room(it, attempt.began));
-        let mut sizes = Vec::from_iter(calls.flat_map(|it| self.reserved_by(it, project)));
+    /// All that `project` has had during the attempt, and all that calls may have reserved.
+    fn most_used(&self, project: &Name, attempt: &Attempt) -> Usage {
+        let calls = self.ledger.attempts.iter().enumerate();
+        let calls = calls.filter(|(_, it)| self.may_have_kept_room(it, attempt.began));
+        let reserved = calls.map(|(index, it)| (CallId(index), self.reserved_by(it, project)));
+        let mut things = Vec::new();
         for log in self.things_of(project, attempt.commits) {
             let records = self.records_since(&log, attempt.commits).into_iter().flatten();
-            sizes.extend(records.map(|it| (log.clone(), mib_of(&log, it))));
+            things.extend(records.map(|it| (log.clone(), mib_of(&log, it))));
         }
-        // Each name counts once, at its largest.
-        sizes.sort_unstable();
-        let sizes = BTreeMap::from_iter(sizes);
-        let of = |kind| sizes.iter().filter(move |it| it.0.kind == kind).map(|(_, mib)| mib);
         // What a machine stores is counted with a lag, and for as long as its forks read it.
         let most_saved = |log: &LogName| {
             let machines = self.logs[log].iter().filter_map(|it| it.record.machine());
             machines.map(|it| saved_bytes(log, it)).max()
         };
-        let bytes: u64 = self.things_of(project, 0).iter().filter_map(most_saved).sum();
+        let versions = self.project_since(project, attempt.began).into_iter().flatten();
+        Usage {
+            quotas: versions.map(|it| it.quotas).collect(),
+            things,
+            reserved: reserved.filter(|(_, sizes)| !sizes.is_empty()).collect(),
+            saved_bytes: self.things_of(project, 0).iter().filter_map(most_saved).sum(),
+        }
+    }
+
+    /// Whether the attempt `id` would pass a quota, beside the calls that have not got 429 themselves.
+    fn passes_a_quota(&self, id: CallId, usage: &Usage) -> bool {
+        let counts = |call: CallId| call == id || !self.ledger.attempts[call.0].lacked_room();
+        let reserved = usage.reserved.iter().filter(|it| counts(it.0)).flat_map(|it| &it.1);
+        // Each name counts once, at its largest.
+        let sizes = BTreeSet::from_iter(reserved.chain(&usage.things));
+        let sizes = BTreeMap::from_iter(sizes.into_iter().cloned());
+        let of = |kind| sizes.iter().filter(move |it| it.0.kind == kind).map(|(_, mib)| mib);
+        let ask = &self.ledger.attempts[id.0].call.ask;
         // How much a machine or a checkpoint will store is not known, but it is something.
-        let unknown_mib = u64::from(attempt.call.ask != Ask::CreateVolume);
-        let stored_mib = of(Kind::Volume).sum::<u64>() + (bytes >> 20) + unknown_mib;
-        (of(Kind::Machine).count() as u64, of(Kind::Machine).sum(), stored_mib)
+        let unknown_mib = u64::from(*ask != Ask::CreateVolume);
+        let stored_mib = of(Kind::Volume).sum::<u64>() + (usage.saved_bytes >> 20) + unknown_mib;
+        let wanted = usage.reserved.iter().find(|it| it.0 == id).map_or(&[][..], |it| &it.1);
+        let wants_machine = wanted.iter().any(|(log, _)| log.kind == Kind::Machine);
+        let stores = !wanted.is_empty() || *ask == Ask::Checkpoint;
+        let passes = |most: Option<u64>, used| most.is_some_and(|most| used > most);
+        usage.quotas.iter().any(|quotas| {
+            wants_machine
+                && (passes(quotas.machines, of(Kind::Machine).count() as u64)
+                    || passes(quotas.memory_mib, of(Kind::Machine).sum()))
+                || stores && passes(quotas.stored_mib, stored_mib)
+        })
     }
 }

@@ -13,7 +13,7 @@ use super::epoch_state::Saved;
 use super::projects::is_shown_to;
 use super::{Oracle, Trouble, demand};
 use crate::client::{Ask, Call, Failure, Reply};
-use crate::executor::ProcessId;
+use crate::executor::{ProcessId, waited_for_a_core};
 
 /// How long after a fault has ended it may still cause a retryable error.
 const AFTERMATH: Duration = Duration::from_secs(10);
@@ -45,6 +45,16 @@ impl Oracle {
             self.troubles.any_since(attempt.began, |it| it == Trouble::NarrowLink(host))
         };
         hosts.into_iter().filter(was_narrow).filter_map(|host| self.ledger.uploads.get(&host))
+    }
+
+    /// When the machine `name` last got a new owner.
+    fn owned_since(&self, name: &Name) -> Duration {
+        let owner = |record: &Record| Some(record.machine()?.owner.as_ref()?.id);
+        let commits = self.logs.get(&LogName::machine(name)).map_or(&[][..], Vec::as_slice);
+        let claim = commits.windows(2).rfind(|pair| {
+            owner(&pair[1].record).is_some_and(|new| Some(new) != owner(&pair[0].record))
+        });
+        claim.map(|pair| pair[1].at).unwrap_or_default()
     }
 
     pub(crate) fn call_ended(&mut self, id: CallId, outcome: &Result<Reply, Failure>) {
@@ -82,6 +92,12 @@ impl Oracle {
             {
                 self.time_without_progress(attempt, None)
             }
+            // The promise counts from when the machine has a live owner. A host counts from the arrival,
+            // so only its wait for a core to refuse on may use the difference.
+            Ask::Request(_) => {
+                let owned_for = self.now() - self.owned_since(name).max(attempt.began);
+                owned_for.max(waited.saturating_sub(waited_for_a_core()))
+            }
             _ => waited,
         };
         let is_in_time = idle <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
@@ -103,6 +119,9 @@ impl Oracle {
                 self.check_error(id, attempt, error);
                 if let Ask::ForkMany { .. } = attempt.call.ask {
                     self.check_forks_are_named(id, attempt, error);
+                }
+                if attempt.lacked_room() {
+                    self.check_lack_of_room(id);
                 }
                 if !self.is_measured {
                     self.check_causes();
@@ -240,11 +259,7 @@ impl Oracle {
 
     fn check_error(&self, id: CallId, attempt: &Attempt, error: &Error) {
         let (call, ask) = (&attempt.call, &attempt.call.ask);
-        let log = match ask {
-            Ask::CreateVolume => LogName::volume(&call.name.within(call.project.as_ref())),
-            Ask::DeleteVolume => LogName::volume(&call.name),
-            _ => LogName::machine(&call.name),
-        };
+        let log = attempt.log();
         let volume = match ask {
             Ask::Create { settings, .. } => {
                 settings.volume.as_ref().map(|it| it.within(call.project.as_ref()))
@@ -285,7 +300,8 @@ impl Oracle {
                 ("slots", self.fewest_free_slots(attempt) < *count as usize)
             }
             (Code::FleetFull, _) => ("slots", self.fewest_free_slots(attempt) == 0),
-            (Code::QuotaExceeded, _) => ("quotas", self.may_have_had_no_room(attempt, &log)),
+            // `check_lack_of_room` judges these.
+            (Code::QuotaExceeded, _) => return,
             (Code::Unprocessable, Ask::Fork { .. }) if call.copy.is_some() => {
                 let has_none =
                     |it: &Record| it.machine().is_some_and(|it| it.settings.volume.is_none());

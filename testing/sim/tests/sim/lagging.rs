@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_sim::{Ask, BucketFault, Failure, Hardware, Setup, Symptom, World};
+use roost_sim::{Ask, BucketFault, Failure, Hardware, Setup, Symptom, Trouble, Work, World};
 
 use crate::script::*;
 
@@ -196,6 +196,44 @@ fn a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up() {
 #[should_panic(expected = "it was answered after")]
 fn known_bug_a_host_that_begins_to_lag_during_a_call_refuses_it_late() {
     hold_up_a_call(1500, 12_000);
+}
+
+/// A request waits for a wake that takes too long. Its host begins to lag just before the deadline.
+fn refuse_after_waiting_for_a_core(has_failover: bool) {
+    scenario_times(2, fleet(), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Suspend.of(name)).await.expect("all is well");
+        let (owner, others) = owner_and_others(world, name);
+        *world.starts_take.lock() = Some(seconds(20));
+        let _slow = world.trouble(Trouble::Guest);
+        let (_stopped, began) = (has_failover.then(|| world.pause(&owner)), world.now());
+        let ask = async {
+            assert!(world.call_at(&others[0], Ask::Request(Work::Read).of(name)).await.is_err());
+            world.now()
+        };
+        let lag = async {
+            assert_eq!(world.until(seconds(8), || !is_on(world, name, &owner)).await, has_failover);
+            let claimed = world.now();
+            world.executor.sleep_until(began + Duration::from_millis(8500)).await;
+            world.swamp_unexcused(&others[0], seconds(2), seconds(5)).await;
+            claimed
+        };
+        let (refused, claimed) = futures::join!(ask, lag);
+        assert!(refused > began + seconds(10) && refused <= claimed + seconds(10));
+    });
+}
+
+/// P1460.
+#[test]
+fn a_request_that_spans_a_failover_is_refused_within_10_s_of_the_claim_by_a_host_that_lags() {
+    refuse_after_waiting_for_a_core(true);
+}
+
+/// P206.
+#[test]
+#[should_panic(expected = "answer-in-time")]
+fn known_bug_a_host_that_begins_to_lag_during_a_request_refuses_it_late() {
+    refuse_after_waiting_for_a_core(false);
 }
 
 /// Even a refusal has to wait for its turn, so this one is late.
