@@ -84,6 +84,19 @@ async fn neither_a_guest_nor_its_client_can_say_anything_in_roosts_name() {
     }
 }
 
+/// S1523.
+#[tokio::test]
+async fn a_guests_answer_sets_no_cookie_for_other_machines() {
+    let (_lab, clients) = fleet().await;
+    let cookies = ["a=1", "b=2; Domain=localhost", "c=3; Domain=vole.localhost"];
+    let lines = cookies.map(|it| format!("Set-Cookie: {it}\r\n")).concat();
+    let forged = format!("HTTP/1.1 200 OK\r\n{lines}Content-Length: 0\r\n\r\n");
+    for client in &clients {
+        let (_, answer) = impersonate(client, forge(), &forged).await;
+        assert_eq!(Vec::from_iter(answer.headers.get_all("set-cookie")), [cookies[0], cookies[2]]);
+    }
+}
+
 #[tokio::test]
 async fn an_answer_with_two_lengths_is_read_in_one_way_only() {
     let (_lab, clients) = fleet().await;

@@ -32,8 +32,8 @@ use crate::auth::{Caller, is_public};
 use crate::body::{Body, boxed, is_open_ended, keep_until_end, whole};
 use crate::error::{Reason, error_response, spread_retries, starting};
 use crate::ingress::{
-    Client, Entrance, Ingress, SignedUrl, TOKEN, agent, claims_tls, deadline_of_request, grpc,
-    machine_addressed, may_have_link, secret_in,
+    Client, Entrance, Ingress, SignedUrl, TOKEN, agent, claims_tls, deadline_of_request,
+    drop_shared_cookies, grpc, machine_addressed, may_have_link, secret_in,
 };
 use crate::tuning::{MAX_CALL_HEADERS, READING_CALL_GRACE};
 
@@ -185,6 +185,7 @@ impl Dispatcher {
             None => Err(starting()),
         };
         let mut response = outcome.unwrap_or_else(|error| error_response(&error).map(whole));
+        drop_shared_cookies(response.headers_mut(), &self.domain);
         if is_at_apis_origin {
             agent::confine(response.headers_mut());
         }

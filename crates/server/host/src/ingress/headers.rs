@@ -4,8 +4,8 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use http::header::{
-    CONNECTION, CONTENT_LENGTH, COOKIE, EXPECT, HOST, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE,
-    TRANSFER_ENCODING, UPGRADE,
+    CONNECTION, CONTENT_LENGTH, COOKIE, EXPECT, HOST, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION,
+    SET_COOKIE, TE, TRANSFER_ENCODING, UPGRADE,
 };
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, Version};
@@ -205,6 +205,29 @@ pub fn read_trailers(bytes: &Bytes) -> Option<HeaderMap> {
     }
 }
 
+/// Takes out of a guest's answer each cookie that would also be sent to other names under `domain`.
+pub fn drop_shared_cookies(headers: &mut HeaderMap, domain: &str) {
+    let cookies = || headers.get_all(SET_COOKIE).into_iter();
+    if cookies().any(|it| is_shared(it, domain)) {
+        let kept = Vec::from_iter(cookies().filter(|it| !is_shared(it, domain)).cloned());
+        headers.remove(SET_COOKIE);
+        headers.extend(kept.into_iter().map(|it| (SET_COOKIE, it)));
+    }
+}
+
+/// Whether any `Domain` of `cookie` is `domain` or above it. One that is not a plain name counts too, since
+/// clients differ in how they decode it.
+fn is_shared(cookie: &HeaderValue, domain: &str) -> bool {
+    let covers = |scope: &str| {
+        let is_plain = scope.bytes().all(|it| it.is_ascii_alphanumeric() || b".-_".contains(&it));
+        let below = domain.strip_suffix(scope.trim_matches('.'));
+        !is_plain || below.is_some_and(|it| it.is_empty() || it.ends_with('.'))
+    };
+    let text = String::from_utf8_lossy(cookie.as_bytes()).to_ascii_lowercase();
+    let mut attributes = text.split(';').skip(1).filter_map(|it| it.split_once('='));
+    attributes.any(|(name, value)| name.trim() == "domain" && covers(value.trim()))
+}
+
 fn read_all(
     bytes: &Bytes,
     headers: &[httparse::Header],
@@ -359,6 +382,26 @@ mod tests {
             told(Client { is_trusted: true, ..CLIENT }),
             "host: vole.run; for: 10.0.0.1, 10.0.0.2, 192.0.2.7; host: shop.example; proto: https"
         );
+    }
+
+    #[test]
+    fn a_cookie_is_shared_if_any_spelling_of_its_domain_covers_the_fleets() {
+        for (cookie, expected) in [
+            ("a=1; Path=/", false),
+            ("domain=vms.kestrel.run", false),
+            ("a=1; Domain=", false),
+            ("a=1; Domain=.vole.vms.kestrel.run", false),
+            ("a=1; Domain=shop.example", false),
+            ("a=1; Domain=strel.run", false),
+            ("a=1; Domain=vms.kestrel.run", true),
+            ("a=é;\tdOMAIN = .VMS.kestrel.run. ; Secure", true),
+            ("a=1; Domain=vole.vms.kestrel.run; Domain=kestrel.run", true),
+            ("a=1; Domain=%6Bestrel.run", true),
+            ("a=1; Domain=\"kestrel.run\"", true),
+        ] {
+            let value = HeaderValue::from_bytes(cookie.as_bytes()).unwrap();
+            assert_eq!(is_shared(&value, "vms.kestrel.run"), expected, "{cookie}");
+        }
     }
 
     #[test]
