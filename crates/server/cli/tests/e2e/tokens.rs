@@ -362,3 +362,15 @@ async fn the_operators_token_is_rotated_in_three_passes_and_every_host_takes_the
         assert_eq!(status_with(&lab.client(0), old, &get("/v1/hosts")).await, expected);
     }
 }
+
+/// W1522.
+#[tokio::test]
+#[should_panic(expected = "the repeat has made a second token")]
+async fn known_bug_a_tokens_create_that_is_repeated_with_its_key_gets_the_first_answer() {
+    let lab = Lab::start(2).await;
+    let new =
+        post("/v1/tokens").json(&json!({"machines": ["vole"]})).header("idempotency-key", "k");
+    let first: Value = lab.client(0).call_json(&new).await.unwrap();
+    let again: Value = lab.client(1).call_json(&new).await.unwrap();
+    assert_eq!(again["id"], first["id"], "the repeat has made a second token");
+}
