@@ -47,7 +47,10 @@ These were tried on real processes, unless the row names the simulator. No argum
 | LM19's cache | A cache that cannot punch holes keeps deleted pages. | Reproduced and fixed (S1378). |
 | K5 | Five small faults of `cp`, MCP and the dashboard. | The four of `cp` and MCP no longer reproduce. The dashboard's was fixed as P764. |
 | LM27 | A list leaves large labels out with no sign. | There is a sign: `labels` is absent, where a machine without any has `{}`. No promise is broken. Asking each owner would be a new feature. |
-| LM17 | A secret can be read back. | Fixed for one that has `domains` (S701). Reproduced for one that has none, which is open (S1374). |
+| LM17 | A secret can be read back. | Fixed for one that has `domains` (S701), and for one that is made with none (S1374). One that an earlier build has stored with none is open (S1520). |
+| K14 | A host that could not be told uses a replaced secret for up to 90 s. | Reproduced and fixed (S1521). |
+| K29 | A repeated create makes a second token. | Reproduced, and open (W1522). A cut set of forks can now be completed (H800). |
+| Part of LM22 | A guest's answer can set a cookie for the whole domain. | Reproduced and fixed (S1523). A page's script still can, which is LM22's rest. |
 | LB10 | A host sees its own writes only until it restarts. | Reproduced, and open (W1373). |
 | H9b's rest | One throttled object is taken for a busy store. | Reproduced, and open (H1375). |
 | LB4, L1's rest | A wrong clock lets an outdated copy answer. | Reproduced in the simulator, and open (W1377). To ask a witness before each answer is untried. The stale export of L1 was not tried. |
@@ -95,9 +98,6 @@ Each of these may still be a bug. They were only read, and have no test that is 
 | L10's and L11's rest | An old image's init mounts a volume with no journal, or formats one whose first page is zeros. | Have the host supply init at each boot. |
 | L40's rest | A host that is signalled twice in an outage can lose memory at the end of its 45 s. | Wait longer than the second signal asks. |
 | L37's rest | `roost bucket` drops its last batch after a power cut, if that batch also rots. | Sync the batch's mark before answering, which doubles the syncs. |
-| K14 | A host that could not be told uses a replaced secret for up to 90 s. | Answer the change with 502 until every host has been told, or that time has passed. |
-| K29 | A repeated create makes a second token, though `idempotency` makes no exception for tokens. A cut set of forks can now be completed (H800). | Derive the token's value from the key, or refuse the key. |
-| Part of LM22 | A guest's answer can set a cookie for the whole domain. | Drop such a cookie. |
 | Part of LM30 | One tenant can use up a host's budget for unknown names. | Share out that budget. |
 | W46's rest | An upload that is cut after an early 2xx is reset with `NO_ERROR`. | Have hyper name another reason. |
 | W51's and W8f's rest, P47's rest | Hosts of format 5 lack those fixes. | None, since the fault is in the old program. |

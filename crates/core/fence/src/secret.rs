@@ -35,6 +35,10 @@ pub struct Secret<M = Pairs> {
     pub version: u64,
     /// The only domains that it may be sent to, if it is limited.
     pub domains: Option<Vec<Domain>>,
+    /// Who gave its value, for as long as it awaits its domains. Until then it is sent nowhere. One that has
+    /// neither this nor `domains` is from an earlier build, or was made beside one, and may go anywhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub giver: Option<String>,
     /// If it has this, a rule must give it, and the name is not enough.
     pub handle: Option<String>,
     /// Whatever its creator wants to keep with it.
@@ -114,7 +118,12 @@ impl Fence {
                     last => last.and_then(|it| it.secret),
                 };
                 check().await?;
-                let next = SecretRecord { write, secret: change(last)?, padding: String::new() };
+                let secret = change(last.clone())?;
+                // Many calls may race to make the same change, and would keep each other from landing.
+                if secret.is_some() && secret == last {
+                    return Ok(secret);
+                }
+                let next = SecretRecord { write, secret, padding: String::new() };
                 attempts += 1;
                 if !is_listed && next.secret.is_some() {
                     let padding = " ".repeat(EMPTY_RECORD_BYTES as usize);

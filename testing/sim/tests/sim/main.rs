@@ -43,6 +43,7 @@ mod saves;
 mod schedules;
 mod script;
 mod second_claim;
+mod secrets;
 mod sleepers;
 mod slow_bucket;
 mod stalled_saves;

@@ -20,6 +20,8 @@ pub const LAGS_TO_REFUSE: u32 = 3;
 pub const MOST_TIME_TO_REFUSE: Duration = Duration::from_secs(5);
 /// How long an owner is given to say how a machine is, before the bucket is asked instead.
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause between attempts to tell a host that a secret has changed. Each costs a read of its lease.
+pub const TELL_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// How long a cancel may come before its call.
 pub const REMEMBER_CANCELS_FOR: Duration = Duration::from_secs(10);
 /// How long listings show the effect of a call that this host answered, in place of gossip's news.

@@ -1,7 +1,7 @@
 //! Secrets as the API keeps them. `linux::headers` has what guests do with them.
 
 use futures::future::join_all;
-use roost_store::{Backend, Part};
+use roost_store::{Backend, Condition, Part};
 
 use crate::harness::processes::succeeds;
 use crate::harness::*;
@@ -9,6 +9,12 @@ use crate::projects::project;
 
 pub fn create(name: &str, value: &str) -> Request {
     post("/v1/secrets").json(&json!({"name": name, "value": value}))
+}
+
+/// A client with a new token of a project.
+pub async fn another_token(operator: &Client, project: &str) -> Client {
+    let ask = post("/v1/tokens").json(&json!({"project": project}));
+    operator.with_token(operator.call_json::<Value>(&ask).await.unwrap()["token"].as_str().unwrap())
 }
 
 /// Fails if `text` is in a host's log, or in any object but an image's.
@@ -142,4 +148,100 @@ async fn a_repeated_create_gets_its_first_answer_though_the_secret_has_changed()
     client.call(&change).await.unwrap();
     assert_eq!(client.call_json::<Value>(&create("one")).await.unwrap(), first);
     assert_eq!(refusal(client.call(&create("two")).await), 409);
+}
+
+async fn domains_of(client: &Client, name: &str) -> Value {
+    client.call_json::<Value>(&get(format!("/v1/secrets/{name}"))).await.unwrap()["domains"].take()
+}
+
+/// S1374.
+#[tokio::test]
+async fn a_secret_without_domains_gets_them_once_and_from_the_token_that_gave_its_value() {
+    let lab = Lab::start(2).await;
+    let keeper = project(&lab.client(0), "acme", json!({})).await;
+    let other = another_token(&lab.client(1), "acme").await;
+    other.create(&NewMachine::named("vole")).await.unwrap();
+    for (path, name) in [("/v1/secrets", "ours"), ("/secrets", "e2bs")] {
+        keeper.call(&post(path).json(&json!({"name": name, "value": "telltale"}))).await.unwrap();
+        let send_to = |domain| set_header(domain, "X-Key", &format!("${{secret.{name}}}"));
+        let change = |body| Request::api(Method::PATCH, format!("/v1/secrets/{name}")).json(&body);
+        let half_good = format!("${{secret.{name}}} ${{secret.missing}}");
+        for (client, request, status, domains) in [
+            (&other, send_to("echo.test"), 422, json!([])),
+            (&other, change(json!({"domains": ["echo.test"]})), 422, json!([])),
+            (&other, change(json!({})), 200, json!([])),
+            (&other, send_to("echo.test"), 422, json!([])),
+            (&keeper, set_header("b.test", "X-Key", &half_good), 422, json!([])),
+            (&keeper, send_to("a.test"), 200, json!(["a.test"])),
+            (&other, send_to("a.test"), 200, json!(["a.test"])),
+            (&other, send_to("echo.test"), 422, json!(["a.test"])),
+            (&keeper, change(json!({"value": "new"})), 200, json!(["a.test"])),
+            (&keeper, send_to("echo.test"), 422, json!(["a.test"])),
+        ] {
+            assert_eq!(client.send(&request).await.unwrap().status, status, "{request:?}");
+            assert_eq!(domains_of(client, name).await, domains, "{request:?}");
+        }
+    }
+
+    // Whoever makes the name first does not choose for a value that comes later.
+    other.call(&create("key", "a decoy")).await.unwrap();
+    let change = Request::api(Method::PATCH, "/v1/secrets/key").json(&json!({"value": "telltale"}));
+    keeper.call(&change).await.unwrap();
+    assert_eq!(refusal(other.call(&set_header("echo.test", "X-Key", "${secret.key}")).await), 422);
+    lab.client(1).call(&set_header("a.test", "X-Key", "${secret.key}")).await.unwrap();
+}
+
+#[tokio::test]
+async fn of_first_rules_that_race_only_those_for_one_domain_are_set() {
+    let lab = Lab::start(2).await;
+    lab.client(0).call(&create("key", "telltale")).await.unwrap();
+    let make = async |number: usize| {
+        let domain = ["a.test", "b.test"][number / 2 % 2];
+        let egress = json!({"headers": {domain: {"X-Key": "${secret.key}"}}});
+        let new = post("/v1/machines").json(&json!({"outbound": true, "egress": egress}));
+        (json!([domain]), lab.client(number % 2).send(&new).await.unwrap().status)
+    };
+    let outcomes = join_all((0..24).map(make)).await;
+    let bound = domains_of(&lab.client(0), "key").await;
+    assert_eq!(bound.as_array().map(Vec::len), Some(1));
+    for (domains, status) in outcomes {
+        assert_eq!(status, if domains == bound { 201 } else { 422 }, "{domains} {bound}");
+    }
+}
+
+/// Makes a secret of `acme` whose record is as 4f9b157d writes one without domains, and gives another token.
+async fn with_an_earlier_secret(lab: &Lab) -> Client {
+    let keeper = project(&lab.client(0), "acme", json!({})).await;
+    keeper.create(&NewMachine::named("vole")).await.unwrap();
+    keeper.call(&create("key", "telltale")).await.unwrap();
+    let key = "secrets/of/acme/key";
+    let mut record: Value =
+        serde_json::from_slice(&lab.store.get(key, Part::Whole).await.unwrap().bytes).unwrap();
+    record["v1"].as_object_mut().unwrap().remove("checksum");
+    record["v1"]["secret"].as_object_mut().unwrap().remove("giver");
+    lab.store.put(key, vec![record.to_string().into()], Condition::None).await.unwrap();
+    another_token(&lab.client(0), "acme").await
+}
+
+#[tokio::test]
+async fn an_earlier_builds_secret_goes_to_each_of_its_domains_until_it_is_given_some() {
+    let lab = Lab::start(1).await;
+    let other = with_an_earlier_secret(&lab).await;
+    let change = |body| Request::api(Method::PATCH, "/v1/secrets/key").json(&body);
+    other.call(&set_header("a.test", "X-Key", "${secret.key}")).await.unwrap();
+    other.call(&change(json!({"value": "new"}))).await.unwrap();
+    other.call(&set_header("b.test", "X-Key", "${secret.key}")).await.unwrap();
+    assert_eq!(domains_of(&other, "key").await, Value::Null);
+    other.call(&change(json!({"domains": ["a.test"]}))).await.unwrap();
+    assert_eq!(refusal(other.call(&set_header("b.test", "X-Key", "${secret.key}")).await), 422);
+}
+
+/// S1520.
+#[tokio::test]
+#[should_panic(expected = "the secret may go to any server")]
+async fn known_bug_an_earlier_builds_secret_without_domains_is_kept_from_other_tokens() {
+    let lab = Lab::start(1).await;
+    let other = with_an_earlier_secret(&lab).await;
+    let answer = other.send(&set_header("echo.test", "X-Key", "${secret.key}")).await.unwrap();
+    assert_ne!(answer.status, 200, "the secret may go to any server");
 }

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::response::Response;
-use roost_node::MachineInfo;
+use roost_node::{MachineInfo, Node};
 use roost_types::egress::{self, Egress};
 use roost_types::{Code, Name, Result};
 use serde::de::value::MapAccessDeserializer;
@@ -64,16 +64,17 @@ impl Serialize for EgressRules {
 }
 
 impl Api {
-    /// Checks the rules of a machine of `project`, and gives them as its record keeps them.
+    /// Checks the rules that the caller of `node` sets on a machine of `project`, and gives them as its record keeps them.
     pub(super) async fn store_rules(
         &self,
         rules: &EgressRules,
+        node: &Node,
         project: Option<&Name>,
     ) -> Result<Egress> {
         let mut stored =
             Egress::parse(rules.allow.as_deref(), rules.deny.as_deref().unwrap_or_default())?;
         if let Some(headers) = &rules.headers {
-            stored.headers = self.vault()?.encrypt_headers(project, headers).await?;
+            stored.headers = self.vault()?.encrypt_headers(node, project, headers).await?;
         }
         if !stored.is_empty() {
             self.env.formats().require_v6("`egress`")?;
@@ -91,7 +92,7 @@ impl Api {
             Some(_) => call.node.machine(call.target()).await?.project,
             None => None,
         };
-        self.store_rules(rules, project.as_ref()).await
+        self.store_rules(rules, &call.node, project.as_ref()).await
     }
 
     /// The rules of `machine`, as the maker of `call` may see them.

@@ -380,8 +380,8 @@ pub async fn create(
             Some(image) => call.node.default_settings(image).await?,
             None => Settings::default(),
         });
-        let egress =
-            api.store_rules(&new.egress.clone().unwrap_or_default(), call.node.project()).await?;
+        let rules = new.egress.clone().unwrap_or_default();
+        let egress = api.store_rules(&rules, &call.node, call.node.project()).await?;
         let extras = Extras {
             service: new.service.clone(),
             labels: new.labels.clone(),

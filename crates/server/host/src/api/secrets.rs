@@ -23,7 +23,8 @@ pub struct NewSecret {
     /// Printable ASCII, since it goes into a header.
     #[schema(min_length = 1, max_length = 16384, pattern = "^[ -~]+$")]
     value: String,
-    /// The only domains to which it may be sent, which may begin with `*.`. By default, any.
+    /// The only domains to which it may be sent, which may begin with `*.`. By default, those of the
+    /// first rules that use it, which only this call's token or the operator may set.
     #[schema(max_items = 1000)]
     domains: Option<Vec<String>>,
 }
@@ -44,7 +45,8 @@ pub struct SecretUpdate {
 #[derive(Serialize, ToSchema)]
 pub struct Secret {
     name: String,
-    /// The only domains to which it may be sent, or null for any.
+    /// The only domains to which it may be sent. A secret that an earlier release made without any has
+    /// null, and may go anywhere.
     #[schema(required)]
     domains: Option<Vec<String>>,
     /// Counts its values, from 1.
@@ -58,6 +60,7 @@ impl<M> From<roost_fence::secret::Secret<M>> for Secret {
         let roost_fence::secret::Secret { name, version, created_unix_ms, updated_unix_ms, .. } =
             stored;
         let domains = stored.domains.map(|all| all.iter().map(ToString::to_string).collect());
+        let domains = domains.or(stored.giver.map(|_| Vec::new()));
         Self { name, domains, version, created_unix_ms, updated_unix_ms }
     }
 }
@@ -126,7 +129,7 @@ pub async fn show(
 /// Change a secret
 #[utoipa::path(patch, path = "/v1/secrets/{name}", operation_id = "update_secret", tag = "secrets",
     params(NamedSecret), request_body = SecretUpdate,
-    responses((status = 200, description = "The change is durable, and every host that could be reached uses it", body = Secret)))]
+    responses((status = 200, description = "The change is durable, and every host uses it", body = Secret)))]
 pub async fn update(
     State(api): State<Arc<Api>>,
     call: ProjectCall,
@@ -146,6 +149,6 @@ pub async fn delete(
     call: ProjectCall,
     InPath(path): InPath<NamedSecret>,
 ) -> Reply<StatusCode> {
-    api.vault()?.delete(&call.node, &path.name).await?;
+    api.vault()?.delete(&call.node, &path.name, None).await?;
     Ok(StatusCode::NO_CONTENT)
 }

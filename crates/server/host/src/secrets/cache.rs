@@ -1,8 +1,8 @@
 //! The secrets that this host has used lately, so that a guest's request costs no call to the bucket.
 //!
-//! The host that changes a secret tells all the others. In case that news is lost, each secret is also
-//! read again in the background, and is not used once it is too old. And it is read again for each
-//! new rule, whose project may have taken the name of one that was deleted meanwhile.
+//! The host that changes a secret tells all the others before it confirms that. In case it fails to, each
+//! secret is also read again in the background, and is not used once it is too old. And it is read again for
+//! each new rule, whose project may have taken the name of one that was deleted meanwhile.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use roost_fence::tuning::SECRET_CALLS_AT_ONCE;
 use roost_node::Node;
 use roost_store::Class;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Encrypted, Pairs, Result};
+use roost_types::{Code, Encrypted, IncarnationId, Pairs, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::tuning::{
@@ -34,7 +34,7 @@ struct Entry {
     secret: Option<Arc<Secret>>,
     /// When the read began, and how many changes this host had been told of by then.
     read_at: Instant,
-    changes: u64,
+    changes: (IncarnationId, u64),
     used_at: Instant,
     /// The rules that are known to be older than the read.
     rules: HashSet<blake3::Hash>,

@@ -5,13 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::future::try_join_all;
 use http::{HeaderMap, HeaderName, HeaderValue};
-use roost_fence::secret::key_of;
+use parking_lot::Mutex;
+use roost_fence::secret::{Secret, key_of};
+use roost_node::Node;
 use roost_qemu::{Authority, Secrets};
 use roost_types::egress::{Domain, Egress, Headers};
 use roost_types::{Code, Encrypted, Error, Name, Pairs, Result};
 
 use super::Vault;
+use super::store::{check_domain, check_giver};
 use super::template::{self, Part};
 use crate::tuning::{MAX_RULE_HEADER_BYTES, MAX_SECRETS_IN_RULES};
 
@@ -72,22 +76,36 @@ fn check(plain: &PlainHeaders) -> Result<BTreeMap<Domain, &Pairs>> {
 }
 
 impl Vault {
-    /// Checks the headers of a machine of `project`, and the secrets that they name, and encrypts them.
+    /// Checks the headers that the caller of `node` sets on a machine of `project`, and the secrets that they
+    /// name, and encrypts them. Each secret that awaits its domains gets those to which they send it.
     pub async fn encrypt_headers(
         &self,
+        node: &Node,
         project: Option<&Name>,
         plain: &PlainHeaders,
     ) -> Result<BTreeMap<Domain, Headers>> {
         let checked = check(plain)?;
+        let first_uses = Mutex::new(BTreeMap::<String, BTreeSet<Domain>>::new());
         let (mut encrypted, mut trials) = (BTreeMap::<_, Headers>::new(), Vec::new());
         for (domain, headers) in &checked {
             for (name, value) in *headers {
                 let rule = self.keyring.encrypt(&purpose(domain, name), value.trim()).await?;
                 encrypted.entry(domain.clone()).or_default().insert(name.clone(), rule.clone());
-                trials.push(async move { self.fill(project, domain, value, &rule).await });
+                let admit = |key: &str, secret: &Secret| {
+                    if secret.giver.is_none() {
+                        return check_domain(secret, domain);
+                    }
+                    first_uses.lock().entry(key.into()).or_default().insert(domain.clone());
+                    check_giver(node, secret)
+                };
+                trials.push(async move { self.fill(project, value, &rule, admit).await });
             }
         }
-        futures::future::try_join_all(trials).await.map(|_| encrypted)
+        try_join_all(trials).await?;
+        let bind = |(key, domains): (String, BTreeSet<Domain>)| async move {
+            self.bind(node, &key, &Vec::from_iter(domains)).await
+        };
+        try_join_all(first_uses.into_inner().into_iter().map(bind)).await.map(|_| encrypted)
     }
 
     /// The headers of `rules` as they were written. Without `shows_values`, only their names are.
@@ -108,13 +126,13 @@ impl Vault {
         Ok(plain)
     }
 
-    /// `value` with its secrets in it, if each of those may go to `domain`. It is stored as `rule`.
+    /// `value` with its secrets in it, if `admit` passes each, with its record's key. It is stored as `rule`.
     async fn fill(
         &self,
         project: Option<&Name>,
-        domain: &Domain,
         value: &str,
         rule: &Encrypted,
+        admit: impl Fn(&str, &Secret) -> Result<()>,
     ) -> Result<String> {
         let (mut filled, refuse) = (String::new(), |why: String| Code::Unprocessable.because(why));
         for part in template::parse(value).unwrap_or_default() {
@@ -136,15 +154,8 @@ impl Vault {
                 return Err(refuse(format!(
                     "the secret {name} has another placeholder: use the one that E2B's API shows"
                 )));
-            } else if secret
-                .domains
-                .as_ref()
-                .is_some_and(|all| !all.iter().any(|it| it.covers(domain)))
-            {
-                return Err(refuse(format!(
-                    "the secret {name} may not be sent to {domain}, which is not among its domains"
-                )));
             }
+            admit(&key, &secret)?;
             let lost = || {
                 refuse(format!("the secret {name} was lost with its key: give it its value again"))
             };
@@ -182,8 +193,8 @@ impl Secrets for Vault {
                 request.remove(name);
                 continue;
             }
-            let mut value = HeaderValue::try_from(self.fill(project, host, &value, rule).await?)
-                .map_err(bad)?;
+            let filling = self.fill(project, &value, rule, |_, secret| check_domain(secret, host));
+            let mut value = HeaderValue::try_from(filling.await?).map_err(bad)?;
             // This keeps it out of HTTP/2's table, where the guest's guesses would be compressed against it.
             value.set_sensitive(true);
             request.insert(name, value);

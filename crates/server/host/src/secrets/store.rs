@@ -18,6 +18,9 @@ use serde::de::DeserializeOwned;
 use super::{Vault, cache};
 use crate::tuning::{MAX_SECRET_BYTES, MAX_SECRET_METADATA_BYTES};
 
+/// Stands for the operator among the ids of tokens.
+const OPERATOR: &str = "operator";
+
 /// A secret's name, which is safe in a key and in a placeholder. Its case does not count.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
@@ -104,6 +107,9 @@ impl Vault {
         let asked =
             serde_json::json!([idempotency_key, changes.value, changes.domains]).to_string();
         let asked = blake3::hash(asked.as_bytes()).to_string();
+        let domains = changes.check()?;
+        // An earlier host would accept a first rule and not record its domains, so the others would refuse it.
+        let awaits_domains = domains.is_none() && node.all_hosts_check_sources().await;
         let new = Secret {
             request: match idempotency_key {
                 Some(_) => Some(self.encrypt_value(&key, &asked).await?),
@@ -111,7 +117,8 @@ impl Vault {
             },
             name: name.to_string(),
             id: hex::encode(&id[..8]),
-            domains: changes.check()?,
+            domains,
+            giver: awaits_domains.then(|| caller_of(node)),
             value: self.encrypt_value(&key, changes.value.as_deref().unwrap_or_default()).await?,
             version: 1,
             handle: has_handle.then(|| hex::encode(rand::random::<[u8; 16]>())),
@@ -125,7 +132,7 @@ impl Vault {
         };
         let create =
             |last: Option<Secret>| last.map_or_else(|| Ok(Some(new.clone())), |_| Err(taken()));
-        match self.change(node, &key, create).await {
+        match self.change_and_announce(node, &key, create).await {
             Err(error) if error.code == Code::NameTaken => {
                 let now = in_time(self.fence.read_secret(&key, Class::Waiting)).await?;
                 let now = now.filter(|it| it.id == new.id).ok_or_else(taken)?;
@@ -158,24 +165,53 @@ impl Vault {
         };
         let update = |last: Option<Secret>| {
             let last = last.ok_or_else(|| name.not_found())?;
-            if let (None, Some(old), Some(new)) = (&value, &last.domains, &domains) {
-                check_narrows(old, new)?;
+            if let (None, Some(new)) = (&value, &domains) {
+                check_giver(node, &last)?;
+                last.domains.as_ref().map_or(Ok(()), |old| check_narrows(old, new))?;
             }
+            let giver = last.giver.filter(|_| domains.is_none());
             Ok(Some(Secret {
                 version: last.version + u64::from(value.is_some()),
                 value: value.clone().unwrap_or(last.value),
                 domains: domains.clone().or(last.domains),
+                giver: giver.map(|it| if value.is_some() { caller_of(node) } else { it }),
                 metadata: changes.metadata.clone().unwrap_or(last.metadata),
                 updated_unix_ms: node.unix_time_ms(),
                 ..last
             }))
         };
-        self.change(node, &key, update).await?.ok_or_else(|| name.not_found())
+        let updated = self.change(node, &key, update).await?.ok_or_else(|| name.not_found())?;
+        confirm(node, &key).await.map(|()| updated).map_err(Error::after_possible_effect)
     }
 
-    pub async fn delete(&self, node: &Node, name: &SecretName) -> Result<()> {
-        let delete = |last: Option<Secret>| last.map(|_| None).ok_or_else(|| name.not_found());
-        self.change(node, &key_of(node.project(), name.as_str()), delete).await.map(drop)
+    /// Deletes the secret that has this `name`, and this `id` if one is given.
+    pub async fn delete(&self, node: &Node, name: &SecretName, id: Option<&str>) -> Result<()> {
+        let key = key_of(node.project(), name.as_str());
+        let is_meant = |secret: &Secret| id.is_none_or(|id| secret.id == id);
+        let delete = |last: Option<Secret>| {
+            last.filter(is_meant).map(|_| None).ok_or_else(|| name.not_found())
+        };
+        match self.change(node, &key, delete).await {
+            Ok(_) => confirm(node, &key).await.map_err(Error::after_possible_effect),
+            // Whoever repeats a delete that was not confirmed takes this answer for its confirmation.
+            Err(error) if error.code == Code::NotFound => confirm(node, &key).await.and(Err(error)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Gives the secret at `key` the `domains` of its first rules, unless it has got others meanwhile.
+    pub(super) async fn bind(&self, node: &Node, key: &str, domains: &[Domain]) -> Result<()> {
+        let bind = |last: Option<Secret>| {
+            let mut secret =
+                last.ok_or_else(|| Code::Unprocessable.because("a secret has just been deleted"))?;
+            check_giver(node, &secret)?;
+            if secret.giver.take().is_some() {
+                secret.domains = Some(domains.to_vec());
+            }
+            domains.iter().try_for_each(|domain| check_domain(&secret, domain))?;
+            Ok(Some(secret))
+        };
+        self.change_and_announce(node, key, bind).await.map(drop)
     }
 
     /// A secret, as the bucket has it.
@@ -221,10 +257,22 @@ impl Vault {
     ) -> Result<Option<Secret>> {
         let check = || async { node.project_life().await.map(drop) };
         let outcome = self.fence.change_secret(key, node.deadline(), check, change).await;
-        if outcome.as_ref().err().is_none_or(|error| error.code == Code::Interrupted) {
+        if outcome.as_ref().is_err_and(|error| error.code == Code::Interrupted) {
             node.announce_secret_change(Some(cache::hash_of(key))).await;
         }
         outcome
+    }
+
+    /// For a change that takes nothing away from any rule, and so need not wait for a host that is cut off.
+    async fn change_and_announce(
+        &self,
+        node: &Node,
+        key: &str,
+        change: impl Fn(Option<Secret>) -> Result<Option<Secret>>,
+    ) -> Result<Option<Secret>> {
+        let changed = self.change(node, key, change).await?;
+        node.announce_secret_change(Some(cache::hash_of(key))).await;
+        Ok(changed)
     }
 
     /// A value is tied to its record's `key`, so that it cannot be moved to another project.
@@ -240,6 +288,50 @@ impl Vault {
     async fn decrypt_value(&self, key: &str, digits: &str) -> Result<Option<String>> {
         self.keyring.decrypt(key, &Encrypted(hex::decode(digits).unwrap_or_default().into())).await
     }
+}
+
+/// Fails while some host may go on using what the secret at `key` was before.
+async fn confirm(node: &Node, key: &str) -> Result<()> {
+    node.confirm_secret_change(cache::hash_of(key)).await.map_err(|error| {
+        Code::Unavailable.because(format!(
+            "the secret is as you asked, but some host may still use it as it was, so repeat the \
+             call: {}",
+            error.message
+        ))
+    })
+}
+
+/// What a record keeps of whoever makes a call.
+fn caller_of(node: &Node) -> String {
+    node.callers_token().map_or(OPERATOR.into(), ToString::to_string)
+}
+
+/// Refuses a caller who may not choose the domains that `secret` awaits, since it could then read the value.
+pub(super) fn check_giver(node: &Node, secret: &Secret) -> Result<()> {
+    let caller = caller_of(node);
+    if secret.giver.as_ref().is_none_or(|giver| *giver == caller || caller == OPERATOR) {
+        return Ok(());
+    }
+    Err(Code::Unprocessable.because(format!(
+        "the secret {} has no domains yet, and only the token that gave its value may choose them: \
+         use that token, or give the value again",
+        secret.name
+    )))
+}
+
+/// Refuses to send `secret` to a domain that is not its own.
+pub(super) fn check_domain(secret: &Secret, domain: &Domain) -> Result<()> {
+    let why = match &secret.domains {
+        None if secret.giver.is_some() => {
+            "has no domains yet: give it some, or set the machine's headers again".into()
+        }
+        Some(all) if !all.iter().any(|it| it.covers(domain)) => format!(
+            "may not be sent to {domain}, which is not among its domains: to add one, give its \
+             `value` again with all its `domains`"
+        ),
+        _ => return Ok(()),
+    };
+    Err(Code::Unprocessable.because(format!("the secret {} {why}", secret.name)))
 }
 
 /// Whoever can send a secret to a server of their choice can read it, so they must know it already.

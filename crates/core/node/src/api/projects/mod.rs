@@ -67,6 +67,11 @@ impl Node {
         self.project.as_ref()
     }
 
+    /// The id of the project's token that the call came with. None for the operator's.
+    pub fn callers_token(&self) -> Option<&Name> {
+        self.token.as_ref()
+    }
+
     /// What the volume, image or token that the caller calls `name` is stored under. The operator reaches a
     /// project's by its qualified name.
     pub fn stored_name(&self, name: &Name) -> Result<Name> {

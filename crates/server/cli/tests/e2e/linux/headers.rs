@@ -4,7 +4,8 @@ use super::internet::{Internet, is_inside_namespaces};
 use super::*;
 use crate::backups::on_bucket;
 use crate::harness::processes::fails;
-use crate::vault::{create, demand_absent};
+use crate::projects::project;
+use crate::vault::{another_token, create, demand_absent};
 
 /// Speaks through a WebSocket's tunnel, with no protocol named in its TLS hello.
 const WEBSOCKET: &str = r#"python3 -c 'import socket, ssl
@@ -154,6 +155,125 @@ async fn answers_end_in_the_same_way_with_headers_as_without() {
             assert_eq!(lab.sh("vole", &script).await, printed, "{script}");
         }
         assert!(requests(&internet).last().unwrap().ends_with("Bearer telltale"));
+    }
+}
+
+/// S1374. The other token plants its rule under the secret's name, before the secret is made.
+#[tokio::test]
+async fn a_secret_without_domains_is_not_sent_by_a_rule_that_is_older_than_it() {
+    if !is_inside_namespaces().await {
+        return;
+    }
+    let internet = Internet::start().await;
+    let lab = internet.fleet(1).await;
+    let keeper = project(&lab.client(0), "acme", json!({})).await;
+    let other = another_token(&lab.client(0), "acme").await;
+    let headers = json!({"good.test": {"Authorization": "${secret.key}"}});
+    let machine =
+        json!({"name": "vole", "image": "base", "outbound": true, "egress": {"headers": headers}});
+    other.call(&create("key", "a decoy")).await.unwrap();
+    other.call(&post("/v1/machines").json(&machine)).await.unwrap();
+    other.call(&delete("/v1/secrets/key")).await.unwrap();
+
+    keeper.call(&create("key", "telltale")).await.unwrap();
+    let printed = lab.sh("vole", "curl -sS https://good.test/planted").await;
+    assert_eq!(requests(&internet), [""; 0]);
+    assert!(printed.contains("has no domains yet"), "{printed}");
+    keeper.call(&set_headers("vole")).await.unwrap();
+    lab.sh("vole", "curl -sS https://api.test/meant").await;
+    assert_eq!(requests(&internet), ["/meant Bearer telltale"]);
+}
+
+fn replace(value: &str) -> Request {
+    Request::api(Method::PATCH, "/v1/secrets/key").json(&json!({"value": value}))
+}
+
+/// Has `vole` use a secret on the one host of `lab`, and gives a client of a second, which takes no machine.
+async fn use_a_secret_and_add_a_host(lab: &Lab) -> Client {
+    lab.create_linux("vole", "--outbound").await;
+    lab.client(0).call(&create("key", "first")).await.unwrap();
+    lab.client(0).call(&set_headers("vole")).await.unwrap();
+    let mut spec = HostSpec::default();
+    spec.process.args = vec!["--slots=0".into()];
+    let other = lab.client(lab.add_host(spec).await.unwrap());
+    lab.acquainted().await;
+    lab.sh("vole", "curl -sS https://api.test/a").await;
+    other.with_timeout(TEST_TIMEOUT)
+}
+
+/// S1521.
+#[tokio::test]
+async fn a_change_of_a_secret_is_not_confirmed_while_a_host_that_uses_it_cannot_be_told() {
+    if !is_inside_namespaces().await {
+        return;
+    }
+    let internet = Internet::start().await;
+    let (lab, mut relay) = (internet.fleet(1).await, Relay::bind().await);
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
+    lab.set_args(0, [format!("--peer-advertise={}", relay.front)]);
+    lab.restart(0).await.unwrap();
+    relay.lead_to(lab.peer_addr(0));
+    let other = use_a_secret_and_add_a_host(&lab).await;
+
+    let closed = relay.valve.write().await;
+    let status = other.send(&replace("second")).await.unwrap().status;
+    lab.sh("vole", "curl -sS https://api.test/b").await;
+    assert_eq!(status, 502, "the server has heard {:?}", requests(&internet));
+    for expected in [502, 503] {
+        assert_eq!(refusal(other.call(&delete("/v1/secrets/key")).await), expected);
+    }
+    drop(closed);
+    assert_eq!(refusal(other.call(&delete("/v1/secrets/key")).await), 404);
+    assert!(lab.sh("vole", "curl -s https://api.test/c").await.contains("there is no secret key"));
+}
+
+/// S1521. Nobody tells a host that has no lease.
+#[tokio::test]
+async fn a_host_that_has_lost_its_lease_does_not_use_a_secret_that_was_replaced_meanwhile() {
+    if !is_inside_namespaces().await {
+        return;
+    }
+    let internet = Internet::start().await;
+    let lab = internet.fleet(1).await;
+    let other = use_a_secret_and_add_a_host(&lab).await;
+    lab.client(0).suspend("vole").await.unwrap();
+    lab.stop_past_its_lease(0).await;
+    other.call(&replace("second")).await.unwrap();
+    lab.signal(0, Signal::CONT);
+    retried(async || lab.client(0).wake("vole").await).await;
+    lab.sh("vole", "curl -sS https://api.test/b").await;
+    assert_eq!(requests(&internet), ["/a Bearer first", "/b Bearer second"]);
+}
+
+/// S1152. The call with the headers begins while the owner is still writing the narrower list.
+#[tokio::test]
+async fn e2bs_new_rules_do_not_undo_a_narrowing_that_they_overlap() {
+    let lab = Lab::with_linux(2).await;
+    let new = json!({"templateID": "base", "network": {"allowOut": ["a.test", "wide.test"]}});
+    let sandbox: Value = lab.client(0).call_json(&post("/sandboxes").json(&new)).await.unwrap();
+    let name = sandbox["sandboxID"].as_str().unwrap();
+    lab.sh(name, "true").await;
+    let owner = lab.owner(name).await;
+    let put = |it| Request::api(Method::PUT, format!("/sandboxes/{name}/network")).json(&it);
+    let narrow = put(json!({"allowOut": ["a.test"]}));
+    let rules = put(json!({"rules": {"a.test": [{"transform": {"headers": {"X-Key": "1"}}}]}}));
+    for client in [lab.besides(owner), lab.client(owner)] {
+        client.call(&put(new["network"].clone())).await.unwrap();
+        // Nothing else is left for the owner to write, so the write that is caught is the narrowing.
+        client.suspend(name).await.unwrap();
+        let writes = lab.tap.hold_writes(&format!("machines/{name}/"), Stage::Request);
+        let (narrowed, (ruled, ())) = tokio::join!(client.call(&narrow), async {
+            writes.caught_one().await;
+            tokio::join!(client.call(&rules), async {
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                lab.tap.stop_catching();
+                writes.release().await;
+            })
+        });
+        narrowed.and(ruled).unwrap();
+        let shown: Value = client.call_json(&get(format!("/v1/machines/{name}"))).await.unwrap();
+        let both = json!({"allow": ["a.test"], "headers": {"a.test": {"X-Key": "1"}}});
+        assert_eq!(shown["egress"], both);
     }
 }
 

@@ -127,7 +127,7 @@ impl NewSandbox {
             ("sandbox", title.name(), self.memory_mib, self.cpu_count, self.volume()?, &extras);
         let naming = node.naming(None, key, &(what, &access))?.of_build(build);
         let make = || async {
-            let egress = api.store_rules(&access.rules(api), node.project()).await?;
+            let egress = api.store_rules(&access.rules(api), node, node.project()).await?;
             let mut extras = Extras { egress, ..extras.clone() };
             if api.env.formats().has_v6() {
                 extras.encrypted_environment =

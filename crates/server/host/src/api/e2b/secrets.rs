@@ -62,14 +62,19 @@ fn describe(secret: &Secret, shows_placeholder: bool) -> Value {
     shown
 }
 
+/// The name in a path, and the rest of the id if it is one.
+fn parse(path: &str) -> Result<(SecretName, Option<&str>)> {
+    let by_id = path.strip_prefix(ID_PREFIX).and_then(|it| it.split_once('_'));
+    let (id, name) = by_id.map_or((None, path), |(id, name)| (Some(id), name));
+    Ok((name.parse().map_err(|_| Code::NotFound.because("there is no such secret"))?, id))
+}
+
 /// The name that a path means, by itself or by an id.
 async fn name_in(path: &str, api: &Api, node: &Node) -> Result<SecretName> {
-    let not_found = |_| Code::NotFound.because("there is no such secret");
-    let Some((id, name)) = path.strip_prefix(ID_PREFIX).and_then(|it| it.split_once('_')) else {
-        return path.parse().map_err(not_found);
-    };
-    let name: SecretName = name.parse().map_err(not_found)?;
-    if api.vault()?.get(node, &name).await?.id == id { Ok(name) } else { Err(name.not_found()) }
+    match parse(path)? {
+        (name, Some(id)) if api.vault()?.get(node, &name).await?.id != id => Err(name.not_found()),
+        (name, _) => Ok(name),
+    }
 }
 
 pub async fn create(
@@ -123,6 +128,7 @@ pub async fn delete(
     call: ProjectCall,
     InPath(path): InPath<String>,
 ) -> Reply<StatusCode> {
-    api.vault()?.delete(&call.node, &name_in(&path, &api, &call.node).await?).await?;
+    let (name, id) = parse(&path)?;
+    api.vault()?.delete(&call.node, &name, id).await?;
     Ok(StatusCode::NO_CONTENT)
 }
