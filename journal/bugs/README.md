@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 647: 607 fixed, 1 partly fixed, 31 open, 8 assumed.
+There are 651: 610 fixed, 1 partly fixed, 32 open, 8 assumed.
 
 ## Lost data
 
@@ -197,10 +197,13 @@ There are 647: 607 fixed, 1 partly fixed, 31 open, 8 assumed.
 | S1313 | [A sandbox that was given empty `rules` kept its snapshot's headers](S1313-empty-rules-keep-a-snapshots-headers.md) | fixed |  |
 | S1316 | [A long line hid a request's `Host`](S1316-long-line-hides-a-requests-host.md) | fixed |  |
 | S1336 | [The loss of `sources/<project>` revived ended credentials, and `roost fsck` passed](S1336-lost-sources-revive-credentials.md) | fixed |  |
-| S1374 | [A secret that has no `domains` can be read back through a server that echoes it](S1374-secret-without-domains-is-read-back.md) | open |  |
+| S1374 | [A secret that has no `domains` can be read back through a server that echoes it](S1374-secret-without-domains-is-read-back.md) | fixed |  |
 | S1378 | [A cache on a filesystem without holes kept a deleted machine's pages](S1378-cache-without-holes-keeps-deleted-pages.md) | fixed |  |
 | S1431 | [A deleted machine's upload went on past a new rule](S1431-deleted-machines-upload-goes-on-past-a-rule.md) | fixed |  |
 | S1441 | [A comment with no space after its `#` was taken for a token](S1441-comment-without-a-space-is-a-token.md) | fixed |  |
+| S1520 | [A secret that an earlier release stored without `domains` can be read back](S1520-earlier-secret-without-domains-goes-anywhere.md) | open |  |
+| S1521 | [A host went on using a secret after its change had been confirmed](S1521-replaced-secret-is-used-after-its-change-is-confirmed.md) | fixed |  |
+| S1523 | [A guest's answer could set a cookie for every machine](S1523-guests-answer-sets-a-cookie-for-every-machine.md) | fixed |  |
 
 ## Wrong answers
 
@@ -414,6 +417,7 @@ There are 647: 607 fixed, 1 partly fixed, 31 open, 8 assumed.
 | W1421 | [A pipeline in the background made its command time out](W1421-background-pipeline-times-its-command-out.md) | fixed |  |
 | W1422 | [A copy to `/dev/stderr` was overwritten, and one to a socket failed](W1422-cp-to-stderr-is-overwritten.md) | fixed |  |
 | W1430 | [A job that was set again while it ran was run twice](W1430-service-set-twice-runs-twice.md) | fixed |  |
+| W1522 | [A create of a token that is repeated with its `Idempotency-Key` makes a second one](W1522-repeated-create-makes-a-second-token.md) | open |  |
 
 ## Hangs
 
