@@ -258,12 +258,16 @@ impl Connection {
     ) {
         let _end_guard = EndGuard(self);
         let (reader, writer) = tokio::io::split(stream);
+        let given_up = async {
+            self.keepalive_failure(socket.as_ref()).await;
+            socket.iter().for_each(SocketHandle::reset_at_close);
+        };
         // Reading comes first, so that a request is not written to a host that has hung up.
         let outcome = tokio::select! {
             biased;
             outcome = self.read(reader, on_request) => outcome,
             outcome = self.write(writer, socket.as_ref()) => outcome,
-            () = self.keepalive_failure(socket.as_ref()) => Err(io::Error::other("the peer does not answer pings")),
+            () = given_up => Err(io::Error::other("the peer does not answer pings")),
         };
         if let Err(error) = outcome {
             tracing::debug!(%error, "a connection to a peer ended");
@@ -541,6 +545,29 @@ mod tests {
             assert_eq!(failure.now_or_never().is_some(), is_cut_off);
             assert!(connection.pinged().is_some());
         }
+    }
+
+    /// L1570.
+    #[tokio::test(start_paused = true)]
+    async fn what_was_sent_to_a_peer_that_was_given_up_does_not_arrive_when_the_cut_ends() {
+        let env = Env::new(roost_types::TokioTimeRuntime::seeded(1));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (mut socket, handle) =
+            OutboundSocket::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut peer = socket2::Socket::from(listener.accept().unwrap().0);
+        let drop_all = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+        peer.attach_filter(&[drop_all]).unwrap();
+        handle.expect_stream(true);
+        socket.write_all(b"message").await.unwrap();
+        let connection = Connection::new(env.clone(), Some(PeerClock::new(env.now(), env.now())));
+        connection.state.lock().streams = 1;
+        connection.run(socket, Some(handle), drop).await;
+
+        peer.detach_filter().unwrap();
+        // The kernel would retransmit after 200 ms.
+        peer.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+        let read = std::io::Read::read(&mut peer, &mut [0; 16]);
+        assert!(read.is_err(), "{read:?}");
     }
 
     /// Whether a stream to a stopped peer ends within so many `turns`, which come 2.5 s apart.

@@ -87,6 +87,15 @@ impl SocketHandle {
         self.user_timeout_ms.store(timeout_ms, Relaxed);
     }
 
+    /// Has the close drop what the other end's kernel has not received. After a plain close this kernel
+    /// would go on sending it, and it could arrive long after its senders were told of the break.
+    pub fn reset_at_close(&self) {
+        let Some(stream) = self.stream.upgrade() else { return };
+        if let Err(error) = stream.lock().set_zero_linger() {
+            tracing::warn!(%error, "cannot reset a connection to a peer");
+        }
+    }
+
     /// Whether the other end's kernel has acknowledged all that was written. It does that however
     /// busy the process is that should read it.
     #[allow(unsafe_code)]
