@@ -40,6 +40,14 @@ pub unsafe fn tidy() -> anyhow::Result<()> {
 }
 
 fn tidied<'a>(name: &str, value: &'a str) -> anyhow::Result<&'a str> {
+    if name.starts_with(CLUSTER_KEY) {
+        // A generated key may begin with `#`, but has no space. Stored values need that very key.
+        let is_comment = |line: &str| line.starts_with('#') && line.contains(' ');
+        ensure!(
+            !value.lines().map(str::trim).any(is_comment),
+            "{name} has a `#` comment for a key"
+        );
+    }
     if SECRETS.contains(&name) {
         let secret = roost_types::one_line(value).trim();
         ensure!(
@@ -51,7 +59,8 @@ fn tidied<'a>(name: &str, value: &'a str) -> anyhow::Result<&'a str> {
             !secret.split(' ').any(|word| word.starts_with('#')),
             "{name} has a `#` comment in it"
         );
-        Ok(secret)
+        // Docker keeps the quotes of `ROOST_TOKEN_ALSO=""`.
+        Ok(if matches!(secret, "\"\"" | "''") { "" } else { secret })
     } else if name != CLUSTER_KEY && (name.starts_with("ROOST_") || name.starts_with("AWS_")) {
         Ok(roost_types::one_line(value))
     } else {
@@ -81,6 +90,27 @@ mod tests {
             assert!(tidied("ROOST_TOKEN_ALSO", value).is_err(), "{value}");
         }
         assert_eq!(tidied("ROOST_TOKEN", "a#b#").unwrap(), "a#b#");
+    }
+
+    /// S1571.
+    #[test]
+    fn empty_quotes_are_no_token() {
+        for value in ["\"\"", "''", "\"\"\r\n"] {
+            assert_eq!(tidied("ROOST_TOKEN_ALSO", value).unwrap(), "");
+        }
+    }
+
+    /// S1572.
+    #[test]
+    fn a_comment_is_not_taken_for_a_cluster_key() {
+        for name in [CLUSTER_KEY, "ROOST_CLUSTER_KEY_ALSO"] {
+            for value in [" # set this in a rotation", "#set this\r", "abc\n# the old key"] {
+                assert!(tidied(name, value).is_err(), "{value}");
+            }
+            for value in ["#a9$x", "abc # ours"] {
+                assert_eq!(tidied(name, value).unwrap(), value);
+            }
+        }
     }
 
     #[test]
