@@ -1,7 +1,7 @@
 //! What a project's volumes take up in the bucket.
 //!
-//! Fence entries stay for ever and have no pages. So a deleted volume counts for nothing, and nor do the
-//! earlier lives of a name.
+//! Fence entries stay for ever and have no pages. So they count for nothing in the earlier lives of a name.
+//! A deleted volume counts only while a copy keeps its packs.
 
 use std::collections::BTreeMap;
 
@@ -41,13 +41,15 @@ impl Fence {
     ) -> Result<u64, FenceError> {
         let objects = Vec::from_iter(sizes.keys().cloned());
         let Some(last) = last_entry(&objects) else { return Ok(0) };
-        if self.is_tombstone(&log, last).await? {
-            return Ok(0);
-        }
-        for position in fence_entries(&objects).into_iter().filter(|&it| it < last) {
+        let is_deleted = self.is_tombstone(&log, last).await?;
+        let earlier_fences = fence_entries(&objects).into_iter().filter(|&it| it < last);
+        for position in earlier_fences.chain(is_deleted.then_some(last)) {
             sizes.remove(&PackId { log: log.clone(), position, side: None });
         }
-        Ok(sizes.into_iter().filter(|it| !is_mark(&it.0)).map(|it| it.1).sum())
+        let bytes = sizes.into_iter().filter(|it| !is_mark(&it.0)).map(|it| it.1).sum();
+        let is_garbage =
+            is_deleted && bytes > 0 && self.pinned_shares(&log, Class::Waiting).await?.is_empty();
+        Ok(if is_garbage { 0 } else { bytes })
     }
 
     async fn is_tombstone(&self, log: &LogName, position: Position) -> Result<bool, FenceError> {

@@ -8,9 +8,9 @@ use futures::future::join_all;
 use roost_chunks::Manifest;
 use roost_fence::usage::Held;
 use roost_node::{Node, ProjectUsage, Quotas};
-use roost_sim::{Ask, Host, Setup, Work, World, name};
+use roost_sim::{Ask, Call, Host, Setup, Symptom, Work, World, name};
 use roost_store::{Backend, Condition};
-use roost_types::{Code, Kind, LogName, Name, Update};
+use roost_types::{Code, Kind, LogName, Name, Settings, Update};
 
 use crate::projects::{ask_as, call_as, make, make_project, remove};
 use crate::script::*;
@@ -343,5 +343,83 @@ fn a_deleted_volume_counts_for_nothing_and_nor_do_the_earlier_lives_of_its_name(
             assert!((1..2 * *first.get_or_insert(bytes)).contains(&bytes));
             assert_eq!(stored_after(Ask::DeleteVolume).await, 0);
         }
+    });
+}
+
+/// W1573.
+#[test]
+fn a_deleted_volume_counts_for_as_long_as_a_copy_keeps_its_data() {
+    scenario_times(2, hosts(1), async |world| {
+        let (host, project) = (world.hosts().remove(0), name("alpha"));
+        let own = |it: &str| name(it).within(Some(&project));
+        make_project(&host, "alpha", Quotas::default()).await;
+        let stored_after = async |calls: Vec<Call>| {
+            for call in calls {
+                ask_as(world, &host, "alpha", call).await.expect("all is well");
+            }
+            world.pass_ms(120_000).await;
+            usage(&host).await.expect("all is well").held.stored_bytes
+        };
+        let (parent, child) = (name("parent"), name("child"));
+        let settings = Settings { volume: Some(own("v")), ..Settings::default() };
+        let fork = Ask::Fork { child: child.clone(), checkpoint: None }.of(&parent);
+        let before = stored_after(vec![
+            Ask::CreateVolume.of(&name("v")),
+            Ask::Create { settings, is_named: true }.of(&parent),
+            Ask::Request(Work::FillVolume).of(&parent),
+            Call { copy: Some(name("copy")), ..fork },
+            Ask::Delete.of(&parent),
+            Ask::Delete.of(&child),
+        ])
+        .await;
+        let kept = stored_after(vec![Ask::DeleteVolume.of(&own("v"))]).await;
+        assert!((before * 9 / 10..=before).contains(&kept), "{kept} bytes of {before}");
+        assert_eq!(stored_after(vec![Ask::DeleteVolume.of(&own("copy"))]).await, 0);
+    });
+}
+
+/// Runs one machine through `fault`, and gives its billed time less its real time, in ms. Drifting clocks and
+/// sampling each second can make that 3 s either way.
+async fn overbilled_ms(world: &World, fault: impl AsyncFnOnce(Vec<Arc<Host>>, &Name)) -> i128 {
+    fill(world, 1).await;
+    let (mut all, machine) = (world.hosts(), name("m0"));
+    let billed = async || usage(&world.hosts()[0]).await.expect("all is well").spent.awake_ms;
+    let before = billed().await;
+    count(world, &machine).await.expect("all is well");
+    let woke = world.executor.now();
+    let machines = std::slice::from_ref(&machine);
+    all.sort_by_key(|it| owned_by_any(world, machines, std::slice::from_ref(it)).is_empty());
+    fault(all, &machine).await;
+    world.pass_ms(30_000).await;
+    world.call(Ask::Suspend.of(&machine)).await.expect("all is well");
+    let ran = world.executor.now() - woke;
+    world.pass_ms(60_000).await;
+    i128::from(billed().await - before) - ran.as_millis() as i128
+}
+
+/// W1574.
+#[test]
+fn a_host_that_is_cut_off_does_not_bill_a_machine_that_another_has_taken_over() {
+    scenario_times(4, hosts(3), async |world| {
+        let cut = async |all: Vec<Arc<Host>>, machine: &Name| {
+            let _cut = keep_from_bucket(world, &all[0], Symptom::Swallowed);
+            world.pass_ms(4000).await;
+            while world.call_at(&all[1], Ask::Request(Work::Disk).of(machine)).await.is_err() {}
+            world.pass_ms(45_000).await;
+        };
+        let extra_ms = overbilled_ms(world, cut).await;
+        assert!((-10_000..=3000).contains(&extra_ms), "{extra_ms} ms");
+    });
+}
+
+#[test]
+fn a_guest_that_runs_through_an_outage_is_billed_for_all_of_it() {
+    scenario_times(4, hosts(3), async |world| {
+        let outage = async |_, _: &Name| {
+            let _outage = world.break_bucket(bucket(None, Symptom::Refused));
+            world.pass_ms(45_000).await;
+        };
+        let extra_ms = overbilled_ms(world, outage).await;
+        assert!((-3000..=3000).contains(&extra_ms), "{extra_ms} ms");
     });
 }

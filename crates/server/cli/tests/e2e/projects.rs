@@ -418,3 +418,22 @@ async fn forks_by_count_need_room_for_what_they_resume_with_and_not_for_other_ch
     fork(json!({"count": 4})).await.unwrap();
     assert_eq!(alpha.machines().await.unwrap().len(), 5);
 }
+
+/// W1575.
+#[tokio::test]
+async fn a_restart_in_place_that_begins_in_an_outage_bills_the_time_before_it() {
+    let lab = Lab::start(1).await;
+    lab.make_upgradable().await;
+    let alpha = project(&lab.client(0), "alpha", json!({})).await;
+    alpha.create(&sleepless("vole")).await.unwrap();
+    alpha.count("vole").await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    lab.tap.set(Mode::Away);
+    let end_outage = async {
+        until("a write fails", async || lab.times_logged(0, "projects' latest usage") > 0).await;
+        lab.tap.set(Mode::Normal);
+    };
+    tokio::join!(lab.restart_in_place(0), end_outage);
+    let usage: Value = alpha.call_json(&get("/v1/usage")).await.unwrap();
+    assert!(usage["projects"][0]["awake_seconds"].as_f64().unwrap() >= 2.0, "{usage}");
+}

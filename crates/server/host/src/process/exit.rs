@@ -67,6 +67,8 @@ impl Exit<'_> {
             () = self.signals.next() => return self.leave().await.map(|()| None),
         }
         let outcome = self.give_up_machines().await;
+        // This seldom has anything left to write, while the machines wait for an owner.
+        node.write_last_usage().await;
         tokio::join!(node.end_lease(), node.hand_deliveries_over());
         self.signals.stop_catching();
         let _ = env.timeout(RESTART_GRACE, self.signals.next()).await;

@@ -3,10 +3,11 @@
 //! It samples, so neither a request nor a wake does anything for it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_driver::Guest;
 use roost_fence::FenceError;
 use roost_fence::usage::{Held, HostUsage, Spent};
 use roost_store::Class;
@@ -59,6 +60,9 @@ impl Node {
 
     async fn sample_usage(&self) {
         let mut last = self.env().now();
+        // A guest's time with no lease counts only once it has been claimed again. Until then, it may turn
+        // out that another host has run the machine, and has counted that time.
+        let mut unbilled = BTreeMap::<Name, (Weak<dyn Guest>, Duration)>::new();
         loop {
             self.env().sleep(USAGE_SAMPLED_EVERY).await;
             self.note_missing_hosts();
@@ -67,14 +71,22 @@ impl Node {
             let passed = (now - std::mem::replace(&mut last, now)).min(5 * USAGE_SAMPLED_EVERY);
             let mut counted = self.host.counted_cpu_ms.lock();
             counted.retain(|_, (guest, _)| guest.strong_count() > 0);
-            for (name, project, guest) in self.local().machines.running_for_projects() {
+            unbilled.retain(|_, (guest, _)| guest.strong_count() > 0);
+            for running in self.local().machines.running_for_projects() {
+                let (name, guest) = (running.name, running.guest);
                 let (ms, this) = (|time: Duration| time.as_millis() as u64, Arc::downgrade(&guest));
+                let earlier = unbilled.remove(&name).filter(|it| it.0.ptr_eq(&this));
+                let awake = passed + earlier.map_or(Duration::ZERO, |it| it.1);
+                if !running.is_owned {
+                    unbilled.insert(name, (this, awake));
+                    continue;
+                }
                 let before =
                     counted.get(&name).filter(|it| it.0.ptr_eq(&this)).map_or(0, |it| it.1);
                 let cpu_ms = guest.usage().map_or(0, |it| ms(it.cpu_time)).saturating_sub(before);
                 counted.insert(name, (this, before + cpu_ms));
                 let mut fresh = self.state.projects.meter.fresh.lock();
-                *fresh.entry(project).or_default() += Spent { awake_ms: ms(passed), cpu_ms };
+                *fresh.entry(running.project).or_default() += Spent { awake_ms: ms(awake), cpu_ms };
             }
         }
     }
