@@ -46,6 +46,7 @@ mod second_claim;
 mod secrets;
 mod sleepers;
 mod slow_bucket;
+mod slower_bucket;
 mod stalled_saves;
 mod starting;
 mod stopped_hosts;

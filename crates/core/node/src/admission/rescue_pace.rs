@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roost_types::{Env, Instant};
 
 use crate::tuning::admission::{
-    LONGEST_PACED_START, MISSED_TO_ANSWER, RESCUE_GAP, RESERVED_FOR_TAKEOVER,
+    CALLS_PER_RESCUE, LONGEST_PACED_START, MISSED_TO_ANSWER, RESCUE_GAP, RESERVED_FOR_TAKEOVER,
 };
 
 /// Starts have a queue of their own, since a bucket that is busy lets takeovers end in bunches, and
@@ -25,15 +25,25 @@ pub(crate) struct RescuePace {
 
 impl RescuePace {
     /// Waits until a machine whose host was `missed` at that time may be taken over for a request.
-    pub async fn before_takeover(&self, env: &Env, missed: Option<Instant>, deadline: Instant) {
+    /// One `call` to the bucket takes so long.
+    pub async fn before_takeover(
+        &self,
+        env: &Env,
+        missed: Option<Instant>,
+        deadline: Instant,
+        call: Duration,
+    ) {
         let failover_ends = missed.map(|at| at + MISSED_TO_ANSWER).filter(|&end| env.now() < end);
         let answer_by = failover_ends.map_or(deadline, |end| end.min(deadline));
-        self.takeovers.wait(env, answer_by - RESERVED_FOR_TAKEOVER).await;
+        let reserved = RESERVED_FOR_TAKEOVER.max(call * CALLS_PER_RESCUE + LONGEST_PACED_START);
+        self.takeovers.wait(env, answer_by - reserved).await;
     }
 
-    /// Waits until its guest may start.
-    pub async fn before_start(&self, env: &Env) {
-        self.starts.wait(env, env.now() + LONGEST_PACED_START).await;
+    /// Waits until its guest may start. Slow calls use up the time for this, since the takeover may
+    /// have been late without any wait.
+    pub async fn before_start(&self, env: &Env, call: Duration) {
+        let spare = RESERVED_FOR_TAKEOVER.saturating_sub(call * CALLS_PER_RESCUE);
+        self.starts.wait(env, env.now() + spare.min(LONGEST_PACED_START)).await;
     }
 }
 
@@ -98,8 +108,8 @@ mod tests {
         env.sleep(Duration::from_secs(asked_after_s)).await;
         let asked = env.now();
         let rescue = async |_| {
-            pace.before_takeover(&env, missed, asked + REQUEST_DEADLINE).await;
-            pace.before_start(&env).await;
+            pace.before_takeover(&env, missed, asked + REQUEST_DEADLINE, Duration::ZERO).await;
+            pace.before_start(&env, Duration::ZERO).await;
             env.now() - asked
         };
         let mut waits = join_all((0..count).map(rescue)).await;

@@ -69,7 +69,8 @@ impl ActorContext {
         let Some(owner) = owner.filter(|&owner| gossip.has_ended(owner)) else { return };
         if machines.rescue_turns.gives_way(machines.env.now()) {
             let missed = gossip.missed_at(owner);
-            machines.rescue_pace.before_takeover(&machines.env, missed, deadline).await;
+            let call = machines.host.parts.bucket.limiter().call_latency();
+            machines.rescue_pace.before_takeover(&machines.env, missed, deadline, call).await;
         }
     }
 

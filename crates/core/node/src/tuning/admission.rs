@@ -47,7 +47,9 @@ pub const RESCUE_GAP: Duration = Duration::from_millis(20);
 /// They come closer if a machine would not answer by its request's deadline, or this long after
 /// gossip first missed its host. The rest of a failover's time may have passed before that.
 pub const MISSED_TO_ANSWER: Duration = fraction(PROMISED_WAIT, 17, 20);
-/// How long before that a takeover begins, at the latest.
+/// A takeover and its cold wake are this many calls to the bucket in a row.
+pub const CALLS_PER_RESCUE: u32 = 6;
+/// How long before the answer is due a takeover begins at the latest, if those calls are quick.
 pub const RESERVED_FOR_TAKEOVER: Duration = LONGEST_PACED_START.saturating_mul(2);
 /// The longest that a start waits for its gap.
 pub const LONGEST_PACED_START: Duration = Duration::from_secs(1);

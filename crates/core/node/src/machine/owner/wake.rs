@@ -271,7 +271,8 @@ impl Owner<'_> {
             OptionFuture::from(gives_way.then(|| machines.rescue_turns.take(&machines.env))).await;
         let (place, mut probes_permit, linux_permit) = if needs == Drivers::NONE {
             if self.context.is_rescued && machines.rescue_turns.gives_way(machines.env.now()) {
-                machines.rescue_pace.before_start(&machines.env).await;
+                let call = machines.host.parts.bucket.limiter().call_latency();
+                machines.rescue_pace.before_start(&machines.env, call).await;
             }
             (None, Some(admit(&machines.wake_queue).await?), None)
         } else {

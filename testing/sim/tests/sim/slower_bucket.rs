@@ -1,0 +1,80 @@
+//! A bucket whose every call is slow, though it could take any number of them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use roost_sim::{Ask, Setup, Symptom, Trouble, Work, World};
+
+use crate::script::*;
+
+/// How the survivors spend the time around a failover.
+#[derive(Clone, Copy, PartialEq)]
+enum Survivors {
+    Rest,
+    WakeTheirOwn,
+}
+
+/// The bucket is quick, and then each call takes `call_ms`. A host with so many `machines` dies
+/// `notice_ms` later, and all are asked for. Returns how long after its death the last one answers.
+async fn failover(
+    world: &World,
+    machines: usize,
+    call_ms: u64,
+    notice_ms: u64,
+    survivors: Survivors,
+) -> Duration {
+    let orphans = populate(world, "m", machines, 200).await;
+    let dead = world.hosts().remove(0);
+    (0..2).for_each(|_| drop(world.add_host()));
+    world.gather().await;
+    let bystanders = populate(world, "bystander", 12, 50).await;
+    world.pass_ms(6000).await;
+    assert_eq!(owned_by(world, &orphans, &dead).len(), machines);
+    let bystanders: Vec<_> = bystanders.iter().filter(|it| !is_on(world, it, &dead)).collect();
+
+    let _refusals = world.trouble(Trouble::Shortage);
+    let _slow = world.break_bucket(bucket(None, Symptom::Delayed(call_ms / 2, call_ms / 2)));
+    world.pass_ms(notice_ms).await;
+    world.kill(&dead);
+    let killed = world.now();
+    let wake_bystanders = async {
+        for _ in (0..10).filter(|_| survivors == Survivors::WakeTheirOwn) {
+            let wakes = join_all(bystanders.iter().map(|name| count(world, name)));
+            futures::join!(wakes, world.pass_ms(1000));
+        }
+    };
+    let insist = async |name| {
+        while world.call(Ask::Request(Work::Read).of(name)).await.is_err() {
+            assert!(world.now() - killed < seconds(200), "{name} is never served");
+            world.pass_ms(100).await;
+        }
+        world.now() - killed
+    };
+    let (waits, ()) = futures::join!(join_all(orphans.iter().map(insist)), wake_bystanders);
+    let last = waits.into_iter().max().expect("there are machines");
+    println!("at {call_ms} ms a call, the last answered after {last:?}");
+    last
+}
+
+fn quick_bucket() -> Setup {
+    Setup { bucket_ms: 5, hiccup_percent: 0, ..hosts(1) }
+}
+
+#[test]
+fn a_failover_is_in_time_on_a_bucket_that_has_become_slow() {
+    for call_ms in [300, 600, 780] {
+        scenario_times(2, quick_bucket(), async |world| {
+            assert!(failover(world, 120, call_ms, 3000, Survivors::Rest).await < seconds(10));
+        });
+    }
+}
+
+#[test]
+fn the_pace_of_rescues_leaves_time_for_the_calls_to_a_slow_bucket() {
+    for call_ms in [150, 300, 450, 600, 780] {
+        scenario_times(1, quick_bucket(), async |world| {
+            let last = failover(world, 400, call_ms, 3000, Survivors::WakeTheirOwn).await;
+            assert!(last < seconds(10));
+        });
+    }
+}
