@@ -168,6 +168,42 @@ fn a_restore_follows_a_move_unless_a_later_call_has_overtaken_it() {
     }
 }
 
+/// P1590. The same, but the restore's host has not heard of a reboot that came before the restore.
+#[test]
+fn a_restore_through_a_host_whose_replica_lags_is_overtaken_only_by_a_later_call() {
+    for is_overtaken in [false, true] {
+        scenario(hosts(3), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let id = world.call(Ask::Checkpoint.of(name)).await.expect("all is well").checkpoint;
+            let (owner, others) = owner_and_others(world, name);
+            world.drain(&others[0], true).await;
+            world.pass_ms(4000).await;
+            let cut = world.break_network(NetworkFault::Cut(ways(&world.hosts(), &others[..1])));
+            for earlier in [Ask::Reboot, Ask::Suspend] {
+                world.call_at(&owner, earlier.of(name)).await.expect("all is well");
+            }
+            drop(cut);
+            let slow = bucket(Some(&owner), Symptom::Delayed(2500, 0));
+            let slow = world.break_bucket(BucketFault { spares_leases: true, ..slow });
+            let meanwhile = async {
+                world.pass_ms(400).await;
+                drop(slow);
+                let _stopped = world.pause(&others[0]);
+                world.drain(&owner, true).await;
+                assert!(world.until(seconds(2), || is_on(world, name, &others[1])).await);
+                if is_overtaken {
+                    world.call_at(&others[1], Ask::Reboot.of(name)).await.expect("all is well");
+                }
+                world.pass_ms(1000).await;
+            };
+            let restore = Ask::Restore(id.expect("it has made one")).of(name);
+            let (outcome, ()) = join(world.call_at(&others[0], restore), meanwhile).await;
+            assert_eq!(code(&outcome), is_overtaken.then_some(Code::Interrupted), "{outcome:?}");
+            assert_eq!(epoch(world, name).0, 4, "only one of the two calls is carried out");
+        });
+    }
+}
+
 async fn is_told(world: &World, ask: Ask, name: &Name) -> bool {
     world.call(ask.of(name)).await.expect("all is well").went_back
 }

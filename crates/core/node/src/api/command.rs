@@ -1,5 +1,6 @@
 //! Sending a command to a machine's owner.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_types::tuning::REQUEST_DEADLINE;
@@ -79,7 +80,7 @@ impl Node {
             deadline,
             attempt,
             unfinished: None,
-            restoring: is_restore.then(|| Restoring::new(began)),
+            restoring: is_restore.then(|| Restoring::begin(self.local(), name)),
         };
         while self.env().now() - began < LONGEST_UPLOAD {
             let known = self.host.replica.known_position(&LogName::machine(name));
@@ -144,7 +145,7 @@ struct RoutedCommand<'a> {
     deadline: Instant,
     attempt: AttemptId,
     unfinished: Option<Unfinished>,
-    restoring: Option<Restoring>,
+    restoring: Option<Arc<Restoring>>,
 }
 
 impl RoutedCommand<'_> {
@@ -159,11 +160,9 @@ impl RoutedCommand<'_> {
 
     /// The last epoch in which the attempt that goes `to` an incarnation may act, if its command has a
     /// limit of its own.
-    fn last_epoch_at(&mut self, to: IncarnationId) -> Result<Option<Epoch>, RouteError> {
-        let Some(mut restoring) = self.restoring else { return Ok(self.epoch_without_takeover()) };
-        let last = restoring.last_epoch_at(to, self.target.name, self.row(), self.node.env().now());
-        self.restoring = Some(restoring);
-        last
+    fn last_epoch_at(&self, to: IncarnationId) -> Result<Option<Epoch>, RouteError> {
+        let Some(restoring) = &self.restoring else { return Ok(self.epoch_without_takeover()) };
+        restoring.last_epoch_at(to, self.target.name, self.row(), self.node.env().now())
     }
 
     fn call(&self, last_epoch: Option<Epoch>, force: Force) -> Call {
