@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 651: 610 fixed, 1 partly fixed, 32 open, 8 assumed.
+There are 662: 619 fixed, 1 partly fixed, 34 open, 8 assumed.
 
 ## Lost data
 
@@ -129,6 +129,7 @@ There are 651: 610 fixed, 1 partly fixed, 32 open, 8 assumed.
 | L1221 | [Repeats of packs filled a link during an outage, and cost a healthy host its lease](L1221-repeated-packs-fill-the-link.md) | fixed |  |
 | L1255 | [`roost cp m:file /dev/stdout >> log` emptied the log](L1255-cp-to-stdout-empties-a-log.md) | fixed |  |
 | L1350 | [A change was never told if its writer was superseded before it heard of the landing](L1350-superseded-writer-never-tells.md) | fixed |  |
+| L1570 | [A broken tunnel's bytes arrived 20 s later](L1570-broken-tunnel-delivers-late.md) | fixed |  |
 
 ## Security
 
@@ -204,6 +205,8 @@ There are 651: 610 fixed, 1 partly fixed, 32 open, 8 assumed.
 | S1520 | [A secret that an earlier release stored without `domains` can be read back](S1520-earlier-secret-without-domains-goes-anywhere.md) | open |  |
 | S1521 | [A host went on using a secret after its change had been confirmed](S1521-replaced-secret-is-used-after-its-change-is-confirmed.md) | fixed |  |
 | S1523 | [A guest's answer could set a cookie for every machine](S1523-guests-answer-sets-a-cookie-for-every-machine.md) | fixed |  |
+| S1571 | [Two empty quotes were the operator's token](S1571-empty-quotes-were-a-token.md) | fixed |  |
+| S1572 | [A comment was taken for a cluster key](S1572-comment-was-a-cluster-key.md) | fixed |  |
 
 ## Wrong answers
 
@@ -418,6 +421,9 @@ There are 651: 610 fixed, 1 partly fixed, 32 open, 8 assumed.
 | W1422 | [A copy to `/dev/stderr` was overwritten, and one to a socket failed](W1422-cp-to-stderr-is-overwritten.md) | fixed |  |
 | W1430 | [A job that was set again while it ran was run twice](W1430-service-set-twice-runs-twice.md) | fixed |  |
 | W1522 | [A create of a token that is repeated with its `Idempotency-Key` makes a second one](W1522-repeated-create-makes-a-second-token.md) | open |  |
+| W1573 | [The copy of a deleted volume was not billed](W1573-copy-of-a-deleted-volume-was-not-billed.md) | fixed |  |
+| W1574 | [A host that was cut off billed machines that others were running](W1574-cut-off-host-billed-machines-twice.md) | fixed |  |
+| W1575 | [A restart in place dropped the latest usage](W1575-restart-in-place-dropped-usage.md) | fixed |  |
 
 ## Hangs
 
@@ -687,3 +693,8 @@ There are 651: 610 fixed, 1 partly fixed, 32 open, 8 assumed.
 | P1450 | [By default, most requests' ids are in no log](P1450-good-requests-id-is-not-logged.md) | open |  |
 | P1451 | [A host that makes an image goes past `--cache-mib`](P1451-build-outgrows-the-cache.md) | open |  |
 | P1460 | [The oracle called a refusal late that came 8 s after a failover](P1460-request-that-spans-a-failover-is-refused-late.md) | fixed |  |
+| P1580 | [A bucket that had become slow was taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | fixed |  |
+| P1581 | [The pace of rescues made a failover late on a slow bucket](P1581-rescue-pace-makes-a-failover-late.md) | fixed |  |
+| P1582 | [A host that is never free of cold wakes takes a slower bucket for a swamped one](P1582-busy-host-takes-a-slower-bucket-for-swamped.md) | open |  |
+| P1590 | [In a rolling restart, a restore was blamed on a later call that nobody had made](P1590-rolling-restart-fails-a-restore.md) | fixed |  |
+| P1592 | [A guest whose init is hung answers nothing for over a minute after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | open |  |

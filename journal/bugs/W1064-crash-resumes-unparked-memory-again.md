@@ -26,5 +26,5 @@ Giving the memory up at once, if the guest still did not park, was built too. It
 
 ## Cost
 
-After such a move, the first answer waits for one flush. If init stays hung, the machine answers nothing until a flush of its root disk voids the memory, or that expires after 52 s.
+After such a move, the first answer waits for one flush. If init stays hung, the machine answers nothing until a flush of its root disk voids the memory, or that expires after 52 s of running. That is [P1592](P1592-guest-with-a-hung-init-is-shut-after-a-move.md).
 An earlier build neither sets the field nor acts on it.
