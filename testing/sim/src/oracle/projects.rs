@@ -257,3 +257,39 @@ impl Oracle {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roost_types::{Code, Settings};
+
+    use super::*;
+    use crate::{Chance, Setup, World, name};
+
+    /// Two creates race for a project's only place. The first gets 429, and then the second gets `code`.
+    fn promise_broken_by(code: Code) -> Option<&'static str> {
+        let outcome = World::run(Chance::new(0), Setup::default(), async |world| {
+            world.gather().await;
+            let host = world.hosts().remove(0);
+            let node = host.node().expect("it has started");
+            let quotas = Quotas { machines: Some(1), ..Quotas::default() };
+            let made = async move { node.create_project(&name("p"), quotas, None).await };
+            host.process.run(made).await.expect("it lives").expect("all is well");
+            let _excuse = world.trouble(Trouble::Network);
+            let create = Ask::Create { settings: Settings::default(), is_named: true };
+            let calls = ["a", "b"].map(|it| {
+                let call = Call { project: Some(name("p")), ..create.clone().of(&name(it)) };
+                world.oracle().call_began(&call, host.process.id())
+            });
+            for (id, code) in calls.into_iter().zip([Code::QuotaExceeded, code]) {
+                world.oracle().call_ended(id, &Err(Failure::Error(code.because("made up"))));
+            }
+        });
+        outcome.violation.map(|it| it.promise)
+    }
+
+    #[test]
+    fn a_call_that_gets_429_excuses_no_other_429() {
+        assert_eq!(promise_broken_by(Code::Interrupted), None);
+        assert_eq!(promise_broken_by(Code::QuotaExceeded), Some("quotas"));
+    }
+}
