@@ -333,3 +333,10 @@ fn the_longest_ordinary_files_are_within_the_budget() {
     parsed(&format!("FROM a\nCOPY <<E /script\n{script}E")).unwrap();
     parsed(&format!("FROM a\nARG URL={url}\n{}", step.repeat(330))).unwrap();
 }
+
+#[test]
+fn a_variable_of_a_templates_path_that_is_not_set_stays_as_it_is_written() {
+    let (budget, lookup) = (Budget::default(), |name: &str| (name == "A").then(|| "a".to_owned()));
+    let word = Word::keeping_unset("/${slug}_page/$id.tsx/${A}_$A/${B:-b}", &budget).unwrap();
+    assert_eq!(word.expand(&lookup, &budget).unwrap(), "/${slug}_page/$id.tsx/a_a/b");
+}

@@ -43,16 +43,10 @@ impl Word {
         Lexer::new(text, '\\', budget).keep(Quoting::InHereDocument, &|_| false)
     }
 
-    /// Has a variable that is not set stand for itself, as in the file name `$id.tsx`.
-    pub fn keeping_unset(mut self) -> Self {
-        for part in &mut self.0 {
-            if let Part::Variable { name, operator, operand, .. } = part
-                && operator.is_empty()
-            {
-                (*operator, *operand) = ("-", Self::literal(format!("${name}")));
-            }
-        }
-        self
+    /// As [`Self::with_variables`], but one that is not set stays as it is written, as in the file
+    /// name `$id.tsx`.
+    pub fn keeping_unset(text: &str, budget: &Budget) -> anyhow::Result<Self> {
+        Lexer { keeps_unset: true, ..Lexer::new(text, '\\', budget) }.unquoted()
     }
 
     fn push(&mut self, character: char) {
@@ -177,13 +171,14 @@ pub struct Lexer<'a> {
     depth: usize,
     /// In a pattern, a wildcard keeps its escape.
     is_in_pattern: bool,
+    keeps_unset: bool,
     /// It pays for each word that is read.
     pub budget: &'a Budget,
 }
 
 impl<'a> Lexer<'a> {
     pub fn new(text: &'a str, escape: char, budget: &'a Budget) -> Self {
-        Self { rest: text, escape, depth: 0, is_in_pattern: false, budget }
+        Self { rest: text, escape, depth: 0, is_in_pattern: false, keeps_unset: false, budget }
     }
 
     /// Skips white space, and says whether a word follows.
@@ -278,8 +273,12 @@ impl<'a> Lexer<'a> {
             return Ok(Part::Text("$".into()));
         }
         if !is_braced || self.take("}") {
-            let (operator, operand, replacement) = Default::default();
-            return Ok(Part::Variable { name, operator, operand, replacement });
+            let (operator, operand) = match (self.keeps_unset && self.depth == 0, is_braced) {
+                (false, _) => Default::default(),
+                (true, false) => ("-", Word::literal(format!("${name}"))),
+                (true, true) => ("-", Word::literal(format!("${{{name}}}"))),
+            };
+            return Ok(Part::Variable { name, operator, operand, replacement: Word::default() });
         }
         let unclosed = || format!("${{{name} lacks its closing brace");
         let operator = OPERATORS.into_iter().find(|it| self.take(it)).with_context(unclosed)?;

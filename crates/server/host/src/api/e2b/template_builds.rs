@@ -221,16 +221,15 @@ impl TemplateStep {
         let (kind, arguments) = (self.r#type.to_ascii_uppercase(), self.args.unwrap_or_default());
         let given = |index: usize| arguments.get(index).filter(|it| !it.is_empty()).cloned();
         // A value that a shell could not read is meant as it is, and so are two backslashes.
-        let value = |text: &String| {
-            Word::with_variables(&text.replace(r"\\", r"\\\\"), budget)
-                .unwrap_or_else(|_| Word::literal(text))
+        let word = |text: &str, read: fn(&str, &Budget) -> anyhow::Result<Word>| {
+            read(&text.replace(r"\\", r"\\\\"), budget).unwrap_or_else(|_| Word::literal(text))
         };
         let pairs = || {
             arguments
                 .as_chunks()
                 .0
                 .iter()
-                .map(|[name, it]| (String::clone(name), value(it)))
+                .map(|[name, it]| (String::clone(name), word(it, Word::with_variables)))
                 .collect()
         };
         let effect = match (&*kind, &arguments[..], self.files_hash) {
@@ -247,7 +246,7 @@ impl TemplateStep {
                         heading: format!("COPY {source} {destination}"),
                         path: Vec::from_iter(names).join("/"),
                     },
-                    destination: value(destination).keeping_unset(),
+                    destination: word(destination, Word::keeping_unset),
                     owner: given(2)
                         .map_or(Owner::Usual, |owner| Owner::Named(Word::literal(owner))),
                     mode: given(3).map(Word::literal),
@@ -257,7 +256,7 @@ impl TemplateStep {
             }
             ("ENV", _, _) if arguments.len().is_multiple_of(2) => Effect::Env(pairs()),
             ("ARG", _, _) if arguments.len().is_multiple_of(2) => Effect::Arg(pairs()),
-            ("WORKDIR", [path], _) => Effect::WorkdirAsInSandbox(value(path).keeping_unset()),
+            ("WORKDIR", [path], _) => Effect::WorkdirAsInSandbox(word(path, Word::keeping_unset)),
             ("USER", [name, ..], _) => Effect::Account {
                 name: name.clone(),
                 is_sudoer: given(1).is_some_and(|it| it == "true"),
