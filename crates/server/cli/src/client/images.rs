@@ -147,9 +147,10 @@ impl Login {
     }
 }
 
-/// An image's name, or what E2B's API calls one, such as `my_app:v1`.
+/// An image's name as it is listed, such as a project's `acme__app`, or else what E2B's API calls one,
+/// such as `my_app:v1`.
 pub fn image_name(text: &str) -> roost_types::Result<Name> {
-    Ok(Title::parse(text)?.name())
+    text.parse().or_else(|_| Ok(Title::parse(text)?.name()))
 }
 
 pub(super) async fn run(flags: &Flags, command: Image) -> anyhow::Result<()> {

@@ -82,6 +82,20 @@ async fn a_projects_sandboxes_snapshots_and_images_are_its_own_and_it_may_use_th
 }
 
 #[tokio::test]
+async fn the_operator_removes_a_projects_image_by_the_name_that_is_listed() {
+    let lab = Lab::with_linux(1).await;
+    let acme = project(&lab.client(0), "acme", json!({})).await;
+    std::fs::create_dir(lab.dir().join("context")).unwrap();
+    std::fs::write(lab.dir().join("context/Dockerfile"), "FROM base\n").unwrap();
+    let build = "image build app -f context/Dockerfile context";
+    succeeds(lab.cli(build).env("ROOST_TOKEN", acme.token().unwrap())).await;
+    for command in ["logs", "rm"] {
+        succeeds(&mut lab.cli(&format!("image {command} acme__app"))).await;
+    }
+    assert_eq!(acme.send(&get("/v1/images/app")).await.unwrap().status, 404);
+}
+
+#[tokio::test]
 async fn a_sandboxs_tokens_and_signed_urls_do_no_more_and_last_no_longer_than_the_key_that_fetched_them()
  {
     let lab = Lab::with_linux(1).await;
