@@ -40,6 +40,8 @@ const MANIFEST_TYPES: [&str; 4] = [
     manifest::IMAGE_MANIFEST_LIST_MEDIA_TYPE,
     manifest::IMAGE_MANIFEST_MEDIA_TYPE,
 ];
+/// An index may lead to another.
+const MAX_INDEX_DEPTH: usize = 2;
 const USER_AGENT: &str = concat!("roost/", env!("CARGO_PKG_VERSION"));
 const STALLED: &str = "the server has stalled";
 
@@ -74,6 +76,16 @@ pub struct Pull {
 #[derive(Deserialize)]
 struct MaybeIndex {
     manifests: Option<Vec<ImageIndexEntry>>,
+}
+
+/// A manifest that is still to be read.
+struct Lead {
+    /// None for the one that the reference's tag names.
+    digest: Option<String>,
+    /// How many indexes have led to it.
+    depth: usize,
+    /// If not, only its configuration tells whether it is the image that is wanted.
+    is_certain: bool,
 }
 
 /// As much of an image's configuration as the host's own process reads.
@@ -166,9 +178,10 @@ async fn find_manifest(
     reference: &Reference,
 ) -> anyhow::Result<(OciImageManifest, String)> {
     const MALFORMED: &str = "its manifest is malformed";
-    let mut wanted = reference.digest().map(String::from);
-    // An index may lead to another.
-    for _ in 0..3 {
+    let first = Lead { digest: reference.digest().map(String::from), depth: 0, is_certain: true };
+    let (mut leads, mut others) = (vec![first], BTreeSet::new());
+    while let Some(Lead { digest: wanted, depth, is_certain }) = leads.pop() {
+        ensure!(depth <= MAX_INDEX_DEPTH, "its indexes lead to no image");
         let check = wanted.as_deref().map(digest::Check::against).transpose()?;
         let name = wanted.as_deref().or(reference.tag()).unwrap_or("latest");
         let answer = session.get(&format!("manifests/{name}"), &MANIFEST_TYPES).await?;
@@ -180,27 +193,52 @@ async fn find_manifest(
             check.finish()?;
         }
         let MaybeIndex { manifests } = serde_json::from_slice(&json).ok().context(MALFORMED)?;
-        let Some(entries) = manifests else {
-            let manifest = serde_json::from_slice(&json).ok().context(MALFORMED)?;
+        if let Some(entries) = manifests {
+            let lead = |entry: ImageIndexEntry| Lead {
+                is_certain: entry.platform.is_some(),
+                digest: Some(entry.digest),
+                depth: depth + 1,
+            };
+            leads.extend(candidates(entries, &mut others).into_iter().rev().map(lead));
+            continue;
+        }
+        let manifest: OciImageManifest = serde_json::from_slice(&json).ok().context(MALFORMED)?;
+        if is_certain || is_for_machines(session, &manifest.config, &mut others).await? {
             return Ok((manifest, digest::of(&json)));
-        };
-        wanted = Some(choose(entries)?);
+        }
     }
-    bail!("its indexes lead to no image")
+    bail!(for_others(others))
 }
 
-/// The digest of the image that a machine can run.
-fn choose(mut entries: Vec<ImageIndexEntry>) -> anyhow::Result<String> {
-    let mut others = BTreeSet::new();
+/// The entries that may lead to an image that a machine can run, with the best first.
+fn candidates(
+    mut entries: Vec<ImageIndexEntry>,
+    others: &mut BTreeSet<String>,
+) -> Vec<ImageIndexEntry> {
     entries.retain(|entry| {
-        entry.platform.as_ref().is_none_or(|it| can_run(&it.os, &it.architecture, &mut others))
+        entry.platform.as_ref().is_none_or(|it| can_run(&it.os, &it.architecture, others))
     });
-    let best = entries.into_iter().min_by_key(|entry| match &entry.platform {
+    entries.sort_by_key(|entry| match &entry.platform {
         Some(platform) if is_baseline(platform.variant.as_deref()) => 0,
         Some(_) => 1,
         None => 2,
     });
-    Ok(best.with_context(|| for_others(others))?.digest)
+    entries
+}
+
+/// Whether the image with this `configuration` is for linux/amd64.
+async fn is_for_machines(
+    session: &Session,
+    configuration: &OciDescriptor,
+    others: &mut BTreeSet<String>,
+) -> anyhow::Result<bool> {
+    let mut check = digest::Check::against(&configuration.digest)?;
+    let answer = session.get(&format!("blobs/{}", configuration.digest), &["*/*"]).await?;
+    let json = whole(answer, MAX_TEXT_BYTES).await?;
+    check.update(&json);
+    check.finish()?;
+    let platform = serde_json::from_slice::<Platform>(&json);
+    Ok(platform.is_ok_and(|it| can_run(&it.os, &it.architecture, others)))
 }
 
 /// Downloads any URL under the same rules.

@@ -255,3 +255,38 @@ async fn a_download_has_the_date_that_its_server_gives() {
     let date = file.path().metadata().unwrap().modified().unwrap();
     assert_eq!(date, std::time::UNIX_EPOCH + Duration::from_secs(86_400));
 }
+
+#[tokio::test]
+async fn a_pull_looks_at_every_entry_of_an_index_that_names_no_platforms() {
+    for (architectures, is_nested, expected) in [
+        (["arm64", "amd64"], true, "amd64"),
+        (["arm64", "amd64"], false, "amd64"),
+        (["arm64", "s390x"], false, "it is for linux/arm64, linux/s390x, not linux/amd64"),
+    ] {
+        let mut blobs = Vec::new();
+        let mut put = |text: String| {
+            let described = json!({"mediaType": "x", "digest": digest(&text), "size": text.len()});
+            blobs.push(text);
+            described
+        };
+        let index = |entries: &[_]| json!({"schemaVersion": 2, "manifests": entries}).to_string();
+        let entries = architectures.map(|architecture| {
+            let platform = json!({"os": "linux", "architecture": architecture});
+            let (config, layer) = (put(platform.to_string()), put(architecture.into()));
+            let mut entry =
+                put(json!({"schemaVersion": 2, "config": config, "layers": [layer]}).to_string());
+            if is_nested {
+                entry["platform"] = platform;
+                entry = put(index(&[entry]));
+            }
+            entry
+        });
+        let top = index(&entries);
+        let answer = move |path: &str| {
+            let body = blobs.iter().find(|it| path.ends_with(&digest(it)));
+            format!("200 OK\r\n\r\n{}", body.unwrap_or(&top))
+        };
+        let registry = serve(answer).await.0;
+        assert_eq!(pull(&registry, &[&registry]).await, expected);
+    }
+}
