@@ -23,6 +23,7 @@ TESTS_NEEDING=(
     'emulated_host         test(/^linux::shortage::delegated::/)'
     'linux_guests_as_user  test(/^linux::/) & test(an_image_that_is_made_without_root)'
     'user_namespaces       test(/^linux::/) & (test(memory_from_another_qemu) | test(told_to_use_kvm) | test(reaches_only_the_internet))'
+    'user_namespaces       test(/^linux::recipes::a_copy_from_the_context/)'
     'user_namespaces       test(/^linux::trouble::a_host_that_runs_short_of_memory/)'
     'user_namespaces       test(/^cache::by_default_a_cache_leaves/) | test(a_disk_that_the_bucket_has_filled)'
     'user_namespaces       test(/^linux::(egress|headers|waiting|webhooks)::/)'

@@ -24,4 +24,4 @@ A directory [is mounted there](../decisions/image-builds.md#cache-mounts), with 
 
 ## Cost
 
-A build with a cache has one more hidden step. Cached steps hold the cache's files. A file that a step itself removes from a cache may stay in the disk's free blocks.
+A build with a cache has one more hidden step. Cached steps hold the cache's files. A file that a step itself removed from a cache stayed in the disk's free blocks, until S1550.

@@ -91,7 +91,17 @@ A step that claims nothing thus finds the accounts that it always did, so a plai
 ## Cache mounts
 
 Docker lets a cache be empty at any step, but many Dockerfiles fill one in one step and read it in the next. So its files are kept in `/.roost/caches`,
-on the root disk, where a cached step has them too. A tmpfs would not hold a large one. The disk has no discard, so they are overwritten with zeros after the last step.
+on the root disk, where a cached step has them too. A tmpfs would not hold a large one. They are removed after the last step.
+
+## Removed files
+
+A disk has no discard, so a removed file's data stayed in the image (S1550). A last hidden step now freezes the filesystem, which empties its journal, and ends the guest.
+The host reads ext4's bitmaps, and writes zeros over those free blocks that the disk's map says are stored. The options below were weighed, and not built.
+
+- Discard and `fstrim` would change the device of every saved guest.
+- Filling the free space with zeros writes 8 GiB or more through an emulated guest, and misses the blocks that ext4 reserves.
+- Wiping after each step costs each a freeze and a thaw. No machine can read a cached step.
+- e2fsprogs needs the whole disk in a file. The bitmaps take 80 lines to read, and each is checked against its group's count.
 
 ## Uploads
 

@@ -59,7 +59,8 @@ Each row was checked in Roost's code. The ids are those of the bugs that it foun
 | | wildcards, classes, named pipes | Honoured, W1392 |
 | | here-documents, with and without variables | Honoured, W1391 |
 | | a directory onto a file, a file onto a directory | Refused as in Docker, W1393 |
-| | dates, extended attributes, hard links and devices in the context | Differs: they are not sent |
+| | dates, access lists, security labels and devices in the context | Differs: they are not sent |
+| | hard links, capabilities and `user.*` attributes in the context | Honoured, W1558 |
 | | `--chown`, `--chmod`, with variables | Honoured. A name alone gets its own group, as in BuildKit's code; the reference says its number |
 | | `--link` | Honoured. Through a link it is refused, W1393 |
 | | `--from` an earlier stage, a number, an image | Honoured |

@@ -297,6 +297,21 @@ impl Space {
         PageRun::split(pages.runs(), BATCH_PAGES as u64).map(discard).sum()
     }
 
+    /// Those of these sorted `pages` that were not zeros at the last commit. Only the map is read, and
+    /// this stalls while the bucket is away.
+    pub async fn stored_among(&self, pages: &[u64]) -> Result<Vec<u64>, ReadError> {
+        let (env, manifest) = (&self.0.chunks.0.env, self.manifest());
+        let Lookup { found, chains } = loop {
+            match MapReader::new(self.source(&manifest), &self.0.node_cache).find(pages).await {
+                Err(error) if error.is_retryable() => env.sleep(env.jitter(RETRY_INTERVAL)).await,
+                outcome => break outcome?,
+            }
+        };
+        let all = pages.iter().copied().zip(found);
+        let stored = all.filter(|(page, it)| it.chunk.is_some() || chains.of(*page).is_some());
+        Ok(stored.map(|(page, _)| page).collect())
+    }
+
     /// The pages to install ahead, sorted. A freshly opened space knows them after `prefetch`.
     pub fn working_set(&self) -> Vec<PageRun> {
         self.page_list().map_or(Vec::new(), |set| set.runs().to_vec())

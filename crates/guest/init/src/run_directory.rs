@@ -14,8 +14,10 @@ use crate::tuning::MAX_RUN_DIRECTORIES;
 const RUN: &str = "/run";
 /// What the steps of a build have made, which they did in memory.
 const FROM_BUILD: &str = "/.roost/run.json";
-/// The administrator's rules come last, and so win.
-const RULES: [&str; 2] = ["/usr/lib/tmpfiles.d", "/etc/tmpfiles.d"];
+/// A directory that the image has keeps its owner and mode against these, as in Docker.
+const PACKAGES_RULES: &str = "/usr/lib/tmpfiles.d";
+/// These come last, and so win.
+const ADMINISTRATORS_RULES: &str = "/etc/tmpfiles.d";
 
 /// A directory to be made.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -26,9 +28,16 @@ pub struct Directory {
     gid: u32,
 }
 
-/// The directories that are in `/run` now, each before those in it.
+/// `/run` and the directories that are in it now, each before those in it.
 pub fn list() -> Vec<Directory> {
     let (mut found, mut unread) = (Vec::new(), vec![PathBuf::from(RUN)]);
+    // Every account must reach `/etc/hosts`, which is kept there.
+    let top = fs::metadata(RUN).ok().filter(|it| it.is_dir()).map(|it| Directory {
+        path: RUN.into(),
+        mode: it.mode() | 0o111,
+        uid: it.uid(),
+        gid: it.gid(),
+    });
     while let Some(parent) = unread.pop() {
         let entries = fs::read_dir(parent).into_iter().flatten().flatten();
         let entries = entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?)));
@@ -38,7 +47,7 @@ pub fn list() -> Vec<Directory> {
             found.push(Directory { path, mode: it.mode(), uid: it.uid(), gid: it.gid() });
         }
     }
-    found
+    top.into_iter().chain(found).collect()
 }
 
 /// Has every later boot make the directories that are there now.
@@ -51,18 +60,28 @@ pub fn fill(on_disk: Vec<Directory>) {
     let lock = Directory { path: "/run/lock".into(), mode: 0o1777, uid: 0, gid: 0 };
     let from_build = fs::read(FROM_BUILD).ok().and_then(|it| serde_json::from_slice(&it).ok());
     let accounts = Accounts::read();
-    let files = RULES.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
-    let files = files.filter(|it| it.extension().is_some_and(|it| it == "conf") && it.is_file());
-    let rules = files
-        .flat_map(fs::read_to_string)
-        .flat_map(|text| text.lines().filter_map(|line| rule(line, &accounts)).collect::<Vec<_>>());
-    let known = [vec![lock], on_disk, from_build.unwrap_or_default()].into_iter().flatten();
-    for Directory { path, mode, uid, gid } in known.chain(rules) {
+    let all = [
+        vec![lock],
+        rules(PACKAGES_RULES, &accounts),
+        on_disk,
+        from_build.unwrap_or_default(),
+        rules(ADMINISTRATORS_RULES, &accounts),
+    ];
+    for Directory { path, mode, uid, gid } in all.into_iter().flatten() {
         // Only the program that wants this one will miss it, and it will say so.
         let _ = fs::create_dir_all(&path)
             .and_then(|()| chown(&path, Some(uid), Some(gid)))
             .and_then(|()| fs::set_permissions(&path, Permissions::from_mode(mode)));
     }
+}
+
+fn rules(folder: &str, accounts: &Accounts) -> Vec<Directory> {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let files = files.filter(|it| it.extension().is_some_and(|it| it == "conf") && it.is_file());
+    files
+        .flat_map(fs::read_to_string)
+        .flat_map(|text| text.lines().filter_map(|line| rule(line, accounts)).collect::<Vec<_>>())
+        .collect()
 }
 
 /// Reads a line of `tmpfiles.d`, if it asks for a directory in `/run`.

@@ -22,6 +22,7 @@ use rustix::fs::SeekFrom;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::free_blocks::Frozen;
 use crate::recipe::linux_settings;
 use crate::tuning::{
     COMMAND_TIMEOUT, COMMIT_AT_PAGES, MAX_WAIT_FOR_QUIET, QUIET_CPU_TIME, QUIET_INTERVAL,
@@ -222,6 +223,27 @@ impl Builder {
     pub async fn save_disk(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
         self.sync(guest).await?;
         self.commit(false).await
+    }
+
+    /// Ends `guest`, which has frozen its root filesystem, and saves the disk with zeros in its free blocks.
+    pub async fn save_wiped_disk(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
+        guest.kill().await;
+        self.commit(false).await?;
+        let space = self.disk.space.clone();
+        let filesystem = Frozen::open(&space).await?;
+        for group in 0..filesystem.groups() {
+            for page in space.stored_among(&filesystem.free_pages(group).await?).await? {
+                space.write(page, &[0; PAGE_BYTES]);
+            }
+            if space.unsaved_pages() >= COMMIT_AT_PAGES {
+                self.commit(false).await?;
+            }
+            tokio::task::yield_now().await;
+        }
+        if space.unsaved_pages() > 0 {
+            self.commit(false).await?;
+        }
+        Ok(())
     }
 
     /// Saves `guest` whole, after a few wakes like those that its copies will have.

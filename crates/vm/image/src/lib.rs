@@ -19,6 +19,7 @@ mod debian;
 mod direct;
 pub mod dockerfile;
 mod filesystem;
+mod free_blocks;
 mod names;
 mod oci;
 pub mod own_programs;

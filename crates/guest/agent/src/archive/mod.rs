@@ -2,7 +2,7 @@
 //! BusyBox's `tar` and `chown` would drop extended attributes, such as file capabilities, and large owners.
 
 pub mod members;
-mod pack;
+pub mod pack;
 #[cfg(test)]
 mod tests;
 mod unpack;
@@ -14,7 +14,9 @@ use std::path::Path;
 
 use anyhow::Context;
 use flate2::bufread::MultiGzDecoder;
-use rustix::fs::{SeekFrom, XattrFlags, lgetxattr, lsetxattr, seek};
+use lzma_rust2::XzReader;
+use rustix::fs::{XattrFlags, lgetxattr, lsetxattr};
+use ruzstd::decoding::StreamingDecoder;
 use walkdir::WalkDir;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -41,31 +43,17 @@ pub fn run(arguments: &[&str]) -> anyhow::Result<()> {
             }
         }
         ["chown", uid, gid, path] => give_away(path.as_ref(), uid.parse()?, gid.parse()?),
-        ["wipe", path] => wipe(path.as_ref()),
+        ["unxz", path] => print(XzReader::new(BufReader::new(fs::File::open(path)?), true)),
+        ["unzstd", path] => print(StreamingDecoder::new(BufReader::new(fs::File::open(path)?))?),
         _ => anyhow::bail!("this is run by a build, and not by hand"),
     }
 }
 
-/// Overwrites the data of a tree's files with zeros. Their holes may be larger than the disk, and stay.
-fn wipe(tree: &Path) -> anyhow::Result<()> {
-    for entry in WalkDir::new(tree) {
-        let entry = entry?;
-        if !entry.file_type().is_file() {
-            continue;
-        }
-        let (mut file, mut end) = (fs::File::options().write(true).open(entry.path())?, 0);
-        loop {
-            let start = match seek(&file, SeekFrom::Data(end)) {
-                Err(rustix::io::Errno::NXIO) => break,
-                start => start?,
-            };
-            end = seek(&file, SeekFrom::Hole(start))?;
-            seek(&file, SeekFrom::Start(start))?;
-            io::copy(&mut io::repeat(0).take(end - start), &mut file)?;
-        }
-    }
-    // Zeros that are still in memory when their file is removed never reach the disk.
-    Ok(rustix::fs::syncfs(fs::File::open(tree)?)?)
+/// Copies a decompressed stream to the output.
+fn print(stream: impl Read) -> anyhow::Result<()> {
+    let mut output = fs::File::from(rustix::io::dup(io::stdout())?);
+    let mut stream = BufReader::with_capacity(BUFFER_BYTES, stream);
+    Ok(io::copy(&mut stream, &mut output).map(drop)?)
 }
 
 /// Changes the owner of a tree, and puts back the set-id bits and capabilities that Linux then clears.

@@ -8,7 +8,8 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::Context;
-use rustix::fs::{lgetxattr, llistxattr, major, minor};
+use rustix::fs::{lgetxattr, llistxattr, llistxattr_query, major, minor};
+use rustix::io::Errno;
 use tar::{EntryType, Header, HeaderMode};
 use walkdir::WalkDir;
 
@@ -19,12 +20,10 @@ struct Packer<W: Write> {
     archive: tar::Builder<W>,
     /// The first name of each file that has several, by its device and inode.
     first_names: HashMap<(u64, u64), Vec<u8>>,
-    buffer: Vec<u8>,
 }
 
 pub(super) fn pack(directory: &Path, output: impl Write) -> anyhow::Result<()> {
-    let (archive, buffer) = (tar::Builder::new(output), vec![0; MAX_ATTRIBUTE_BYTES]);
-    let mut packer = Packer { archive, first_names: HashMap::new(), buffer };
+    let mut packer = Packer { archive: tar::Builder::new(output), first_names: HashMap::new() };
     for entry in WalkDir::new(directory).min_depth(1) {
         let path = entry?.into_path();
         let name = path.strip_prefix(directory)?;
@@ -40,7 +39,7 @@ impl<W: Write> Packer<W> {
             return Ok(());
         }
         // GNU's header holds numbers of any size.
-        let (mut header, mut records) = (Header::new_gnu(), self.attributes(path)?);
+        let (mut header, mut records) = (Header::new_gnu(), attributes(path, |_| true)?);
         header.set_metadata_in_mode(&metadata, HeaderMode::Complete);
         header.set_device_major(major(metadata.rdev()))?;
         header.set_device_minor(minor(metadata.rdev()))?;
@@ -57,25 +56,39 @@ impl<W: Write> Packer<W> {
                 }
             }
         }
-        let (mut extension, records) = (Header::new_ustar(), members::encode(&records));
-        extension.set_entry_type(EntryType::XHeader);
-        extension.set_size(records.len() as u64);
-        extension.set_cksum();
-        self.archive.append(&extension, &records[..])?;
+        append_records(&mut self.archive, &records)?;
         header.set_cksum();
         match header.entry_type().is_file() {
             true => self.archive.append(&header, File::open(path)?),
             false => self.archive.append(&header, io::empty()),
         }
     }
+}
 
-    fn attributes(&mut self, path: &Path) -> io::Result<Records> {
-        let length = llistxattr(path, &mut self.buffer[..])?;
-        let (names, mut records) = (self.buffer[..length].to_vec(), Records::new());
-        for name in names.split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
-            let length = lgetxattr(path, name, &mut self.buffer[..])?;
-            records.insert([ATTRIBUTE_KEY, name].concat(), self.buffer[..length].into());
-        }
-        Ok(records)
+/// Adds a pax header, which describes the next member.
+pub fn append_records<W: Write>(
+    archive: &mut tar::Builder<W>,
+    records: &Records,
+) -> io::Result<()> {
+    let (mut extension, records) = (Header::new_ustar(), members::encode(records));
+    extension.set_entry_type(EntryType::XHeader);
+    extension.set_size(records.len() as u64);
+    extension.set_cksum();
+    archive.append(&extension, &records[..])
+}
+
+/// Those of a file's extended attributes whose names are wanted, as pax records.
+pub fn attributes(path: &Path, is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<Records> {
+    let mut records = Records::new();
+    if matches!(llistxattr_query(path), Ok(0) | Err(Errno::OPNOTSUPP)) {
+        return Ok(records);
     }
+    let mut buffer = vec![0; MAX_ATTRIBUTE_BYTES];
+    let length = llistxattr(path, &mut buffer[..])?;
+    let names = buffer[..length].to_vec();
+    for name in names.split(|&byte| byte == 0).filter(|name| !name.is_empty() && is_wanted(name)) {
+        let length = lgetxattr(path, name, &mut buffer[..])?;
+        records.insert([ATTRIBUTE_KEY, name].concat(), buffer[..length].into());
+    }
+    Ok(records)
 }

@@ -23,7 +23,11 @@ use super::{ATTRIBUTE_KEY, BUFFER_BYTES};
 pub(super) fn unpack(archive: impl Read, root: &Path, keeps_dates: bool) -> anyhow::Result<()> {
     let (mut archive, mut directories) = (Members::new(archive), BTreeMap::new());
     let failure = |path: &Path| format!("cannot unpack {}", path.display());
-    while let Some(member) = archive.advance()? {
+    while let Some(mut member) = archive.advance()? {
+        // The oldest format has no type for a directory.
+        if member.header.as_old().linkflag == [0] && member.path.ends_with(b"/") {
+            member.header.set_entry_type(EntryType::Directory);
+        }
         let path = under(root, &member.path);
         directories.remove(&path);
         make(&member, &path, root, &mut archive).with_context(|| failure(&path))?;

@@ -63,6 +63,8 @@ pub enum Action {
         files: Incoming,
         placement: Placement,
     },
+    /// Leaves no data of cache mounts, or of files that steps have removed. It ends the guest.
+    Wipe,
 }
 
 /// The files of a copy.
@@ -117,7 +119,7 @@ impl Build {
             Some(running) => running,
             None => {
                 let network = match action {
-                    Action::ReadDefaults => Network::Closed,
+                    Action::ReadDefaults | Action::Wipe => Network::Closed,
                     _ => Network::Open,
                 };
                 let guest = builder.boot_aside(MIN_STEPS_MEMORY_MIB, network).await?;
@@ -126,8 +128,12 @@ impl Build {
         };
         builder.go_on_with(disk.clone());
         let defaults = builder.during(self.act(&agent, action)).await?;
-        builder.save_disk(&*agent.guest).await?;
-        machine.0 = Some((agent, disk));
+        if matches!(action, Action::Wipe) {
+            builder.save_wiped_disk(&*agent.guest).await?;
+        } else {
+            builder.save_disk(&*agent.guest).await?;
+            machine.0 = Some((agent, disk));
+        }
         Ok((self.keep(builder, &defaults).await?, defaults))
     }
 
@@ -155,17 +161,18 @@ impl Build {
                 agent.own("settle", &[&json_of(&after)?]).await?;
             }
             Action::MakeDirectory { path, owner } => {
-                agent.own("make_directory", &[path, owner]).await?;
+                agent.own("make_workdir", &[path, owner]).await?;
             }
             Action::EnterFromHome { user, path } => {
                 let home = String::from_utf8(agent.own("home_of", &[user]).await?)?;
                 let path = Path::new("/").join(normal(&Path::new(&home).join(path)));
-                agent.own("make_directory", &[&path.display().to_string(), user]).await?;
+                agent.own("make_workdir", &[&path.display().to_string(), user]).await?;
                 return Ok(Defaults { directory: Some(path), ..Defaults::default() });
             }
             Action::Own { function, arguments } => {
                 agent.own(function, &Vec::from_iter(arguments.iter().map(String::as_str))).await?;
             }
+            Action::Wipe => drop(agent.own("drop_caches_and_freeze", &[]).await?),
             Action::Copy { files, placement, .. } => {
                 self.bring(agent, files).await?;
                 let Placement { destination, owner, mode, unpacks, follows_links, only } =

@@ -27,8 +27,8 @@ pub struct Point {
     /// The sizes of the image, if this stage becomes it.
     pub shape: Shape,
     pub defaults: Defaults,
-    /// Whether the disk holds the files of cache mounts.
-    has_caches: bool,
+    /// Whether a step has changed the disk.
+    is_changed: bool,
     arguments: Pairs,
     has_own_command: bool,
     skips_cache: bool,
@@ -46,7 +46,7 @@ impl Point {
             stored,
             shape,
             defaults,
-            has_caches: false,
+            is_changed: false,
             arguments: Pairs::new(),
             has_own_command: false,
             skips_cache: false,
@@ -151,9 +151,9 @@ impl Build {
             let text = crate::records::log::plain(&step.text, 200);
             done.await.with_context(|| format!("step {number} ({text})"))?;
         }
-        if point.has_caches && ends.len() + 1 == self.recipe.stages.len() {
-            let action = Action::Own { function: "drop_caches", arguments: Vec::new() };
-            self.reach(&mut point, &mut machine, &action).await?;
+        if point.is_changed && ends.len() + 1 == self.recipe.stages.len() {
+            let wiped = self.reach(&mut point, &mut machine, &Action::Wipe).await;
+            wiped.context("cannot wipe the files that its steps have removed")?;
         }
         Ok(point)
     }
@@ -182,7 +182,7 @@ impl Build {
             (point.key, point.defaults) = (key, defaults);
         } else {
             // A step that is run again may well make other files, which the later steps must then see.
-            point.key = key.then(&stored.image.birth);
+            (point.key, point.is_changed) = (key.then(&stored.image.birth), true);
         }
         point.stored = stored;
         Ok(is_cached)
@@ -210,7 +210,6 @@ impl Build {
         };
         match effect {
             Effect::Run(command, mounts) => {
-                point.has_caches |= !mounts.is_empty();
                 let mounts = point.mounts(mounts, recipe)?;
                 return run(point, point.words(command), None, Some(point.path("")), mounts);
             }

@@ -89,10 +89,10 @@ mount_cache() {
     [[ $5 = rw ]] || mount -o remount,bind,ro "$2"
 }
 
-# A disk keeps the data of a file that is only removed. An older image has only `shred`, which fills holes.
-drop_caches() {
-    /.roost/archive wipe $caches || find $caches -type f -size +0 -exec shred -n 0 -z {} +
+# The host then finds every free block in the filesystem's bitmaps. Nothing thaws it.
+drop_caches_and_freeze() {
     rm -rf $caches
+    exec fsfreeze --freeze /
 }
 
 # Until the next `settle`, the account `user` gives way to one that asks for its number or its name.
@@ -103,6 +103,11 @@ watch_accounts() {
 
 set_defaults() {
     exec /.roost/set-defaults "$1"
+}
+
+# /run is in memory, so a step that may have made a directory there ends with this.
+keep_run_directories() {
+    set_defaults "$(show_defaults)"
 }
 
 # If a file or a link is in the way of a VOLUME, the image keeps that.
@@ -137,7 +142,7 @@ show_start() {
 # Prints the directory in which the commands of the USER or USER:GROUP in "$1" start.
 home_of() {
     local user=${1%%:*} name id home
-    while IFS=: read -r name _ id _ _ home _; do
+    while IFS=: read -r name _ id _ _ home _ || [[ -n $name ]]; do
         [[ $name = "$user" || $id = "$user" ]] || continue
         [[ ! -d $home ]] || printf %s "${home%/}"
         break
@@ -149,11 +154,11 @@ look_up() {
     local user=${1%%:*} group='' uid gid name id its_group
     [[ $1 != *:* ]] || group=${1#*:}
     uid=${user:-0} gid=${user:-0}
-    while IFS=: read -r name _ id its_group _; do
+    while IFS=: read -r name _ id its_group _ || [[ -n $name ]]; do
         [[ $name != "$user" ]] || { uid=$id gid=$its_group && break; }
     done </etc/passwd
     gid=${group:-$gid}
-    while IFS=: read -r name _ id _; do
+    while IFS=: read -r name _ id _ || [[ -n $name ]]; do
         [[ -z $group || $name != "$group" ]] || { gid=$id && break; }
     done </etc/group
     ids=$uid:$gid
@@ -168,6 +173,17 @@ make_directory() {
     [[ -z $2 ]] || { look_up "$2" && chown "$ids" "$1"; }
 }
 
+make_workdir() {
+    make_directory "$1" "$2"
+    keep_run_directories
+}
+
+# Adds "$2" to the file "$1", whose last line may lack its newline.
+add_line() {
+    [[ ! -s $1 || -z $(tail -c 1 "$1") ]] || echo >>"$1"
+    echo "$2" >>"$1"
+}
+
 # Makes the account "$1" unless there is one, and lets it use sudo if "$2" is true.
 make_account() {
     local id=1000 shell=/bin/sh
@@ -175,15 +191,15 @@ make_account() {
     if [[ ! $1 =~ ^[0-9]+$|: && $'\n'$(</etc/passwd) != *$'\n'"$1:"* ]]; then
         while grep -q "^[^:]*:[^:]*:$id:" /etc/passwd /etc/group; do id=$((id + 1)); done
         [[ ! -x /bin/bash ]] || shell=/bin/bash
-        echo "$1:x:$id:$id::/home/$1:$shell" >>/etc/passwd
-        echo "$1:*:::::::" >>/etc/shadow
-        echo "$1:x:$id:" >>/etc/group
+        add_line /etc/passwd "$1:x:$id:$id::/home/$1:$shell"
+        add_line /etc/shadow "$1:*:::::::"
+        add_line /etc/group "$1:x:$id:"
         mkdir -p /home
         make_directory "/home/$1" "$1"
     fi
     if [[ $2 = true ]]; then
         mkdir -p /etc/sudoers.d
-        echo "$1 ALL=(ALL) NOPASSWD: ALL" >>/etc/sudoers.d/roost
+        add_line /etc/sudoers.d/roost "$1 ALL=(ALL) NOPASSWD: ALL"
     fi
 }
 
@@ -262,12 +278,33 @@ describe_existing() {
     done
 }
 
+# Whether the command prints a tar file. The oldest format has no mark but its header's checksum.
+prints_tar() {
+    local bytes byte sum=256 signed=256 stated=0
+    read -r -d '' -a bytes < <("$@" 2>/dev/null | od -An -v -N512 -tu1) || true
+    ((${#bytes[@]} == 512)) || return 1
+    for byte in "${bytes[@]:148:8}"; do
+        ((byte != 0 && byte != 32)) || continue
+        ((byte >= 48 && byte < 56)) || return 1
+        stated=$((stated * 8 + byte - 48))
+    done
+    for byte in "${bytes[@]:0:148}" "${bytes[@]:156}"; do
+        sum=$((sum + byte)) signed=$((signed + (byte < 128 ? byte : byte - 256)))
+    done
+    ((stated == sum || stated == signed))
+}
+
+# BusyBox's `xzcat` lacks the filters for programs, and large dictionaries.
+any_xzcat() {
+    /.roost/archive unxz "$1"
+}
+
 # If `source` is a tar file, unpacks it and sets `source` to the result. The directories that it has
 # files in, and does not list, are added to `unlisted`.
 unpack() {
     local reader path
-    for reader in zcat bzcat xzcat cat; do
-        [[ -n $({ $reader "$source" | tar -t; } 2>/dev/null | head -c 1) ]] || continue
+    for reader in zcat bzcat xzcat any_xzcat cat; do
+        prints_tar $reader "$source" || continue
         mkdir "$source.unpacked"
         # Only a directory that is not listed keeps the mode that this mask gives it.
         $reader "$source" | { umask 765 && /.roost/archive unpack "$source.unpacked" '' && cat >/dev/null; }
@@ -276,8 +313,18 @@ unpack() {
         find "$source" -type d \( -perm 012 -o -perm 2012 \) -exec chmod 755 {} +
         return
     done
-    [[ ! $source =~ \.(tar\.zstd?|tzst)$ || $(od -An -N4 -tx1 "$source") != ' 28 b5 2f fd' ]] ||
-        fail "Roost does not unpack zstd: use gzip, bzip2 or xz for ${source##*/}, or COPY it and RUN tar"
+    # An older image's `archive` reads neither format, so there only the name tells.
+    case $(od -An -N4 -tx1 "$source") in
+    ' 28 b5 2f fd')
+        if [[ $source =~ \.(tar\.zstd?|tzst)$ ]] || prints_tar /.roost/archive unzstd "$source"; then
+            fail "Roost does not unpack zstd: use gzip, bzip2 or xz for ${source##*/}, or COPY it and RUN tar"
+        fi
+        ;;
+    ' fd 37 7a 58')
+        [[ ! $source =~ \.(tar\.xz|txz)$ ]] || xzcat "$source" &>/dev/null || any_xzcat "$source" &>/dev/null ||
+            fail "cannot unpack ${source##*/}: it is damaged, or an earlier Roost made this image"
+        ;;
+    esac
 }
 
 # Puts what was received at the destination "$1", with any owner "$2" and any mode "$3". If "$4" is
@@ -322,6 +369,7 @@ place() {
     # A copied filesystem names the servers of the computer that it was made on.
     [[ -n ${5-} || (-f /etc/resolv.conf && $(</etc/resolv.conf) = "$resolver") ]] || set_resolver "$resolver"
     restore_system_files
+    keep_run_directories
 }
 
 "$@"

@@ -3,6 +3,7 @@
 //! The tar file has no dates and no owners. So the same files always make the same bytes, and a
 //! cached step is found by their hash.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -10,6 +11,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
+use roost_agent::archive::pack::{append_records, attributes};
 use tar::{EntryType, Header};
 
 use super::patterns::Pattern;
@@ -27,6 +29,9 @@ struct Rule {
     /// Whether it brings back what earlier rules left out.
     is_exception: bool,
 }
+
+/// The first name in a tar file of each file that has several, by its device and inode.
+type FirstNames = HashMap<(u64, u64), PathBuf>;
 
 /// A path from the root, without `.` and `..`. It cannot lead out of the root.
 pub(crate) fn normal(path: &Path) -> PathBuf {
@@ -68,13 +73,15 @@ impl Context {
 
     /// Writes a tar file in which each match of `patterns` is in a numbered directory. This blocks.
     pub fn pack(&self, patterns: &[String], output: impl Write) -> anyhow::Result<()> {
-        let (mut tar, mut count) = (tar::Builder::new(output), 0);
+        let (mut tar, mut first_names, mut count) =
+            (tar::Builder::new(output), FirstNames::new(), 0);
         for text in patterns {
             let found = self.find(text)?;
             let may_lack = text.contains(['*', '?', '[']);
             ensure!(may_lack || !found.is_empty(), "the context has no {text}, or ignores it");
             for (name, path) in found {
-                self.append(&mut tar, &path, &Path::new(&format!("{count:08}")).join(name))?;
+                let to = Path::new(&format!("{count:08}")).join(name);
+                self.append(&mut tar, &mut first_names, &path, &to)?;
                 count += 1;
             }
         }
@@ -159,14 +166,16 @@ impl Context {
     fn append<W: Write>(
         &self,
         tar: &mut tar::Builder<W>,
+        first_names: &mut FirstNames,
         path: &Path,
         to: &Path,
     ) -> anyhow::Result<()> {
         let file = self.root.join(path);
-        append_one(tar, &file, to).with_context(|| format!("cannot send {}", file.display()))?;
+        append_one(tar, first_names, &file, to)
+            .with_context(|| format!("cannot send {}", file.display()))?;
         for name in self.names_in(path)? {
             if self.has(&path.join(&name))? {
-                self.append(tar, &path.join(&name), &to.join(name))?;
+                self.append(tar, first_names, &path.join(&name), &to.join(name))?;
             }
         }
         Ok(())
@@ -174,9 +183,29 @@ impl Context {
 }
 
 /// Sockets and devices are left out.
-fn append_one<W: Write>(tar: &mut tar::Builder<W>, file: &Path, to: &Path) -> io::Result<()> {
+fn append_one<W: Write>(
+    tar: &mut tar::Builder<W>,
+    first_names: &mut FirstNames,
+    file: &Path,
+    to: &Path,
+) -> io::Result<()> {
     let metadata = fs::symlink_metadata(file)?;
     let header = |kind, size| header(kind, metadata.mode() & 0o7777, size);
+    if metadata.is_file() && metadata.nlink() > 1 {
+        let first =
+            first_names.entry((metadata.dev(), metadata.ino())).or_insert_with(|| to.into());
+        if first != to {
+            return tar.append_link(&mut header(EntryType::Link, 0), to, first);
+        }
+    }
+    if metadata.is_dir() || metadata.is_file() {
+        // Like owners, the others name this computer's accounts or its security policy.
+        let records =
+            attributes(file, |name| name == b"security.capability" || name.starts_with(b"user."))?;
+        if !records.is_empty() {
+            append_records(tar, &records)?;
+        }
+    }
     if metadata.is_dir() {
         tar.append_data(&mut header(EntryType::Directory, 0), to, io::empty())?;
     } else if metadata.is_symlink() {

@@ -219,3 +219,101 @@ async fn a_dockerfile_gets_the_shell_of_its_image_and_refuses_its_triggers() {
     let complaint = fails(&mut build(&lab, "FROM triggered\nRUN true", "")).await;
     assert!(complaint.contains("has ONBUILD"), "{complaint}");
 }
+
+/// Each key reaches the disk. The second is removed by a later step, and the third from a cache.
+const KEYS: &str = "
+RUN yes ke$((1))pt | head -c 1000000 >/kept; echo se$((1))cret >/a; echo se$((2))cret >/b; sync; rm /a
+RUN --mount=type=cache,target=/c echo se$((3))cret >/c/key; sync; rm /b /c/key
+";
+
+#[tokio::test]
+async fn an_image_has_no_data_of_the_files_that_its_steps_removed() {
+    let lab = lab_with_context("true").await;
+    for more in ["", "ENV ALL=cached"] {
+        build_vole(&lab, &format!("SHELL [\"/.roost/bin/sh\", \"-c\"]{KEYS}{more}"), "").await;
+        let mut search = lab.cli("exec vole --user root -- sh -c");
+        search.arg("strings /dev/vda | grep -x -e 'se[1-3]cret' -e ke1pt | sort -u; uniq -c /kept");
+        let found = succeeds(&mut search).await;
+        assert_eq!(
+            Vec::from_iter(found.split_whitespace()),
+            ["ke1pt", "166666", "ke1pt", "1", "ke1p"]
+        );
+        succeeds(&mut lab.cli("rm vole")).await;
+    }
+}
+
+const UNENDED_ACCOUNTS: &str = "
+RUN printf app:x:5000:5001::/:/bin/sh >>/etc/passwd && printf staff:x:5002: >>/etc/group
+COPY --chown=app:staff data /
+USER app
+WORKDIR /app
+";
+
+#[tokio::test]
+async fn a_build_finds_an_account_on_a_last_line_that_has_no_newline() {
+    let lab = lab_with_context("touch data").await;
+    build_vole(&lab, UNENDED_ACCOUNTS, "").await;
+    assert_shows(&lab, &[("stat -c %u:%g /data /app", "5000:5002 5000:5001")]).await;
+}
+
+/// `packed` is a zstd frame with one block that is not compressed, of a tar file's 10,240 bytes.
+const ARCHIVES: &str = r"mkdir tree; seq 1000 >tree/file
+    tar --format=v7 -czf old.tgz tree; tar -c tree | xz --x86 --lzma2 >filtered
+    xz --x86 --lzma2 <tree/file >text.xz; head -c 40 filtered >cut.tar.xz
+    frame() { printf '\050\265\057\375\000\070\001\100\001'; head -c 10240; }
+    tar -c tree | frame >packed; seq 9999 | frame >text.zst";
+
+#[tokio::test]
+async fn add_tells_a_tar_file_by_its_contents_and_never_leaves_one_packed() {
+    let lab = lab_with_context(ARCHIVES).await;
+    build_vole(&lab, "ADD old.tgz /a/\nADD filtered text.xz text.zst tree/file /b/", "").await;
+    let table = [
+        ("ls /a; ls /b", "tree file text.xz text.zst tree"),
+        ("cat /a/tree/file /b/tree/file | wc -l", "2000"),
+    ];
+    assert_shows(&lab, &table).await;
+    for (file, expected) in [("packed", "does not unpack zstd"), ("cut.tar.xz", "it is damaged")] {
+        let complaint = fails(&mut build(&lab, &format!("ADD {file} /"), "")).await;
+        assert!(complaint.contains(expected), "{complaint}");
+    }
+}
+
+#[tokio::test]
+async fn an_image_has_the_directories_that_copy_and_workdir_make_in_run() {
+    let lab = lab_with_context("mkdir -p run/copied").await;
+    // The second build takes the copy from the cache.
+    for (more, expected) in [("", "copied"), ("WORKDIR /run/entered\nWORKDIR /", "copied entered")]
+    {
+        build_vole(&lab, &format!("COPY . /\n{more}"), "").await;
+        assert_shows(&lab, &[("ls /run | grep -x -e copied -e entered", expected)]).await;
+        succeeds(&mut lab.cli("rm vole")).await;
+    }
+}
+
+const OWNERS_IN_RUN: &str = "
+RUN mkdir -p /usr/lib/tmpfiles.d /etc/tmpfiles.d /run/db /run/admin && chown 5 /run /run/db && \
+    printf 'd /run/%s 700 7\\n' db new >/usr/lib/tmpfiles.d/db.conf && chmod 777 /run && \
+    echo d /run/admin 750 8 >/etc/tmpfiles.d/admin.conf
+";
+
+#[tokio::test]
+async fn an_image_keeps_the_owners_that_its_steps_give_to_run_and_its_directories() {
+    let lab = lab_with_context("true").await;
+    build_vole(&lab, OWNERS_IN_RUN, "").await;
+    let script = "stat -c %u:%a /run /run/db /run/new /run/admin";
+    assert_shows(&lab, &[(script, "5:777 5:755 7:700 8:750")]).await;
+}
+
+const LINKS_AND_ATTRIBUTES: &str = r#"mkdir files; echo x >files/a; ln files/a files/b
+    unshare -r python3 -c 'import os; os.setxattr("files/a", "security.capability", bytes([1, 0, 0, 2, 0, 32] + 14 * [0]))'"#;
+
+#[tokio::test]
+async fn a_copy_from_the_context_keeps_hard_links_and_capabilities() {
+    let lab = lab_with_context(LINKS_AND_ATTRIBUTES).await;
+    build_vole(&lab, "FROM base\nCOPY --chown=user files /c/\nCOPY files/a files/* /d/", "").await;
+    let table = [
+        ("stat -c %h /c/a /c/b /d/a /d/b", "2 2 2 2"),
+        (r#"python3 -c 'import os; print(*os.listxattr("/c/b"))'"#, "security.capability"),
+    ];
+    assert_shows(&lab, &table).await;
+}
