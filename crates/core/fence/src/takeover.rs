@@ -24,6 +24,7 @@ pub struct LeaseEnd {
     incarnation: IncarnationId,
     is_handed_over: bool,
     is_last: bool,
+    gap_unix_ms: Option<u64>,
     /// The newest format that its holder read, unless the lease had been removed.
     max_format: Option<FleetFormat>,
 }
@@ -42,6 +43,11 @@ impl LeaseEnd {
     /// Whether its holder's process is known to have exited, or to be about to.
     pub fn is_last(self) -> bool {
         self.is_last
+    }
+
+    /// When it ended, if its holder's events may have been lost then, and unless it had been removed.
+    pub fn gap_unix_ms(self) -> Option<u64> {
+        self.gap_unix_ms
     }
 
     /// Whether its holder may have crashed, as far as its format can say. One of format 5 did not
@@ -67,11 +73,12 @@ impl SeenEnds {
             ends.pop_first();
         }
         let unread =
-            LeaseEnd { incarnation, is_handed_over: false, is_last: false, max_format: None };
+            LeaseEnd { incarnation, is_handed_over: false, is_last: false, gap_unix_ms: None, max_format: None };
         let end = ends.entry(incarnation).or_insert(unread);
         if let Some(last) = last {
             end.is_handed_over |= last.is_handed_over;
             end.is_last |= last.is_last;
+            end.gap_unix_ms = end.gap_unix_ms.max(last.gap_unix_ms());
             end.max_format = Some(last.max_format);
         }
     }
@@ -102,6 +109,9 @@ impl Fence {
 
     /// Removes a lease. That takes proof of its end, because a missing lease counts as ended.
     pub async fn remove_lease(&self, end: LeaseEnd) -> Result<(), FenceError> {
+        if let Some(unix_ms) = end.gap_unix_ms {
+            self.record_gap(unix_ms).await?;
+        }
         let layouts = Layout::possible(end.incarnation, self.env.formats());
         let keys = Vec::from_iter(layouts.iter().map(|layout| layout.key(end.incarnation)));
         Ok(self.bucket.delete(&keys, Class::Background).await?)

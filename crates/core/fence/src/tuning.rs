@@ -191,6 +191,8 @@ pub const OBJECTS_AT_ONCE: usize = 4;
 pub const INDEX_PART_INTENTS: usize = 5000;
 /// See [`INDEX_PART_INTENTS`].
 pub const INDEX_PARTS_AT_ONCE: usize = 8;
+/// How many leases are read at once to find a webhook's latest gap.
+pub const GAP_READS_AT_ONCE: usize = 32;
 /// How many of its latest intent records a process remembers. One that led to no row is enough.
 pub const MAX_INTENTS_REMEMBERED: usize = 1 << 16;
 /// How often a tool posts its notice while it writes.

@@ -141,14 +141,19 @@ impl Bucket {
         self.clock.unix_time_ms(&self.env)
     }
 
+    /// Takes the bucket's date from its answer to a call that was `sent` then, and has just succeeded.
+    pub fn note_date(&self, sent: Instant) {
+        if let Some(unix_ms) = self.backend.last_date_unix_ms() {
+            self.clock.record(unix_ms, sent, self.env.now());
+        }
+    }
+
     /// Takes the bucket's date from its answer to a read of `key`, which must exist.
     pub async fn read_clock(&self, key: &str) -> Result<(), StoreError> {
         let attempt = async || {
             let sent = self.env.now();
             self.backend.get(key, Part::Whole).await?;
-            if let Some(unix_ms) = self.backend.last_date_unix_ms() {
-                self.clock.record(unix_ms, sent, self.env.now());
-            }
+            self.note_date(sent);
             Ok(())
         };
         let call = Call::new(Operation::Get, Class::Waiting, 0);

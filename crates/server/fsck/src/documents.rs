@@ -233,7 +233,7 @@ async fn read_document(
         return Some((fence.read_holdings(holder, class).await.map(drop), advice));
     }
     if let Some(project) = webhooks::project_of(tallies::PREFIX, key) {
-        let advice = "Delete it, and those webhooks' `given_up` starts again from 0.";
+        let advice = "Delete it, and those webhooks' `given_up` starts again from 0. The operator's also has every webhook's last gap.";
         return Some((fence.read_tallies(project.as_ref(), class).await.map(drop), advice));
     }
     let project = webhooks::project_of(webhooks::PREFIX, key)?;

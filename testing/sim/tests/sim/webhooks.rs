@@ -299,6 +299,67 @@ fn a_count_outlasts_a_write_by_the_last_release_and_does_not_pass_to_a_namesake(
     });
 }
 
+async fn gap_unix_ms(host: &Host) -> Option<u64> {
+    call(host, async |node, name| node.webhook_gap(&node.webhook(&name).await?).await).await
+}
+
+#[test]
+fn a_webhook_shows_a_crash_that_no_tally_tells_of_even_once_its_lease_is_gone() {
+    for (hosts_at_first, has_monitor) in [(1, true), (1, false), (3, true), (3, false)] {
+        scenario_times(4, hosts(hosts_at_first), async |world| {
+            let (receiver, vole) = (receive(world), populate(world, "vole", 1, 0).await.remove(0));
+            make(&world.hosts()[0], "not for vole0").await;
+            world.pass_ms(15_000).await;
+            let (owner, _) = owner_and_others(world, &vole);
+            assert_eq!(gap_unix_ms(&owner).await, None);
+            world.call(Ask::Checkpoint.of(&vole)).await.expect("all is well");
+            let crash_unix_ms = world.unix_time_ms();
+            assert!(world.kill(&owner));
+            if has_monitor {
+                world.send_crash_monitor(&owner).await;
+            }
+            let next = add_host(world, &receiver).await;
+            world.pass_ms(20_000).await;
+            let gap = gap_unix_ms(&next).await.expect("nothing shows the crash");
+            assert!((crash_unix_ms - 2000..crash_unix_ms + 20_000).contains(&gap));
+
+            let is_removed = || world.oracle().lease_count() == world.hosts().len();
+            assert!(world.until(seconds(300), is_removed).await);
+            for host in world.hosts() {
+                exit(world, &host).await;
+            }
+            let last = add_host(world, &receiver).await;
+            assert_eq!(gap_unix_ms(&last).await, Some(gap));
+            call(&last, async |node, name| node.delete_webhook(&name).await).await;
+            make(&last, "").await;
+            assert_eq!(gap_unix_ms(&last).await, None, "it is older than this webhook");
+        });
+    }
+}
+
+#[test]
+fn an_exit_shows_as_a_gap_only_if_it_could_not_see_to_its_events() {
+    for is_bucket_away in [false, true] {
+        scenario_times(4, hosts(2), async |world| {
+            let (_receiver, vole) = (receive(world), populate(world, "vole", 1, 0).await.remove(0));
+            make(&world.hosts()[0], "not for vole0").await;
+            let (owner, others) = owner_and_others(world, &vole);
+            world.call(Ask::Delete.of(&vole)).await.expect("all is well");
+            let lost = bucket(None, roost_sim::Symptom::Swallowed);
+            let lost = roost_sim::BucketFault { spares_leases: true, ..lost };
+            let lost = is_bucket_away.then(|| world.break_bucket(lost));
+            let node = owner.node().expect("it has started");
+            owner.process.run(async move { node.finish_deliveries().await }).await;
+            drop(lost);
+            assert!(world.terminate(&owner).await);
+            for _ in 0..2 {
+                assert_eq!(gap_unix_ms(&others[0]).await.is_some(), is_bucket_away);
+                world.pass_ms(200_000).await;
+            }
+        });
+    }
+}
+
 /// W1353.
 #[test]
 #[should_panic(expected = "the figures say that nothing was lost")]

@@ -75,6 +75,12 @@ pub struct LeaseRecord {
     /// else its crash monitor. An earlier build does not say.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_last: bool,
+    /// When it was ended, by the bucket's clock. An earlier build does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ended_unix_ms: Option<u64>,
+    /// Whether its holder ended it with every event delivered to its webhooks, or else left in the bucket.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    owes_no_events: bool,
     /// Whether its holder accepts links, access tokens and upload URLs that name the tokens which they
     /// were derived from. Hosts hand those out only while every holder does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -139,6 +145,8 @@ impl LeaseRecord {
             is_relayed: false,
             is_handed_over: false,
             is_last: false,
+            ended_unix_ms: None,
+            owes_no_events: false,
             checks_sources: max_format >= FleetFormat::V6,
             wakes: Vec::new(),
             vouches_for: Vec::new(),
@@ -158,6 +166,11 @@ impl LeaseRecord {
 
     pub(crate) fn with_witnesses(self, witnesses: Vec<IncarnationId>, ride_out: Duration) -> Self {
         Self { witnesses, ride_out_ms: ride_out.as_millis() as u32, ..self }
+    }
+
+    /// When it ended, if its holder's events may have been lost then.
+    pub(crate) fn gap_unix_ms(&self) -> Option<u64> {
+        self.ended_unix_ms.filter(|_| !self.owes_no_events)
     }
 
     /// How soon a holder that is well writes the next version.
@@ -306,6 +319,9 @@ impl Fence {
         if record.state == LeaseState::Ended && !record.is_handed_over {
             record.wakes = self.wakes.of(record.incarnation.id);
         }
+        if record.state == LeaseState::Ended {
+            record.ended_unix_ms = Some(self.bucket.unix_time_ms());
+        }
         let key = layout.key(record.incarnation.id);
         let body = json::encode(&record);
         let etag = self.bucket.put(&key, vec![body.into()], condition, class).await?;
@@ -396,9 +412,12 @@ impl Fence {
         is_last: bool,
     ) -> Result<(), FenceError> {
         for _ in 0..CLAIM_ATTEMPTS {
+            let sent = self.env.now();
             let seen = self.read_lease_to_end_it(incarnation, Class::Waiting).await?;
             let seen = seen.filter(|seen| seen.record.state < to);
             let Some(LeaseVersion { record, etag, layout }) = seen else { return Ok(()) };
+            // The end is dated, and the caller may have no lease to keep its clock right.
+            self.bucket.note_date(sent);
             let next = LeaseRecord { state: to, is_last, ..record };
             match self.write_lease(next, layout, Condition::Matches(etag), Class::Waiting).await {
                 Err(StoreError::Refused) => {}

@@ -76,6 +76,8 @@ struct Shared {
     is_handing_over: AtomicBool,
     /// Set before `resigning`, by [`Lease::mark_as_last`].
     is_last: AtomicBool,
+    /// Set before `resigning`, by [`Lease::mark_as_owing_no_events`].
+    owes_no_events: AtomicBool,
     over: CancellationToken,
 }
 
@@ -135,6 +137,7 @@ impl Lease {
             resigning: CancellationToken::new(),
             is_handing_over: AtomicBool::new(false),
             is_last: AtomicBool::new(false),
+            owes_no_events: AtomicBool::new(false),
             over: CancellationToken::new(),
         }));
         metrics::gauge!("roost_lease_witnesses").set(0);
@@ -239,6 +242,11 @@ impl Lease {
     /// Has the write that resigns say that this process will take no further lease.
     pub fn mark_as_last(&self) {
         self.0.is_last.store(true, SeqCst);
+    }
+
+    /// Has that write say that no webhook loses an event with this process.
+    pub fn mark_as_owing_no_events(&self) {
+        self.0.owes_no_events.store(true, SeqCst);
     }
 
     /// Says which peers should be witnesses, best first. The first few that grant are named.

@@ -84,6 +84,8 @@ type Inheritance = BTreeMap<Name, Vec<Arc<Event>>>;
 struct Subscriber {
     revision: u64,
     read_again_at: Instant,
+    /// Whether its webhooks have been read since the host began to finish.
+    is_current: bool,
     senders: BTreeMap<Name, (Arc<Sender>, Task)>,
 }
 
@@ -153,6 +155,7 @@ impl Deliveries {
             subscriber.read_again_at = self.env.now();
             return false;
         }
+        subscriber.is_current = true;
         let mut old = std::mem::take(&mut subscriber.senders);
         for (name, webhook) in by_name.into_iter().filter(|it| it.1.settings.is_enabled) {
             let events = left.get(&name).map_or(&[][..], Vec::as_slice);
@@ -174,10 +177,10 @@ impl Deliveries {
     }
 
     /// Leaves the events that webhooks have yet to get for another host. If it `may_wait`, it first gives
-    /// those that are not failing a little time.
-    pub async fn finish(self: &Arc<Self>, me: IncarnationId, may_wait: bool) {
+    /// those that are not failing a little time. Returns whether no event is lost uncounted.
+    pub async fn finish(self: &Arc<Self>, me: IncarnationId, may_wait: bool) -> bool {
         // The host may not have been told of a new webhook.
-        self.subscribers.lock().values_mut().for_each(|it| it.read_again_at = Instant::default());
+        self.subscribers.lock().values_mut().for_each(|it| (it.read_again_at, it.is_current) = (Instant::default(), false));
         let _ = self.env.timeout(LAST_READ_FOR, self.review()).await;
         let is_moving = |(sender, _): &(Arc<Sender>, Task)| {
             let backlog = sender.backlog();
@@ -190,7 +193,9 @@ impl Deliveries {
         {
             self.env.sleep(SHORT_PAUSE).await;
         }
+        let is_current = |it: &_| self.subscribers.lock().get(it).is_some_and(|it| it.is_current);
+        let knows_all = self.log.projects().iter().all(is_current) || !self.env.formats().has_v6();
         let has_left = self.hand_over().await;
-        self.write_last_tallies(me, has_left).await;
+        self.write_last_tallies(me, has_left).await && has_left && knows_all
     }
 }

@@ -84,8 +84,8 @@ impl Deliveries {
     }
 
     /// Records the last counts of a host that exits. What was waiting is given up, unless it `has_left` that
-    /// for another host. If this fails, the exit counts as a crash.
-    pub(super) async fn write_last_tallies(&self, me: IncarnationId, has_left: bool) {
+    /// for another host. Returns whether this has worked. If not, the exit counts as a crash.
+    pub(super) async fn write_last_tallies(&self, me: IncarnationId, has_left: bool) -> bool {
         for count in self.counts.lock().values_mut().flat_map(|it| it.by_webhook.values_mut()) {
             let waiting = std::mem::take(&mut count.waiting);
             count.given_up += if has_left { 0 } else { waiting };
@@ -99,7 +99,7 @@ impl Deliveries {
             let _alone = self.writing_tallies.lock().await;
             join_all(self.unrecorded(me).into_iter().map(write)).await;
         };
-        let _ = self.env.timeout(LAST_TALLY_FOR, writing).await;
+        self.env.timeout(LAST_TALLY_FOR, writing).await.is_ok()
     }
 
     /// Takes in what the senders have counted.

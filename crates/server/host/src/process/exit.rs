@@ -36,10 +36,10 @@ impl Exit<'_> {
         let signalled = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN);
         let _ = env.timeout_at(began + self.linger, signalled).await;
         self.stop_serving(env.now().min(began + self.linger)).await;
+        self.node.finish_deliveries().await;
         self.node.end_lease().await;
         // Peers send calls here until they hear of that.
         env.sleep(EXIT_GRACE).await;
-        self.node.finish_deliveries().await;
         tracing::info!("stopped");
         outcome
     }
@@ -69,7 +69,8 @@ impl Exit<'_> {
         let outcome = self.give_up_machines().await;
         // This seldom has anything left to write, while the machines wait for an owner.
         node.write_last_usage().await;
-        tokio::join!(node.end_lease(), node.hand_deliveries_over());
+        node.hand_deliveries_over().await;
+        node.end_lease().await;
         self.signals.stop_catching();
         let _ = env.timeout(RESTART_GRACE, self.signals.next()).await;
         outcome.map(|()| (self.signals.count == 0).then_some(binary))

@@ -207,6 +207,7 @@ impl<'a> Renewal<'a> {
             is_relayed: may_land_unheard && self.was_relayed,
             is_handed_over: is_resigning && self.lease.0.is_handing_over.load(SeqCst),
             is_last: is_resigning && self.lease.0.is_last.load(SeqCst),
+            owes_no_events: is_resigning && self.lease.0.owes_no_events.load(SeqCst),
             ..self.current.record.clone().with_witnesses(write.witnesses, ride_out)
         };
         let condition = Condition::Matches(self.current.etag.clone());

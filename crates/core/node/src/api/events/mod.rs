@@ -128,13 +128,20 @@ impl Node {
     }
 
     /// Gives that a few seconds to catch up, before the host exits. Another host delivers the rest.
+    /// Unless this comes before [`Node::end_lease`], webhooks show a gap.
     pub async fn finish_deliveries(&self) {
-        self.host.deliveries.finish(self.incarnation_id(), true).await;
+        self.stop_delivering(true).await;
     }
 
     /// The same with no wait, for a host whose machines are waiting for its next binary.
     pub async fn hand_deliveries_over(&self) {
-        self.host.deliveries.finish(self.incarnation_id(), false).await;
+        self.stop_delivering(false).await;
+    }
+
+    async fn stop_delivering(&self, may_wait: bool) {
+        if self.host.deliveries.finish(self.incarnation_id(), may_wait).await {
+            self.local().lease.mark_as_owing_no_events();
+        }
     }
 
     /// Confines `filter` to what the caller may see, and gives the caller a place.

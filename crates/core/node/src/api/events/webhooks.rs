@@ -6,6 +6,7 @@ use futures::StreamExt;
 use roost_fence::project::ProjectLife;
 use roost_fence::tallies::WebhookTallies;
 use roost_fence::webhooks::{Webhook, WebhookSettings, Webhooks};
+use roost_gossip::Status;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Name, Result};
@@ -59,6 +60,16 @@ impl Node {
         // The other tallies are of hosts that have crashed.
         sum.given_up += given_up + waiting.values().sum::<u64>();
         Ok(sum)
+    }
+
+    /// When a host was last lost, if `webhook` had been made by then. Its figures lack the events that came
+    /// after that host's last tally.
+    pub async fn webhook_gap(&self, webhook: &Webhook) -> Result<Option<u64>> {
+        let _place = self.take_readers_place()?;
+        let alive = self.hosts_with_events().into_iter().filter(|it| it.status == Status::Alive);
+        let alive = alive.map(|it| it.incarnation.id).collect();
+        let gap = self.in_time(self.host.fence.latest_gap(&alive)).await?;
+        Ok(gap.filter(|&unix_ms| unix_ms + CLOCK_SKEW_MS >= webhook.created_unix_ms))
     }
 
     /// Makes a webhook. A repeat gets the first one, with the secret that that was given.

@@ -71,6 +71,9 @@ pub struct Delivery {
     pending: u64,
     /// How many have been given up, or were waiting on a host that has crashed.
     given_up: u64,
+    /// When a host was last lost, if one has been since the webhook was made. Its last events may have been lost too, and not counted.
+    #[schema(required)]
+    gap_unix_ms: Option<u64>,
     /// Why a host's latest post failed, if one's did.
     #[schema(required)]
     error: Option<String>,
@@ -135,11 +138,12 @@ pub async fn show(
     call: ProjectCall,
     InPath(Named { name }): InPath<Named>,
 ) -> Reply<Json<Webhook>> {
-    let webhook = describe(&name, call.node.webhook(&name).await?);
+    let webhook = call.node.webhook(&name).await?;
     let roost_node::Backlog { pending, given_up, failure } =
         call.node.webhook_backlog(&name).await?;
-    let delivery = Some(Delivery { pending, given_up, error: failure.map(|it| it.1) });
-    Ok(Json(Webhook { delivery, ..webhook }))
+    let gap_unix_ms = call.node.webhook_gap(&webhook).await?;
+    let delivery = Some(Delivery { pending, given_up, gap_unix_ms, error: failure.map(|it| it.1) });
+    Ok(Json(Webhook { delivery, ..describe(&name, webhook) }))
 }
 
 /// Change a webhook
