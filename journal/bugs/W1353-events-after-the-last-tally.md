@@ -1,6 +1,6 @@
-# W1353. Events after a crashed host's last tally are counted nowhere
+# W1353. A webhook is told of a crash, but not how many of its last events that took
 
-**State:** open
+**State:** partly fixed
 
 **Found by:** a review of issue 55.
 
@@ -10,12 +10,20 @@ A host crashes just after an event that a webhook has not taken. That webhook sh
 
 ## Cause
 
-A host writes a tally only once a webhook has fallen behind ([W955](W955-lost-events-were-not-counted.md)). An exact count would take a write for each event.
+A host writes a tally only once a webhook has fallen behind ([W955](W955-lost-events-were-not-counted.md)).
 
-No fix has been built. An empty tally that each sender writes at its start would still miss a crash before that write. So each process would have to leave
-a mark in the bucket before it serves, and remove it at a planned exit. A webhook could then show how many hosts have crashed in its time.
+## What is fixed
+
+The loss is no longer silent: the webhook shows the date of the crash ([W1510](W1510-crash-left-a-webhooks-figures-unchanged.md)).
+
+## Why the rest stays
+
+Take two runs in which a host loses its power. In one it has just woken a machine for a client of its own, and in the other it has not. A warm wake makes no call to the bucket and sends no row,
+so the bucket and the other hosts are the same in both. No count can then be 1 in the first and 0 in the second. An exact count needs a write, or a peer's answer, before each wake is answered.
+
+A count that is only never too low could be reserved ahead, as ranges of ids are. Each crash would then add thousands of events that never were. That was not built.
 
 ## Known issue
 
-A webhook's `given_up` lacks the events of a crashed host's last seconds. After a crash, list your machines again even if it is 0.
+A webhook's `given_up` lacks the events of a crashed host's last seconds. Its `gap_unix_ms` shows that crash, so list your machines again whenever that changes.
 `known_bug_an_event_that_a_crash_takes_before_its_tally_is_counted_nowhere` shows it.

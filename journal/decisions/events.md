@@ -59,4 +59,4 @@ nobody followed them. A run has some 6,000 wakes of probes.
 ## What it cannot do
 
 A crash between a commit and the handing on of its event loses that event. For a create or a sleep, the next owner's `failed_over`
-follows. For a delete nothing does, and only a stream's `gap` says so. No count can have an event that came after its host's last write.
+follows. For a delete nothing does, and only a stream's `gap` and [a webhook's](../bugs/W1510-crash-left-a-webhooks-figures-unchanged.md) say so. No count can have an event that came after its host's last write.

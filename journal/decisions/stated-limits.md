@@ -18,7 +18,7 @@ Each is to be fixed, shown not to happen, or kept with an argument and a test th
 | L853 | Stays. | Reproduced in the simulator. L624's attempt broke `flush-minute`. Three schedulers by deadline did not fix it. | `known_bug_a_machine_that_changes_much_memory_has_none_saved_beside_large_sleeps` |
 | L13's rest, and LM11 | Stays (L915). | Records that init replayed at a boot did finish a torn copy. But they could undo a later, acknowledged write to a volume, which is worse, so they were taken out. | `testing/blackbox/known-bugs/run L915` |
 | LM29 | Fixed (W805). | A cache is mounted, and its files are not in the image. | See W805. |
-| LM10 | Narrowed (W420, W955, W956). | A planned exit loses no event, and a crash's backlog is counted. Events after a crashed host's last tally go uncounted. | See those bugs. |
+| LM10 | Narrowed (W420, W955, W956, W1510). | A planned exit loses no event, and a crash's backlog is counted. Events after a crashed host's last tally go uncounted, but the webhook shows that crash. | See those bugs. |
 | P36 | Fixed. | The argument was wrong: a listing of the pins names the whole chain, and [256 ancestors are collected at once](long-chains.md). | `a_chain_of_thousands_of_deleted_forks_is_collected_in_time_on_a_slow_bucket_too` |
 | W56, of LM9 | Fixed. | A PING behind each piece shows whether the client had left first. The SDKs answer it in time. | `output_that_crosses_the_reset_of_its_stream_is_in_doubt_and_no_other` |
 | W3, of LM9 | Stays, assumed. | Hosts see the same whether a program took a line or not. Python's SDK even answers the PING of a line that it drops. | `known_bug_a_client_that_acknowledges_nothing_gets_each_byte_once` |
@@ -51,9 +51,10 @@ These were tried on real processes, unless the row names the simulator. No argum
 | K14 | A host that could not be told uses a replaced secret for up to 90 s. | Reproduced and fixed (S1521). |
 | K29 | A repeated create makes a second token. | Reproduced, and open (W1522). A cut set of forks can now be completed (H800). |
 | Part of LM22 | A guest's answer can set a cookie for the whole domain. | Reproduced and fixed (S1523). A page's script still can, which is LM22's rest. |
-| LB10 | A host sees its own writes only until it restarts. | Reproduced, and open (W1373). |
+| LB10 | A host sees its own writes only until it restarts. | Reproduced, and fixed for creates and for its own machines (W1373). What it passed on to others is open (W1511). |
+| K4 | A machine that was deleted just before a wipe is listed as an orphan. | Reproduced in the simulator with three hosts, and open (W1512). |
 | H9b's rest | One throttled object is taken for a busy store. | Reproduced, and open (H1375). |
-| LB4, L1's rest | A wrong clock lets an outdated copy answer. | Reproduced in the simulator, and open (W1377). To ask a witness before each answer is untried. The stale export of L1 was not tried. |
+| LB4, L1's rest | A wrong clock lets an outdated copy answer. | Reproduced in the simulator, and open (W1377). Only a round trip for each answer would be exact, and that is untried. The stale export of L1 was not tried. |
 | K20 | Some things are never collected. | The unattached volume was reproduced in the simulator, and is open (P1376). A token's two objects fence its name, as `erased` says. Gone hosts' records of usage were not tried. |
 
 ## Fixed or listed under another name
@@ -103,7 +104,6 @@ Each of these may still be a bug. They were only read, and have no test that is 
 | W51's and W8f's rest, P47's rest | Hosts of format 5 lack those fixes. | None, since the fault is in the old program. |
 | W58's rest | An export takes an equal catalog for its own. Nothing is lost. | Put a random id in each catalog. |
 | P17's rest | An SDK that attaches twice gets output twice. | None is known, for W3's reason. |
-| K4 | A machine that was deleted just before a wipe of over 16 hosts is listed as an orphan. | Answer a delete only once its marker is gone. |
 | LM19, S9, P19 | Deleted pages stay in packs that forks read, and in backups. | Rewrite shared packs. |
 | S2's rest | A panic in shared code ends the host. One in a call or a pull no longer does (H501). | Parse guests' traffic in another process. |
 | H6's rest | A write between a sleep's sync and its stop leaves the guest stopped through an outage. | Resume the guest when a request comes. |

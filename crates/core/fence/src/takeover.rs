@@ -72,8 +72,13 @@ impl SeenEnds {
         if ends.len() >= MAX_ENDS_REMEMBERED {
             ends.pop_first();
         }
-        let unread =
-            LeaseEnd { incarnation, is_handed_over: false, is_last: false, gap_unix_ms: None, max_format: None };
+        let unread = LeaseEnd {
+            incarnation,
+            is_handed_over: false,
+            is_last: false,
+            gap_unix_ms: None,
+            max_format: None,
+        };
         let end = ends.entry(incarnation).or_insert(unread);
         if let Some(last) = last {
             end.is_handed_over |= last.is_handed_over;

@@ -112,7 +112,8 @@ impl Fence {
             end => end.map(|end| end?.gap_unix_ms()),
         };
         let silent = self.leases(class).await?.into_iter().filter(|id| !alive.contains(id));
-        let gaps = stream::iter(Vec::from_iter(silent.map(gap_of))).buffer_unordered(GAP_READS_AT_ONCE);
+        let gaps =
+            stream::iter(Vec::from_iter(silent.map(gap_of))).buffer_unordered(GAP_READS_AT_ONCE);
         let gaps: Vec<_> = gaps.try_collect().await?;
         // This is read last, since a gap is put there before its lease is removed.
         let recorded = self.read_tallies(None, class).await?.and_then(|it| it.0.gap_unix_ms);

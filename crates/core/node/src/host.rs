@@ -14,6 +14,7 @@ use roost_fence::gc::DeleteQueue;
 use roost_gossip::Gossip;
 use roost_store::Bucket;
 use roost_types::{Env, Epoch, HostName, Name, Network, Zone};
+use tokio_util::sync::CancellationToken;
 
 use crate::absences::Absences;
 use crate::calls::Priority;
@@ -96,6 +97,10 @@ pub(crate) struct Host {
     pub left_behind: Recent<Name, bool>,
     /// For each group of secrets, how often this host has been told that one of them has changed.
     pub secret_changes: [AtomicU64; 32],
+    /// Fires at the first call for a list that goes by the replica.
+    pub list_is_wanted: CancellationToken,
+    /// Fires once such lists have what this host did before a crash.
+    pub lists_are_open: CancellationToken,
     pub cancels: crate::cancels::Cancels,
 }
 

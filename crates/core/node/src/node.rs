@@ -68,6 +68,8 @@ impl Node {
             counted_cpu_ms: Default::default(),
             project_checks: Default::default(),
             secret_changes: Default::default(),
+            list_is_wanted: Default::default(),
+            lists_are_open: Default::default(),
             cancels: Default::default(),
             kills: Recent::new(FORGET_KILL_AFTER),
             left_behind: Recent::new(LEAVE_BEHIND_FOR),
@@ -76,6 +78,7 @@ impl Node {
         watched.get_or_init(|| Arc::downgrade(&local));
         let node = Self::new(local);
         env.spawn(node.clone().rejoin_when_ended());
+        env.spawn(reconcile::open_lists(node.clone()));
         let observed = node.clone();
         node.host.roll_caller.start(move || {
             let local = observed.local();

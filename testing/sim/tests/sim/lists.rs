@@ -266,19 +266,126 @@ fn a_page_of_forty_thousand_images_costs_what_its_own_rows_cost() {
     });
 }
 
-/// W1373. The host crashes before it could gossip, and then copies a peer's replica.
+/// Kills `old`, ends `cut` and starts that host again, which then copies a peer's replica.
+async fn restart_unheard(world: &World, old: &Host, cut: roost_sim::Fault) -> std::sync::Arc<Host> {
+    world.kill(old);
+    drop(cut);
+    let host = world.restart(old);
+    assert!(world.until(seconds(60), || host.node().is_some_and(|it| it.is_ready())).await);
+    host
+}
+
+async fn list_at(host: &Host) -> roost_types::Result<Vec<roost_node::MachineInfo>> {
+    let node = node(host);
+    let list = host.process.run(async move { node.search(Default::default(), None, 1000).await });
+    Ok(list.await.expect("it lives")?.machines)
+}
+
 #[test]
-#[should_panic(expected = "it does not list what it made")]
-fn known_bug_a_restarted_host_does_not_list_what_it_had_just_made() {
+fn a_restarted_host_lists_what_it_had_just_made() {
     scenario_times(8, hosts(2), async |world| {
         let (hosts, machine) = (world.hosts(), &name("m"));
         let cut = split(world, &hosts[..1], &hosts[1..]);
         world.pass_ms(6000).await;
         world.call_at(&hosts[0], create(0).of(machine)).await.expect("it has the bucket");
-        world.kill(&hosts[0]);
-        drop(cut);
-        let host = world.restart(&hosts[0]);
-        assert!(world.until(seconds(60), || host.node().is_some_and(|it| it.is_ready())).await);
-        assert_eq!(node(&host).machines(None, 1).len(), 1, "it does not list what it made");
+        let host = restart_unheard(world, &hosts[0], cut).await;
+        assert_eq!(list_at(&host).await.unwrap().len(), 1, "it does not list what it made");
+    });
+}
+
+#[test]
+fn a_restarted_host_lists_what_it_had_just_changed_and_not_what_it_had_deleted() {
+    for collection_ms in [0, 5000] {
+        scenario_times(8, hosts(2), async |world| {
+            let (hosts, all) = (world.hosts(), populate(world, "m", 12, 0).await);
+            let (own, old, new) = (owned_by(world, &all, &hosts[0]), name("old"), name("new"));
+            world.call_at(&hosts[1], Ask::CreateVolume.of(&old)).await.expect("all is well");
+            world.pass_ms(3000).await;
+            let cut = split(world, &hosts[..1], &hosts[1..]);
+            world.pass_ms(6000).await;
+            let calls =
+                [Ask::Delete.of(&own[0]), Ask::DeleteVolume.of(&old), Ask::CreateVolume.of(&new)];
+            for call in calls {
+                world.call_at(&hosts[0], call).await.expect("it has the bucket");
+            }
+            let update = roost_types::Update { idle_timeout_ms: Some(7000), ..Default::default() };
+            node(&hosts[0]).update((&own[1]).into(), update).await.expect("it has the bucket");
+            world.pass_ms(collection_ms).await;
+
+            let host = restart_unheard(world, &hosts[0], cut).await;
+            let listed = list_at(&host).await.expect("it has the bucket");
+            let timeout_of = |name: &roost_types::Name| {
+                listed.iter().find(|it| it.name == *name).map(|it| it.settings.idle_timeout_ms)
+            };
+            assert_eq!((timeout_of(&own[0]), timeout_of(&own[1])), (None, Some(7000)));
+            let volumes = node(&host).volumes(None, 10).await.expect("it has the bucket");
+            assert_eq!(Vec::from_iter(volumes.into_iter().map(|it| it.name)), [new]);
+        });
+    }
+}
+
+#[test]
+fn only_lists_after_a_crash_need_the_bucket_and_only_until_the_old_lease_is_removed() {
+    for (crashes, wait_ms, is_listed) in [(false, 0, true), (true, 0, false), (true, 200_000, true)]
+    {
+        scenario_times(4, hosts(3), async |world| {
+            let (old, all) = (world.hosts().remove(0), populate(world, "m", 12, 0).await);
+            assert!(if crashes { world.kill(&old) } else { world.terminate(&old).await });
+            let host = world.restart(&old);
+            assert!(world.until(seconds(60), || host.node().is_some_and(|it| it.is_ready())).await);
+            world.pass_ms(2000 + wait_ms).await;
+            let away = bucket(None, roost_sim::Symptom::Swallowed);
+            let away = world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..away });
+            let listed = list_at(&host).await.map(|it| it.len()).map_err(|it| it.code);
+            assert_eq!(
+                listed,
+                if is_listed { Ok(12) } else { Err(roost_types::Code::Unavailable) }
+            );
+            let elsewhere = &owned_by(world, &all, &world.hosts()[1])[0];
+            count_at(world, &host, elsewhere).await.expect("a request does not wait for lists");
+            drop(away);
+            assert_eq!(list_at(&host).await.expect("the bucket is back").len(), 12);
+        });
+    }
+}
+
+/// W1511. The owner is alive, but the peer whose replica is copied has not heard from it.
+#[test]
+#[should_panic(expected = "it lists what it deleted")]
+fn known_bug_a_restarted_host_lists_a_machine_that_another_had_just_deleted_for_it() {
+    scenario_times(8, hosts(4), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, machine);
+        world.pass_ms(3000).await;
+        let cut = split(world, &[owner.clone(), others[0].clone()], &others[1..]);
+        world.pass_ms(6000).await;
+        world.call_at(&others[0], Ask::Delete.of(machine)).await.expect("it reaches the owner");
+        world.kill(&others[0]);
+        let _cut = split(world, &[owner], &others);
+        let host = restart_unheard(world, &others[0], cut).await;
+        assert!(list_at(&host).await.unwrap().is_empty(), "it lists what it deleted");
+    });
+}
+
+/// W1512. The shard has a snapshot, and the fleet is lost before the machine's intent record is removed.
+#[test]
+#[should_panic(expected = "a deleted machine is listed")]
+fn known_bug_a_machine_that_was_deleted_just_before_a_wipe_is_listed_as_an_orphan() {
+    scenario_times(4, hosts(3), async |world| {
+        let names = (0..).map(|number| name(format!("m{number}")));
+        let names = names.filter(|it| roost_fence::index::Shard::of(it).0 == 0);
+        let names = Vec::from_iter(names.take(12));
+        for name in &names {
+            world.call(create(0).of(name)).await.expect("all is well");
+        }
+        world.pass_ms(60_000).await;
+        world.call(Ask::Delete.of(&names[0])).await.expect("all is well");
+        let old = world.hosts();
+        old.iter().for_each(|host| assert!(world.kill(host)));
+        for host in Vec::from_iter(old.iter().map(|host| world.restart(host))) {
+            assert!(world.until(seconds(60), || host.node().is_some_and(|it| it.is_ready())).await);
+            let listed = list_at(&host).await.expect("it has the bucket");
+            assert!(listed.iter().all(|it| it.name != names[0]), "a deleted machine is listed");
+        }
     });
 }

@@ -61,8 +61,17 @@ pub struct Place {
 }
 
 impl Node {
+    /// Waits until the replica has what this host did just before a crash, if it has had one.
+    pub async fn until_lists_are_open(&self) -> Result<()> {
+        self.host.list_is_wanted.cancel();
+        let open = self.env().timeout_at(self.deadline(), self.host.lists_are_open.cancelled());
+        let why = "this host has restarted, and is still checking its lists against the bucket";
+        open.await.map_err(|_| Code::Unavailable.because(why))
+    }
+
     /// Up to `limit` machines that match `filter`, by name, from this host's replica.
     pub async fn search(&self, filter: Filter, after: Option<Name>, limit: usize) -> Result<Found> {
+        self.until_lists_are_open().await?;
         let wanted = filter.labels.clone();
         let scan = move |node: Self| node.scan(filter, after, limit);
         let Found { machines: candidates, mut next } = self.off_thread(scan).await?;
@@ -101,6 +110,7 @@ impl Node {
         after: Option<Place>,
         limit: usize,
     ) -> Result<Vec<Place>> {
+        self.until_lists_are_open().await?;
         let query = Query { project: self.project.clone().or(query.project), ..query };
         if order != Order::ByName {
             self.env().formats().require_v6("a list in order of time")?;

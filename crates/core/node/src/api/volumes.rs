@@ -84,6 +84,7 @@ impl Node {
     /// Up to `limit` volumes by name, from this host's replica. The bucket is asked only about a
     /// volume that several machines name there, of which all but one are gone.
     pub async fn volumes(&self, after: Option<&Name>, limit: usize) -> Result<Vec<VolumeInfo>> {
+        self.until_lists_are_open().await?;
         let gossip = &self.host.gossip;
         let describe = |row: Row| async move {
             let Value::Volume { size_mib } = row.value else { return Ok(None) };

@@ -180,7 +180,10 @@ impl Deliveries {
     /// those that are not failing a little time. Returns whether no event is lost uncounted.
     pub async fn finish(self: &Arc<Self>, me: IncarnationId, may_wait: bool) -> bool {
         // The host may not have been told of a new webhook.
-        self.subscribers.lock().values_mut().for_each(|it| (it.read_again_at, it.is_current) = (Instant::default(), false));
+        self.subscribers
+            .lock()
+            .values_mut()
+            .for_each(|it| (it.read_again_at, it.is_current) = (Instant::default(), false));
         let _ = self.env.timeout(LAST_READ_FOR, self.review()).await;
         let is_moving = |(sender, _): &(Arc<Sender>, Task)| {
             let backlog = sender.backlog();

@@ -221,6 +221,8 @@ impl Discovery {
             members.map(|m| m.incarnation).filter(|peer| peer.id != local.id()).collect();
         if !gossip.catch_up(&members).await {
             index_scan::rebuild(local, reconciler, self.started).await?;
+            // This replica is no copy, and a whole fleet must not list the whole index on every host.
+            local.host.lists_are_open.cancel();
             gossip.set_caught_up();
         }
         Ok(())

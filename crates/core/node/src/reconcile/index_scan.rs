@@ -145,7 +145,7 @@ fn claim_shards(local: &LocalIncarnation, reconciler: &Reconciler) -> BTreeSet<S
 }
 
 /// The intent records in `part` that are not the birth of something in the replica, sorted.
-async fn unexplained(local: &LocalIncarnation, part: &Arc<IndexListing>) -> Vec<Intent> {
+pub(super) async fn unexplained(local: &LocalIncarnation, part: &Arc<IndexListing>) -> Vec<Intent> {
     let (gossip, part) = (local.gossip().clone(), part.clone());
     let compare = move || {
         let mut unexplained = Vec::new();
@@ -262,28 +262,32 @@ impl Scanner<'_> {
             self.reconciler.enqueue(missing.map(|row| row.key.clone()));
         };
         // A revoked token works until this finds it, so tokens are gone through at every scan.
-        let tokens = self.rows_in(shards, Kind::Token).await;
+        let tokens = rows_in(local, shards, Kind::Token).await;
         look_up_missing(&tokens);
         if is_walk_due {
             self.next_walk = local.env.now() + REPLICA_WALK_INTERVAL_PER_ROW * index_rows(local);
-            look_up_missing(&self.rows_in(shards, Kind::Volume).await);
-            look_up_missing(&self.rows_in(shards, Kind::Image).await);
+            look_up_missing(&rows_in(local, shards, Kind::Volume).await);
+            look_up_missing(&rows_in(local, shards, Kind::Image).await);
             garbage::collect_expired_tokens(local, tokens).await;
         }
         open
     }
+}
 
-    /// Reads the replica a page at a time, so that requests are not kept waiting for its lock.
-    async fn rows_in(&self, shards: &BTreeSet<Shard>, kind: Kind) -> Vec<Row> {
-        let (mut found, mut after) = (Vec::new(), None);
-        while !shards.is_empty()
-            && let page = self.local.gossip().list(kind, after.as_ref(), ROWS_PER_PAGE)
-            && let Some(last) = page.last()
-        {
-            after = Some(last.name().clone());
-            found.extend(page.into_iter().filter(|row| shards.contains(&Shard::of(row.name()))));
-            self.local.env.sleep(PAGE_PAUSE).await;
-        }
-        found
+/// Reads the replica a page at a time, so that requests are not kept waiting for its lock.
+pub(super) async fn rows_in(
+    local: &LocalIncarnation,
+    shards: &BTreeSet<Shard>,
+    kind: Kind,
+) -> Vec<Row> {
+    let (mut found, mut after) = (Vec::new(), None);
+    while !shards.is_empty()
+        && let page = local.gossip().list(kind, after.as_ref(), ROWS_PER_PAGE)
+        && let Some(last) = page.last()
+    {
+        after = Some(last.name().clone());
+        found.extend(page.into_iter().filter(|row| shards.contains(&Shard::of(row.name()))));
+        local.env.sleep(PAGE_PAUSE).await;
     }
+    found
 }

@@ -18,6 +18,7 @@
 //! | `rescue` | finds owners for the machines of dead hosts |
 //! | `delays`, `sleepers` | say when the rescue takes a machine, and which ones it leaves with no owner |
 //! | `restarts` | keeps machines for a host that is restarting, and takes them back |
+//! | `predecessor` | looks for what this host did just before a crash, when its next process is asked for a list |
 //! | `garbage` | collects what deleted machines, volumes and tokens leave in the bucket |
 //! | `new_format` | completes this host's rows once the fleet's format has room for all their fields |
 //! | `snapshots` | saves the rows of a shard as one object, so that a rebuild needs few lookups |
@@ -31,6 +32,7 @@ mod discovery;
 mod garbage;
 mod index_scan;
 mod new_format;
+mod predecessor;
 mod reconciler;
 mod rescue;
 mod restarts;
@@ -39,6 +41,7 @@ mod snapshots;
 
 use std::sync::Arc;
 
+pub(crate) use self::predecessor::open_lists;
 use self::reconciler::Reconciler;
 use crate::api::Node;
 use crate::local::LocalIncarnation;

@@ -78,3 +78,24 @@ async fn a_bad_question_about_events_is_refused() {
         operator.with_token(&operator.create_token(&["vole"], 3600).await.unwrap().token);
     assert_eq!(refusal(for_vole.call(&stream("/v1/events?machine=vole")).await), 403);
 }
+
+#[tokio::test]
+async fn a_webhook_shows_a_gap_after_a_crash_and_none_after_an_exit_or_a_restart_in_place() {
+    let lab = Lab::start(2).await;
+    let client = lab.client(1);
+    let webhook = json!({"name": "hook", "url": "http://w.invalid", "enabled": false});
+    client.call(&post("/v1/webhooks").json(&webhook)).await.unwrap();
+    for name in ["vole", "mole", "shrew", "wren"] {
+        client.make(name).await;
+    }
+    let has_gap = async || {
+        let shown: Value = client.call_json(&get("/v1/webhooks/hook")).await.unwrap();
+        shown["delivery"]["gap_unix_ms"].is_u64()
+    };
+    lab.restart_in_place(0).await;
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
+    lab.restart(0).await.unwrap();
+    assert!(!has_gap().await);
+    lab.kill(0).await;
+    until("the webhook shows the crash", has_gap).await;
+}

@@ -131,6 +131,7 @@ pub async fn create(
 #[utoipa::path(get, path = "/v1/tokens", operation_id = "list_tokens", tag = "tokens",
     params(Page), responses((status = 200, description = "One page", body = Tokens)))]
 pub async fn list(call: ProjectCall, page: Page) -> Reply<Json<Tokens>> {
+    call.node.until_lists_are_open().await?;
     let list = async |after: Option<Name>, limit| Ok(call.node.tokens(after.as_ref(), limit));
     let (tokens, next) = page.of(list, |token| &token.id).await?;
     Ok(Json(Tokens { tokens: tokens.into_iter().map(Token::from).collect(), next }))
