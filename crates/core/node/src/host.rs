@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -99,6 +99,8 @@ pub(crate) struct Host {
     pub secret_changes: [AtomicU64; 32],
     /// Fires at the first call for a list that goes by the replica.
     pub list_is_wanted: CancellationToken,
+    /// Whether it has looked for a predecessor that such lists must wait for.
+    pub is_opening_lists: AtomicBool,
     /// Fires once such lists have what this host did before a crash.
     pub lists_are_open: CancellationToken,
     pub cancels: crate::cancels::Cancels,

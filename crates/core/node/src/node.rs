@@ -69,6 +69,7 @@ impl Node {
             project_checks: Default::default(),
             secret_changes: Default::default(),
             list_is_wanted: Default::default(),
+            is_opening_lists: Default::default(),
             lists_are_open: Default::default(),
             cancels: Default::default(),
             kills: Recent::new(FORGET_KILL_AFTER),
@@ -78,7 +79,6 @@ impl Node {
         watched.get_or_init(|| Arc::downgrade(&local));
         let node = Self::new(local);
         env.spawn(node.clone().rejoin_when_ended());
-        env.spawn(reconcile::open_lists(node.clone()));
         let observed = node.clone();
         node.host.roll_caller.start(move || {
             let local = observed.local();

@@ -18,8 +18,9 @@ use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Incarnation, IncarnationId, Instant};
 
-use super::index_scan;
 use super::reconciler::Reconciler;
+use super::{index_scan, predecessor};
+use crate::api::Node;
 use crate::local::LocalIncarnation;
 use crate::tuning::reconcile::{
     ENDED_LEASE_RETENTION, LEASE_LISTERS, LEASE_LISTING_INTERVAL, LEASE_READS_AT_ONCE,
@@ -38,7 +39,7 @@ struct Discovery {
 }
 
 /// Joins the fleet, and then lists the leases again and again for as long as the incarnation lasts.
-pub(super) async fn run(local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler>) {
+pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler>) {
     let mut discovery = Discovery {
         local: local.clone(),
         started: local.env.now(),
@@ -50,6 +51,9 @@ pub(super) async fn run(local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler
         let mut outcome = discovery.list_leases().await;
         if outcome.is_ok() && !local.gossip().is_caught_up() {
             outcome = discovery.catch_up(&reconciler).await.and(outcome);
+        }
+        if local.gossip().is_caught_up() {
+            predecessor::open_lists(&node);
         }
         let is_settled = outcome
             .inspect_err(|error| tracing::debug!(%error, "cannot list the leases or catch up"));

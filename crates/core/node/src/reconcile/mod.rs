@@ -41,7 +41,6 @@ mod snapshots;
 
 use std::sync::Arc;
 
-pub(crate) use self::predecessor::open_lists;
 use self::reconciler::Reconciler;
 use crate::api::Node;
 use crate::local::LocalIncarnation;
@@ -49,7 +48,7 @@ use crate::local::LocalIncarnation;
 /// Starts the tasks of this module. They end with `local`.
 pub(crate) fn start(node: &Node, local: &Arc<LocalIncarnation>) {
     let reconciler = Arc::new(Reconciler::new(local.clone()));
-    local.env.spawn(discovery::run(local.clone(), reconciler.clone()));
+    local.env.spawn(discovery::run(node.clone(), local.clone(), reconciler.clone()));
     local.env.spawn(index_scan::run(local.clone(), reconciler.clone()));
     local.env.spawn(rescue::run(node.clone(), local.clone(), reconciler.clone()));
     local.env.spawn(reconciler.run());

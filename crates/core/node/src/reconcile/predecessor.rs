@@ -14,12 +14,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::index::{Intent, Shard};
 use roost_store::Class;
-use roost_types::tuning::{RETRY_INTERVAL, SHORT_PAUSE};
+use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{IncarnationId, Kind, LogName};
 
 use super::index_scan::{rows_in, unexplained};
@@ -30,13 +31,21 @@ use crate::tuning::reconcile::{LOOKUPS_AT_ONCE, POLL_INTERVAL};
 /// Requests that wait for the bucket come first.
 const CLASS: Class = Class::Suspend;
 
-/// Opens the lists of a new process. It outlasts a lost lease, as the replica does.
-pub(crate) async fn open_lists(node: Node) {
-    let (host, env) = (&node.host, node.env());
-    while !host.gossip.is_caught_up() {
-        env.sleep(SHORT_PAUSE).await;
+/// Opens the lists of a process that has just caught up, or begins to. Any later call does nothing.
+pub(super) fn open_lists(node: &Node) {
+    let host = &node.host;
+    if host.is_opening_lists.swap(true, SeqCst) || host.lists_are_open.is_cancelled() {
+        return;
     }
-    let earlier = predecessors(&node.local());
+    match predecessors(&node.local()) {
+        earlier if earlier.is_empty() => host.lists_are_open.cancel(),
+        // The task outlasts a lost lease, as the replica does.
+        earlier => host.parts.env.spawn(open_once_checked(node.clone(), earlier)),
+    }
+}
+
+async fn open_once_checked(node: Node, earlier: BTreeSet<IncarnationId>) {
+    let (host, env) = (&node.host, &node.host.parts.env);
     let all_are_removed = async {
         while earlier.iter().any(|&id| has_lease(&node.local(), id)) {
             env.sleep_coarsely(POLL_INTERVAL).await;
