@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 662: 619 fixed, 1 partly fixed, 34 open, 8 assumed.
+There are 665: 621 fixed, 2 partly fixed, 34 open, 8 assumed.
 
 ## Lost data
 
@@ -406,10 +406,10 @@ There are 662: 619 fixed, 1 partly fixed, 34 open, 8 assumed.
 | W1314 | [A service that was set again was not started](W1314-service-set-again-starts-nothing.md) | fixed |  |
 | W1331 | [A space after the bucket's prefix founded a second fleet](W1331-space-after-the-prefix-founds-another-fleet.md) | fixed |  |
 | W1352 | [Deleted volumes were billed for ever](W1352-deleted-volumes-are-billed.md) | fixed |  |
-| W1353 | [Events after a crashed host's last tally are counted nowhere](W1353-events-after-the-last-tally.md) | open |  |
+| W1353 | [A webhook is told of a crash, but not how many of its last events that took](W1353-events-after-the-last-tally.md) | partly fixed |  |
 | W1370 | [`roost fsck` exited with 0 though it had not checked a log](W1370-fsck-passes-an-unchecked-log.md) | fixed |  |
 | W1372 | [An upload by curl with two backslashes in its name wrote another file](W1372-curls-form-writes-another-name.md) | fixed |  |
-| W1373 | [A restarted host's lists can lack what it did just before its crash](W1373-restarted-host-lacks-its-own-writes.md) | open |  |
+| W1373 | [A restarted host's lists lacked what it did just before its crash](W1373-restarted-host-lacks-its-own-writes.md) | fixed |  |
 | W1377 | [An outdated copy can answer on a host whose clock stood still or ran slow](W1377-slow-clock-lets-an-outdated-copy-answer.md) | open |  |
 | W1390 | [`VOLUME` and `STOPSIGNAL` were ignored](W1390-volume-and-stop-signal-are-ignored.md) | fixed |  |
 | W1391 | [Variables in names and in sources came out wrong](W1391-variables-in-names-and-sources.md) | fixed |  |
@@ -420,6 +420,9 @@ There are 662: 619 fixed, 1 partly fixed, 34 open, 8 assumed.
 | W1421 | [A pipeline in the background made its command time out](W1421-background-pipeline-times-its-command-out.md) | fixed |  |
 | W1422 | [A copy to `/dev/stderr` was overwritten, and one to a socket failed](W1422-cp-to-stderr-is-overwritten.md) | fixed |  |
 | W1430 | [A job that was set again while it ran was run twice](W1430-service-set-twice-runs-twice.md) | fixed |  |
+| W1510 | [A crash could leave a webhook's figures saying that nothing was lost](W1510-crash-left-a-webhooks-figures-unchanged.md) | fixed |  |
+| W1511 | [A restarted host's lists can lack a change that it had passed on to another host](W1511-restarted-host-lacks-what-others-did-for-it.md) | open |  |
+| W1512 | [A machine that was deleted just before every host was lost is listed for a while](W1512-wiped-fleet-lists-a-deleted-machine.md) | open |  |
 | W1522 | [A create of a token that is repeated with its `Idempotency-Key` makes a second one](W1522-repeated-create-makes-a-second-token.md) | open |  |
 | W1573 | [The copy of a deleted volume was not billed](W1573-copy-of-a-deleted-volume-was-not-billed.md) | fixed |  |
 | W1574 | [A host that was cut off billed machines that others were running](W1574-cut-off-host-billed-machines-twice.md) | fixed |  |

@@ -82,6 +82,7 @@ async fn a_bad_question_about_events_is_refused() {
 #[tokio::test]
 async fn a_webhook_shows_a_gap_after_a_crash_and_none_after_an_exit_or_a_restart_in_place() {
     let lab = Lab::start(2).await;
+    lab.make_upgradable().await;
     let client = lab.client(1);
     let webhook = json!({"name": "hook", "url": "http://w.invalid", "enabled": false});
     client.call(&post("/v1/webhooks").json(&webhook)).await.unwrap();
@@ -92,6 +93,7 @@ async fn a_webhook_shows_a_gap_after_a_crash_and_none_after_an_exit_or_a_restart
         let shown: Value = client.call_json(&get("/v1/webhooks/hook")).await.unwrap();
         shown["delivery"]["gap_unix_ms"].is_u64()
     };
+    lab.install_roost();
     lab.restart_in_place(0).await;
     assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
     lab.restart(0).await.unwrap();
