@@ -31,5 +31,6 @@ A note of each change on the host's disk was weighed too. It would cost no listi
 ## Cost
 
 A start reads its predecessor's lease. The first list after a crash waits for one listing for each thousand names, eight at a time, and for a lookup of each machine that has not been taken over yet, 64 at a time.
+On real processes, with 187 such machines and reads of 10 ms, it took 0.2 to 0.3 s where it had taken 0.02.
 It gets 503 if that takes longer than its deadline, or while the bucket is away. For 2.4 million machines that is 2,400 listings, so about half a minute of 503 on that host's lists if each takes 0.1 s.
 That figure is worked out, and was not measured.
