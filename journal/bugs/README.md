@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 665: 621 fixed, 2 partly fixed, 34 open, 8 assumed.
+There are 675: 631 fixed, 2 partly fixed, 34 open, 8 assumed.
 
 ## Lost data
 
@@ -205,6 +205,7 @@ There are 665: 621 fixed, 2 partly fixed, 34 open, 8 assumed.
 | S1520 | [A secret that an earlier release stored without `domains` can be read back](S1520-earlier-secret-without-domains-goes-anywhere.md) | open |  |
 | S1521 | [A host went on using a secret after its change had been confirmed](S1521-replaced-secret-is-used-after-its-change-is-confirmed.md) | fixed |  |
 | S1523 | [A guest's answer could set a cookie for every machine](S1523-guests-answer-sets-a-cookie-for-every-machine.md) | fixed |  |
+| S1550 | [An image kept the data of a file that its step had removed](S1550-image-keeps-a-removed-file.md) | fixed |  |
 | S1571 | [Two empty quotes were the operator's token](S1571-empty-quotes-were-a-token.md) | fixed |  |
 | S1572 | [A comment was taken for a cluster key](S1572-comment-was-a-cluster-key.md) | fixed |  |
 
@@ -424,6 +425,12 @@ There are 665: 621 fixed, 2 partly fixed, 34 open, 8 assumed.
 | W1511 | [A restarted host's lists can lack a change that it had passed on to another host](W1511-restarted-host-lacks-what-others-did-for-it.md) | open |  |
 | W1512 | [A machine that was deleted just before every host was lost is listed for a while](W1512-wiped-fleet-lists-a-deleted-machine.md) | open |  |
 | W1522 | [A create of a token that is repeated with its `Idempotency-Key` makes a second one](W1522-repeated-create-makes-a-second-token.md) | open |  |
+| W1551 | [A template's path lost the braces of a variable that was not set](W1551-template-drops-the-braces-of-a-path.md) | fixed |  |
+| W1552 | [`roost image rm` did not take the listed name of a project's image](W1552-operator-cannot-remove-a-projects-image.md) | fixed |  |
+| W1554 | [`ADD` left some tar files packed](W1554-add-leaves-some-tar-files-packed.md) | fixed |  |
+| W1556 | [A directory that `COPY` made in `/run` was lost](W1556-copy-loses-directories-in-run.md) | fixed |  |
+| W1557 | [An image lost the owners that its steps had given to `/run`](W1557-image-loses-its-owners-in-run.md) | fixed |  |
+| W1558 | [`COPY` from the context dropped hard links and capabilities](W1558-context-loses-hard-links-and-capabilities.md) | fixed |  |
 | W1573 | [The copy of a deleted volume was not billed](W1573-copy-of-a-deleted-volume-was-not-billed.md) | fixed |  |
 | W1574 | [A host that was cut off billed machines that others were running](W1574-cut-off-host-billed-machines-twice.md) | fixed |  |
 | W1575 | [A restart in place dropped the latest usage](W1575-restart-in-place-dropped-usage.md) | fixed |  |
@@ -696,8 +703,11 @@ There are 665: 621 fixed, 2 partly fixed, 34 open, 8 assumed.
 | P1450 | [By default, most requests' ids are in no log](P1450-good-requests-id-is-not-logged.md) | open |  |
 | P1451 | [A host that makes an image goes past `--cache-mib`](P1451-build-outgrows-the-cache.md) | open |  |
 | P1460 | [The oracle called a refusal late that came 8 s after a failover](P1460-request-that-spans-a-failover-is-refused-late.md) | fixed |  |
+| P1553 | [A build missed an account on a last line with no newline](P1553-build-misses-the-last-account.md) | fixed |  |
+| P1555 | [A pull missed the image in an index that names no platforms](P1555-pull-misses-the-image-in-an-index.md) | fixed |  |
 | P1580 | [A bucket that had become slow was taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | fixed |  |
 | P1581 | [The pace of rescues made a failover late on a slow bucket](P1581-rescue-pace-makes-a-failover-late.md) | fixed |  |
 | P1582 | [A host that is never free of cold wakes takes a slower bucket for a swamped one](P1582-busy-host-takes-a-slower-bucket-for-swamped.md) | open |  |
 | P1590 | [In a rolling restart, a restore was blamed on a later call that nobody had made](P1590-rolling-restart-fails-a-restore.md) | fixed |  |
+| P1591 | [`roost mcp` gave up at a failed connection](P1591-mcp-gives-up-at-a-failed-connection.md) | fixed |  |
 | P1592 | [A guest whose init is hung answers nothing for over a minute after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | open |  |

@@ -31,6 +31,16 @@ impl fmt::Display for InDoubt {
     }
 }
 
+/// The context of the error of a request that never left, to a fleet that may soon be back.
+#[derive(Debug)]
+pub struct Unreached;
+
+impl fmt::Display for Unreached {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("the fleet is out of reach")
+    }
+}
+
 pub(crate) fn is_in_doubt(error: &anyhow::Error) -> bool {
     error.is::<InDoubt>()
 }
@@ -39,6 +49,7 @@ pub(crate) fn is_in_doubt(error: &anyhow::Error) -> bool {
 #[async_trait]
 pub trait Transport: Send + Sync {
     /// Sends a request, whose URI is only a path, at most once. An error is [`InDoubt`] if it may have arrived.
+    /// The request is sent again if it is [`Unreached`].
     async fn send(&self, request: Request<Bytes>) -> anyhow::Result<Response<Incoming>>;
 }
 
@@ -48,7 +59,7 @@ pub struct Client {
     pub transport: Box<dyn Transport>,
     /// The caller's.
     pub token: String,
-    /// How long a request is repeated while it is refused with no effect.
+    /// How long a request is repeated while it is refused with no effect, or cannot be sent.
     pub retry_timeout: Duration,
 }
 
@@ -105,7 +116,9 @@ impl Client {
                 Ok(answer) => failure(answer).await?,
                 Err(error) => (error, false),
             };
-            let may_repeat = is_refused || request.method() == Method::GET && is_in_doubt(&error);
+            let may_repeat = is_refused
+                || error.is::<Unreached>()
+                || request.method() == Method::GET && is_in_doubt(&error);
             if !may_repeat || began.elapsed() >= self.retry_timeout {
                 return Err(error);
             }

@@ -13,6 +13,6 @@ mod over_http;
 mod over_stdio;
 mod tools;
 
-pub use self::client::{Client, InDoubt, Transport};
+pub use self::client::{Client, InDoubt, Transport, Unreached};
 pub use self::over_http::{Cancels, MAX_MESSAGE_BYTES, respond};
 pub use self::over_stdio::serve_stdio;

@@ -13,7 +13,7 @@ use http_body_util::BodyExt;
 use roost_types::{Code, Name};
 use serde_json::{Value, json};
 
-use super::entrance::{Body, Entrance, full, is_unreachable, is_unsent};
+use super::entrance::{Body, Entrance, full, is_unsent};
 use crate::dev::DevFleet;
 use crate::tuning::{CALL_TIMEOUT, MIN_RETRY_PAUSE};
 
@@ -22,8 +22,6 @@ pub struct Api {
     hosts: Vec<Entrance>,
     /// Calls stay with one host while it answers, because a host always shows its own writes.
     current: Cell<usize>,
-    /// Whether any host has, so that the URL is known to be right.
-    has_answered: Cell<bool>,
     token: String,
     retry_timeout: Duration,
 }
@@ -56,7 +54,6 @@ impl Api {
         Ok(Self {
             hosts,
             current: Cell::new(0),
-            has_answered: Cell::new(false),
             token,
             retry_timeout: Duration::from_secs(retry_s.into()),
         })
@@ -266,14 +263,13 @@ impl Api {
         request: impl Fn(&Entrance, bool) -> http::Result<Request<Body>>,
     ) -> anyhow::Result<(Response<Bytes>, bool)> {
         let started = Instant::now();
-        let (mut reached, mut maybe_done, mut attempts) = (self.has_answered.get(), false, 0);
+        let (mut reached, mut maybe_done, mut attempts) = (false, false, 0);
         // Other calls move `current` too, so this one keeps its own place, and tries every host.
         let (mut was_sent, mut index) = (false, self.current.get());
         loop {
             let (host, mut pause) = (self.host(index)?, MIN_RETRY_PAUSE);
             let outcome = exchange(host, request(host, was_sent)?).await;
             was_sent |= !outcome.as_ref().is_err_and(is_unsent);
-            self.has_answered.update(|it| it || outcome.is_ok());
             let problem = match outcome {
                 Ok(answer) if !is_retryable(&answer) => return Ok((answer, maybe_done)),
                 Ok(answer) => {
@@ -287,7 +283,7 @@ impl Api {
                     explain(&answer)
                 }
                 Err(error) if is_unsent(&error) => {
-                    reached |= is_unreachable(&error);
+                    reached |= host.may_come_back(&error);
                     format!("cannot reach {}: {}", host.address, error.root_cause())
                 }
                 Err(error) => {
@@ -300,7 +296,6 @@ impl Api {
                 "{problem}; the call may have had effect, so look before you repeat it"
             );
             attempts += 1;
-            // Where every connection is refused, the URL is more likely wrong than the fleet busy.
             if attempts >= self.hosts.len() && (!reached || started.elapsed() >= self.retry_timeout)
             {
                 let doubt = if maybe_done { "; the call may have had effect" } else { "" };
@@ -430,8 +425,7 @@ mod tests {
             }
         });
         let (current, token, retry_timeout) = Default::default();
-        let api =
-            Api { hosts: hosts.into(), current, has_answered: false.into(), token, retry_timeout };
+        let api = Api { hosts: hosts.into(), current, token, retry_timeout };
         let call = || api.call(Method::GET, "/", None);
         tokio::try_join!(call(), call()).unwrap();
         assert_eq!(api.current.get(), 1);
@@ -447,8 +441,8 @@ mod tests {
         // With some of the greeting unread, a close is a reset.
         for read_bytes in [1, 4096] {
             let hosts = Entrance::resolve(&url, Some(authority.path())).unwrap();
-            let (current, has_answered, token) = Default::default();
-            let api = Api { hosts, current, has_answered, token, retry_timeout: Duration::MAX };
+            let (current, token) = Default::default();
+            let api = Api { hosts, current, token, retry_timeout: Duration::MAX };
             let drop_two = async {
                 for _ in 0..2 {
                     let (mut stream, _) = balancer.accept().await.unwrap();

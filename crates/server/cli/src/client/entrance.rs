@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{self, Poll};
 
 use anyhow::{Context, bail, ensure};
@@ -40,6 +41,8 @@ pub struct Entrance {
     pub address: SocketAddr,
     scheme: &'static str,
     http: Client<HttpsConnector<Connector>, Body>,
+    /// Whether it ever has, so that the address is known to be right.
+    has_answered: Arc<AtomicBool>,
 }
 
 impl Entrance {
@@ -76,7 +79,9 @@ impl Entrance {
         let connector = HttpsConnector::new(Connector(tcp), tls.with_no_client_auth(), false, name);
         let http = Client::builder(TokioExecutor::new()).build(connector);
         let addresses = (host, uri.port_u16().unwrap_or(port)).to_socket_addrs()?;
-        Ok(addresses.map(|address| Self { address, scheme, http: http.clone() }).collect())
+        let at =
+            |address| Self { address, scheme, http: http.clone(), has_answered: Arc::default() };
+        Ok(addresses.map(at).collect())
     }
 
     /// Begins a request to this address.
@@ -87,11 +92,19 @@ impl Entrance {
     /// Sends a request, and never repeats one that has begun to leave.
     pub async fn send(&self, request: Request<Body>) -> anyhow::Result<Response<Incoming>> {
         let is_read = request.method() == Method::GET;
-        tokio::select! {
+        let answer = tokio::select! {
             biased;
-            answer = self.http.request(request) => Ok(answer?),
+            answer = self.http.request(request) => answer?,
             () = self.vanished(is_read) => bail!("the host has stopped answering"),
-        }
+        };
+        self.has_answered.store(true, Relaxed);
+        Ok(answer)
+    }
+
+    /// Whether a connection that failed with `error` is worth trying again. If it was refused at an
+    /// address that has never answered, the URL is more likely wrong than the host restarting.
+    pub fn may_come_back(&self, error: &anyhow::Error) -> bool {
+        self.has_answered.load(Relaxed) || is_unreachable(error)
     }
 
     /// Completes once the host's kernel answers no more. TCP sends no keepalive probes while a request
@@ -154,7 +167,7 @@ pub fn is_unsent(error: &anyhow::Error) -> bool {
 }
 
 /// Whether it failed because the host, or the way to it, is down for now.
-pub fn is_unreachable(error: &anyhow::Error) -> bool {
+fn is_unreachable(error: &anyhow::Error) -> bool {
     error.chain().filter_map(|cause| cause.downcast_ref()).any(|it| is_silence(it) || is_drop(it))
 }
 

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use http::{Request, Response};
 use hyper::body::Incoming;
-use roost_mcp::{Client, InDoubt, Transport};
+use roost_mcp::{Client, InDoubt, Transport, Unreached};
 
 use super::api::{Api, is_retryable};
 use super::entrance::{Entrance, full, is_unsent};
@@ -33,6 +33,7 @@ struct Hosts {
 impl Transport for Hosts {
     async fn send(&self, request: Request<Bytes>) -> anyhow::Result<Response<Incoming>> {
         let (mut failure, path) = (anyhow!("the URL has no address"), request.uri().to_string());
+        let mut may_come_back = false;
         let in_turn = self.all.iter().enumerate().cycle().skip(self.current.load(Relaxed));
         for (index, host) in in_turn.take(self.all.len()) {
             let mut sent =
@@ -47,6 +48,7 @@ impl Transport for Hosts {
             match answer {
                 Ok(answer) => return Ok(answer),
                 Err(error) if is_unsent(&error) => {
+                    may_come_back |= host.may_come_back(&error);
                     failure = error.context(format!("cannot reach {}", host.address))
                 }
                 Err(error) => {
@@ -54,6 +56,6 @@ impl Transport for Hosts {
                 }
             }
         }
-        Err(failure)
+        Err(if may_come_back { failure.context(Unreached) } else { failure })
     }
 }

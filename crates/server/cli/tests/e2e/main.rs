@@ -42,6 +42,7 @@ mod labels;
 mod links;
 mod linux;
 mod lost_logs;
+mod mcp;
 mod moves;
 mod odd_clients;
 mod outages;

@@ -1,0 +1,124 @@
+//! `roost mcp`, when a connection to its only URL fails.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::process::{Child, ChildStdout, Command};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::ROOST;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Mcp {
+    process: Child,
+    output: BufReader<ChildStdout>,
+    calls: u32,
+}
+
+impl Mcp {
+    /// It would go on trying for longer than any test waits.
+    async fn start(url: &str, ca_cert: Option<&std::path::Path>) -> Self {
+        let mut command = Command::new(ROOST);
+        command.args(["mcp", "--retry-s", "600"]).env("ROOST_URL", url).env("ROOST_TOKEN", "any");
+        command.envs(ca_cert.map(|file| ("ROOST_CA_CERT", file)));
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+        let mut process = command.spawn().unwrap();
+        let output = BufReader::new(process.stdout.take().unwrap());
+        let mut mcp = Self { process, output, calls: 0 };
+        let client = json!({"name": "test", "version": "1"});
+        let hello =
+            json!({"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": client});
+        mcp.call("initialize", hello).await;
+        mcp.send(json!({"jsonrpc": "2.0", "method": "notifications/initialized"})).await;
+        mcp
+    }
+
+    async fn send(&mut self, message: Value) {
+        let input = self.process.stdin.as_mut().unwrap();
+        input.write_all(format!("{message}\n").as_bytes()).await.unwrap();
+    }
+
+    async fn call(&mut self, method: &str, params: Value) -> Value {
+        self.calls += 1;
+        self.send(json!({"jsonrpc": "2.0", "id": self.calls, "method": method, "params": params}))
+            .await;
+        let mut line = String::new();
+        timeout(PATIENCE, self.output.read_line(&mut line)).await.unwrap().unwrap();
+        serde_json::from_str::<Value>(&line).unwrap()["result"].take()
+    }
+
+    /// Uses a tool that must not act twice.
+    async fn delete(&mut self) -> Result<(), String> {
+        let tool = json!({"name": "delete_machine", "arguments": {"machine": "m"}});
+        let result = self.call("tools/call", tool).await;
+        match result["isError"].as_bool().unwrap() {
+            true => Err(result["content"][0]["text"].to_string()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// A socket that does not listen refuses connections, and keeps its port.
+fn socket_at(port: u16) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseport(true).unwrap();
+    socket.bind(([127, 0, 0, 1], port).into()).unwrap();
+    socket
+}
+
+async fn take_request(listener: TcpListener) -> TcpStream {
+    let (mut stream, _) = timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
+    assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+    stream
+}
+
+async fn answer_one(listener: TcpListener) {
+    let answer = b"HTTP/1.1 204 No Content\r\nconnection: close\r\n\r\n";
+    take_request(listener).await.write_all(answer).await.unwrap();
+}
+
+/// P1591.
+#[tokio::test]
+async fn mcp_waits_for_a_host_that_restarts_but_not_for_a_wrong_url_and_sends_nothing_twice() {
+    let kept = socket_at(0);
+    let address = kept.local_addr().unwrap();
+    let listen = || socket_at(address.port()).listen(1).unwrap();
+    let mut mcp = Mcp::start(&format!("http://{address}"), None).await;
+    assert!(mcp.delete().await.unwrap_err().contains("cannot reach"));
+    let first = answer_one(listen());
+    tokio::join!(first, async { mcp.delete().await.unwrap() });
+
+    let restart = async {
+        sleep(Duration::from_secs(1)).await;
+        answer_one(listen()).await;
+    };
+    tokio::join!(restart, async { mcp.delete().await.unwrap() });
+
+    let crash = take_request(listen());
+    let (outcome, ()) = tokio::join!(mcp.delete(), async { drop(crash.await) });
+    assert!(outcome.unwrap_err().contains("may have had effect"));
+}
+
+/// P1591.
+#[tokio::test]
+async fn mcp_tries_a_connection_again_that_is_dropped_in_its_handshake() {
+    let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let authority = tempfile::NamedTempFile::new().unwrap();
+    let made = rcgen::generate_simple_self_signed(["roost".into()]).unwrap();
+    std::fs::write(&authority, made.cert.pem()).unwrap();
+    let url = format!("https://{}", balancer.local_addr().unwrap());
+    let mut mcp = Mcp::start(&url, Some(authority.path())).await;
+    let drop_two = async {
+        for _ in 0..2 {
+            drop(balancer.accept().await.unwrap());
+        }
+    };
+    tokio::select! {
+        outcome = mcp.delete() => panic!("it gave up: {outcome:?}"),
+        () = drop_two => {}
+    }
+}
