@@ -30,7 +30,7 @@ fn counted(world: &World, what: [&str; 2]) -> [u64; 2] {
     what.map(|what| world.oracle().counted(what))
 }
 
-fn leave_available(world: &World, host: &Host, mib: u64) {
+pub fn leave_available(world: &World, host: &Host, mib: u64) {
     let memory = HostMemory { total_bytes: 16 << 30, available_bytes: mib << 20 };
     world.memory.lock().insert(host.address(), memory);
 }

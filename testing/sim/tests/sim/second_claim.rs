@@ -9,6 +9,7 @@ use roost_node::{Access, Credential, Extras, RouteError};
 use roost_sim::{Ask, BucketFault, Call, Host, Setup, Symptom, Work, World, name};
 use roost_types::{Code, Epoch, LogName, Name, Update};
 
+use crate::paused::leave_available;
 use crate::script::*;
 
 async fn stop_past_its_lease(world: &World, host: &Host) {
@@ -484,6 +485,38 @@ fn a_request_that_cannot_reach_the_guest_does_not_take_a_stopped_hosts_machine()
                     Err(RouteError::Failed(error)) => Some(error.code),
                     _ => None,
                 }
+            };
+            is_kept_through(world, name, Code::Unavailable, refused).await;
+        });
+    }
+}
+
+#[test]
+fn a_wake_that_finds_no_memory_does_not_take_a_stopped_hosts_machine() {
+    for ask in [Ask::Request(Work::Count), Ask::Wake] {
+        scenario_times(2, hosts(3), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let _short = world.trouble(roost_sim::Trouble::Guest);
+            owner_and_others(world, name).1.iter().for_each(|it| leave_available(world, it, 500));
+            let refused =
+                async |at: &Arc<Host>| code(&world.call_at(at, ask.clone().of(name)).await);
+            is_kept_through(world, name, Code::Overloaded, refused).await;
+        });
+    }
+}
+
+/// The bucket holds the takeover's first reads up until the call has been refused.
+#[test]
+fn a_call_whose_time_is_up_does_not_take_a_stopped_hosts_machine() {
+    for ask in [Ask::Request(Work::Count), Ask::Wake, Ask::Delete] {
+        scenario_times(2, hosts(2), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let refused = async |at: &Arc<Host>| {
+                let slow = slow_commits(world, at, 10_000);
+                let outcome = world.call_at(at, ask.clone().of(name)).await;
+                drop(slow);
+                world.pass_ms(4000).await;
+                code(&outcome)
             };
             is_kept_through(world, name, Code::Unavailable, refused).await;
         });

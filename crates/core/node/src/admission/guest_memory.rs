@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_driver::{Guest, HostMemory};
-use roost_types::{Code, Drivers, Env, Result, Settings};
+use roost_types::{Code, Drivers, Env, Error, Result, Settings};
 use tokio::sync::SetOnce;
 
 use super::WakeHistory;
@@ -94,19 +94,24 @@ impl GuestMemory {
 
     /// Makes room for a new guest, or refuses it.
     pub fn admit_start(&self, settings: &Settings) -> Result<()> {
-        let is_probe = settings.needs() == Drivers::NONE;
-        let bytes = if is_probe { PROBE_START_BYTES } else { LINUX_START_BYTES };
-        let mut state = self.state.lock();
-        if state.shortfall(bytes) > 0 {
-            self.evict(&mut state, bytes);
+        let (mut state, bytes) = (self.state.lock(), start_bytes(settings));
+        if !self.make_room(&mut state, bytes) {
+            return Err(refuse_start());
         }
-        let Some(host) = &mut state.host else { return Ok(()) };
-        if host.available_bytes < reserve(host) + bytes {
-            metrics::counter!("roost_wakes_refused_total").increment(1);
-            return Err(Code::Overloaded.because("this host has no memory for another guest"));
-        }
-        host.available_bytes -= bytes;
+        state.host.iter_mut().for_each(|host| host.available_bytes -= bytes);
         Ok(())
+    }
+
+    /// Makes room for a guest that is about to be started, and says whether it would be admitted.
+    pub fn has_room_for(&self, settings: &Settings) -> bool {
+        self.make_room(&mut self.state.lock(), start_bytes(settings))
+    }
+
+    fn make_room(&self, state: &mut State, bytes: u64) -> bool {
+        if state.shortfall(bytes) > 0 {
+            self.evict(state, bytes);
+        }
+        state.host.is_none_or(|host| host.available_bytes >= reserve(&host) + bytes)
     }
 
     /// Takes a new reading. Returns whether [`GuestMemory::spare_mib`] has changed.
@@ -204,6 +209,16 @@ impl State {
         self.host
             .map_or(0, |it| (2 * reserve(&it) + extra_bytes).saturating_sub(it.available_bytes))
     }
+}
+
+fn start_bytes(settings: &Settings) -> u64 {
+    if settings.needs() == Drivers::NONE { PROBE_START_BYTES } else { LINUX_START_BYTES }
+}
+
+/// Counts a wake that is refused for lack of memory, and returns its error.
+pub(crate) fn refuse_start() -> Error {
+    metrics::counter!("roost_wakes_refused_total").increment(1);
+    Code::Overloaded.because("this host has no memory for another guest")
 }
 
 /// The memory that is left for running guests to grow into.

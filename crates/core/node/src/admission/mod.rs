@@ -30,7 +30,7 @@ mod wake_queue;
 
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPermit};
 pub use guest_connections::GuestConnections;
-pub(crate) use guest_memory::{GuestMemory, PausedGuest, holds_connections};
+pub(crate) use guest_memory::{GuestMemory, PausedGuest, holds_connections, refuse_start};
 pub use guest_queue::{GuestQueue, QueueTicket};
 pub use request::{Access, Credential};
 pub(crate) use rescue_pace::RescuePace;

@@ -98,6 +98,19 @@ impl Message {
         }
     }
 
+    /// Whether its time is up, so that it can only be refused.
+    pub fn is_late(&self, now: Instant) -> bool {
+        match self {
+            Self::Request { access, .. } => now >= access.deadline,
+            Self::Command { envelope, .. } => now >= envelope.deadline,
+        }
+    }
+
+    /// Whether it is sure to start a guest for a machine that has none.
+    pub fn starts_guest(&self) -> bool {
+        matches!(self, Self::Request { .. } | Self::Command { command: Command::Wake, .. })
+    }
+
     /// Whether it is a new timeout whose caller has stopped waiting.
     pub fn is_unawaited_timeout(&self) -> bool {
         matches!(self, Self::Command { command: Command::SetTimeout(_), reply, .. } if reply.is_closed())

@@ -17,6 +17,7 @@ use super::message::Message;
 use super::sealed;
 use super::table::Slot;
 use crate::absences::host_is_away;
+use crate::admission::refuse_start;
 use crate::calls::{Answer, Call, Command, Detail, RouteError};
 use crate::tuning::admission::MAX_TAKEOVER_PERMIT_TIME;
 use crate::tuning::api::LONGEST_UPLOAD;
@@ -148,6 +149,7 @@ impl ActorContext {
         }
         let slot = self.slot.is_none().then(|| Slot::take(&machines, needs_slot));
         let slot = slot.transpose().inspect_err(|_| drop(moved()))?;
+        Box::pin(self.check_can_serve(message, machine)).await.inspect_err(|_| drop(moved()))?;
         if !self.lease.is_live() {
             return Err(lapsed());
         }
@@ -321,20 +323,40 @@ impl ActorContext {
         let name = &self.name;
         sealed::check(message, name, machine)?;
         message.check(name, machine, epoch)?;
-        // The claim would begin a new epoch, in which a call that names this one could only be refused.
-        let may_claim =
-            message.only_epoch(machine).is_none() && Self::cannot_wait(message, machine);
-        if let Some(owner) = machine.owner.as_ref().filter(|_| !may_claim)
-            && Box::pin(self.machines.host.absences.may_return(owner)).await
-        {
+        if !Self::cannot_wait(message, machine) && self.may_lose_guest(machine).await {
             return Err(RouteError::Failed(host_is_away(name)));
         }
         Ok(())
     }
 
+    /// The same for the refusals that come from this host's state, which is looked at last.
+    async fn check_can_serve(
+        &self,
+        message: &Message,
+        machine: &Machine,
+    ) -> Result<(), RouteError> {
+        let (now, memory) = (self.machines.env.now(), &self.machines.guest_memory);
+        // A later call would have to make the same reads again, and could be late in its turn.
+        let is_wanted = |it: &Message| !it.is_late(now) && Self::cannot_wait(it, machine);
+        let is_late = message.is_late(now) && !self.mailbox.has(is_wanted);
+        let lacks_memory = message.starts_guest() && !memory.has_room_for(&machine.settings);
+        if !((is_late || lacks_memory) && self.may_lose_guest(machine).await) {
+            return Ok(());
+        }
+        Err(RouteError::Failed(if is_late { host_is_away(&self.name) } else { refuse_start() }))
+    }
+
+    /// Whether a claim could cost the last owner of `machine` its guest.
+    async fn may_lose_guest(&self, machine: &Machine) -> bool {
+        let Some(owner) = &machine.owner else { return false };
+        Box::pin(self.machines.host.absences.may_return(owner)).await
+    }
+
     /// Whether `message` takes `machine` even from a host that may return.
     fn cannot_wait(message: &Message, machine: &Machine) -> bool {
         match message.command() {
+            // The claim would begin a new epoch, in which a call that names this one could only be refused.
+            _ if message.only_epoch(machine).is_some() => false,
             // To refuse an extension could cost the whole machine, and not only its guest.
             Some(Command::SetTimeout(_)) => machine.profile.timeout_unix_ms.is_some(),
             // A snapshot has no guest to lose.
