@@ -289,6 +289,28 @@ fn a_second_signal_in_an_outage_costs_no_disk_and_no_healthy_guest_its_memory() 
     }
 }
 
+/// L40.
+#[test]
+fn a_healthy_guest_keeps_its_memory_if_the_bucket_returns_42_s_after_a_second_signal() {
+    for (count, symptom) in [(1, Symptom::Refused), (2, Symptom::Refused), (2, Symptom::Swallowed)]
+    {
+        scenario_times(3, hosts(count), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, _) = owner_and_others(world, name);
+            let outage = world.break_bucket(bucket(None, symptom));
+            world.pass_ms(8_000).await;
+            let mend = async {
+                world.pass_ms(10_000 + 42_000).await;
+                drop(outage);
+            };
+            assert_eq!(join(signal_twice(world, &owner), mend).await.0, None);
+            world.add_host();
+            world.settle(false).await;
+            assert_eq!(world.oracle().counted("boots"), 1);
+        });
+    }
+}
+
 #[test]
 fn a_host_that_is_signalled_again_waits_45_s_for_the_bucket_and_no_longer() {
     scenario(hosts(1), async |world| {

@@ -512,7 +512,8 @@ fn a_call_whose_time_is_up_does_not_take_a_stopped_hosts_machine() {
         scenario_times(2, hosts(2), async |world| {
             let name = &populate(world, "m", 1, 0).await[0];
             let refused = async |at: &Arc<Host>| {
-                let slow = slow_commits(world, at, 10_000);
+                let slow = bucket(Some(at), Symptom::Delayed(10_000, 0));
+                let slow = world.break_bucket(BucketFault { spares_leases: true, ..slow });
                 let outcome = world.call_at(at, ask.clone().of(name)).await;
                 drop(slow);
                 world.pass_ms(4000).await;

@@ -436,29 +436,44 @@ fn the_last_step_of_a_save_does_not_pass_a_root_disk_that_is_due() {
     });
 }
 
-/// A machine writes `mib` over a link of `mib_per_s`, which then falls to the narrowest.
-async fn narrow_suddenly(world: &World, mib_per_s: u64, mib: u32) {
-    let (machine, host) = (create_large(world, "m", 0).await, &world.hosts()[0]);
+/// Each of these machines writes `mib` over a link of `mib_per_s`, which then falls to the narrowest.
+async fn narrow_suddenly(world: &World, names: &[&str], mib_per_s: u64, mib: u32) {
+    let (mut machines, host) = (Vec::new(), &world.hosts()[0]);
+    for text in names {
+        machines.push(create_large(world, text, 0).await);
+    }
     let wide = world.narrow_link(host, NarrowLink::new(mib_per_s << 10, Queue::InTurns));
     let writes = async {
         for _ in 0..3 {
-            work(world, &machine, Work::FillDisk(mib)).await;
+            join_all(machines.iter().map(|it| work(world, it, Work::FillDisk(mib)))).await;
         }
         drop(wide);
         let _narrow = world.narrow_link(host, the_floor(Queue::InTurns));
         world.pass_ms(70_000).await;
     };
-    within_the_minute(world, std::slice::from_ref(&machine), writes).await;
+    within_the_minute(world, &machines, writes).await;
 }
 
 #[test]
 fn a_write_is_flushed_in_a_minute_though_the_link_suddenly_falls_to_a_tenth() {
-    scenario_times(1, one_host(), async |world| narrow_suddenly(world, 20, 60).await);
+    scenario_times(1, one_host(), async |world| narrow_suddenly(world, &["m"], 20, 60).await);
 }
 
 /// L1063.
 #[test]
-#[should_panic(expected = "a write to m is")]
-fn known_bug_a_flush_is_late_once_a_fast_link_has_suddenly_become_the_narrowest() {
-    scenario_times(1, one_host(), async |world| narrow_suddenly(world, 200, 120).await);
+fn one_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_narrowest() {
+    for (bucket_ms, mib_per_s) in [(20, 200), (100, 500)] {
+        scenario_times(1, Setup { bucket_ms, ..one_host() }, async |world| {
+            narrow_suddenly(world, &["m"], mib_per_s, 120).await;
+        });
+    }
+}
+
+/// L1063.
+#[test]
+#[should_panic(expected = "a write to m")]
+fn known_bug_several_machines_flushes_are_late_once_a_fast_link_has_become_the_narrowest() {
+    scenario_times(1, one_host(), async |world| {
+        narrow_suddenly(world, &["m1", "m2", "m3", "m4"], 500, 120).await;
+    });
 }

@@ -43,6 +43,8 @@ pub const HANDICAP_PER_PAGE: Duration = Duration::from_millis(4);
 /// The least and the most that a host's root disks may hold that is not uploaded.
 pub const MIN_BUDGET_PAGES: usize = 8 * MIB;
 pub const MAX_BUDGET_PAGES: usize = 256 * MIB;
+/// The most that one of them may hold, so that it lands in time even if the link falls to the narrowest.
+pub const MAX_DISK_PAGES: usize = 48 * MIB;
 /// A larger write is let in piece by piece.
 pub const WRITE_PIECE_PAGES: usize = MIB;
 /// A disk that holds no more than this is quiet. It does not queue behind its busy neighbours, and
@@ -71,5 +73,10 @@ const _: () = {
     let pages = 9 * 2 * MIN_STEP_PAGES + 9 * (MIN_BUDGET_PAGES + QUIET_RESERVE_PAGES) / 4;
     let wait = Duration::from_secs(pages.div_ceil(FLOOR_PAGES_PER_S) as u64);
     assert!(is_shorter(FLUSH_ALONE_AFTER.saturating_add(wait), OVERDUE_AFTER));
+};
+// A disk that is alone on the link lands in time, however wide that was until the disk fell due.
+const _: () = {
+    let upload = Duration::from_secs(MAX_DISK_PAGES.div_ceil(FLOOR_PAGES_PER_S) as u64);
+    assert!(is_shorter(FLUSH_ALONE_AFTER.saturating_add(upload), OVERDUE_AFTER));
 };
 const _: () = assert!(2 * WRITE_PIECE_PAGES <= MIN_BUDGET_PAGES);

@@ -4,6 +4,9 @@
 //! disks may together hold only what the host has landed in the last two seconds. Well before that
 //! the fullest are asked to upload, and their own pages then show what the link carries.
 //!
+//! A link may fall at any moment, so one disk holds no more than the narrowest would carry in time. That
+//! slows its writes. So it does not apply while a save, and perhaps the host's exit, waits for them.
+//!
 //! In an outage no budget would make a write land in time, and machines are to go on answering. So it
 //! is lifted while the bucket fails uploads, unless the link has lately shown how little it carries.
 
@@ -16,8 +19,8 @@ use tokio::sync::Notify;
 use super::Conditions;
 use super::landed::Landed;
 use crate::tuning::uploads::{
-    BUDGET_TIME, DISK_STUCK_AFTER, FULL_LINK_LASTS, MAX_BUDGET_PAGES, MIN_BUDGET_PAGES,
-    QUIET_DISK_PAGES, QUIET_RESERVE_PAGES, WRITE_PIECE_PAGES,
+    BUDGET_TIME, DISK_STUCK_AFTER, FULL_LINK_LASTS, MAX_BUDGET_PAGES, MAX_DISK_PAGES,
+    MIN_BUDGET_PAGES, QUIET_DISK_PAGES, QUIET_RESERVE_PAGES, WRITE_PIECE_PAGES,
 };
 
 pub(super) type DiskId = u64;
@@ -77,6 +80,8 @@ pub(super) struct Budget {
     unasked: BTreeSet<(usize, DiskId)>,
     unasked_pages: usize,
     asked_pages: usize,
+    /// The disks whose guests are making a sync that is waited for.
+    pub awaited: BTreeSet<DiskId>,
 }
 
 impl Budget {
@@ -112,9 +117,9 @@ impl Budget {
         let holder = self.holders.get(&disk);
         let own = pages + holder.map_or(0, |holder| holder.pages);
         let (all, mut limit) = (pages + self.pages(), self.limit(conditions));
-        if self.failures == Failures::OfMany
-            || holder.is_some_and(|holder| holder.standing == Standing::Failing)
-        {
+        let is_outage = self.failures == Failures::OfMany
+            || holder.is_some_and(|holder| holder.standing == Standing::Failing);
+        if is_outage {
             match self.last_full.filter(|(at, _)| conditions.now - *at < FULL_LINK_LASTS) {
                 Some((_, limit_then)) => limit = limit.max(limit_then),
                 None if own <= MAX_BUDGET_PAGES => return Room::Reserved,
@@ -125,7 +130,9 @@ impl Budget {
         let has_reserve = all <= limit + QUIET_RESERVE_PAGES || conditions.link.is_silent;
         if own <= QUIET_DISK_PAGES && has_reserve {
             Room::Reserved
-        } else if own > limit {
+        } else if own > limit
+            || own > MAX_DISK_PAGES && !is_outage && self.is_bounded(disk, conditions)
+        {
             Room::NoneOnDisk
         } else if all > limit {
             Room::NoneOnHost
@@ -133,6 +140,11 @@ impl Budget {
             assert!(all <= MAX_BUDGET_PAGES, "the disks that are not quiet keep to the budget");
             Room::Shared
         }
+    }
+
+    /// Whether [`MAX_DISK_PAGES`] applies. A disk that cannot be staged would pay with its saved memory.
+    fn is_bounded(&self, disk: DiskId, conditions: &Conditions) -> bool {
+        conditions.can_stage_disks && !self.awaited.contains(&disk)
     }
 
     /// Notes how many `pages` a disk holds after a write. It will be `asked` when it is to upload.
@@ -161,16 +173,18 @@ impl Budget {
             .is_some_and(|holder| matches!(holder.standing, Standing::Asked(_) | Standing::Stuck))
     }
 
-    /// Asks the fullest disks to upload, until the others hold half of the budget. Where an upload
-    /// would be a flush, which voids saved memory, none is asked until writes are about to wait.
+    /// Asks the fullest disks to upload, until the others hold half of what they may, alone and together.
+    /// Where an upload would be a flush, which voids saved memory, none is asked until writes are about to wait.
     pub fn ask_for_uploads(&mut self, conditions: &Conditions) {
         if self.unasked_pages <= MIN_BUDGET_PAGES / 2 || self.failures == Failures::OfMany {
             return;
         }
         let limit = self.limit(conditions);
         let most = if conditions.can_stage_disks { limit / 2 } else { limit - WRITE_PIECE_PAGES };
-        while self.unasked_pages > most {
-            let &(_, fullest) = self.unasked.last().expect("those pages are on some disk");
+        while let Some(&(pages, fullest)) = self.unasked.last()
+            && (self.unasked_pages > most
+                || conditions.can_stage_disks && pages > MAX_DISK_PAGES / 2)
+        {
             self.set_standing(fullest, Standing::Asked(conditions.now)).asked.notify_one();
         }
     }
@@ -252,6 +266,22 @@ mod tests {
         budget.note_landed(20 * MIB * PAGE_BYTES, &at(1, FULL));
         assert_eq!(budget.room_for(1, MIB, &at(3, FULL)), Room::Shared);
         assert_eq!(budget.room_for(1, MIB, &at(4, FULL)), Room::NoneOnHost);
+    }
+
+    /// L1063.
+    #[test]
+    fn one_disk_is_bounded_on_a_wide_link_unless_it_is_awaited_or_cannot_be_staged() {
+        let (mut budget, now) = (holding(&[48, 24]), at(0, LinkState::default()));
+        budget.note_landed(500 * MIB * PAGE_BYTES, &now);
+        let unstaged = Conditions { can_stage_disks: false, ..at(0, now.link) };
+        budget.ask_for_uploads(&unstaged);
+        assert_eq!((budget.room_for(0, MIB, &unstaged), budget.is_asked(0)), (Room::Shared, false));
+
+        budget.ask_for_uploads(&now);
+        let states = [0, 1].map(|disk| (budget.room_for(disk, MIB, &now), budget.is_asked(disk)));
+        assert_eq!(states, [(Room::NoneOnDisk, true), (Room::Shared, false)]);
+        budget.awaited.insert(0);
+        assert_eq!(budget.room_for(0, MIB, &now), Room::Shared);
     }
 
     #[test]

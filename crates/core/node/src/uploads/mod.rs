@@ -305,6 +305,20 @@ impl DiskAccount {
         }
     }
 
+    /// Runs a `sync` that is waited for, during which the disk may hold the host's whole budget. A disk
+    /// has one such wait at a time.
+    pub async fn await_sync<T>(&self, sync: impl Future<Output = T>) -> T {
+        struct Awaited<'a>(&'a DiskAccount);
+        impl Drop for Awaited<'_> {
+            fn drop(&mut self) {
+                self.0.uploads.0.state.lock().budget.awaited.remove(&self.0.id);
+            }
+        }
+        self.uploads.0.state.lock().budget.awaited.insert(self.id);
+        let _awaited = Awaited(self);
+        sync.await
+    }
+
     pub fn can_stage(&self) -> bool {
         self.uploads.can_stage_disks()
     }

@@ -114,7 +114,7 @@ impl Owner<'_> {
     ) -> Waited<T> {
         let (env, uploads) = (&self.env, &self.context.status.progress);
         let mut progress = SyncProgress::new(&self.spaces, uploads, env.now());
-        let mut sync = std::pin::pin!(sync);
+        let mut sync = std::pin::pin!(self.spaces.disk.account.await_sync(sync));
         loop {
             if let Ok(done) = env.timeout(SYNC_CHECK_INTERVAL, &mut sync).await {
                 return Waited::Done(done);
