@@ -23,5 +23,22 @@ Putting the largest guest to sleep when no host has room was built too, and not 
 
 A host cannot tell whether a shortage will end in a kill.
 
-Two remedies could be complete, and neither has been tried. To count each guest's whole `memory_mib` would refuse wakes that succeed today, since most guests use little. To hold up a guest's page faults while the host is short
-would also hold up the sync and the parking by which that guest is saved. So a fix exists, since counting each guest's whole `memory_mib` costs only capacity.
+Counting each guest's whole `memory_mib` was built next, and not kept. A start was refused if the running guests' sizes and the reserve would pass the computer's memory.
+In the simulator, a host of 16 GiB with 14,000 MiB free was asked to run these machines. Today it runs them all.
+
+| machines | `memory_mib` | run with that change |
+| --- | --- | --- |
+| 45, the brief's average for a host | 512 | 30 |
+| 45 | 2,048 | 7 |
+| 100, a tenth of a host's slots | 256, an image's default | 60 |
+| 1 | 16,384 | 0, ever |
+
+- The documents say that a host's guests may add up to more than it has, so fleets have been sized by use. After an upgrade they would refuse wakes for as long as the others stay awake.
+  `failover`, `herds` and `settings` ask only for a free slot, and each would need a new condition.
+- It is not complete. Hosts that share a computer, as the brief's tests have them do, would each count all its memory. QEMU may take twice `memory_mib` and 512 MiB, a thaw would have
+  to be refused too, and other programs are not counted. The test above still failed with the change, since it takes the memory away without any guest's passing its size.
+
+So this remedy does prevent the kill on a computer that has one host and nothing else, if it counts QEMU's bound. That is 1 GiB for a guest of 256 MiB, or 15 guests in 16 GiB. It was judged worse than the bug as a default,
+and a setting for it would be a new feature. Nothing was run on real processes.
+
+To hold up a guest's page faults while the host is short has not been tried. It would also hold up the sync and the parking by which that guest is saved.

@@ -82,6 +82,19 @@ cut off by the crash still fails. Two calls would have forgotten that.
 
 `a_refused_fork_that_begins_before_a_host_is_missed_does_not_take_its_machine` was expected to fail until then.
 
+## Refusals that come from the taker's own state
+
+Two more are now made just before the claim, if the machine's host may return.
+
+- A request or a wake for which the taker has no memory. It used to claim the machine, and then answer 503 `overloaded`.
+- Any call whose time ran out during the takeover's reads. Its client had been given 503, and the claim went ahead. It still does if another call that would take the machine is waiting,
+  or a slow bucket could make each of them late in turn.
+
+`a_wake_that_finds_no_memory_does_not_take_a_stopped_hosts_machine` and `a_call_whose_time_is_up_does_not_take_a_stopped_hosts_machine` failed without that.
+The cost is that the next call makes those reads again, as if it were the first. Neither check calls the bucket or a peer unless it is about to refuse.
+
+The queue of wakes is not asked before the claim. It refuses by how its length has changed, so its answer then would be a guess.
+
 ## What is left
 
 Some refusals cannot be told from any record, and come only after the claim.
@@ -89,6 +102,7 @@ Some refusals cannot be told from any record, and come only after the claim.
 - Only a running Linux guest can say that it does not listen on a port. No list of ports in the record could, since a guest may open one at any moment after it was
   saved, and a guest that boots opens all of them anew. To run it takes the claim, and a request that waited for the stopped host instead would break `failover`, since
   that host may be dead.
+- A call's time may run out, the taker's memory may be used up, or its queue of wakes may refuse, after the claim has been sent.
 - The count of slots is a hint, and another call may take the last slot or the child's name after the parent has been asked.
 
 A host that has not run for the length of its lease counts as crashed, and any call that needs one of its guests may begin the failover. A call that names
@@ -119,6 +133,6 @@ So part of this could be fixed, and it is no longer called assumed. That was not
 
 ## Known issue
 
-If a host is stopped for longer than its lease, a request that needs one of its guests begins the failover, even if it is then refused, as for a closed port. So can a fork that loses a race for its
+If a host is stopped for longer than its lease, a request that needs one of its guests begins the failover, even if it is then refused, as for a closed port or a wake that is late. So can a fork that loses a race for its
 name or the last slot. The machine goes back as after a crash, though its host would have kept it by returning within 20 s. That is against `refusal-no-effect`.
 `testing/blackbox/known-bugs/run L24` shows it.

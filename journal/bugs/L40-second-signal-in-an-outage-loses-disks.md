@@ -29,4 +29,12 @@ In the simulator, `a_second_signal_in_an_outage_costs_no_disk_and_no_healthy_gue
 ## Cost
 
 Such a host now takes up to the promised 45 s to exit. If its lease is ended meanwhile and it takes another, it begins to leave afresh, with another 45 s.
-If the bucket returns near the end of the 45 s, a healthy guest may still lose its memory.
+
+## The end of the 45 s
+
+A healthy guest was said to be at risk if the bucket returned near the end. In the simulator the bucket was brought back from 30 to 46 s after the second signal, for one host and for two, with refused and with swallowed calls.
+Up to 43 s, the guest kept its memory and the host exited with 0. From 44 s on it could lose its memory and its unflushed writes, and the host then exited with 1.
+
+That last second is what the host needs to renew its lease and to save, so any time limit has one. The limit is what the second signal asks for: without it the host waits for ever.
+`back-only-on-crash` counts such a host as crashed, and `unsaved-exit` held. So nothing was changed but the guide, which had told only of hung guests.
+`a_healthy_guest_keeps_its_memory_if_the_bucket_returns_42_s_after_a_second_signal` holds the rest.

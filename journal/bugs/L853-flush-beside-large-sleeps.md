@@ -25,4 +25,18 @@ the machine first had no saved memory, in the simulator, for its changed MiB and
 
 Today's fails in all four too, between 31 and 46 s, and the test's own case failed with each. The first fails because a log has one step in flight, and asks for the next only when that has landed.
 A sleep has taken the turn by then, so the save got 6 MiB through in its 10 s. Why the others fail was not traced. They would also let running guests keep a sleep from ever landing.
-The save needs 6 s of its 10, and to begin it earlier, or allow it several steps in flight, is untried.
+
+The save needs 6 s of its 10. So it was then begun earlier, whenever the link was narrow or memory was queueing for it. It was also let pass the sleeps with up to 16 MiB in flight, in place of one step.
+Each cell has for how many seconds the machine had no saved memory, and the second at which the last sleep landed.
+
+| change | 8 MiB, 8 | 12 MiB, 1 | 12 MiB, 4 | 16 MiB, 4 |
+| --- | --- | --- | --- | --- |
+| None. | 145, 173 | 15, 88 | 114, 162 | 118, 161 |
+| It begins when the disk's oldest write is 10 s old, and not 20. | 131, 176 | 0, 111 | 118, 164 | 133, 176 |
+| It begins as soon as the last has landed. | 137, 170 | 0, 126 | 127, 180 | 125, 174 |
+| The same, and saves of up to 32 MiB alternate with the sleeps. | 49, 199 | 0, 126 | 112, 196 | 104, 190 |
+| It has 16 MiB in flight. | 0, 197 | 0, 93 | 74, 182 | 101, 193 |
+| It has 16 MiB in flight, and begins at 10 s. | 36, 199 | 0, 142 | 23, 205 | 75, 208 |
+
+None was kept, and none passes the test, which is the third column. What the save gains the sleeps lose, and a crash before a sleep has landed costs that machine its memory instead.
+The last two also break `flush-minute`, since nothing can pass so large an entry. With each, `every_write_is_flushed_in_a_minute_under_a_random_mix_of_saves_that_fills_the_link` found a write that was 55 s old.

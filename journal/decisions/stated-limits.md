@@ -10,12 +10,12 @@ Each is to be fixed, shown not to happen, or kept with an argument and a test th
 | W22, and LM25's first half | Stays, open | A bucket that has lost a log's end without a trace is the same as one that never had it, whose machine must be served. A separate check agreed. | `known_bug_a_log_that_loses_its_end_without_a_trace_is_refused` |
 | H30 | Stays, open | A lost log looks like one that is about to be put back, and collecting its pin would destroy that fork's data. Only space is lost, and `fsck` names the pin. A separate check found this a trade-off. The fix that it named was built, and not kept. | `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` |
 | LM28 | Fixed for suspends, idle sleeps, checkpoints, forks and images (W1055), and for moves (W1064). | Reproduced on a real guest: 1,108 repeated draws. A capture now waits until the guest has parked. A move or an exit must still take a hung guest, which then lets nothing out while a crash could resume that memory. | `copies_of_a_guest_that_was_slow_to_park_repeat_no_random_bytes`; `a_guest_that_a_move_took_unparked_answers_only_once_no_crash_could_resume_that_memory` |
-| LM5 | Fixed where another host has room and there is time (L1056). A rest stays (L1057). | A short host now moves its largest running guests away. Fast growth or a full fleet still ends in the kernel's kill. Putting guests to sleep was built, and not kept. No overcommit and holding page faults were not tried. No real kill was provoked. | `a_host_whose_guests_have_grown_into_its_reserve_moves_just_enough_of_them_away`, `a_host_that_runs_short_of_memory_moves_a_running_guest_to_one_that_has_room`; `known_bug_guests_are_left_to_the_kernel_if_no_host_has_memory_for_one` |
+| LM5 | Fixed where another host has room and there is time (L1056). A rest stays (L1057). | A short host now moves its largest running guests away. Fast growth or a full fleet still ends in the kernel's kill. Putting guests to sleep and counting their whole sizes were built, and not kept. Holding page faults was not tried. No real kill was provoked. | `a_host_whose_guests_have_grown_into_its_reserve_moves_just_enough_of_them_away`, `a_host_that_runs_short_of_memory_moves_a_running_guest_to_one_that_has_room`; `known_bug_guests_are_left_to_the_kernel_if_no_host_has_memory_for_one` |
 | LM32 | Fixed for the one way found that a tenant has (H1058). A rest stays (H1059). | A wedged Linux guest already moved. One that floods its disk and never syncs did not, and now does. A stopped process is now continued. One that is hung cannot give its state, so a time limit would lose memory. | `a_guest_that_floods_its_disk_and_never_syncs_holds_up_neither_a_drain_nor_an_exit`; `known_bug_a_guest_whose_process_cannot_be_paused_holds_up_a_drain` |
 | H1's rest | Stays (L1060). | Reproduced in the simulator. The host cannot be told from a dead one within `failover`'s 10 s. The failed attempts are H1's; there was no new one. | `known_bug_a_link_that_narrows_while_no_peer_can_be_reached_costs_guests_their_memory` |
 | LB3 | The outage's exception is fixed for ride-outs up to 43 s (L1061). A rest stays (L1062). | Above 43 s, `ride-out` and `disk-minute` conflict. A host cannot see slow write-back, so it has guests sync every 20 s. The cache of a guest that was resumed unsynced was only read, and has no test. | `no_file_gets_a_minute_old_in_a_long_outage_that_is_ridden_out`; `known_bug_a_file_gets_over_a_minute_old_in_the_longest_outage_that_is_ridden_out`, `known_bug_a_guest_that_is_slow_to_write_its_cache_back_answers_with_older_files_unsaved` |
-| LB2 | Stays (L1063). | A fall from 20 to 2 MiB/s holds for one machine, and one from 200 does not. The writes were acknowledged before the fall, so only slowing every link would help. Three bounds were measured, and none was kept. The clause on format 5 was not tried. | `a_write_is_flushed_in_a_minute_though_the_link_suddenly_falls_to_a_tenth`; `known_bug_a_flush_is_late_once_a_fast_link_has_suddenly_become_the_narrowest` |
-| L853 | Stays. | Reproduced in the simulator. L624's attempt broke `flush-minute`. Three schedulers by deadline did not fix it. | `known_bug_a_machine_that_changes_much_memory_has_none_saved_beside_large_sleeps` |
+| LB2 | Fixed for one machine's writes. A rest stays (L1063). | The writes were acknowledged before the fall, so only slowing every link helps. Each disk is now bounded. The bounds that would cover several machines, or a save, make an exit slower, and were not kept. The clause on format 5 was not tried. | `one_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_narrowest`; `known_bug_several_machines_flushes_are_late_once_a_fast_link_has_become_the_narrowest` |
+| L853 | Stays. | Reproduced in the simulator. L624's attempt broke `flush-minute`. Three schedulers by deadline did not fix it, nor did an earlier start or more in flight. | `known_bug_a_machine_that_changes_much_memory_has_none_saved_beside_large_sleeps` |
 | L13's rest, and LM11 | Stays (L915). | Records that init replayed at a boot did finish a torn copy. But they could undo a later, acknowledged write to a volume, which is worse, so they were taken out. | `testing/blackbox/known-bugs/run L915` |
 | LM29 | Fixed (W805). | A cache is mounted, and its files are not in the image. | See W805. |
 | LM10 | Narrowed (W420, W955, W956, W1510). | A planned exit loses no event, and a crash's backlog is counted. Events after a crashed host's last tally go uncounted, but the webhook shows that crash. | See those bugs. |
@@ -55,6 +55,7 @@ These were tried on real processes, unless the row names the simulator. No argum
 | K4 | A machine that was deleted just before a wipe is listed as an orphan. | Reproduced in the simulator with three hosts, and open (W1512). |
 | H9b's rest | One throttled object is taken for a busy store. | Reproduced, and open (H1375). |
 | LB4, L1's rest | A wrong clock lets an outdated copy answer. | Reproduced in the simulator, and open (W1377). Only a round trip for each answer would be exact, and that is untried. The stale export of L1 was not tried. |
+| L40's rest | A host that is signalled twice in an outage can lose memory at the end of its 45 s. | Reproduced in the simulator, only if the bucket returns too late for a save: after 44 s. That is what the signal asks for, and the guide is corrected. The test is `a_healthy_guest_keeps_its_memory_if_the_bucket_returns_42_s_after_a_second_signal`. |
 | K20 | Some things are never collected. | The unattached volume was reproduced in the simulator, and is open (P1376). A token's two objects fence its name, as `erased` says. Gone hosts' records of usage were not tried. |
 
 ## Fixed or listed under another name
@@ -97,7 +98,6 @@ Each of these may still be a bug. They were only read, and have no test that is 
 | LM6 | After an upgrade of QEMU or of microcode, sleepers boot. Their memory is kept as a checkpoint. | Name a processor by default, and run the old QEMU beside the new. A try needs KVM or two QEMUs. |
 | LM7, K28 | A crash after a write to a volume costs the processes. Other ways to lose them are fixed (L623, L624, L627, L629) or open (L853). | Save memory with each write to a volume, at a great cost to each fsync. |
 | L10's and L11's rest | An old image's init mounts a volume with no journal, or formats one whose first page is zeros. | Have the host supply init at each boot. |
-| L40's rest | A host that is signalled twice in an outage can lose memory at the end of its 45 s. | Wait longer than the second signal asks. |
 | L37's rest | `roost bucket` drops its last batch after a power cut, if that batch also rots. | Sync the batch's mark before answering, which doubles the syncs. |
 | Part of LM30 | One tenant can use up a host's budget for unknown names. | Share out that budget. |
 | W46's rest | An upload that is cut after an early 2xx is reset with `NO_ERROR`. | Have hyper name another reason. |

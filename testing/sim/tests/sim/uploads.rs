@@ -473,7 +473,7 @@ fn one_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_na
 #[test]
 #[should_panic(expected = "a write to m")]
 fn known_bug_several_machines_flushes_are_late_once_a_fast_link_has_become_the_narrowest() {
-    scenario_times(1, one_host(), async |world| {
-        narrow_suddenly(world, &["m1", "m2", "m3", "m4"], 500, 120).await;
+    scenario_times(4, one_host(), async |world| {
+        narrow_suddenly(world, &["m1", "m2", "m3", "m4", "m5"], 500, 120).await;
     });
 }
