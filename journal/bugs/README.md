@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 675: 631 fixed, 2 partly fixed, 34 open, 8 assumed.
+There are 675: 631 fixed, 3 partly fixed, 33 open, 8 assumed.
 
 ## Lost data
 
@@ -123,7 +123,7 @@ There are 675: 631 fixed, 2 partly fixed, 34 open, 8 assumed.
 | L1060 | [A link that narrows while no peer can be reached costs a host its lease](L1060-narrow-link-and-no-peer-cost-the-lease.md) | open |  |
 | L1061 | [In a long outage, a machine answered while a file of over a minute was unsaved](L1061-long-outage-lets-files-get-old.md) | fixed |  |
 | L1062 | [A crash can lose an unsynced file that is over a minute old](L1062-unsynced-files-can-be-older.md) | open |  |
-| L1063 | [A flush is late if a fast link suddenly becomes narrow](L1063-sudden-narrowing-makes-a-flush-late.md) | open |  |
+| L1063 | [A flush is late if a fast link suddenly becomes narrow](L1063-sudden-narrowing-makes-a-flush-late.md) | partly fixed |  |
 | L1094 | [The replay of an upload cut off a later write that had been acknowledged](L1094-redo-undoes-an-acknowledged-append.md) | fixed |  |
 | L1165 | [A `connect` undid a later pause, and its timeout destroyed the sandbox](L1165-connect-undoes-a-later-pause.md) | fixed |  |
 | L1221 | [Repeats of packs filled a link during an outage, and cost a healthy host its lease](L1221-repeated-packs-fill-the-link.md) | fixed |  |

@@ -143,12 +143,7 @@ impl ActorContext {
         }
         let saved = machine.saved.usable();
         let is_damaged = self.check_packs(log, &tail, &saved, message).await?;
-        if needs_slot && !machines.host.parts.driver.drivers().covers(machine.settings.needs()) {
-            drop(moved());
-            return Err(RouteError::Full);
-        }
-        let slot = self.slot.is_none().then(|| Slot::take(&machines, needs_slot));
-        let slot = slot.transpose().inspect_err(|_| drop(moved()))?;
+        let slot = self.slot_for(machine, needs_slot).inspect_err(|_| drop(moved()))?;
         Box::pin(self.check_can_serve(message, machine)).await.inspect_err(|_| drop(moved()))?;
         if !self.lease.is_live() {
             return Err(lapsed());
@@ -179,6 +174,15 @@ impl ActorContext {
         let is_rescued =
             machine.owner.as_ref().is_some_and(|it| it.host != self.lease.incarnation().host);
         Ok(claimed.map(|machine| Takeover { machine, slot, prefetched, is_damaged, is_rescued }))
+    }
+
+    /// Takes a slot for `machine`, unless the actor has one.
+    fn slot_for(&self, machine: &Machine, is_needed: bool) -> Result<Option<Slot>, RouteError> {
+        let drivers = self.machines.host.parts.driver.drivers();
+        if is_needed && !drivers.covers(machine.settings.needs()) {
+            return Err(RouteError::Full);
+        }
+        self.slot.is_none().then(|| Slot::take(&self.machines, is_needed)).transpose()
     }
 
     /// Refuses a machine whose `saved` state lacks a pack. A restore and a delete have no use for that
