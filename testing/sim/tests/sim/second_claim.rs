@@ -505,14 +505,14 @@ fn a_wake_that_finds_no_memory_does_not_take_a_stopped_hosts_machine() {
     }
 }
 
-/// The bucket holds the takeover's first reads up until the call has been refused.
+/// The takeover makes several reads in a row, which together outlast the call.
 #[test]
 fn a_call_whose_time_is_up_does_not_take_a_stopped_hosts_machine() {
     for ask in [Ask::Request(Work::Count), Ask::Wake, Ask::Delete] {
         scenario_times(2, hosts(2), async |world| {
             let name = &populate(world, "m", 1, 0).await[0];
             let refused = async |at: &Arc<Host>| {
-                let slow = bucket(Some(at), Symptom::Delayed(10_000, 0));
+                let slow = bucket(Some(at), Symptom::Delayed(3500, 0));
                 let slow = world.break_bucket(BucketFault { spares_leases: true, ..slow });
                 let outcome = world.call_at(at, ask.clone().of(name)).await;
                 drop(slow);
