@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 675: 631 fixed, 3 partly fixed, 33 open, 8 assumed.
+There are 676: 631 fixed, 3 partly fixed, 34 open, 8 assumed.
 
 ## Lost data
 
@@ -711,3 +711,4 @@ There are 675: 631 fixed, 3 partly fixed, 33 open, 8 assumed.
 | P1590 | [In a rolling restart, a restore was blamed on a later call that nobody had made](P1590-rolling-restart-fails-a-restore.md) | fixed |  |
 | P1591 | [`roost mcp` gave up at a failed connection](P1591-mcp-gives-up-at-a-failed-connection.md) | fixed |  |
 | P1592 | [A guest whose init is hung answers nothing for over a minute after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | open |  |
+| P1593 | [A restore of an orphan whose row lags takes the rescue for a later call](P1593-restore-of-an-orphan-is-blamed-on-its-rescue.md) | open |  |

@@ -204,6 +204,32 @@ fn a_restore_through_a_host_whose_replica_lags_is_overtaken_only_by_a_later_call
     }
 }
 
+/// P1593. The owner dies before it has told of a reboot, and a wake rescues the machine during the check.
+#[test]
+#[should_panic(expected = "a later call has overtaken")]
+fn known_bug_a_restore_of_an_orphan_whose_row_lags_is_not_overtaken_by_its_rescue() {
+    scenario_times(4, hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let id = world.call(Ask::Checkpoint.of(name)).await.expect("all is well").checkpoint;
+        let (owner, others) = owner_and_others(world, name);
+        world.pass_ms(2000).await;
+        let _cut = world.break_network(NetworkFault::Cut(ways(&world.hosts(), &others)));
+        world.call_at(&owner, Ask::Reboot.of(name)).await.expect("all is well");
+        world.kill(&owner);
+        world.pass_ms(2000).await;
+        await_lease_end(world, &owner).await;
+        let slow = world.break_bucket(bucket(None, Symptom::SlowLogListings(1900)));
+        let rescue = async {
+            world.pass_ms(300).await;
+            drop(slow);
+            world.call_at(&others[0], Ask::Wake.of(name)).await.expect("all is well");
+        };
+        let restore = Ask::Restore(id.expect("it has made one")).of(name);
+        let (outcome, ()) = join(world.call_at(&others[0], restore), rescue).await;
+        assert!(outcome.is_ok(), "{outcome:?}");
+    });
+}
+
 async fn is_told(world: &World, ask: Ask, name: &Name) -> bool {
     world.call(ask.of(name)).await.expect("all is well").went_back
 }
