@@ -17,12 +17,15 @@ The two had begun in the same millisecond by the bucket's clock, and had read th
 
 ## Fix
 
-Only a repeat compares. A first attempt that is refused goes on to the next number (`crates/server/backup/src/backup.rs`).
+At first only a repeat compared. But an export that had no clear answer could still take another's equal catalog for its own, and that one's notes with it.
 
-## Test
+Now no two catalogs are equal. An export first writes its notes, with a random number, under its catalog's hash. If that key is another's, it dates its catalog a millisecond earlier
+(`crates/server/backup/src/backup.rs`). A random number in the catalog itself would have kept `4f9b157d` from reading it.
 
-`two_exports_with_the_same_catalog_get_a_number_each` failed without the fix.
+## Tests
+
+`two_exports_with_the_same_catalog_get_a_number_each` failed without the first fix, and `an_export_that_repeats_a_write_takes_no_equal_catalog_or_notes_for_its_own` without the second.
 
 ## Cost
 
-If a proxy repeats the write of a catalog by itself, or the store answers 503 to one that has landed, the backup gets that catalog under two numbers. An export that had no clear answer can still take an equal catalog of another's for its own, which it cannot tell apart.
+Every export writes notes, which is one more small object. Earlier builds write none, so an equal catalog that one of them begins in the same millisecond passes for this export's.

@@ -8,7 +8,6 @@
 //! | `notes/<hash>` | the [`Notes`] on the catalog that has this hash, which are written before it |
 //! | `exports/<number>` | a catalog, which is written once all of its packs are there and verified |
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -53,8 +52,11 @@ impl Format for StoredCatalog {
 pub type KeyHashes = BTreeMap<u64, Vec<String>>;
 
 /// What a catalog has no place for, if earlier builds are to read it. Their exports have no notes.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Notes {
+    /// It is random, so that an export knows its own notes.
+    #[serde(default)]
+    pub nonce: u64,
     /// The data keys, as they were wrapped at the export.
     pub keys: KeyHashes,
     /// What the fleet had, and the export could not copy.
@@ -196,30 +198,30 @@ impl Backup {
         let encode =
             |item: &&Item| anyhow::Ok((item.log.clone(), item.record.encode(format)?.into()));
         let records = items.iter().map(encode).collect::<Result<_, _>>()?;
-        let mut bytes = StoredCatalog { began_unix_ms, records }.encode();
-        let hash = blake3::hash(&bytes);
-        bytes.extend(hash.as_bytes());
-        if !notes.keys.is_empty() || !notes.left_out.is_empty() {
-            let key = key_of_notes(hash);
-            crate::retried(async || Ok(self.create(&key, json::encode(notes).into()).await?))
-                .await?;
-        }
-        let (bytes, mut number) = (Bytes::from(bytes), self.last_export().unwrap_or(0));
-        loop {
-            number += 1;
-            let key = key_of(number);
-            // The key may be taken by an attempt of this export that got no clear answer, or by
-            // another export that has finished meanwhile, perhaps with the same bytes.
-            let has_tried = Cell::new(false);
-            let write = async || {
-                let is_repeat = has_tried.replace(true);
-                Ok(self.create(&key, bytes.clone()).await?
-                    || (is_repeat && self.holds(&key, &bytes).await?))
-            };
-            if crate::retried(write).await? {
-                return Ok(number);
+        let mut catalog = StoredCatalog { began_unix_ms, records };
+        let notes = Bytes::from(json::encode(&Notes { nonce: rand::random(), ..notes.clone() }));
+        // Whoever writes the notes has the catalog's bytes to itself, and so can tell them from another
+        // export's. An earlier date makes other bytes, and everything is still as of after that date.
+        let bytes = loop {
+            let bytes = catalog.encode();
+            let hash = blake3::hash(&bytes);
+            if self.claim(&key_of_notes(hash), &notes).await? {
+                break Bytes::from([&bytes, &hash.as_bytes()[..]].concat());
             }
+            catalog.began_unix_ms = catalog.began_unix_ms.wrapping_sub(1);
+        };
+        let mut number = self.last_export().unwrap_or(0) + 1;
+        while !self.claim(&key_of(number), &bytes).await? {
+            number += 1;
         }
+        Ok(number)
+    }
+
+    /// Writes `bytes`, which nobody else has, unless another has taken the key. Says whether they are there.
+    async fn claim(&self, key: &str, bytes: &Bytes) -> anyhow::Result<bool> {
+        let write =
+            async || Ok(self.create(key, bytes.clone()).await? || self.holds(key, bytes).await?);
+        crate::retried(write).await
     }
 
     pub async fn print_exports(&self) {

@@ -127,7 +127,7 @@ impl Source {
         }
         let keys = crate::retried(async || crate::keys::export(&self.fence, backup, &items).await);
         let (keys, keyless) = keys.await.context("cannot copy the fleet's data keys")?;
-        let notes = Notes { keys, left_out: haul.failed.into_keys().collect() };
+        let notes = Notes { keys, left_out: haul.failed.into_keys().collect(), ..Notes::default() };
         let format = self.env.formats().current();
         let number = backup.add_export(self.began_unix_ms, &items, &notes, format).await?;
         println!("export {number}: {}; {} copied", item::count(&items), progress.copied());

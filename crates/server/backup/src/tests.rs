@@ -16,7 +16,7 @@ use roost_types::{
     Env, Epoch, FleetFormat, LogName, Position, Profile, Purpose, Settings, TokioTimeRuntime,
 };
 
-use crate::backup::{Backup, Place};
+use crate::backup::{Backup, Notes, Place};
 use crate::tuning::CLASS;
 use crate::{export, import};
 
@@ -200,6 +200,22 @@ async fn two_exports_with_the_same_catalog_get_a_number_each() {
         second.add_export(HOUR_MS, &[], &Default::default(), FleetFormat::NEWEST).await.unwrap(),
         2
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_that_repeats_a_write_takes_no_equal_catalog_or_notes_for_its_own() {
+    let [backup] = stores();
+    let open = async || Backup::open_for(Place::Bucket(backup.bucket()), "fleet").await.unwrap();
+    let (first, second) = (open().await, open().await);
+    let notes = Notes { left_out: vec![vole()], ..Notes::default() };
+    assert_eq!(first.add_export(HOUR_MS, &[], &notes, FleetFormat::NEWEST).await.unwrap(), 1);
+
+    backup.set_fault(Fault::LosesOneAnswer, |verb, key| {
+        verb == Verb::Put && key.starts_with("exports/")
+    });
+    let notes = Notes::default();
+    assert_eq!(second.add_export(HOUR_MS, &[], &notes, FleetFormat::NEWEST).await.unwrap(), 2);
+    assert_eq!(open().await.catalog(2).await.unwrap().notes.unwrap().left_out, []);
 }
 
 #[tokio::test(start_paused = true)]
